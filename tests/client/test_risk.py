@@ -125,6 +125,29 @@ def test_a_home_that_has_lost_its_counter_still_orders_its_logs(tmp_path, check_
     assert results_in(tmp_path)[str(path)]["state"] == "damaged"
 
 
+@pytest.mark.parametrize("digits", [19, 4300, 4301])
+def test_a_damaged_counter_stops_no_check_and_hides_no_damage(tmp_path, check_in, digits):
+    path, counter = put(tmp_path / "voices", VOICES), tmp_path / "home" / "fixity.order"
+    check_in(2020, path)
+    counter.write_text("9" * digits)
+    check_in(2021, path)
+    counter.unlink()
+    rot(path / "tape")
+    check_in(2022, path, "other")
+    assert results_in(tmp_path)[str(path)]["state"] == "damaged"
+
+
+@pytest.mark.parametrize(
+    "damage", ["[" * 100_000, '{"event": "checked", "order": ' + "9" * 4301 + "}"], ids=len
+)
+def test_a_line_that_json_cannot_hold_is_only_a_damaged_line(tmp_path, check_in, damage):
+    check_in(2020, path := put(tmp_path / "voices", VOICES))
+    with open(tmp_path / "home" / "fixity.log", "a") as log:
+        print(damage, file=log)
+    check_in(2021, path)
+    assert results_in(tmp_path)[str(path)]["state"] == "intact"
+
+
 def test_damage_that_an_earlier_release_found_outranks_an_earlier_pass(tmp_path, check_in):
     path = put(tmp_path / "voices", VOICES)
     for _ in range(2):

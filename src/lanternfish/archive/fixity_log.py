@@ -15,7 +15,8 @@ from lanternfish.store import LOCAL_DISK, PartialCopySize
 
 # The event that `read_entries` yields in the place of a damaged line.
 UNREADABLE_EVENT = "unreadable"
-_ORDER = re.compile(rb', "order": ([0-9]{1,18})[,}]')
+MAX_ORDER_DIGITS = 18  # An entry's `order` is about the Unix time in milliseconds. A longer one is ignored.
+_ORDER = re.compile(rb', "order": ([0-9]{1,%d})[,}]' % MAX_ORDER_DIGITS)
 _FIRST_TAIL_BYTES = 4096
 
 
@@ -55,7 +56,7 @@ class FixityLog:
                     msgspec.convert(entry, _Entry)
                     checksum = entry.pop("crc", None)  # Earlier releases wrote none.
                     is_sound = checksum in (None, _checksum(entry))
-                except (ValueError, msgspec.ValidationError):
+                except (ValueError, RecursionError, msgspec.ValidationError):
                     is_sound = False
                 if is_sound:
                     yield entry

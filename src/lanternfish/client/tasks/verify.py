@@ -21,7 +21,7 @@ from lanternfish.archive.fixity import (
     has_fixity_record,
     load_expected_collection,
 )
-from lanternfish.archive.fixity_log import FixityLog
+from lanternfish.archive.fixity_log import MAX_ORDER_DIGITS, FixityLog
 from lanternfish.archive.repair import (
     CollectionRepair,
     files_possibly_edited_by_user,
@@ -157,7 +157,9 @@ def next_entry_order(home: Home, logs: Iterable[Path]) -> int:
     """
     order = max(int(datetime.now(UTC).timestamp() * 1000), *(FixityLog(log).last_order() + 1 for log in logs))
     with contextlib.suppress(OSError, ValueError):
-        order = max(order, int((home.path / FIXITY_ORDER_NAME).read_bytes()) + 1)
+        # A longer number is damage. It would also be passed over when the logs are searched.
+        if len(counter := (home.path / FIXITY_ORDER_NAME).read_bytes()) <= MAX_ORDER_DIGITS:
+            order = max(order, int(counter) + 1)
     with contextlib.suppress(OSError, Refused):
         home.write_file_atomically(FIXITY_ORDER_NAME, str(order))
     return order
