@@ -12,15 +12,20 @@ parsed an edition's 110,000 links on the event loop, which took 1.6 processor-se
 **Fix.** `catalogues` waits ten seconds at most. It then gives the earlier figures, with `indexing` and `updating` true.
 Links are parsed without `base64`, in a fifth of the time. The old and new parsers agreed on 150,000 altered links.
 
+A caller still took a search that waited over 30 s for a daemon that does not answer. `DaemonClient.call` now waits for any
+method for as long as the daemon answers `network`, which it asks once a second. The page never had such a limit.
+
 **Still open.** A search waits for the index, because a partial answer would be a wrong one, and any new edition has all the
 catalogues indexed again. Replacing one catalogue's rows has not been attempted: the full-text table keeps no text, so it
 cannot delete them.
 
 **Test.** In `tests/daemon/test_indexing.py`, `test_the_catalogues_are_listed_while_a_slow_index_is_built`.
-`test_a_search_does_not_wait_for_unchanged_catalogues_to_be_indexed_again` is an expected failure. So is
-`test_a_search_gets_some_answer_before_its_caller_takes_the_daemon_for_dead`, which keeps the limit of 30 s that the test of six
-catalogues used to put on a search during indexing.
+`test_a_search_does_not_wait_for_unchanged_catalogues_to_be_indexed_again` is an expected failure. The false report
+is covered by `test_a_search_that_waits_for_the_index_is_not_taken_for_a_dead_daemon` and
+`test_a_slow_call_is_waited_for_only_while_the_daemon_answers_others`. They replace an expected failure that asked the daemon to
+answer or refuse within 30 s, which would have made a failure of slow local work.
 
-**Cost.** The API has one more field.
+**Cost.** The API has one more field. If a disk hangs under a query such as `list`, while the daemon answers others, the
+command waits until it is interrupted.
 
 **Failed attempts.** None.

@@ -51,9 +51,8 @@ def test_several_costly_catalogues_keep_a_daemon_within_512_mib(tmp_path):
             catalogue = Catalogue(f"Poems {n}", "", (entry,) * 25_000)
             signer = CatalogueSigner.from_master_key(bytes([n]) * 32)
             subscriptions.store_if_newer(sign_edition(signer, catalogue.encode(), None, 1e9), catalogue)
-        daemon, client = reader.daemon(), DaemonClient(Home(reader.home))
-        wait_for(lambda: not client.call("catalogues")[0]["updating"])
-        assert client.call("search")["matches"] == CATALOGUES * 25_000
+        daemon = reader.daemon()
+        assert DaemonClient(Home(reader.home)).call("search")["matches"] == CATALOGUES * 25_000
         assert peak_mib(daemon) <= 512
 
 

@@ -1,4 +1,3 @@
-import contextlib
 import gc
 import os
 import sqlite3
@@ -180,13 +179,3 @@ def test_a_search_does_not_wait_for_unchanged_catalogues_to_be_indexed_again(tmp
     follow(daemon.client.library.database, bytes([2]) * 32, "talks")
     daemon.call("search")
     assert {call.args[0].name for call in texts.call_args_list} == {"talks 0"}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a search waits for the index without limit")
-def test_a_search_gets_some_answer_before_its_caller_takes_the_daemon_for_dead(tmp_path):
-    daemon = SimulatedDaemon(World(1, relays=3), tmp_path)
-    follow(daemon.client.library.database, bytes([1]) * 32, "maps")
-    daemon.machine.job_seconds, began = REQUEST_TIMEOUT_S + 1, daemon.sim.now
-    with contextlib.suppress(Refused):
-        daemon.call("search")
-    assert daemon.sim.now - began < REQUEST_TIMEOUT_S

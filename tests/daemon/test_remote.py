@@ -1,5 +1,7 @@
 """What a command reports when the daemon is slow, stops, or has a full disk."""
 
+import threading
+
 import pytest
 
 from lanternfish.cli import work
@@ -32,6 +34,40 @@ def test_a_change_that_takes_hours_is_waited_for(daemon_that):
         return {"id": "a"}
 
     assert daemon_that(answer).send_request(ShareRequest("/scans")) == {"id": "a"}
+
+
+def test_a_search_that_waits_for_the_index_is_not_taken_for_a_dead_daemon(daemon_that):
+    def answer(timeout):
+        if timeout < 10 * 3600:
+            raise TimeoutError
+        return {"matches": 1}
+
+    assert daemon_that(answer).call("search") == {"matches": 1}
+
+
+@pytest.mark.parametrize("is_suspended", [False, True])
+def test_a_slow_call_is_waited_for_only_while_the_daemon_answers_others(tmp_path, monkeypatch, is_suspended):
+    def call(path, method, params=None, timeout=REQUEST_TIMEOUT_S):
+        if method == "search":
+            assert indexed.wait(60)
+            return {"matches": 1}
+        checks.append(timeout)
+        if len(checks) == 3 and is_suspended:
+            raise TimeoutError
+        if len(checks) == 5:
+            indexed.set()
+        return ""
+
+    checks, indexed, daemon = [], threading.Event(), remote.DaemonClient(Home(tmp_path))
+    monkeypatch.setattr(remote, "call_api_method", call)
+    monkeypatch.setattr(remote, "LIVENESS_CHECK_INTERVAL_S", 0.001)
+    if is_suspended:
+        with pytest.raises(Refused, match="does not answer"):
+            daemon.call("search")
+        indexed.set()
+    else:
+        assert daemon.call("search") == {"matches": 1}
+    assert set(checks) == {REQUEST_TIMEOUT_S}
 
 
 @pytest.mark.parametrize("ending", [KeyboardInterrupt, ConnectionResetError])

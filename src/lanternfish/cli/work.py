@@ -64,7 +64,7 @@ def ensure_daemon_uses_same_network(common: CommonOptions, daemon: DaemonClient,
     if not its_network:
         from lanternfish.archive.invitation import Invitation
 
-        daemon.call("join", text=str(Invitation.create("", common.require_network(), {})))
+        daemon.change("join", text=str(Invitation.create("", common.require_network(), {})))
     elif common.network_file and common.require_network().to_toml() != its_network:
         raise Refused("The daemon in this home is on another network. Use another home, with --home.")
 

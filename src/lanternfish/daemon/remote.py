@@ -1,8 +1,10 @@
 """The client through which a command calls the daemon's API over its control socket."""
 
 import contextlib
+import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import Future, wait
 from typing import TYPE_CHECKING, Any
 
 from lanternfish.runtime import Home, Refused, call_api_method
@@ -16,9 +18,11 @@ if TYPE_CHECKING:
 # Seconds before reopening an event stream. A command whose stream is cut because the daemon has too many
 # still shows progress twice a second.
 RECONNECT_DELAY_S = 0.4
-# How long to wait for the answer to a change. The daemon may be listing a slow disk, and would still commit
-# the change after the command had given up, so in effect there is no limit.
-CHANGE_TIMEOUT_S = 30 * 24 * 3600
+# How long to wait for an answer. The daemon may be listing a slow disk, and would still commit a change
+# after the command had given up, so in effect there is no limit.
+ANSWER_TIMEOUT_S = 30 * 24 * 3600
+# While a call is unanswered, the daemon is asked this often whether it still answers at all.
+LIVENESS_CHECK_INTERVAL_S = 1.0
 NO_DAEMON_ERRORS = (FileNotFoundError, NotADirectoryError, ConnectionError)
 
 
@@ -39,8 +43,32 @@ class DaemonClient:
         return None
 
     def call(self, method: str, **params: Any) -> Any:
+        """Calls a method, and waits for its result for as long as the daemon answers other calls.
+
+        Slow work, such as indexing catalogues for a search, is then not taken for a daemon that is stuck.
+        """
+
+        def ask() -> None:
+            try:
+                answer.set_result(call_api_method(self._path, method, params, ANSWER_TIMEOUT_S))
+            except Exception as error:
+                answer.set_exception(error)
+
+        answer: Future[Any] = Future()
+        with self._refusing_if_silent():
+            threading.Thread(target=ask, daemon=True).start()
+            while not wait([answer], LIVENESS_CHECK_INTERVAL_S).done:
+                try:
+                    call_api_method(self._path, "network")
+                except (OSError, Refused):
+                    if not answer.done():
+                        raise
+            return answer.result()
+
+    @contextlib.contextmanager
+    def _refusing_if_silent(self) -> Iterator[None]:
         try:
-            return call_api_method(self._path, method, params)
+            yield
         except NO_DAEMON_ERRORS:
             home = self._home.path
             raise Refused(f"No daemon is running in {home}. Start one with `lanternfish daemon`.") from None
@@ -49,10 +77,12 @@ class DaemonClient:
 
     def change(self, method: str, **params: Any) -> Any:
         """Calls a method that changes something, and never reports a failure while it may still succeed."""
-        self.call("network")  # Give up on a daemon that does not answer now, while nothing has been sent.
+        # Give up on a daemon that does not answer now, while nothing has been sent.
+        with self._refusing_if_silent():
+            call_api_method(self._path, "network")
         unknown = "so the request may take effect all the same. See `lanternfish list`."
         try:
-            return call_api_method(self._path, method, params, CHANGE_TIMEOUT_S)
+            return call_api_method(self._path, method, params, ANSWER_TIMEOUT_S)
         except KeyboardInterrupt:
             raise Refused(f"Stopped waiting, while the daemon carries on, {unknown}") from None
         except (*NO_DAEMON_ERRORS, TimeoutError):
@@ -104,10 +134,10 @@ class DaemonClient:
             except (*NO_DAEMON_ERRORS, TimeoutError):
                 cause = "it has stopped, and will carry on when it is started again"
             if cause and latest.get(WaitingEvent) != (
-                wait := WaitingEvent("daemon", cause, RECONNECT_DELAY_S)
+                notice := WaitingEvent("daemon", cause, RECONNECT_DELAY_S)
             ):
-                latest[WaitingEvent] = wait
-                yield wait
+                latest[WaitingEvent] = notice
+                yield notice
             time.sleep(RECONNECT_DELAY_S)
 
 
