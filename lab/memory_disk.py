@@ -166,6 +166,9 @@ class MemoryDisk:
     def copy_permissions(self, original: Path, copy: Path) -> None:
         self._get(copy)
 
+    def permits(self, folder: Path, *, writing: bool) -> bool:
+        return True
+
     def make_folder(self, path: Path) -> None:
         if not self._find(path):
             self._change("make_folder", path, needs_room=True)

@@ -235,6 +235,32 @@ def test_an_update_refuses_a_folder_with_a_disk_mounted_inside(tmp_path, monkeyp
     assert contents(folder) == ONE.files | NOTES
 
 
+@linux_only
+@pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize(("name", "mode"), [("from-cd", 0o555), ("pages", 0o555), ("from-cd/side", 0o300)])
+def test_an_update_refuses_a_folder_that_it_could_not_empty(tmp_path, monkeypatch, name, mode, is_late):
+    def access_as_owner(path, wanted):
+        return os.stat(path).st_mode >> 6 & wanted == wanted
+
+    monkeypatch.setattr(os, "access", access_as_owner)  # Root may do anything.
+    destination, store = filled(ONE, LOCAL_DISK, out=tmp_path)
+    folder = put(store.verify_and_move_into_place(), added := NOTES | {"from-cd/side/track": b"la"})
+    destination.close()
+    if is_late:
+        destination, store = filled(TWO, LOCAL_DISK, out=tmp_path, replace="maps")
+    else:
+        destination = DownloadDestination(TWO.manifest.uri, tmp_path, replace="maps")
+    (folder / name).chmod(mode)
+    with contextlib.closing(destination), pytest.raises(StoreError, match=f"permissions of .*{name}"):
+        store.verify_and_move_into_place() if is_late else destination.open_piece_store(TWO.manifest)
+    (folder / name).chmod(0o755)
+    assert contents(folder) == ONE.files | added
+    (folder / "from-cd/side").chmod(0o555)
+    destination, store = filled(TWO, LOCAL_DISK, out=tmp_path, replace="maps")
+    with contextlib.closing(destination):
+        assert contents(store.verify_and_move_into_place()) == TWO.files | added
+
+
 @pytest.mark.xfail(strict=True, reason="without an atomic exchange, two renames are needed")
 def test_a_killed_update_never_leaves_the_folder_absent_on_a_disk_that_cannot_exchange():
     for disk in stopped_at_each_step(ONE.get, update, can_exchange=False):

@@ -65,6 +65,9 @@ class Disk(Protocol):
     def copy_permissions(self, original: Path, copy: Path) -> None:
         """Copies a file's permissions, except that the copy's owner may always write to it."""
 
+    def permits(self, folder: Path, *, writing: bool) -> bool:
+        """Whether this process may list and enter a folder, and with `writing` also change or move it."""
+
     def make_folder(self, path: Path) -> None:
         """Creates a folder if it does not exist. Its parent folder must exist."""
 
@@ -165,6 +168,9 @@ class LocalDisk:
         original, copy = system.to_long_path_form(original), system.to_long_path_form(copy)
         if (mode := os.lstat(original).st_mode | stat.S_IWUSR) != os.lstat(copy).st_mode:
             os.chmod(copy, mode & 0o777)
+
+    def permits(self, folder: Path, *, writing: bool) -> bool:
+        return os.access(system.to_long_path_form(folder), os.R_OK | os.X_OK | os.W_OK * writing)
 
     def make_folder(self, path: Path) -> None:
         system.to_long_path_form(path).mkdir(exist_ok=True)

@@ -128,11 +128,33 @@ class EditionUpdate:
                 f"{shown(self.final)} is a link, or has a disk mounted on it or inside it, so it cannot be"
                 " exchanged for a new edition; nothing was changed; download that edition to another folder"
             )
-        if not {*inherited_files(self._manifest, self._other_edition())} <= {*files}:
+        earlier = self._other_edition()
+        if not {*inherited_files(self._manifest, earlier)} <= {*files}:
             raise StoreError(
                 f"more files were saved in {shown(self.final)} meanwhile, so nothing was changed; to update"
                 " those too, use --update again"
             )
+        if earlier and (folder := self._first_protected_folder(earlier.manifest)):
+            raise StoreError(
+                f"the permissions of {shown(folder)} keep its files from being moved to a new edition, so"
+                " nothing was changed; make that folder readable and writable, and use --update again"
+            )
+
+    def _first_protected_folder(self, earlier: Manifest) -> Path | None:
+        """Returns a folder whose permissions would stop the merge, with the user's files still set aside."""
+        paths = [
+            join_manifest_path(self.final, *file.path)
+            for one in (earlier, self._manifest)
+            for file in one.files
+        ]
+        listed = _folders_above(paths)
+        for parts, entry in walk_folder_tree(self._disk, self.final):
+            # An added folder moves in one step, so the folders inside it are only read.
+            if entry.kind is EntryKind.FOLDER and not self._disk.permits(
+                path := self.final.joinpath(*parts), writing=path.parent in listed
+            ):
+                return path
+        return None
 
     def finish_update_of_earlier_edition(self) -> Path | None:
         """Finishes the update that brought the earlier edition, if it was interrupted. See `finish`."""
