@@ -312,3 +312,36 @@ def test_a_mirror_that_gives_way_keeps_its_copies(world, reader, tmp_path, monke
     summary = reader.call("summary", id=longest)
     assert "lists 3 collections" in summary["error"]
     assert summary["verified_bytes"] == len([*reader.folder.glob("copies 3/**/3-?/a")]) == 3
+
+
+@pytest.mark.parametrize("has_restarted", [True, False])
+def test_a_mirror_does_not_say_mirrored_of_an_edition_that_has_been_replaced(
+    owner, reader, voices, has_restarted
+):
+    link = owner.do("publish", paths=[voices], title="Voices")["link"]
+    id = reader.do("mirror", link=link, to=str(reader.folder / "mirror"))["id"]
+    if has_restarted:
+        reader.kill()
+    owner.sim.run(2)
+    maps = str(put(owner.folder / "maps", {"coast": b"north"}))
+    published = owner.call("publish", paths=[voices, maps], title="Voices")["id"]
+    if has_restarted:
+        owner.follow(published)
+        reader.start()
+    else:
+        subscriber = reader.client.transfers[id]._mirror._subscriber
+        owner.sim.run_until(
+            lambda: subscriber.newest_on_ring.version > subscriber.subscription.version, 600, step=0.01
+        )
+    assert reader.follow(id)[-1]["edition"] == owner.follow(published)[-1]["edition"]
+    assert [*reader.folder.glob("mirror/*/maps/coast")]
+
+
+def test_a_restarted_mirror_says_mirrored_although_the_ring_has_no_pointer(owner, reader, voices):
+    link = owner.do("publish", paths=[voices], title="Voices")["link"]
+    id = reader.do("mirror", link=link, to=str(reader.folder / "mirror"))["id"]
+    owner.kill()
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(DescriptorLookup, "_accept_descriptor", lambda *_: True)
+        reader.start()
+        assert reader.follow(id)[-1]["event"] == "mirrored"

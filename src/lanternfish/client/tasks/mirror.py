@@ -141,6 +141,10 @@ class CatalogueMirror:
     def knows_what_it_wants(self) -> bool:
         return not self._curator or self._curator.has_chosen
 
+    @property
+    def is_current(self) -> bool:
+        return self._subscriber.is_current
+
     async def run(self) -> None:
         subscriber = self._subscriber
         with TaskGroup(self._host) as parts, TaskGroup(self._host) as self._keepers:
@@ -215,6 +219,8 @@ class CatalogueMirror:
         message = f"Following {self.title}, which lists {len(self.links)} in all."
         self._report(MirrorFollowsNewEdition(self._link, unix_time_of_version(version), message))
         await self._news.wait_until(lambda: is_replaced() or is_complete())
+        # A mirror that was away serves its edition at once, but must not pass it off as the newest.
+        await self._wait_reporting_if_behind(lambda: is_replaced() or (is_complete() and self.is_current))
         if not is_replaced():
             what = "All that is chosen for now" if self._curator else "Everything in this edition"
             what += ", apart from what you excluded," if self.skipped else ""
@@ -223,7 +229,12 @@ class CatalogueMirror:
                     self._link, unix_time_of_version(version), f"{what} is saved, and is being seeded."
                 )
             )
-        await self._news.wait_until(is_replaced)
+        await self._wait_reporting_if_behind(is_replaced)
+
+    async def _wait_reporting_if_behind(self, condition: Callable[[], bool]) -> None:
+        while not await self._news.wait_until(condition, MIRROR_REVIEW_INTERVAL_S):
+            if not self.is_current:
+                self._report(self._subscriber.make_waiting_event(MIRROR_REVIEW_INTERVAL_S, self._link))
 
     async def _keep_copy(self, uri: ShareUri) -> None:
         while True:
@@ -447,7 +458,7 @@ class MirrorTask(TransferTask):
         kept = (
             MirrorFollowsNewEdition
             | MirrorHoldingsReport
-            | (MirrorUpToDate if self._outcome else WaitingEvent)
+            | (MirrorUpToDate if self.success_event else WaitingEvent)
         )
         return [event for event in super().latest_events() if self.error or isinstance(event, kept)]
 
@@ -462,7 +473,8 @@ class MirrorTask(TransferTask):
 
     @property
     def success_event(self) -> MirrorUpToDate | None:
-        return self._outcome
+        """There is none from when a newer edition is heard of until it has been mirrored too."""
+        return self._outcome if self._mirror and self._mirror.is_current else None
 
     @property
     def needs_download_guards(self) -> bool:

@@ -82,6 +82,7 @@ class CatalogueSubscriber:
         self._seed = seed
         self._public = public
         self._first_pointer_at = math.inf
+        self._has_asked_ring = False
         self._storage_error: str | None = None
         self._requested: SignedEditionPointer | None = None
         self._seeded: SignedEditionPointer | None = None
@@ -96,6 +97,14 @@ class CatalogueSubscriber:
             return False
         done = self.subscription.has_newest_edition or self.refusal is not None
         return done and self.subscription.newest.version >= self.newest_on_ring.version
+
+    @property
+    def is_current(self) -> bool:
+        """Whether the ring has had time to answer, if only with nothing, and no newer edition is awaited."""
+        known, heard = self.subscription, self.newest_on_ring
+        if not (self._has_asked_ring and known) or (heard and heard.version > known.newest.version):
+            return False
+        return known.has_newest_edition or self.refusal is not None
 
     @property
     def wait_reason(self) -> str:
@@ -123,10 +132,22 @@ class CatalogueSubscriber:
             lookup.wants_more_seeders = not self._seed
             self.news.notify()
 
+        async def note_answer() -> None:
+            while not lookup.answered:
+                await self._host.sleep(UPDATE_POLL_INTERVAL_S)
+            await self._host.sleep(POINTER_LOOKUP_GRACE_S)
+            self._has_asked_ring = True
+            self.news.notify()
+
         unsaved_pointers: list[SignedEditionPointer] = []
         lookup = look_up_catalogue_pointer(self._user, self.uri, Side.DOWNLOAD, on_pointer)
-        with close_on_exit(self._host, lookup), TaskGroup(self._host) as editions:
+        with (
+            close_on_exit(self._host, lookup),
+            TaskGroup(self._host) as editions,
+            TaskGroup(self._host) as rest,
+        ):
             if self._seed:
+                rest.spawn("asking", note_answer())
                 await self._resume_stored_edition(editions)
             while True:
                 unsaved_pointers.clear()
@@ -191,6 +212,7 @@ class CatalogueSubscriber:
             except Malformed:
                 self.refusal = "its newest edition is not a catalogue; tell its publisher"
                 self._report(TaskFailed(str(self.uri), self.refusal))
+                self.news.notify()
                 return
             except (StoreError, OSError) as error:
                 self._report(TaskFailed(str(uri), user_message_for_error(error)))
