@@ -1,5 +1,6 @@
 """`get --update` and the Python interface, on a network of real processes."""
 
+import contextlib
 import io
 import re
 import subprocess
@@ -8,6 +9,7 @@ import time
 import zipfile
 from pathlib import Path
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 
@@ -147,6 +149,25 @@ def test_a_download_that_another_thread_has_asked_to_seed_is_kept(archivist, rea
 
         node.get(link, reader.folder, progress=seed_it_meanwhile)
         assert [task.request.seed for task in node._client.transfers.values()] == [True]
+
+
+@pytest.mark.parametrize("is_other_cancelled", [False, True])
+def test_a_download_outlives_another_call_for_the_same_link(
+    archivist, reader, network_file, is_other_cancelled
+):
+    link = archivist.offer("tapes", files := {"tape": Random(9).randbytes(1000)})
+    with Lanternfish(reader.home, network_file) as node:
+
+        def get_it_meanwhile(_):
+            with contextlib.suppress(InterruptedError):
+                node.get(
+                    link,
+                    reader.folder,
+                    progress=Mock(side_effect=InterruptedError if is_other_cancelled else None),
+                )
+
+        assert node.get(link, reader.folder, progress=get_it_meanwhile) == reader.folder / "tapes"
+        assert reader.has("tapes") == files and not node._client.transfers
 
 
 def test_reading_files_for_longer_than_the_patience_is_no_timeout(archivist, network_file, monkeypatch):

@@ -5,7 +5,7 @@ import math
 import os
 import threading
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Self
 
@@ -33,6 +33,16 @@ SHUTDOWN_DELAY_S = 0.05
 LOCAL_WORK_CHECK_INTERVAL_S = 0.25
 
 StrPath = str | os.PathLike[str]
+
+
+class _Callers:
+    """The calls that have asked for one transfer, from whichever threads."""
+
+    def __init__(self) -> None:
+        self.lock = threading.Lock()
+        self.count = 0  # How many have not returned.
+        self.task: TransferTask | None = None
+        self.seeded_task: TransferTask | None = None
 
 
 class Lanternfish:
@@ -79,6 +89,7 @@ class Lanternfish:
             self._client = undo.enter_context(contextlib.closing(runner)).client
             self._resources = undo.pop_all()
         self._timeout_s = math.inf if patience is None else patience
+        self._callers: dict[str, _Callers] = {}  # By the link of a download, or the path of a share.
         self._thread = threading.Thread(target=self._run, name="lanternfish", daemon=True)
         self._thread.start()
 
@@ -152,28 +163,38 @@ class Lanternfish:
         self, request: DownloadRequest | ShareRequest, progress: Callable[[Progress], object] | None
     ) -> Event:
         """Adds a transfer, blocks until it is saved or shared, and returns the event that says so."""
-        task = self._bridge.run(self._client.add_transfer(request))
-        seeds, last_reported = seeder_visibility_of(task.transfer.request) is not None, None
-        # If an earlier call started seeding this collection, a failure of this call must not stop that
-        # seeding.
-        keep = seeds and task.transfer.round > 1
-        try:
+        with self._as_caller_of(request) as callers:
+            callers.task = task = self._bridge.run(self._client.add_transfer(request))
+            last_reported = None
             while isinstance(found := self._bridge.run(self._next_event(task, last_reported)), Progress):
                 last_reported = found
                 if progress:
                     progress(found)
-            # A download that does not seed is removed, so that the same link can be downloaded again to
-            # another folder.
-            keep = seeds
+            if seeder_visibility_of(request):
+                callers.seeded_task = task
             if isinstance(request, ShareRequest) and (notice := self._bridge.run(_notice_of(task))):
                 warnings.warn(notice, stacklevel=3)
             return found
+
+    @contextlib.contextmanager
+    def _as_caller_of(self, request: DownloadRequest | ShareRequest) -> Iterator[_Callers]:
+        """Counts a call. The last to end removes the transfer, unless some call has begun to seed it.
+
+        A download that has been removed can be made again to another folder.
+        """
+        key = request.path if isinstance(request, ShareRequest) else normalise_share_link(request.link)
+        callers = self._callers.setdefault(key, _Callers())
+        with callers.lock:
+            callers.count += 1
+        try:
+            yield callers
         finally:
-            # Another thread may have asked meanwhile for the same download to be seeded.
-            if not (keep or (not seeds and seeder_visibility_of(task.transfer.request))):
-                # Another thread may have removed the transfer already, or the node may be closed.
-                with contextlib.suppress(Refused):
-                    self._bridge.run(self._client.change_transfer(RemoveTransfer(task.id)))
+            with callers.lock:
+                callers.count -= 1
+                if callers.task and callers.task is not callers.seeded_task and not callers.count:
+                    task, callers.task = callers.task, None
+                    with contextlib.suppress(Refused):  # The node may have been closed.
+                        self._bridge.run(self._client.change_transfer(RemoveTransfer(task.id)))
 
     async def _next_event(self, task: TransferTask, last_reported: Progress | None) -> Event:
         """Waits for a progress event other than the one last reported, or for the transfer's outcome."""
@@ -182,7 +203,7 @@ class Lanternfish:
             if task.refusal_reason:
                 raise Refused(task.refusal_reason)
             if not (task.goal_reached or task.id in client.transfers):
-                raise Refused("Another thread requested the same transfer, and has cancelled it.")
+                raise Refused("Another request has taken this transfer's place.")
             latest = next((event for event in task.latest_events() if isinstance(event, Progress)), None)
             return latest if latest and latest != last_reported else task.success_event
 
