@@ -111,7 +111,7 @@ def load_expected_collection(
         new_files, download = saved_files + new_files, None  # The same link was merely downloaded again.
     elif download and notes:  # A newer edition was downloaded. Keep checking the files that the user added.
         new_files = [file for file in _load_baseline(record).files if file.path in notes.added] + new_files
-    elif saved and notes and not accept:  # Dates cannot prove that no more files were saved since.
+    elif saved and notes:  # Dates cannot prove that no more files were saved since.
         more = {saved.manifest.files[file]: saved.path_of(file) for file in saved.files}
         new_files += [
             file
@@ -314,14 +314,15 @@ def _expected_before_accepting(
     The hash cache protects most corrupted files, by keeping their old hashes. This function reads the files
     that the cache does not cover, and raises StoreError if one is corrupted.
     """
-    baseline, old, suspects = LOCAL_DISK.stat(record), None, []
+    baseline, old = LOCAL_DISK.stat(record), None
+    suspects: list[LocalCollection] = []
     # Ignore a damaged record, because `--accept` is how the user replaces one.
     with contextlib.suppress(StoreError):
         old = _download_since_baseline(path, record)
         if old and not (
             (notes := _load_notes(record)) and notes.download == staging_folder_name(old.manifest.uri)
         ):
-            suspects = files_with_saved_size_and_mtime(old)
+            suspects.append(replace(old, files=files_with_saved_size_and_mtime(old)))
         elif baseline:
             old = LocalCollection(LOCAL_DISK.resolve(path), _load_baseline(record), ())
             known = load_cached_hashes(LOCAL_DISK, cache, old.path)
@@ -329,15 +330,35 @@ def _expected_before_accepting(
                 known = {
                     key: one for key, one in known.items() if not rules.omits_path(tuple(key.split("/")))
                 }
-            suspects = list(_unchanged_but_unknown(old, known, baseline.modified))
-    if suspects and old and (corrupted := check_fixity(replace(old, files=suspects)).damaged):
-        names = join_truncated([shown("/".join(old.manifest.files[file].path)) for file in corrupted], 3)
+            suspects.append(replace(old, files=[*_unchanged_but_unknown(old, known, baseline.modified)]))
+            if saved := download_saved_at_path(path):
+                suspects.append(_unedited_and_still_expected(saved, old.manifest))
+    corrupted = {
+        shown("/".join(one.manifest.files[file].path))
+        for one in suspects
+        if one.files
+        for file in check_fixity(one).damaged
+    }
+    if corrupted:
+        names = join_truncated(sorted(corrupted), 3)
         raise StoreError(
             f"the contents of {names} changed although the size and date did not, which usually means"
             " corruption, so nothing was accepted. To repair the damage, verify without --accept. If the"
             " change was deliberate, update the date with `touch` and accept again"
         )
     return old
+
+
+def _unedited_and_still_expected(download: LocalCollection, baseline: Manifest) -> LocalCollection:
+    """Returns the downloaded files that look unedited, and of which no other version has been accepted.
+
+    Those that were saved after the baseline was recorded are not in the hash cache.
+    """
+    accepted, files = {file.path: file for file in baseline.files}, download.manifest.files
+    unedited = files_with_saved_size_and_mtime(download)
+    return replace(
+        download, files=[one for one in unedited if accepted.get(files[one].path, files[one]) == files[one]]
+    )
 
 
 def _unchanged_but_unknown(old: LocalCollection, known: HashesByPath, made_at: int) -> Iterator[int]:

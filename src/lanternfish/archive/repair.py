@@ -13,7 +13,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from lanternfish import system
-from lanternfish.archive.downloads import find_download_at_path
+from lanternfish.archive.downloads import files_with_saved_size_and_mtime, find_download_at_path
 from lanternfish.manifest import MerkleTree, ShareUri, shown
 from lanternfish.store import (
     LOCAL_DISK,
@@ -62,6 +62,11 @@ def files_possibly_edited_by_user(
     manifest = collection.manifest
     known = {} if collection.downloaded else load_cached_hashes(LOCAL_DISK, cache, collection.path)
     dates = ModificationTimes(LOCAL_DISK, _record_of(collection), manifest)
+    # A download that has a baseline still knows the dates of the files that it saved.
+    saved = None if collection.downloaded else download_saved_at_path(collection.path)
+    unedited = (
+        {saved.manifest.files[file] for file in files_with_saved_size_and_mtime(saved)} if saved else ()
+    )
     # A missing file was not deleted on purpose if it has a draft: either its download is repairing it, or a
     # repair was killed between two renames.
     drafts = _record_of(collection) / "draft", join_manifest_path(_scratch_of(collection), manifest.name)
@@ -72,12 +77,34 @@ def files_possibly_edited_by_user(
             return any(LOCAL_DISK.stat(replace(collection, path=draft).path_of(index)) for draft in drafts)
         if collection.downloaded:
             return not dates.looks_edited(index, entry)
+        if file in unedited:
+            return True
         old = known.get("/".join(file.path) if manifest.is_folder else "")
         if not old or (old.size, MerkleTree(old.piece_hashes).root) != (file.size, file.root):
             return False
         return is_unmodified_since_hashing(LOCAL_DISK, path, old)
 
     return [index for index in unsound if not is_accident(index)]
+
+
+def refresh_saved_mtimes(download: LocalCollection) -> None:
+    """Records the present date of each downloaded file that has a new one but is intact, as after a copy.
+
+    Otherwise later corruption of that file would be taken for an edit. After a failure, for example on a
+    read-only disk, the next check tries again.
+    """
+    record, verified = _record_of(download), {}
+    with contextlib.suppress(OSError, StoreError):
+        for file in sorted({*download.files}.difference(files_with_saved_size_and_mtime(download))):
+            path, (_, size, root) = download.path_of(file), download.manifest.files[file]
+            entry = LOCAL_DISK.stat(path)
+            if matches_merkle_root(LOCAL_DISK, path, size, root) and LOCAL_DISK.stat(path) == entry:
+                verified[file] = entry
+        if verified:
+            with Place(LOCAL_DISK, download.path).locked():
+                if LOCAL_DISK.stat(record / "saved"):
+                    ModificationTimes(LOCAL_DISK, record, download.manifest).record(verified)
+                    LOCAL_DISK.sync(record)
 
 
 class CollectionRepair:

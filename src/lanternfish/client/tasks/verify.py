@@ -28,6 +28,7 @@ from lanternfish.archive.repair import (
     listen_for_acceptances,
     locked_for_change,
     place_of,
+    refresh_saved_mtimes,
     tell_repairs_of_acceptance,
 )
 from lanternfish.client.events import FixityCheckLogged, WaitingEvent
@@ -391,6 +392,8 @@ class FixityCheck:
     def log_unrepaired_files(self) -> FixityLogEntry | None:
         """Logs a failure that names any changed or damaged files that were not repaired."""
         refresh_cached_mtimes(LOCAL_DISK, self.holding.path, self._cache)
+        if saved := self._saved_download():
+            refresh_saved_mtimes(saved)
         if names := self._names(self._superseded):
             message = (
                 f"you have shared another version of {join_truncated(names, 3)}, and the earlier one is back;"

@@ -1,0 +1,20 @@
+# Rot in a download was taken for an edit, and `--accept` recorded it as intact
+
+**Found by.** An independent tester of the clients.
+
+**How it showed.** A bit flipped, while the file's size and date stayed the same. `verify` did not repair it, and advised
+`--accept`, after which the file counted as intact. In `accept_records_rot_in_a_download_with_added_files`, an update or a second
+`get` had brought the file after an earlier `--accept`, and the second acceptance might not even name it. In
+`rot_in_copied_download_is_taken_for_an_edit`, the download had been copied without its dates, and had passed a check since.
+
+**Cause.** Once a download had a baseline, only the home's hash cache was asked for dates, and that knows nothing of files that
+are downloaded later. The download's own record of dates was never renewed by a check.
+
+**Fix.** The download's dates count for every file that is expected to be as it was downloaded, with or without a baseline. Each
+check records the new date of a file that it finds intact. Rot that comes between a copy and its first check still cannot be told
+from an edit.
+
+**Test.** `tests/archive/test_rot_in_downloads.py`.
+
+**Cost.** The first check after a copy reads the files twice, and writes to the download's record. `--accept` also reads a
+download's unedited files once more.

@@ -1,0 +1,71 @@
+"""Corruption of a downloaded file is repaired and never accepted, whatever has happened to its folder."""
+
+import os
+import shutil
+
+import pytest
+
+from lanternfish.client.tasks.verify import FixityCheck
+from lanternfish.library.library import Library
+from lanternfish.library.requests import FixityCheckOptions
+from lanternfish.runtime import Home
+from lanternfish.store import StoreError
+from tests.archive.test_every_disk_operation import NEW, NOTES, ONE, TWO, get, verify
+from tests.store.rig import contents, edit, put, rot
+
+
+@pytest.fixture
+def library(tmp_path):
+    return Library(Home(tmp_path / "home"))
+
+
+def accept(library, folder):
+    check = FixityCheck(library, folder, FixityCheckOptions(accept=True))
+    entry = check.verify_and_log()
+    assert entry["intact"] and not check.log_unrepaired_files()
+    return entry["accepted"]
+
+
+def updated(room, library):
+    get(room, ONE)
+    accept(library, put(room / "maps", NOTES))
+    get(room, TWO, replace="maps")
+    assert verify(library, room / "maps")
+
+
+def completed(room, library):
+    get(room, TWO, NEW)
+    accept(library, put(room / "maps", NOTES))
+    get(room, TWO)
+
+
+def copied(room, library):
+    get(room.with_name("first"), TWO)
+    put(shutil.copytree(room.with_name("first"), room) / "maps", NOTES)
+    os.utime(room / "maps/edition", (1, 1))
+    assert verify(library, room / "maps")
+
+
+HISTORIES = pytest.mark.parametrize("history", [updated, completed, copied])
+
+
+@HISTORIES
+def test_rot_in_a_download_is_not_accepted_and_is_repaired_each_time(tmp_path, library, history):
+    history(tmp_path / "room", library)
+    folder = tmp_path / "room/maps"
+    for _ in range(2):
+        rot(folder / "edition")
+        with pytest.raises(StoreError, match="edition changed although the size and date did not"):
+            accept(library, folder)
+        assert verify(library, folder) and contents(folder) == TWO.files | NOTES
+
+
+@HISTORIES
+def test_an_edit_of_a_download_is_left_alone_and_is_named_when_accepted(tmp_path, library, history):
+    history(tmp_path / "room", library)
+    edit((folder := tmp_path / "room/maps") / "edition")
+    edited = contents(folder)
+    if history is not completed:  # There, the acceptance is to be the first check that sees the file.
+        assert not verify(library, folder) and not verify(library, folder)
+    assert accept(library, folder) == ["edition"]
+    assert verify(library, folder) and contents(folder) == edited
