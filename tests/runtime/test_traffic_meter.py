@@ -4,11 +4,12 @@ import socket
 import sqlite3
 from collections import Counter
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
 from lanternfish import system
-from lanternfish.runtime import EventLoopDriver, Home, UdpSockets
+from lanternfish.runtime import EventLoopDriver, Home, UdpSockets, traffic_meter
 from lanternfish.runtime.traffic_meter import TrafficMeter
 
 DATAGRAM_BYTES = 1280
@@ -139,3 +140,32 @@ def test_a_datagram_that_is_longer_than_a_cell_counts_in_full(metered):
     while not udp.received:
         udp.receive(descriptor)
     assert meter.bytes_received == meter.bytes_sent
+
+
+@pytest.mark.parametrize("datagrams", [10, 100])
+def test_commands_that_are_killed_within_seconds_do_not_renew_the_limit(metered, datagrams):
+    for _ in range(100 // datagrams):
+        meter, udp, turn, _ = metered(100)
+        assert not meter.spent
+        udp.received_bytes = datagrams * DATAGRAM_BYTES
+        turn(1)
+    assert metered(100)[0].spent
+
+
+def test_commands_that_run_at_once_soon_hear_of_each_other(metered):
+    commands = [metered(100) for _ in range(4)]
+    for second in range(1, 10):
+        for meter, udp, turn, _ in commands:
+            udp.received_bytes += 0 if meter.spent else 5 * DATAGRAM_BYTES
+            turn(second)
+    assert sum(udp.received_bytes for _, udp, *_ in commands) <= (100 + 2 * 4 * 5) * DATAGRAM_BYTES
+
+
+def test_a_count_that_cannot_be_saved_is_not_tried_at_every_check(metered, monkeypatch):
+    _, udp, turn, _ = metered(100)
+    monkeypatch.setattr(system, "open_sqlite_database", Mock(side_effect=OSError))
+    monkeypatch.setattr(traffic_meter.log, "warning", warning := Mock())
+    udp.received_bytes = 50 * DATAGRAM_BYTES
+    for second in range(1, 10):
+        turn(second)
+    assert warning.call_count == 1

@@ -23,6 +23,9 @@ log = logging.getLogger(__name__)
 QUOTA_CHECK_INTERVAL_S = 0.5
 # The traffic count is saved this often, so a crash loses at most this many seconds of it.
 TRAFFIC_COUNT_SAVE_INTERVAL_S = 10
+# It is saved sooner once the unsaved bytes are this fraction of what is left of the limit. Otherwise commands
+# that are killed, or that run at once, could each use all that is left.
+MAX_UNSAVED_FRACTION = 0.01
 SAVED_TRAFFIC_KEY = "traffic"
 _MONTH_SIZE = 4
 
@@ -60,7 +63,7 @@ class TrafficMeter:
             _read(self._path, self._month) or 0, copied
         )
         self._counted = 0  # The bytes of this process that are already included in `_recorded`.
-        self._saving = False
+        self._saving = self._has_save_failed = False
         self._save_at = now + TRAFFIC_COUNT_SAVE_INTERVAL_S
         self.spent = limit is not None and self.bytes_used_this_month >= limit
         self._timer = driver.host.timer(self._check, now + QUOTA_CHECK_INTERVAL_S)
@@ -110,11 +113,16 @@ class TrafficMeter:
             if (month := self._month_at(now)) != self._month:
                 self._counted += self._uncounted()
                 self._month, self._recorded, self._save_at = month, 0, now
-            if now >= self._save_at:
+            if now >= self._save_at or self._has_much_unsaved():
                 self._save(now)
         if (spent := self.limit is not None and self.bytes_used_this_month >= self.limit) != self.spent:
             self.spent = spent
             self._on_change(now)
+
+    def _has_much_unsaved(self) -> bool:
+        if self.limit is None or self.spent or self._has_save_failed:
+            return False
+        return self._uncounted() > MAX_UNSAVED_FRACTION * (self.limit - self.bytes_used_this_month)
 
     def _save(self, now: float) -> None:
         def add_and_read() -> tuple[bool, int | None]:
@@ -123,7 +131,7 @@ class TrafficMeter:
 
         def saved(outcome: tuple[bool, int | None], now: float) -> None:
             added, total = outcome
-            self._saving = False
+            self._saving, self._has_save_failed = False, not added
             if not added:
                 self._counted -= size
                 self._recorded -= size
