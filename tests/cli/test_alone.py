@@ -9,6 +9,8 @@ import sys
 
 import pytest
 
+from lanternfish.archive.pointer import CatalogueUri
+from lanternfish.manifest import ShareUri
 from lanternfish.runtime import SavedState
 from tests.store.rig import put
 
@@ -173,3 +175,29 @@ def test_a_stopped_download_exits_with_zero_only_once_it_has_said_saved(reader, 
     done = reader.run("get", link, "--to", reader.folder, "--json", STOP_AT=event)
     assert done.returncode == status, done.stderr
     assert ("Stopped before" in done.stderr) == bool(status)
+
+
+@pytest.mark.parametrize("has_daemon", [False, True])
+def test_ctrl_c_before_the_goal_gives_130_except_for_a_download(reader, has_daemon):
+    if has_daemon:
+        reader.daemon()
+    # A shell starts background jobs with SIGINT ignored.
+    heeding = "import signal; signal.signal(signal.SIGINT, signal.default_int_handler)"
+    reader.command = [sys.executable, "-c", f"{heeding}; from lanternfish import cli; cli.main()"]
+    absent = (ShareUri(number.to_bytes(32), 100) for number in range(10))
+    commands = [
+        (["get", next(absent), "--to", reader.folder / "out"], signal.SIGINT, 1),
+        (["files", next(absent)], signal.SIGINT, 130),
+        (["files", next(absent)], signal.SIGTERM, 1),
+        (["ping", next(absent)], signal.SIGINT, 130),
+        (["ping", next(absent)], signal.SIGTERM, 1),
+        (
+            ["catalogue", "mirror", CatalogueUri(bytes(32)), "--to", reader.folder / "mirror"],
+            signal.SIGINT,
+            130,
+        ),
+    ]
+    for running, number, status in [(reader.start(*argv), *rest) for argv, *rest in commands]:
+        running.wait_for("waiting")
+        running.process.send_signal(number)
+        assert running.process.wait(60) == status, running.process.args[3:]

@@ -29,6 +29,7 @@ from lanternfish.cli import (
 from lanternfish.cli.options import expand_wildcards
 from lanternfish.cli.output import replace_control_characters
 from lanternfish.runtime import Refused, describe_os_error
+from lanternfish.runtime.errors import Interrupted
 
 EXIT_FAILED = 1
 EXIT_USAGE = 2
@@ -87,7 +88,7 @@ def main() -> NoReturn:
     except click.Abort:
         _fail("Interrupted.", EXIT_INTERRUPTED)
     except Refused as refusal:
-        _fail(_sentence(str(refusal)), EXIT_FAILED)
+        _fail(_sentence(str(refusal)), EXIT_INTERRUPTED if isinstance(refusal, Interrupted) else EXIT_FAILED)
     except OSError as error:
         _fail(_sentence(describe_os_error(error)), EXIT_FAILED)
 

@@ -29,6 +29,7 @@ from lanternfish.cli.output import (
     print_result,
     replace_control_characters,
 )
+from lanternfish.cli.process import error_for_early_stop
 from lanternfish.cli.work import (
     connect_to_running_daemon,
     perform_transfers,
@@ -413,7 +414,9 @@ def fetch_newest_editions(
         for event in outdated:
             print_event(event, 0)
     if not done:
-        raise Refused("The command was stopped before the catalogues were brought up to date. Run it again.")
+        raise error_for_early_stop(
+            "The command was stopped before the catalogues were brought up to date. Run it again."
+        )
 
 
 def _subscriptions(common: CommonOptions) -> "SubscriptionTable":

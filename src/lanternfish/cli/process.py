@@ -7,6 +7,8 @@ import signal
 from collections.abc import Callable
 from typing import Any
 
+import click
+
 from lanternfish import system
 from lanternfish.cli.background_log import logging_in_background
 from lanternfish.cli.full_disk import note_that_node_has_started
@@ -16,6 +18,7 @@ from lanternfish.directory import Network
 from lanternfish.host import Event, Node, no_op_callback
 from lanternfish.runtime import ControlServer, EventLoopDriver, Refused, UdpSockets
 from lanternfish.runtime.control_socket import RequestHandler
+from lanternfish.runtime.errors import Interrupted
 from lanternfish.runtime.network_file import reaches_by_ipv4, remember_network, require_network
 from lanternfish.wire import Address
 
@@ -24,6 +27,18 @@ log = logging.getLogger(__name__)
 # Seconds to keep running before exit, so that the cells that close circuits are sent. If they are lost,
 # relays expire the circuits anyway.
 SHUTDOWN_DELAY_S = 0.05
+_LAST_SIGNAL = "lanternfish.last_signal"
+
+
+def note_signal(number: int) -> None:
+    if context := click.get_current_context(silent=True):
+        context.meta[_LAST_SIGNAL] = number
+
+
+def error_for_early_stop(message: str) -> Refused:
+    """Returns the error with which a command ends if it was stopped before it had done what was asked."""
+    is_ctrl_c = click.get_current_context().meta.get(_LAST_SIGNAL) == signal.SIGINT
+    return Interrupted(message) if is_ctrl_c else Refused(message)
 
 
 class NodeProcess(contextlib.ExitStack):
@@ -87,6 +102,10 @@ class NodeProcess(contextlib.ExitStack):
             first, self.signalled = not self.signalled, True
             (on_signal if first and on_signal else self.driver.stop)(now)
 
+        def handle_signal(number: int, _: object) -> None:
+            note_signal(number)
+            self.driver.call_soon_threadsafe(interrupt)
+
         def respond(method: str, params: dict[str, Any]) -> Any:
             if method == "status":
                 return self.driver.call_and_wait(lambda now: self.status(node, now))
@@ -101,11 +120,7 @@ class NodeProcess(contextlib.ExitStack):
 
         self._common.home.write_format_version()
         for number in system.STOP_SIGNALS:
-            self.callback(
-                signal.signal,
-                number,
-                signal.signal(number, lambda *_: self.driver.call_soon_threadsafe(interrupt)),
-            )
+            self.callback(signal.signal, number, signal.signal(number, handle_signal))
         name = self._command if answer else f"{self._command}-{os.urandom(4).hex()}"
         self.callback(ControlServer(self._common.home, name, respond).close)
         self.host.run(

@@ -20,6 +20,7 @@ from lanternfish.cli.options import (
     rules,
 )
 from lanternfish.cli.output import EventPrinter, print_event_json, print_json, print_notice, print_result
+from lanternfish.cli.process import error_for_early_stop
 from lanternfish.cli.work import (
     EventHandler,
     connect_to_running_daemon,
@@ -174,7 +175,7 @@ def files(common: CommonOptions, link: "ShareUri", limits: "Limits") -> None:
             )
 
     if not run_one_shot_request(common, "files", ListFiles(str(link)), limits, show):
-        raise Refused("Stopped before the list of files arrived. Run the same command again.")
+        raise error_for_early_stop("Stopped before the list of files arrived. Run the same command again.")
 
 
 @click.command()
@@ -186,10 +187,18 @@ def ping(common: CommonOptions, link: "ShareUri", interval: float) -> None:
     from lanternfish.client.client import Limits
     from lanternfish.client.tasks import one_shots
 
+    print_event, has_answered = print_event_json if common.json else EventPrinter(), False
+
+    def show(event: Event, now: float) -> None:
+        nonlocal has_answered
+        has_answered |= event["event"] == "pong"
+        print_event(event, now)
+
     # Always ping from this process. In the daemon, the probes would queue behind its transfers, which would
     # distort the measurement.
-    show = print_event_json if common.json else EventPrinter()
     run_on_in_process_node(common, "ping", Limits(), show, one_shot=partial(one_shots.ping, link, interval))
+    if not has_answered:
+        raise error_for_early_stop("Stopped before any seeder answered.")
 
 
 def _only_download_in(folder: Path) -> str | None:

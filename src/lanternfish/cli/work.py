@@ -16,7 +16,7 @@ from click.core import ParameterSource
 from lanternfish.cli import full_disk
 from lanternfish.cli.options import CommonOptions
 from lanternfish.cli.output import print_notice
-from lanternfish.cli.process import NodeProcess
+from lanternfish.cli.process import NodeProcess, error_for_early_stop, note_signal
 from lanternfish.daemon.remote import DaemonClient
 from lanternfish.host import Event as Report
 from lanternfish.host import no_op_callback
@@ -108,12 +108,14 @@ def perform_transfers(
     """
     from lanternfish.library.requests import SharePathsRequest, ShareRequest
 
+    # Scripts have been promised the status 1 for a `get` that is interrupted.
+    stopped = Refused if command == "get" else error_for_early_stop
     if (daemon := connect_to_running_daemon(common)) is None:
         # An exclusion that cannot be recorded is refused. Its owner might take a wait for acceptance.
         excludes = any(map(_keeps_something_back, requests))
         run = run_on_in_process_node if excludes else full_disk.waits_for_room(run_on_in_process_node)
         if not run(common, command, limits, show, requests=requests):
-            raise Refused("Stopped before the end. Run the same command again to resume.")
+            raise stopped("Stopped before the end. Run the same command again to resume.")
         return
     shares = [request for request in requests if isinstance(request, ShareRequest)]
     added = (
@@ -125,7 +127,7 @@ def perform_transfers(
     for id in [] if common.json else ids:
         print_notice(f"Lanternfish does this in the background. To end it, run: lanternfish remove {id}")
     if not _show_all(itertools.chain.from_iterable(map(daemon.stream_transfer_events, ids, rounds)), show):
-        raise Refused("Stopped waiting, while the daemon carries on. Run the same command again to resume.")
+        raise stopped("Stopped waiting, while the daemon carries on. Run the same command again to resume.")
 
 
 def _keeps_something_back(request: "TransferRequest") -> bool:
@@ -232,11 +234,15 @@ def run_on_in_process_node(
 def _show_all(events: "Iterable[Event]", show: EventHandler) -> bool:
     from lanternfish.client.events import event_to_json
 
-    before = signal.signal(signal.SIGTERM, signal.default_int_handler)
+    def terminate(number: int, _: object) -> None:
+        raise KeyboardInterrupt(number)
+
+    before = signal.signal(signal.SIGTERM, terminate)
     try:
         for event in events:
             show(event_to_json(event), monotonic())
-    except KeyboardInterrupt:
+    except KeyboardInterrupt as stop:
+        note_signal(stop.args[0] if stop.args else signal.SIGINT)
         return False
     finally:
         signal.signal(signal.SIGTERM, before)

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any
 
 from lanternfish.runtime import Home, Refused, call_api_method
 from lanternfish.runtime.control_socket import call_streaming_api_method, daemon_socket_path
+from lanternfish.runtime.errors import Interrupted
 from lanternfish.runtime.home import HOME_FORMAT_VERSION
 
 if TYPE_CHECKING:
@@ -84,7 +85,7 @@ class DaemonClient:
         try:
             return call_api_method(self._path, method, params, ANSWER_TIMEOUT_S)
         except KeyboardInterrupt:
-            raise Refused(f"Stopped waiting, while the daemon carries on, {unknown}") from None
+            raise Interrupted(f"Stopped waiting, while the daemon carries on, {unknown}") from None
         except (*NO_DAEMON_ERRORS, TimeoutError):
             raise Refused(f"The daemon stopped before it answered, {unknown}") from None
 

@@ -12,6 +12,10 @@ class Refused(Exception):
     """
 
 
+class Interrupted(Refused):
+    """The user pressed Ctrl-C before a command had done what was asked. The message says how to go on."""
+
+
 def describe_unexpected_error(error: Exception) -> str:
     """Returns the user's message for an unexpected exception, which fails only the task that raised it."""
     return f"something unexpected went wrong ({type(error).__name__}: {str(error)[:200]}); please report it"
