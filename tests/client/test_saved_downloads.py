@@ -188,3 +188,19 @@ def test_a_mirror_fetches_again_what_has_been_deleted(world, owner, voices, read
         shutil.rmtree(copy.parent / deleted)
         world.sim.run(90)
     assert contents(copy) == VOICES
+
+
+@pytest.mark.parametrize("is_update", [False, True])
+def test_a_request_with_one_mistyped_pattern_fetches_nothing(owner, voices, reader, get, folder, is_update):
+    if is_update:
+        reader.do("get", **get)
+    before = contents(folder)
+    later = later_edition(owner, voices, get) | ({"replace": "voices"} if is_update else {})
+    with pytest.raises(Refused, match="typo"):
+        reader.do("get", only=["more", "typo"], **later)
+    for _ in range(2):
+        reader.sim.run(150)
+        assert contents(folder) == before
+        reader.start()
+    reader.do("get", only=["more"], **later)
+    assert contents(folder) == before | {"more": b"added later"}
