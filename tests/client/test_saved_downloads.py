@@ -204,3 +204,19 @@ def test_a_request_with_one_mistyped_pattern_fetches_nothing(owner, voices, read
         reader.start()
     reader.do("get", only=["more"], **later)
     assert contents(folder) == before | {"more": b"added later"}
+
+
+def test_a_file_that_a_repair_has_set_aside_counts_against_a_mirrors_disk(owner, reader):
+    film = put(owner.folder / "film", {"reel": bytes(range(256)) * 4000})
+    catalogue, mirror = (
+        owner.do("publish", paths=[str(film)], title="Films")["link"],
+        reader.folder / "mirror",
+    )
+    id = reader.do("mirror", link=catalogue, to=str(mirror), disk=1_500_000)["id"]
+    reader.kill()
+    rot(next(mirror.glob("*/film/reel")))
+    reader.start()
+    reader.sim.run_until(lambda: any(event["event"] == "released" for event in reader.events), 3600, step=1)
+    reader.sim.run(3 * reader.client.user_node.directory_client.periods.demand)
+    assert 1_000_000 < sum(map(len, contents(mirror).values())) <= 1_500_000
+    assert ".lanternfish/replaced" in reader.call("summary", id=id)["notice"]

@@ -17,6 +17,7 @@ the folder, to DIR/ID.withdrawn/.lanternfish/apart. Every function here blocks.
 
 import contextlib
 import hashlib
+import re
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
@@ -44,8 +45,10 @@ from lanternfish.store.removal import (
     remove_if_empty,
 )
 from lanternfish.store.saved import DownloadRecord, download_records_in_folder
+from lanternfish.store.source import REPLACED_FILES_FOLDER
 
 PENDING_DELETION_SUFFIX = ".withdrawn"
+_COPY_NAME = re.compile(rf"[0-9a-f]{{12}}({re.escape(PENDING_DELETION_SUFFIX)})?")
 _MARKS = ".mirror"
 _KEEP = ".keep"
 _LEAVING = ".leaving"
@@ -173,6 +176,21 @@ class MirrorFolder:
                 )
         self._quota.reset_to_measured_sizes({uri: copy.size for uri, copy in found.items()})
         return found
+
+    def measure_replaced_files(self) -> int:
+        """Returns the bytes of the damaged files that repairs have set aside. Only a user may delete those.
+
+        They outlast their copy, so they count unless the copy is only another mirror's.
+        """
+        disk, marks, size = self._disk, self._marks_by_place(), 0
+        for name in disk.list_folder(self._folder) if disk.stat(self._folder) else []:
+            marked = marks.get(name.removesuffix(PENDING_DELETION_SUFFIX))
+            if _COPY_NAME.fullmatch(name) and (
+                not marked or any(one.name.startswith(self.name) for one in marked)
+            ):
+                entries = walk_folder_tree(disk, self._folder / name / STAGING_FOLDER / REPLACED_FILES_FOLDER)
+                size += sum(entry.size for _, entry in entries if entry.kind is EntryKind.FILE)
+        return size
 
     def _has_data(self, place: Path, staging: Path) -> bool:
         """Whether a copy is recorded as saved, or has a file anywhere but among its records."""

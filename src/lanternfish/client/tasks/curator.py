@@ -36,6 +36,7 @@ from lanternfish.host import no_op_callback
 from lanternfish.manifest import ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.rendezvous.messages import TopicTally
+from lanternfish.runtime.units import format_size
 from lanternfish.store import StoreError
 from lanternfish.swarm.download import disk_job_queue_name
 
@@ -86,6 +87,7 @@ class MirrorCurator:
         self._period = user.directory_client.periods.demand
         self._disk = disk
         self._reserved = 0
+        self._replaced = 0  # The bytes of damaged files that repairs have set aside.
         self._policy: MirrorPolicy[ShareUri] = MirrorPolicy(disk, user.host.random)
         self._offered: dict[ShareUri, int] = {}
         self._held: dict[ShareUri, MirroredCopy] = {}
@@ -99,11 +101,14 @@ class MirrorCurator:
         `reserved` is the size in bytes of the edition itself, which counts against the disk limit.
         """
         self._reserved = reserved
-        self._policy.disk = max(0, self._disk - reserved)
+        self._update_room()
         self._offered = {
             uri: estimate_disk_usage_bytes(uri, item.files, item.bytes) for uri, item in items.items()
         }
         self._update_keeper()
+
+    def _update_room(self) -> None:
+        self._policy.disk = max(0, self._disk - self._reserved - self._replaced)
 
     async def run(self) -> None:
         while True:
@@ -116,12 +121,16 @@ class MirrorCurator:
     async def _run_period(self) -> bool:
         """Makes one period's choice of copies. Returns False if the disk or the ring could not be read."""
         try:
+            self._replaced = await self._host.await_blocking_job(
+                MIRROR_JOB_QUEUE, self._copies.measure_replaced_files
+            )
             found = await self._host.await_blocking_job(
                 MIRROR_JOB_QUEUE, partial(self._copies.list_copies, self._offered)
             )
         except (OSError, StoreError) as error:
             self._report(WaitingEvent("disk", user_message_for_error(error), CURATOR_RETRY_S, self._link))
             return False
+        self._update_room()
         # A download that has started but has stored nothing yet keeps its reserved space for one more period.
         begun = [uri for uri in self._to_fetch if uri in self._keeper.started and uri in self._offered]
         self._held = {uri: MirroredCopy(self._offered[uri], whole=False, ours=True) for uri in begun} | found
@@ -229,10 +238,15 @@ class MirrorCurator:
         used, unlisted = sum(sizes.values()), sum(uri not in self._offered for uri in sizes)
         message = (
             f"Keeping {len(sizes) - unlisted} of {len(self._offered)} collections,"
-            f" in {(used + self._reserved) / self._disk:.0%} of the disk allowed."
+            f" in {(used + self._reserved + self._replaced) / self._disk:.0%} of the disk allowed."
         )
         if unlisted:
             message += (
                 f" That includes the space used by {unlisted} more, which the catalogue no longer lists."
+            )
+        if self._replaced:
+            message += (
+                f" Damaged files that have been repaired take {format_size(self._replaced)} of that. To get"
+                " the room back, delete each `.lanternfish/replaced` in the mirror's folder."
             )
         self._report(MirrorHoldingsReport(self._link, len(sizes), used, message))

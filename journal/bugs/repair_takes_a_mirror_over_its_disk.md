@@ -1,0 +1,15 @@
+# One rotten bit took a mirror over its disk limit for good
+
+**Found by.** An independent tester of the clients.
+
+**How it showed.** A mirror with `--disk 10MB` repaired an 8 MB file. It then used 16 MB, and reported 81% of the disk allowed.
+
+**Cause.** A repair keeps the damaged file in `.lanternfish/replaced`, and the mirror measured its copies only by their manifests.
+
+**Fix.** In each period, the mirror measures those files, takes them off its limit, and says how to get the room back. It is over
+its limit from the repair until its next choice, and for as long as nobody else has the copies that it would give up.
+
+**Test.** `test_a_file_that_a_repair_has_set_aside_counts_against_a_mirrors_disk`.
+
+**Cost.** Until somebody deletes the damaged files, the mirror holds fewer collections. It does not delete them itself, since it
+cannot prove that the damage was not an edit.
