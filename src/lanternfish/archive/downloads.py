@@ -7,6 +7,7 @@ function here blocks.
 
 import contextlib
 import unicodedata
+from functools import partial
 from pathlib import Path
 
 from lanternfish.manifest import MAX_MANIFEST_BYTES, Manifest, shown
@@ -138,8 +139,10 @@ def refuse_path_overlapping_download(path: Path) -> None:
                     f"this path looks like the download {collection.manifest.name}, renamed; to check that"
                     " download against its link, give it its original name again"
                 )
-    for parts, entry in walk_folder_tree(LOCAL_DISK, path, STAGING_FOLDER):
-        if entry.kind is EntryKind.FOLDER:
+    # A folder that cannot be read, such as `lost+found`, adds nothing to a baseline.
+    is_readable = partial(LOCAL_DISK.permits, writing=False)
+    for parts, entry in walk_folder_tree(LOCAL_DISK, path, STAGING_FOLDER, is_readable):
+        if entry.kind is EntryKind.FOLDER and is_readable(path.joinpath(*parts)):
             _refuse_if_contains_downloads(path.joinpath(*parts))
 
 

@@ -422,17 +422,31 @@ def check_fixity(collection: LocalCollection) -> FixityResult:
     if (top := LOCAL_DISK.stat(collection.path)) and top.kind is EntryKind.OTHER:
         collection = replace(collection, path=LOCAL_DISK.resolve(collection.path))
     manifest = collection.manifest
+    folders = {
+        tuple(map(file_name_collision_key, one)) for one in {file.path[:-1] for file in manifest.files}
+    }
+
+    def enters(folder: Path) -> bool:
+        """A folder that cannot be read is an error only if the collection has files in it."""
+        if LOCAL_DISK.permits(folder, writing=False):
+            return True
+        key = tuple(
+            map(file_name_collision_key, to_manifest_names(folder.relative_to(collection.path).parts))
+        )
+        return any(one[: len(key)] == key for one in folders)
+
     # Lanternfish never shares a folder named `.lanternfish`, but a manifest made by another program might
     # contain one.
     entries = walk_folder_tree(
         LOCAL_DISK,
         collection.path,
         None if any(STAGING_FOLDER in f.path for f in manifest.files) else STAGING_FOLDER,
+        enters,
     )
     found = {
         to_manifest_names(parts) or (manifest.name,): entry
         for parts, entry in entries
-        if entry.kind is not EntryKind.FOLDER
+        if entry.kind is not EntryKind.FOLDER or not enters(collection.path.joinpath(*parts))
     }
     spellings = {
         tuple(map(file_name_collision_key, parts)): parts

@@ -112,7 +112,7 @@ def to_manifest_names(parts: Iterable[str]) -> tuple[str, ...]:
 
 
 def walk_folder_tree(
-    disk: Disk, root: Path, skip: str | None = None
+    disk: Disk, root: Path, skip: str | None = None, enters: Callable[[Path], bool] = lambda folder: True
 ) -> Iterator[tuple[tuple[str, ...], FileStat]]:
     """Yields the root and every entry below it, each folder before its contents."""
     waiting: list[tuple[tuple[str, ...], Path]] = [((), root)]
@@ -120,7 +120,7 @@ def walk_folder_tree(
         parts, path = waiting.pop()
         if entry := disk.stat(path):
             yield parts, entry
-            if entry.kind is EntryKind.FOLDER:
+            if entry.kind is EntryKind.FOLDER and enters(path):
                 waiting += [((*parts, n), path / n) for n in reversed(disk.list_folder(path)) if n != skip]
 
 

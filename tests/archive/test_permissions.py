@@ -1,0 +1,56 @@
+"""Checks and repairs by an account that permissions apply to. Other tests may run as root."""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.archive.test_every_disk_operation import ONE
+from tests.store.rig import linux_only, put
+
+pytestmark = linux_only
+
+# Shares `maps`, runs the statement in its argument, and prints whether `verify` then passes.
+PROGRAM = """
+import os, sys
+from pathlib import Path
+from lanternfish.library.library import Library
+from lanternfish.runtime import Home
+from tests.archive.test_every_disk_operation import verify
+from tests.library.rig import share
+from tests.store.rig import rot
+
+maps, library = Path(sys.argv[1], "holdings/maps"), Library(Home(Path(sys.argv[1], "home")))
+share(library, maps)
+exec(sys.argv[2])
+try:
+    print(verify(library, maps))
+except PermissionError:
+    print("denied")
+"""
+
+
+@pytest.mark.parametrize(
+    ("change", "outcome"),
+    [
+        ("(maps / 'lost+found').mkdir(0)", "True"),
+        ("(maps / 'b').chmod(0)", "denied"),
+        ("rot(maps / 'kept'); maps.parent.chmod(0o555)", "True"),
+    ],
+)
+def test_only_the_permissions_of_the_collection_itself_stop_a_check(tmp_path, change, outcome):
+    maps = put(tmp_path / "holdings/maps", ONE.files)
+    command = [sys.executable, "-c", PROGRAM, tmp_path, change]
+    if os.getuid() == 0:
+        drop = ["setpriv", "--bounding-set", "-dac_override,-dac_read_search"]
+        if not shutil.which("setpriv") or subprocess.run([*drop, "true"]).returncode:
+            pytest.skip("root's privileges cannot be dropped here")
+        command = [*drop, *command]
+    top = Path(__file__).parents[2]
+    said = subprocess.check_output(
+        command, cwd=top, env=os.environ | {"PYTHONPATH": str(top / "src")}, text=True
+    )
+    assert said.strip() == outcome and (maps / "kept").read_bytes() == ONE.files["kept"]
