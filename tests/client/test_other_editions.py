@@ -345,3 +345,18 @@ def test_a_restarted_mirror_says_mirrored_although_the_ring_has_no_pointer(owner
         patch.setattr(DescriptorLookup, "_accept_descriptor", lambda *_: True)
         reader.start()
         assert reader.follow(id)[-1]["event"] == "mirrored"
+
+
+def test_an_update_that_is_waiting_does_not_undo_an_unsubscription(owner, reader, voices):
+    link = owner.do("publish", paths=[voices], title="Voices")["link"]
+    reader.stream("update_catalogues", links=[link])
+    owner.sim.run(2)
+    owner.do("publish", paths=[voices], title="More voices")
+    owner.kill()
+    update = reader.run(reader.api.open_stream("update_catalogues", {"links": [link]}))
+    reader.sim.run(20)
+    reader.call("unsubscribe", link=link)
+    owner.start()
+    reader.sim.run(600)
+    assert reader.call("catalogues") == []
+    assert "unsubscribed" in reader.run(update.wait_for_events())[-1]["error"]

@@ -74,10 +74,19 @@ class SubscriptionTable:
             return Subscription(uri, newest, followed.version, catalogue, followed.news)
         return Subscription(uri, newest, None, None)
 
-    def store_if_newer(self, pointer: SignedEditionPointer, catalogue: Catalogue | None = None) -> None:
-        """Stores a pointer, and its edition if given, unless newer ones are stored already."""
+    def store_if_newer(
+        self, pointer: SignedEditionPointer, catalogue: Catalogue | None = None, *, subscribes: bool = True
+    ) -> None:
+        """Stores a pointer, and its edition if given, unless newer ones are stored already.
+
+        Without `subscribes`, nothing is stored for a catalogue that is not followed.
+        """
         with self._database.transaction() as draft:
-            self.store_if_newer_in_transaction(draft, pointer, catalogue)
+            if subscribes or str(CatalogueUri(pointer.key)) in draft.catalogues:
+                self.store_if_newer_in_transaction(draft, pointer, catalogue)
+
+    def is_followed(self, uri: CatalogueUri) -> bool:
+        return str(uri) in self._database.read_snapshot().catalogues
 
     def store_if_newer_in_transaction(
         self, draft: LibrarySnapshot, pointer: SignedEditionPointer, catalogue: Catalogue | None

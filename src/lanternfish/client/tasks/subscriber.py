@@ -83,12 +83,16 @@ class CatalogueSubscriber:
         self._public = public
         self._first_pointer_at = math.inf
         self._has_asked_ring = False
+        # An update must not bring back a catalogue from which the user has unsubscribed since it began.
+        self._was_followed = self.is_unsubscribed = False
         self._storage_error: str | None = None
         self._requested: SignedEditionPointer | None = None
         self._seeded: SignedEditionPointer | None = None
 
     def has_finished_updating(self, now: float) -> bool:
         """Returns whether the ring has had time to answer, and no newer edition remains to be downloaded."""
+        if self.is_unsubscribed:
+            return True
         if (
             not self.newest_on_ring
             or not self.subscription
@@ -108,6 +112,8 @@ class CatalogueSubscriber:
 
     @property
     def wait_reason(self) -> str:
+        if self.is_unsubscribed:
+            return "you have unsubscribed from it meanwhile"
         if self._storage_error:
             return self._storage_error
         if self.newest_on_ring:
@@ -248,7 +254,11 @@ class CatalogueSubscriber:
             with WHOLE_EDITIONS_LOCK:
                 catalogue = None if document is None else Catalogue.decode(document)
                 if pointer:
-                    self._subscriptions.store_if_newer(pointer, catalogue)
+                    self._subscriptions.store_if_newer(pointer, catalogue, subscribes=not self._was_followed)
+                if not self._seed:
+                    is_followed = self._subscriptions.is_followed(self.uri)
+                    self.is_unsubscribed = self._was_followed and not is_followed
+                    self._was_followed |= is_followed
                 self.edition_bytes = len(document) if document else self.edition_bytes
                 return self._cut_down(self._subscriptions.get(self.uri, self.subscription))
 

@@ -1,0 +1,15 @@
+# A `catalogue update` that was waiting undid an unsubscription
+
+**Found by.** An independent tester of the clients.
+
+**How it showed.** `catalogue update` waited for a publisher that was away, and `catalogue unsubscribe` succeeded meanwhile. When
+the publisher returned, the catalogue was followed again.
+
+**Cause.** Storing a pointer or an edition also subscribes, and an unsubscription ended only the daemon's own updates.
+
+**Fix.** Once an update has seen that a catalogue is followed, it stores only while that is still so, which it checks in the same
+transaction. Otherwise it fails, and says why. A command whose daemon restarts begins its update afresh, and so subscribes again.
+
+**Test.** `test_an_update_that_is_waiting_does_not_undo_an_unsubscription`.
+
+**Cost.** None.
