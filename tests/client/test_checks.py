@@ -213,6 +213,22 @@ def test_a_catalogues_schedule_covers_the_collections_that_it_gains(world, owner
     assert owner.call("summary", id="Harbour")["fixity"]["every_s"] is None
 
 
+def test_a_schedule_for_a_path_outlasts_its_transfer(world, reader, get, folder):
+    reader.do("get", **get)
+    reader.call("verify", paths=[str(folder)], every=100, repair=False)
+    reader.call("remove", id="voices")
+    rot(folder / "tape")
+    world.sim.run(200)
+    assert any("did not pass" in warning for warning in reader.call("list")["warnings"])
+
+
+def test_a_schedule_for_a_transfer_ends_with_it(reader, get):
+    reader.do("get", **get)
+    reader.call("verify", id="voices", every=100)
+    reader.call("remove", id="voices")
+    assert not reader.client.choices.schedules
+
+
 def test_a_failed_check_of_a_path_that_is_not_shared_is_a_warning(world, owner):
     owner.call("verify", paths=[str(owner.folder / "typo")], every=100)
     world.sim.run(10)

@@ -238,7 +238,8 @@ class Library:
     def change_transfer(self, request: TransferChange, places: Collection[str] = ()) -> None:
         """Pauses, resumes, widens or removes a transfer.
 
-        Removing a transfer also cancels the scheduled fixity checks of the paths in `places`.
+        Removing a transfer also cancels the scheduled fixity checks of the paths in `places`, except for
+        regular checks that were requested by path.
         """
         known = self.database.choices.transfers.get(request.id)
         get = known.request if known and isinstance(request, ResumeTransfer) else None
@@ -557,7 +558,8 @@ class Library:
         draft.resume_data.pop(id, None)
         draft.drop_pending_rules(id)
         for place in places:
-            draft.schedules.pop(place, None)
+            if (schedule := draft.schedules.get(place)) and (schedule.transfer or not schedule.every):
+                del draft.schedules[place]
         # When the daemon's share is removed, forget its links so that sharing the path again does not revive
         # them. A program that uses the Python interface keeps its links when it stops sharing.
         if self.database.for_daemon and isinstance(transfer.request, ShareRequest):
