@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import sqlite3
+import unicodedata
 from pathlib import Path
 
 import pytest
@@ -136,6 +137,25 @@ def test_a_subfolders_exclusion_applies_to_its_parent_when_a_name_ends_in_a_dot(
     owner.do("share", path=str(owner.folder / "holdings"))
     owner.do("share", path=voices, exclude=[f"{voices}/Smith Jr./address"])
     assert "address" not in settle(owner)
+
+
+@pytest.mark.parametrize("form", ["NFC", "NFD"])
+@pytest.mark.parametrize(
+    ("pattern", "name", "other"),
+    [
+        ("M[üu]ller*", "MÜLLER.txt", "Miller.txt"),
+        ("patient-?.txt", "patient-Ö.txt", "patient-10.txt"),
+        ("Jos?-*", "José-2.txt", "Josef-2.txt"),
+        ("Stra?e", "Straße", "Strasse"),
+        ("???", "김민수", "김민수씨"),
+        ("[А-Я]-*", "Й-1", "J-1"),  # noqa: RUF001
+        ("[!A-Z]*.txt", "notes.txt", "Notes.txt"),
+    ],
+)
+def test_a_wildcard_matches_at_least_what_it_does_in_a_shell(pattern, name, other, form):
+    rules = FileSelectionRules(exclude=(pattern,))
+    assert rules.excludes(("files", unicodedata.normalize(form, name), "scan.tif"))
+    assert not rules.excludes((other,))
 
 
 @pytest.mark.parametrize("pattern", ["**/*.csv", "**/a/**/b.csv"])

@@ -1,12 +1,14 @@
 """Chooses which of a folder's files are included when it is shared. Every function here blocks."""
 
 import re
-from collections.abc import Iterable, Sequence
+import unicodedata
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from fnmatch import translate
-from functools import lru_cache
+from functools import lru_cache, partial
 from itertools import product
 from pathlib import Path
+from typing import NamedTuple
 
 from lanternfish.manifest import shown
 from lanternfish.manifest.names import file_name_collision_key, invalid_name_reason
@@ -67,14 +69,14 @@ class FileSelectionRules:
     def excludes(self, parts: PathComponents) -> bool:
         """Whether an exclusion pattern matches the path, one of its ancestors or one of its components.
 
-        Case is ignored.
+        Case is ignored, and so is whether an accent is stored as a character of its own.
         """
         if not self.exclude:
             return False
-        paths = [file_name_collision_key("/".join(parts[: depth + 1])) for depth in range(len(parts))]
-        for_paths, for_names = _compiled(self.exclude)
-        return any(map(for_paths.match, paths)) or any(
-            map(for_names.match, map(file_name_collision_key, parts))
+        paths = ["/".join(parts[: depth + 1]) for depth in range(len(parts))]
+        return any(
+            any(map(for_paths.match, map(spell, paths))) or any(map(for_names.match, map(spell, parts)))
+            for spell, for_paths, for_names in _matchers(self.exclude)
         )
 
     def omits_path(self, parts: PathComponents) -> bool:
@@ -86,21 +88,37 @@ KEEP_STORED_RULES = FileSelectionRules()
 INCLUDE_ALL_FILES_RULES = FileSelectionRules(hidden=True)
 
 
-@lru_cache(maxsize=4096)
-def _compiled(patterns: tuple[str, ...]) -> tuple[re.Pattern[str], re.Pattern[str]]:
-    """Compiles glob patterns into two regular expressions: one for whole paths, and one for single names."""
+class _Matcher(NamedTuple):
+    """Glob patterns as regular expressions, for whole paths and for single names in one spelling."""
 
+    spell: Callable[[str], str]
+    for_paths: re.Pattern[str]
+    for_names: re.Pattern[str]
+
+
+@lru_cache(maxsize=4096)
+def _matchers(patterns: tuple[str, ...]) -> list[_Matcher]:
+    """Compiles glob patterns for each spelling in which a name is to be tried.
+
+    The collision key turns `ü` and `ß` into two characters each, but `?` and `[...]` match only one. So
+    patterns with those are also tried on composed names, both ignoring case and, for `[!A-Z]`, heeding it.
+    """
+    matchers = [_compiled(patterns, file_name_collision_key)]
+    if counting := [one for one in patterns if "?" in one or "[" in one]:
+        composed = partial(unicodedata.normalize, "NFC")
+        matchers += [_compiled(counting, composed, re.IGNORECASE), _compiled(counting, composed)]
+    return matchers
+
+
+def _compiled(patterns: Sequence[str], spell: Callable[[str], str], flags: int = 0) -> _Matcher:
     def any_of(typed: Iterable[str]) -> re.Pattern[str]:
-        variants = (
-            one
-            for text in typed
-            for one in _variants(file_name_collision_key(text.removeprefix("./").strip("/")))
-        )
+        variants = (one for text in typed for one in _variants(spell(text.removeprefix("./").strip("/"))))
         # A pattern also matches literally, since a file's own name may contain brackets.
-        return re.compile("|".join(rf"{translate(one)}|{re.escape(one)}\Z" for one in variants) or "(?!)")
+        either = "|".join(rf"{translate(one)}|{re.escape(one)}\Z" for one in variants)
+        return re.compile(either or "(?!)", flags)
 
     unanchored = (one for one in patterns if one and not one.startswith(ROOT_ANCHORED_PATTERN_PREFIX))
-    return any_of(filter(None, patterns)), any_of(unanchored)
+    return _Matcher(spell, any_of(filter(None, patterns)), any_of(unanchored))
 
 
 def _variants(pattern: str) -> tuple[str, ...]:
