@@ -10,6 +10,7 @@ from lanternfish.runtime import Home, Refused
 from lanternfish.store import FileSelectionRules
 from tests.library import rig as sharing
 from tests.library.rig import as_an_early_version
+from tests.store.rig import put
 
 PRIVATE = [".env", ".git/config", "tapes/Thumbs.db", "tapes/~$notes.docx"]
 PUBLIC = ["notes.txt", "tapes/a.wav", "tapes/drafts/b.wav"]
@@ -86,3 +87,15 @@ def test_a_bag_is_shared_whole_or_not_at_all(folder):
     with pytest.raises(Refused, match=r"would not be valid without data/\.env"):
         offer(folder)
     assert bags.is_bag(offer(folder, hidden=True).shared_path.path)
+
+
+@pytest.mark.parametrize("payload", [{"tape": b"tape", ".lanternfish/0/saved": b"record"}, {}])
+def test_a_bag_is_refused_if_it_needs_a_folder_that_is_never_shared(tmp_path, payload):
+    import bagit
+
+    (folder := tmp_path / "accession").mkdir()
+    bagit.make_bag(str(put(folder, payload)))
+    (folder / "manifest-sha256.txt").touch()  # The library writes no list for an empty payload.
+    bags.validate_bag(folder)
+    with pytest.raises(Refused, match="would not be valid without"):
+        offer(folder, hidden=True)

@@ -66,6 +66,11 @@ def open_shared_path_validating_bag(
     if is_bag(shared_path.path) and not mark.exists():
         validate_bag(shared_path.path)
         require_complete_bag(shared_path.path, shared_path.left_out)
+        if not any(file.path[0] == "data" for file in shared_path.manifest.files):
+            raise StoreError(
+                f"{shown(path)} is a bag with no payload, and would not be valid without its empty `data`"
+                " folder, which cannot be shared; make a new bag with some files"
+            )
         with contextlib.suppress(OSError):
             mark.touch()
     return shared_path
@@ -73,7 +78,7 @@ def open_shared_path_validating_bag(
 
 def require_complete_bag(path: Path, selection: FileSelection) -> None:
     """Refuses to share a bag with files left out, since downloaders would receive an invalid bag."""
-    left_out = [*selection.hidden, *selection.excluded, *selection.unacceptable]
+    left_out = [*selection.hidden, *selection.excluded, *selection.staging, *selection.unacceptable]
     if not (left_out and is_bag(path)):
         return
     with _as_invalid_bag(path):

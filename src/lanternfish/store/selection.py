@@ -141,6 +141,8 @@ class FileSelection:
     files: dict[PathComponents, FileStat] = field(default_factory=dict)
     hidden: list[PathComponents] = field(default_factory=list)
     excluded: list[PathComponents] = field(default_factory=list)
+    # The folders in which downloads keep their records. These are never shared.
+    staging: list[PathComponents] = field(default_factory=list)
     # Entries that cannot be shared, each with the reason.
     unacceptable: dict[PathComponents, str] = field(default_factory=dict)
 
@@ -181,8 +183,8 @@ def select_files_to_share(disk: Disk, root: Path, rules: FileSelectionRules) -> 
             for listed in disk.list_folder(path):
                 inner = parts + to_manifest_names([listed])
                 if listed == STAGING_FOLDER:
-                    continue
-                if rules.excludes(inner):
+                    selection.staging.append(inner)
+                elif rules.excludes(inner):
                     selection.excluded.append(inner)
                 elif is_hidden_file(inner[-1:]) and not rules.hidden:
                     selection.hidden.append(inner)
