@@ -11,10 +11,11 @@ test that said otherwise. The two cases cannot be told apart.
 **Fix.** A file that has been replaced by another gets its own hashes again. `share` and `catalogue publish` ask about
 it in any home, even with `--all-new-files`, and `verify --accept` still refuses it until it is touched.
 
-A file that is overwritten in place, as `cp -p` does, has a new change time. The daemon, and a command at a terminal, then
-read it, and ask the same question if its content differs. A confirmed file gets new hashes.
+A file that is overwritten in place, as `cp -p` does, has a new change time. The request then
+reads it, and asks the same question if its content differs. At first only the daemon and a command at a terminal did so. Now
+`catalogue publish` and the Python interface always do, and so does any `share` in a home that has excluded something. A confirmed file gets new hashes.
 
-Open: a command with neither a daemon nor a terminal, or with `--json`, still warns and keeps the old link. Rot followed by
+Open: in other homes, a `share` with neither a daemon nor a terminal, or with `--json`, still warns and keeps the old link. Rot followed by
 `chmod` leaves exactly the same file, and a service that starts again after that must go on serving its intact files
 (`test_rot_does_not_pass_for_an_edit_when_the_cache_has_been_deleted`). No rule can satisfy both without somebody to ask.
 One case of `test_a_command_without_a_daemon_asks_about_an_overwritten_file` is the expected failure.
@@ -26,11 +27,11 @@ there such a write leaves exactly what rot does, and no fix is possible.
 `test_an_overwritten_file_is_asked_about_on_a_disk_without_change_times` imitates that, and is an expected failure.
 
 **Test.** `test_a_file_replaced_by_one_of_its_size_and_date_makes_a_new_link` in `tests/library/test_links.py` is
-restored, and `tests/client/test_confirming.py` has the question.
+restored, and `tests/client/test_confirming.py` and `tests/cli/test_editions_and_programs.py` have the question.
 
 **Cost.** After a bad copy to another disk, `share` stops with the question, where it used to warn and serve the old
 link. After a change of owner or permissions, the next request reads the affected files twice, and stops with the question
-if one has rotted. The daemon serves the old link meanwhile. On Windows, the first request after an upgrade reads every file
+if one has rotted. The daemon serves the old link meanwhile, but a service without one stops until the file is repaired. On Windows, the first request after an upgrade reads every file
 twice likewise, and each later one opens every file to ask for its change time.
 
 **Failed attempts.** The first version also asked about two files that had swapped names, which stopped
@@ -40,3 +41,14 @@ We also made every command refuse, with or without a terminal. The yardstick's r
 the date, and may be killed and started again. Given files treated in that way, `share --json` exited with status 1, which
 the yardstick counts as a violation, and two tests of rot in `tests/library/test_links.py` failed. The change was undone. A
 restarted `share` must keep running and print a link, and the only other link would publish the rot as a new collection.
+
+The two remaining answers were then tried on real processes. Two seeders of one collection each had a different file spoilt
+as the yardstick does it, and were killed and started again. Unchanged, both print the old link, and a reader saves it from the two.
+
+- With **a new link**, each seeder published its rot, `verify` called the spoilt copy intact, and the reader had not saved the
+  old link after 60 s.
+- With **the old link served but not printed**, both kept running and the reader saved it. But neither said `sharing` in 40 s,
+  or ever would, although the collection could be found. Scripts are promised that event after a restart, and would wait for good.
+
+A refusal, a new link, silence and the old link are all the answers there are, and the command cannot tell the two histories
+apart. Only the old link keeps the promises about a restarted seeder.
