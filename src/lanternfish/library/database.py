@@ -28,9 +28,11 @@ import msgspec
 
 from lanternfish import system
 from lanternfish.library.choices import COPIED_HOME_REASON, LibrarySnapshot
+from lanternfish.library.roles import is_earlier_release_seeding
 from lanternfish.library.rollback import RollbackGuard, hold_published_paths, raise_revisions
+from lanternfish.runtime.control_socket import is_daemon_listening
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption, quarantine_damaged_file
-from lanternfish.runtime.home import HOME_FORMAT_VERSION, Home
+from lanternfish.runtime.home import FIRST_FORMAT_WITH_LIBRARY, HOME_FORMAT_VERSION, Home
 
 DATABASE_FILE = "library.db"
 EXCLUSIONS_LOST_MARKER_FILE = "exclusions-lost"
@@ -144,7 +146,11 @@ class Database:
 
     def _prepare(self, *, create: bool) -> bool:
         """Returns whether the database exists, after creating it if requested or needed for a migration."""
-        was_made = self.home.check_format() == HOME_FORMAT_VERSION
+        was_made = (version := self.home.check_format()) >= FIRST_FORMAT_WITH_LIBRARY
+        if create and was_made and version < HOME_FORMAT_VERSION:
+            with contextlib.suppress(OSError):  # A full disk must not block a withdrawal.
+                if self._format_to_stamp() > version:
+                    self.home.upgrade_format_for_library()
         if was_made and self._checksums is not None:
             return True
         # The database has vanished since it was last read. Do not create a new one, which would lack the
@@ -169,10 +175,17 @@ class Database:
         if not was_made:
             # Mark the home with the new format, so that earlier releases, which would not see the exclusions,
             # refuse to use it.
-            self.home.upgrade_format_for_library()
+            self.home.upgrade_format_for_library(self._format_to_stamp())
         if self.path.exists():
             migration.delete_legacy_files(self.home)
         return True
+
+    def _format_to_stamp(self) -> int:
+        """Keeps the earlier format while an earlier release runs here, since it would miss new exclusions."""
+        # Another process's daemon may be of either release. One of this release stamps the home itself.
+        if is_earlier_release_seeding(self.home) or (not self.for_daemon and is_daemon_listening(self.home)):
+            return FIRST_FORMAT_WITH_LIBRARY
+        return HOME_FORMAT_VERSION
 
     @contextlib.contextmanager
     def _as_only_writer(self) -> Iterator[None]:

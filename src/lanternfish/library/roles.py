@@ -9,6 +9,7 @@ for as long as it lasts.
 
 import contextlib
 import os
+import re
 import threading
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -28,6 +29,9 @@ from lanternfish.runtime.home import Home
 
 SeedingRole = SeederVisibility | Literal["catalogue"]
 
+LOCK_NAME_BYTES = 6  # Releases before home format 3 used four, which tells their locks from ours.
+_EARLIER_LOCK_NAME = re.compile(r"(hidden|public)-[0-9a-f]{8}")
+
 MIXED_PUBLIC_AND_HIDDEN_MESSAGE = (
     "This home is for {} shares. It cannot have both kinds, because a public share would give away the"
     " address of a hidden one, past or present. Keep the two apart with --home, best on another machine"
@@ -38,6 +42,18 @@ def seeding_roles_of(request: TransferRequest) -> list[SeedingRole]:
     visibility = seeder_visibility_of(request)
     roles: list[SeedingRole] = ["catalogue"] if isinstance(request, PublishCatalogueRequest) else []
     return [*roles, visibility] if visibility else roles
+
+
+def is_earlier_release_seeding(home: Home) -> bool:
+    """Whether a process of a release before home format 3 holds a seeding role in this home."""
+    try:
+        for path in (home.path / "run").glob("*.lock"):
+            if _EARLIER_LOCK_NAME.fullmatch(path.stem):
+                with home.lock_role(path.stem):
+                    pass
+    except Refused:
+        return True
+    return False
 
 
 def _visibility_so_far(choices: LibrarySnapshot) -> SeederVisibility | None:
@@ -56,7 +72,7 @@ class SeedingRoleLocks:
         """`read_choices` returns the stored choices, including the transfers of a daemon that is stopped."""
         self._home = home
         self._read_choices = read_choices
-        self._name = os.urandom(4).hex()
+        self._name = os.urandom(LOCK_NAME_BYTES).hex()
         self._claims: Counter[SeedingRole] = Counter()
         self._locks: dict[SeedingRole, contextlib.ExitStack] = {}
         self._changing = threading.Lock()

@@ -36,6 +36,13 @@ def daemon_socket_path(home: Home) -> Path:
     return home.path / "run" / "daemon.sock"
 
 
+def is_daemon_listening(home: Home) -> bool:
+    with contextlib.suppress(OSError):
+        connect_control_channel(daemon_socket_path(home), STATUS_TIMEOUT_S).close()
+        return True
+    return False
+
+
 class ControlServer:
     """Serves API requests on a command's control socket.
 

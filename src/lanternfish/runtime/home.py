@@ -42,7 +42,8 @@ from lanternfish.wire.stamps import (
     parse_format_stamp,
 )
 
-HOME_FORMAT_VERSION = 2  # The format version of a home folder that contains library.db.
+HOME_FORMAT_VERSION = 3  # The library may hold restrictions that format 2 lacks, such as withdrawn content.
+FIRST_FORMAT_WITH_LIBRARY = 2
 FORMAT_WITHOUT_LIBRARY = 1
 SECRET_BYTES = 32
 # One file would not do, since another thread's temporary file may have taken the last inode for a moment.
@@ -89,11 +90,9 @@ class Home:
                     FORMAT_VERSION_FILE_NAME, encode_format_stamp(FORMAT_WITHOUT_LIBRARY).decode()
                 )
 
-    def upgrade_format_for_library(self) -> None:
+    def upgrade_format_for_library(self, version: int = HOME_FORMAT_VERSION) -> None:
         """Marks the home folder as containing library.db. Raises OSError if the mark cannot be written."""
-        self.write_file_atomically(
-            FORMAT_VERSION_FILE_NAME, encode_format_stamp(HOME_FORMAT_VERSION).decode()
-        )
+        self.write_file_atomically(FORMAT_VERSION_FILE_NAME, encode_format_stamp(version).decode())
 
     def ensure_folder(self, name: str = "") -> Path:
         """Returns the home folder or one of its subfolders, creating it if necessary."""

@@ -1,0 +1,49 @@
+"""A home that this release has used is closed to the releases that would ignore what it has withdrawn."""
+
+import contextlib
+
+import pytest
+
+from lanternfish.library.library import Library
+from lanternfish.library.requests import ExcludeFiles
+from lanternfish.runtime import ControlServer, Home
+from lanternfish.wire.stamps import FORMAT_VERSION_FILE_NAME, encode_format_stamp
+from tests.library.rig import offer
+from tests.store.rig import put
+
+LAST_FORMAT_OF_E2E0ED49 = 2
+
+
+@pytest.fixture
+def folder(tmp_path):
+    return put(tmp_path / "voices", {"tape": b"tape", "names": b"names", "notes": b"notes"})
+
+
+@pytest.fixture
+def home(tmp_path, folder):
+    offer(folder, path := tmp_path / "home")
+    (path / FORMAT_VERSION_FILE_NAME).write_bytes(encode_format_stamp(LAST_FORMAT_OF_E2E0ED49))
+    return Home(path)
+
+
+def test_a_new_home_is_closed_to_earlier_releases(tmp_path, folder):
+    offer(folder, tmp_path / "home")
+    assert Home(tmp_path / "home").check_format() > LAST_FORMAT_OF_E2E0ED49
+
+
+def test_so_is_an_earlier_home_once_a_daemon_has_started_there(home):
+    assert Library(home, for_daemon=True).database.choices.paths
+    assert home.check_format() > LAST_FORMAT_OF_E2E0ED49
+
+
+@pytest.mark.parametrize("running", ["daemon", "share"])
+def test_a_running_earlier_release_is_not_locked_out_of_new_exclusions(home, folder, running):
+    with (
+        contextlib.closing(ControlServer(home, "daemon", lambda *_: None))
+        if running == "daemon"
+        else home.lock_role("hidden-0123abcd")
+    ):
+        Library(home).exclude_files(ExcludeFiles(str(folder), ["names"]))
+        assert home.check_format() == LAST_FORMAT_OF_E2E0ED49
+    Library(home).exclude_files(ExcludeFiles(str(folder), ["notes"]))
+    assert home.check_format() > LAST_FORMAT_OF_E2E0ED49
