@@ -39,31 +39,53 @@ The first version had these gaps, each of which now has a test:
 - Once its home had been deleted or moved, `--hidden` gave the file out with the folder around it. Anybody with a backup of
   the home could have read it. Such a request is now refused until the file is excluded or deleted.
 
-These cases remain open:
+Later attacks and the list of open cases led to these additions:
+
+- **A backup from before the first share** had no key to the file. A home now gets its key before its database.
+- **A backup from an earlier release** has none either. A second file beside the home, named after the home's folder, says
+  that something has been withdrawn there. A home without a key that finds it falls under rule 2, and asks even an unattended
+  command. A new home in a deleted one's place has a key, and so is not held. Once it withdraws something, the earlier
+  home's file is replaced with a copy of itself, so that it vouches for no backup.
+- **A home that is moved to another folder** on its disk does the same to the file that it leaves behind.
+- **On a disk without hard links** the key could not be made. `system.rename_exclusively` now takes a lock there. This was
+  also tried on exFAT under FUSE, across remounts. Only the Python interface can use such a home on Linux, since a command
+  cannot make its control socket there.
+- **A command outside a daemon's sandbox** trusted the file that the daemon could not write. The daemon now notes in the home
+  that it was not allowed to, and every later backup carries that note.
+- [A database restored alone](library_db_restored_alone.md), and [removed catalogues and
+  mirrors](restore_revives_removed_catalogue.md), have their own files.
+
+These cases remain open. In each, the machine is exactly as it would be if nothing had been excluded after the backup. No
+rule can therefore stop only the backups that are outdated, and the failed attempts below show what stopping all of them does.
 
 - A snapshot of the whole disk, or a restore in place that replaces the file beside the home and keeps the inode of the
-  home's key file. The machine is then in a state in which it once rightly served the file, so no local check can help.
-  Only [a newer edition](restored_home_signs_over_newer_edition.md) reveals it.
-- A backup from before the home's first share, or from before this fix, has no key to the file. Nor has a
-  home on a disk without hard links, such as exFAT under Linux, where the key cannot be made.
-  A backup without a key could be held if the file also said, without the key, which folder it belongs to. That is
-  untried, since a new home in a deleted one's place must not be held.
-- A home that has been used on two computers, or in two folders, knows in each only what was excluded there. Likewise, a
-  command outside a daemon's sandbox trusts the file that the daemon could not write, if it opens the restored home first.
-- Under rule 2, a command with neither a daemon nor a terminal asks only if the home
-  knows that it has excluded something, because it may be a service that is starting again. An empty home would give out
-  the same files.
+  home's key file. Not even the restore can be noticed. Only [a newer edition](restored_home_signs_over_newer_edition.md) reveals it.
+- A backup that has never shared, or is from an earlier release, is restored where no file beside it tells of withdrawals,
+  such as on another computer. It passes for a new or an upgraded home.
+- The exclusion was made in a copy of the home, in another folder or on another computer.
+- The exclusion was made by a sandboxed daemon, the backup is older than that daemon's first start, and a command outside the
+  sandbox opens the restored home first.
+- Under rule 2, an unattended `share`, with neither a daemon nor a terminal, asks only if the home knows that it has excluded
+  something. An empty home would give out the same files. `catalogue publish` and the Python interface now always ask.
 
 **Test.** `tests/client/test_restored_homes.py`, and
 `test_a_restored_home_without_a_catalogue_does_not_serve_what_it_had_excluded` in `tests/client/test_other_editions.py`.
-`test_a_home_that_is_rolled_back_in_place_does_not_serve_what_it_had_excluded` and
-`test_no_restored_home_serves_what_it_had_excluded` are the strict expected failures.
+The strict expected failures are `test_a_home_that_is_rolled_back_in_place_does_not_serve_what_it_had_excluded`,
+`test_nor_does_a_backup_without_a_key_on_another_computer`, two cases of
+`test_no_restored_home_serves_what_it_had_excluded`, and one of `test_nor_does_a_command_outside_the_sandbox_trust_that_record`.
 
-**Cost.** A home that has shared leaves one file in the folder above it, and each change of exclusions syncs that file
+**Cost.** A home that has shared leaves one file in the folder above it, and a second once it has withdrawn something. Each change of exclusions syncs the first
 too. A home that is moved to another disk serves none of its own links until they are confirmed, and asks about new files
-from then on. Its mirrors and seeding downloads must be resumed. A home also passes for a copy if, between two runs, its files
+from then on. Its mirrors and seeding downloads must be resumed. So it is with every restore of a home whose daemon has ever run in a sandbox.
+A home also passes for a copy if, between two runs, its files
 change owner and its disk renumbers them, or it is first seen through overlayfs. Every commit reads the file.
-An exclusion that was lifted after the backup returns with it. The home has two more small files, and a
-path's record two more optional fields. Earlier releases ignore them, and so serve what they always did.
+An exclusion that was lifted after the backup returns with it. The home has up to four more small files, and a
+path's record three more optional fields.
 
-**Failed attempts.** None.
+**Failed attempts.** Two were tried, and neither was kept.
+
+- Holding every restored home closed the third and the fourth of those cases. It also stopped the unaffected links of every
+  ordinary restore until somebody confirmed them, which breaks P9 and P38. Seven tests of restores failed, beginning with
+  `test_only_what_was_withdrawn_after_the_backup_stops_being_served`.
+- Asking an unattended `share` too closes the last. On real processes, a seeder that had never excluded anything then exited
+  with status 1 after its whole disk was restored, where it now shares again. That breaks P9 and P17 for every such service.

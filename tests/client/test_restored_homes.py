@@ -10,9 +10,11 @@ from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish import system
+from lanternfish.library.database import Database
 from lanternfish.library.library import Library
 from lanternfish.library.requests import ExcludeFiles
 from lanternfish.runtime import Home, Refused
@@ -244,19 +246,46 @@ def test_a_copy_is_noticed_although_it_gets_the_inode_numbers_of_what_it_replace
     assert is_held(home)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing shows the backup's age.")
-@pytest.mark.parametrize("case", ["backup without a key", "no hard links", "used elsewhere", "unattended"])
+def without_a_key(home):
+    """Makes a home look as an earlier release left it."""
+    with Database(Home(home)).transaction() as draft:
+        draft.paths.update(
+            {key: replace(path, given_out=None, guarded_by=None) for key, path in draft.paths.items()}
+        )
+    for path in home.glob("exclusions.*"):
+        path.unlink()
+    return home
+
+
+def still_open(case):
+    reason = "The machine is as it would be if nothing had been excluded."
+    return pytest.param(case, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        "backup without a key",
+        "no hard links",
+        "used elsewhere",
+        still_open("used as a copy elsewhere"),
+        still_open("unattended"),
+    ],
+)
 def test_no_restored_home_serves_what_it_had_excluded(owner, voices, monkeypatch, case):
-    if case == "no hard links":  # As on exFAT, where the key cannot be made.
-        monkeypatch.setattr(system, "rename_exclusively", Mock(side_effect=PermissionError))
+    if case == "no hard links":  # As on exFAT.
+        monkeypatch.setattr(os, "link", Mock(side_effect=PermissionError(errno.EPERM, "not permitted")))
+        without_a_key(owner.home)
     owner.do("share", path=voices)
     owner.kill()
     backup, home = back_up(owner), owner.home
-    for path in backup.glob("exclusions.*") if case == "backup without a key" else ():
-        path.unlink()  # It was made by an earlier release, or before the first share.
+    if case == "backup without a key":
+        without_a_key(backup)
     if case == "used elsewhere":
         home = owner.home.rename(put(owner.folder / "laptop", {"other": b""}) / "home")
         owner.home.mkdir()
+    if case == "used as a copy elsewhere":
+        home = shutil.copytree(backup, owner.folder / "laptop" / "home")
     Library(Home(home)).exclude_files(ExcludeFiles(voices, ["*.csv"]))
     if case == "unattended":
         copy = shutil.copytree(backup, owner.folder / "server" / "home")
@@ -265,6 +294,157 @@ def test_no_restored_home_serves_what_it_had_excluded(owner, voices, monkeypatch
     else:
         restore(owner, backup)
         assert "names.csv" not in settle(owner)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It passes for a home that has been upgraded.")
+def test_nor_does_a_backup_without_a_key_on_another_computer(world, owner, voices):
+    owner.do("share", path=voices)
+    owner.kill()
+    without_a_key(owner.home)
+    computer = on_a_new_computer(world, owner, with_record=False)
+    Library(Home(owner.home)).exclude_files(ExcludeFiles(voices, ["*.csv"]))
+    computer.start()
+    assert "names.csv" not in settle(computer)
+
+
+def test_a_backup_from_before_the_first_share_catches_up(owner, voices):
+    backup = back_up(owner)
+    owner.do("share", path=voices)
+    owner.do("share", path=voices, exclude=["*.csv"])
+    restore(owner, backup)
+    confirm(owner, "share", path=voices)
+    assert settle(owner) == {"tape", "notes"}
+
+
+@pytest.mark.parametrize("excluded_by", ["this release", "an earlier release"])
+def test_a_backup_without_a_key_asks_even_an_unattended_command(tmp_path, excluded_by):
+    offer(folder := put(tmp_path / "voices", {"tape": b"tape", "names": b"names"}), home := tmp_path / "home")
+    backup = without_a_key(shutil.copytree(home, tmp_path / "backup"))
+    Library(Home(home)).exclude_files(ExcludeFiles(str(folder), ["names"]))
+    if excluded_by == "an earlier release":
+        for path in without_a_key(home).parent.glob(".lanternfish*"):
+            path.unlink()
+        Library(Home(home), for_daemon=True)
+        assert not is_held(home)
+    shutil.rmtree(home)
+    for _ in range(2):
+        with pytest.raises(Refused, match=r"restored.*names"):
+            offer(folder, backup.rename(home) if backup.exists() else home)
+    assert offer(folder, home, all_new_files=True) and offer(folder, home) and not is_held(home)
+
+
+def test_a_backup_without_a_key_seeds_no_download_until_it_is_resumed(world, owner, voices):
+    partner = SimulatedDaemon(world, owner.folder.parent / "partner")
+    link = partner.do("share", path=str(put(partner.folder / "reprints", {"list": b"private"})))["link"]
+    id = owner.do("get", link=link, to=str(owner.folder / "room"), seed=True)["id"]
+    backup = without_a_key(back_up(owner))
+    owner.do("share", path=voices)
+    owner.do("share", path=voices, exclude=["*.csv"])
+    restore(owner, backup)
+    assert not settle(owner)
+    owner.call("resume", id=id)
+    owner.start()
+    assert settle(owner) == {"list"}
+
+
+def test_a_backup_without_a_key_goes_on_if_nothing_has_been_withdrawn(owner, voices):
+    owner.do("share", path=voices)
+    restore(owner, without_a_key(back_up(owner)))
+    assert "names.csv" in settle(owner)
+
+
+@pytest.mark.parametrize(
+    "into", ["an empty home", "a new home", "another computer", "a new home that has shared"]
+)
+def test_a_database_that_is_restored_alone_is_held(world, owner, voices, maps, into):
+    owner.do("share", path=voices)
+    backup = back_up(owner)
+    owner.do("share", path=voices, exclude=["*.csv"])
+    owner.kill()
+    shutil.rmtree(owner.home)
+    if into == "another computer":
+        owner = SimulatedDaemon(world, owner.folder.parent / "new computer")
+    elif into != "an empty home":
+        owner.start()
+    if into == "a new home that has shared":
+        owner.do("share", path=maps)
+    world.sim.run(1)
+    owner.kill()
+    owner.home.mkdir(exist_ok=True)
+    shutil.copy(backup / "library.db", owner.home)
+    for _ in range(2):
+        owner.start()
+        assert not settle(owner)
+    confirm(owner, "share", path=voices, exclude=["*.csv"])
+    owner.start()
+    assert settle(owner) == {"tape", "notes"}
+
+
+@pytest.mark.parametrize("kind", ["publication", "listed share", "mirror", "download", still_open("reader")])
+def test_a_transfer_that_was_removed_after_the_backup_stays_removed(world, owner, voices, maps, kind):
+    partner, to = SimulatedDaemon(world, owner.folder.parent / "partner"), str(owner.folder / "room")
+    if kind == "mirror":
+        request = "mirror", {"link": partner.do("publish", paths=[voices], title="All")["link"], "to": to}
+    elif kind in ("download", "reader"):
+        request = "get", {"link": partner.do("share", path=voices)["link"], "to": to, "seed": True}
+    elif kind == "listed share":
+        owner.call("remove", id=owner.do("publish", paths=[voices], title="Harbour")["id"])
+        request = "share", {"path": voices}
+    else:
+        request = "publish", {"paths": [voices], "title": "Harbour"}
+    if kind == "download":
+        owner.do("share", path=maps)
+    id = owner.do(request[0], **request[1])["id"]
+    backup = back_up(owner)
+    owner.call("remove", id=id)
+    restore(owner, backup)
+    assert settle(owner) == ({"sheet"} if kind == "download" else set())
+    owner.do(request[0], **request[1])
+    owner.start()
+    assert "tape" in settle(owner)
+
+
+@pytest.mark.parametrize("damaged", ["0" * 64, "not a key"])
+def test_a_home_whose_key_is_damaged_goes_on_serving(owner, voices, damaged):
+    owner.do("share", path=voices, exclude=["*.csv"])
+    owner.kill()
+    (owner.home / "exclusions.key").write_text(damaged)
+    for _ in range(3):
+        owner.start()
+        assert settle(owner) == {"tape", "notes"}
+
+
+def test_a_home_that_only_mirrors_may_be_moved(world, owner, voices):
+    partner, to = SimulatedDaemon(world, owner.folder.parent / "partner"), str(owner.folder / "room")
+    link = partner.do("publish", paths=[voices], title="All")["link"]
+    owner.call("remove", id=owner.do("mirror", link=link, to=to)["id"])
+    owner.do("mirror", link=link, to=to)
+    owner.kill()
+    computer = on_a_new_computer(world, owner, with_record=False)
+    computer.start()
+    assert "tape" in settle(computer)
+
+
+def test_a_new_home_in_a_deleted_ones_place_is_not_held(owner, voices, maps):
+    owner.do("share", path=voices, exclude=["*.csv"])
+    owner.kill()
+    shutil.rmtree(owner.home)
+    owner.start()
+    owner.do("share", path=maps)
+    restore(owner, back_up(owner))
+    assert settle(owner) == {"sheet"}
+
+
+@pytest.mark.parametrize("has_excluded", [False, True])
+def test_a_backup_is_held_only_if_a_later_home_in_its_place_has_excluded(owner, voices, has_excluded):
+    owner.do("share", path=voices, exclude=["notes"])
+    backup = back_up(owner)
+    owner.kill()
+    shutil.rmtree(owner.home)
+    owner.start()
+    owner.do("share", path=voices, exclude=["*.csv"] if has_excluded else None)
+    restore(owner, backup)
+    assert settle(owner) == (set() if has_excluded else {"tape", "names.csv"})
 
 
 def test_a_share_that_was_pending_in_the_backup_and_removed_since_is_not_given_out(owner, voices):
@@ -280,7 +460,9 @@ def test_a_share_that_was_pending_in_the_backup_and_removed_since_is_not_given_o
     assert "tape" in settle(owner)
 
 
-def test_a_record_that_the_daemon_cannot_even_empty_vouches_for_no_backup(owner, voices, monkeypatch):
+def confine_to_its_home(owner, monkeypatch):
+    """Makes the daemon a service that may write only to its home, as with `ProtectSystem=strict`."""
+
     def only_inside_the_home(write):
         def attempt(path, *rest):
             if path.parent == owner.folder:
@@ -289,18 +471,39 @@ def test_a_record_that_the_daemon_cannot_even_empty_vouches_for_no_backup(owner,
 
         return attempt
 
-    owner.do("share", path=voices)
-    backup, access = back_up(owner), os.access
-    # From here on, the daemon is a service that may write only to its home, as with `ProtectSystem=strict`.
+    access = os.access
     for name in "create_owner_only_file", "write_file_at_offset":
         monkeypatch.setattr(system, name, only_inside_the_home(getattr(system, name)))
     monkeypatch.setattr(
         os, "access", lambda path, mode: Path(path).parent != owner.folder and access(path, mode)
     )
+
+
+def test_a_record_that_the_daemon_cannot_even_empty_vouches_for_no_backup(owner, voices, monkeypatch):
+    owner.do("share", path=voices)
+    backup = back_up(owner)
+    confine_to_its_home(owner, monkeypatch)
     owner.do("share", path=voices, exclude=["*.csv"])
     owner.start()
     assert settle(owner) == {"tape", "notes"}
     restore(owner, backup)
+    assert "names.csv" not in settle(owner)
+
+
+@pytest.mark.parametrize("backed_up", ["in the sandbox", still_open("before the sandbox")])
+def test_nor_does_a_command_outside_the_sandbox_trust_that_record(owner, voices, monkeypatch, backed_up):
+    owner.do("share", path=voices)
+    backup = back_up(owner) if backed_up == "before the sandbox" else None
+    with monkeypatch.context() as sandbox:
+        confine_to_its_home(owner, sandbox)
+        owner.start()
+        backup = backup or back_up(owner)
+        owner.do("share", path=voices, exclude=["*.csv"])
+    owner.kill()
+    shutil.rmtree(owner.home)
+    Library(Home(shutil.copytree(backup, owner.home))).exclude_files(ExcludeFiles(voices, []))
+    confine_to_its_home(owner, monkeypatch)
+    owner.start()
     assert "names.csv" not in settle(owner)
 
 

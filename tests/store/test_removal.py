@@ -34,7 +34,7 @@ MAY_DELETE = {
     "library/keys.py": "the home's copy of a key, once the other copy is verified and synced",
     "library/library.py": "the file that reserves room in the home",
     "library/migration.py": "an earlier release's records in the home, once the database holds them",
-    "library/rollback.py": "its own record beside the home, whose name comes from the home's key",
+    "library/rollback.py": "its own records beside the home, whose names come from a home's key and name",
     "library/roles.py": "locks in the home",
 }
 

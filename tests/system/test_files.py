@@ -21,6 +21,17 @@ from tests.store.rig import FILES, Fetch, contents, put, rot
 on_windows = pytest.mark.skipif(sys.platform != "win32", reason="only Windows does this")
 
 
+def test_a_key_can_be_made_on_a_disk_without_hard_links(tmp_path, monkeypatch):
+    def refuse(*_):
+        raise PermissionError(errno.EPERM, "not permitted")
+
+    monkeypatch.setattr(os, "link", refuse)
+    secret = Home(tmp_path).load_or_create_secret("relay")
+    with pytest.raises(FileExistsError):
+        system.rename_exclusively(put(tmp_path, {"draft": b"later"}) / "draft", tmp_path / "relay.key")
+    assert Home(tmp_path).load_or_create_secret("relay") == secret
+
+
 def test_a_rename_replaces_nothing_unless_it_is_told_to(tmp_path):
     put(tmp_path, {"old": b"1", "new": b"2"})
     with pytest.raises(FileExistsError):

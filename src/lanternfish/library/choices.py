@@ -150,6 +150,7 @@ class SharedPathRecord(StoredRecord, frozen=True):
     # Whether any file went out only on a confirmation or the waiver. None if an earlier release did not say.
     needed_consent: bool | None = None
     revision: int = 0  # Counts the changes to what this path keeps private. See `rollback.py`.
+    guarded_by: str | None = None  # Identifies the key of the file to which those changes are copied.
     # Set if the home was found to be a copy that may lack this path's later exclusions. Its links are not
     # served until a request that was accepted after that has issued one.
     copy_hold: Literal["found", "accepted"] | None = None

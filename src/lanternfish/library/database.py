@@ -113,10 +113,11 @@ class Database:
                 self._catch_up(self.choices)  # A copy of this home, in the same folder, may be in use too.
                 yield (draft := self.choices.copy())
                 raise_revisions(self._stored, draft)
+                self._rollback_guard.name_key_in(draft)
                 checksums = {table: dict(sums) for table, sums in self._checksums.items()}
                 _write(connection, self._stored, draft, self._tables(), checksums, self._documents)
                 connection.commit()
-                self._rollback_guard.save(draft)
+                self._rollback_guard.save(self.choices, draft)
             self._checksums, self._documents = checksums, {}
             if draft != self.choices:
                 self.choices = draft
@@ -163,6 +164,8 @@ class Database:
         if not (was_made or self.path.exists()):
             if not (create or migration.needs_legacy_migration(self.home)):
                 return False
+            if not migration.needs_legacy_migration(self.home):
+                self._rollback_guard.create_key()
             try:
                 with self._new_file(*migration.read_legacy_state(self.home)) as draft:
                     system.rename_without_replacing(draft, self.path)
@@ -264,7 +267,7 @@ class Database:
 
     def _catch_up(self, known: LibrarySnapshot) -> None:
         self.choices = self._rollback_guard.caught_up(known, were_exclusions_lost=self.were_exclusions_lost)
-        if self.choices.transfers != known.transfers:
+        if any(one != known.transfers[id] for id, one in self.choices.transfers.items()):
             self.warning = (
                 f"Mirrors and seeding downloads have been paused, since {COPIED_HOME_REASON}. Repeat any"
                 " such exclusions, and then resume them."

@@ -3,11 +3,21 @@
 Every change to a path's exclusions or ended links raises that path's `revision`, and is copied to a small
 file beside the home folder, which a restore of the home leaves alone. The file is encrypted, and named, with
 a key from the home, so it tells nothing once the home has been deleted. A path whose revision is behind the
-file's takes on the file's restrictions. Nothing is ever lifted that way.
+file's takes on the file's restrictions. Nothing is ever lifted that way. The file also lists the seeding
+transfers that have been removed, and a restored home drops those too.
 
 If the home's files are copies, and that file is missing or is a copy too, nothing says how old the home is.
 Its links are then held until their owner shares them again, and the daemon pauses its mirrors and the
-downloads that seed. Every function here blocks.
+downloads that seed. So a file that falls behind is replaced with a copy of itself. That happens when the home
+moves to another folder, and when a home with another key withdraws something in its place.
+
+A backup from an earlier release has no key. A second file beside the home, the place marker, is named after
+the home's folder, and says that something has been withdrawn there. A home without a key that finds it is of
+unknown age too. A new home gets its key before its database, so the marker does not bind it. A database that
+was restored without the rest of its home is known by having links but no identity file, or by naming
+another key.
+
+Every function here blocks.
 """
 
 import contextlib
@@ -15,6 +25,7 @@ import errno
 import json
 import os
 import re
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -33,7 +44,7 @@ from lanternfish.library.choices import (
     hashed_record_key,
 )
 from lanternfish.library.contents import split_ids
-from lanternfish.library.requests import seeder_visibility_of
+from lanternfish.library.requests import MirrorCatalogueRequest, seeder_visibility_of
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 from lanternfish.store import KEEP_STORED_RULES, LOCAL_DISK, FileSelectionRules
@@ -43,9 +54,13 @@ SECRET_NAME = "exclusions"
 IDENTITY_FILE = "exclusions.identity"
 # Only the daemon can pause its transfers, so a command that finds the home to be a copy leaves it this file.
 COPY_MARKER_FILE = "copied"
+FOLDER_FILE = "exclusions.folder"  # Names the folder in which the home last kept the file.
+# Exists once a process was not allowed to write the file, which then vouches for no later backup.
+UNKEPT_MARKER_FILE = "exclusions.unkept"
 RECORD_NAME = re.compile(r"\.lanternfish(-[0-9a-f]{16}){1,2}")  # Also matches a draft that a crash has left.
 NONCE_BYTES = 12
 MAX_RECORD_BYTES = 64 << 20  # A longer file, which another account may have planted, counts as missing.
+MAX_REMOVED_TRANSFERS = 1000  # Beyond this, the earliest removals are forgotten.
 
 
 class _Restrictions(StoredRecord, frozen=True):
@@ -62,8 +77,10 @@ class _Record(msgspec.Struct, frozen=True):
     """The content of the file beside the home."""
 
     inode: int = 0  # The file's own inode number, which a copy of the file does not have.
+    key_id: str | None = None  # None if there is no file that the home's key can read.
     has_excluded: bool = False
     paths: dict[str, tuple[int, _Restrictions]] = {}  # With their revisions, by the keys of their records.
+    removed: tuple[str, ...] = ()  # The ids of the seeding transfers that have been removed, oldest first.
 
 
 class RollbackGuard:
@@ -73,8 +90,10 @@ class RollbackGuard:
         self._home = home
         self._for_daemon = for_daemon
         self._is_age_unknown = False  # As `caught_up` last found it.
+        self._key_id: str | None = None  # Likewise.
         self._key_file = home.path / f"{SECRET_NAME}.key"
         self._saved: LibrarySnapshot | None = None  # The choices that were last copied to the file.
+        self._removed: list[str] = []  # The removals that have yet to be copied to it.
 
     def caught_up(self, stored: LibrarySnapshot, *, were_exclusions_lost: bool) -> LibrarySnapshot:
         """Returns the choices with what they have missed. This writes nothing, so it works on a full disk."""
@@ -90,7 +109,20 @@ class RollbackGuard:
                 if key in stored.paths and not new.links and {*later.ended_links} - {*path.past_links}:
                     new = replace(new, copy_hold="found")
                 choices.paths[key] = new
-        self._is_age_unknown = not is_original and self._is_home_a_copy()
+        is_trusted = is_original and not (self._home.path / UNKEPT_MARKER_FILE).exists()
+        self._is_age_unknown = not is_trusted and self._is_home_a_copy()
+        if not os.path.lexists(self._home.path / IDENTITY_FILE):
+            # Only an earlier release gave out links without that file, and it did not record `given_out`.
+            self._is_age_unknown = any(path.given_out for path in stored.paths.values())
+            has_links = any(path.links for path in stored.paths.values())
+            if self._is_place_marked() and (has_links or not os.path.lexists(self._key_file)):
+                self._is_age_unknown = True
+                choices.mark_as_having_excluded()
+        self._key_id = record.key_id
+        if record.key_id and any(
+            one.guarded_by not in (None, record.key_id) for one in stored.paths.values()
+        ):
+            self._is_age_unknown = True
         for key in stored.paths if self._is_age_unknown else ():
             choices.paths[key] = replace(choices.paths[key], copy_hold="found", agreed=None)
         if self._for_daemon and (self._is_age_unknown or (self._home.path / COPY_MARKER_FILE).exists()):
@@ -98,24 +130,43 @@ class RollbackGuard:
             for id, transfer in stored.transfers.items():
                 if seeder_visibility_of(transfer.request) and not transfer.roots:
                     choices.transfers[id] = replace(transfer, paused=True)
+        for id in choices.transfers.keys() & record.removed:
+            del choices.transfers[id]
+            choices.resume_data.pop(id, None)
+            choices.drop_pending_rules(id)
         return stored if choices == stored else choices
 
-    def save(self, choices: LibrarySnapshot) -> None:
+    def name_key_in(self, draft: LibrarySnapshot) -> None:
+        """Ties the database to this home's key. Call this in a transaction that has caught up."""
+        for key, path in [*draft.paths.items()]:
+            if path.guarded_by != self._key_id:
+                draft.paths[key] = replace(path, guarded_by=self._key_id)
+
+    def create_key(self) -> None:
+        """Gives a new home its key, so that even its earliest backup can read the file."""
+        with contextlib.suppress(OSError, Refused):
+            self._home.load_or_create_secret(SECRET_NAME)
+
+    def save(self, earlier: LibrarySnapshot, choices: LibrarySnapshot) -> None:
         """Copies committed choices to the file. Call this as the database's only writer.
 
         A failure is ignored, since nothing may block a withdrawal. The next commit tries again.
         """
+        self._removed += _removed_seeding_transfers(earlier, choices)
         before = self._saved
         is_saved = before and (before.paths, before.withheld) == (choices.paths, choices.withheld)
-        if (is_saved or not choices.paths) and not self._is_age_unknown:
+        if (is_saved or not choices.paths) and not (self._is_age_unknown or self._removed):
             return
         with contextlib.suppress(OSError, Refused):
-            secret = self._load_or_replace_secret()
             if self._is_age_unknown and self._for_daemon:
                 self._home.delete_file(COPY_MARKER_FILE)
             elif self._is_age_unknown:
                 self._home.write_file_atomically(COPY_MARKER_FILE, "")
-            if self._recorded_identity() != (identity := _identity(self._key_file)):
+            secret = self._load_or_replace_secret()
+            with contextlib.suppress(OSError):
+                self._leave_earlier_folder(secret)
+            # A home that has never shared has nothing to confirm, and so may be moved freely.
+            if choices.paths and self._recorded_identity() != (identity := _identity(self._key_file)):
                 self._home.write_file_atomically(IDENTITY_FILE, json.dumps(identity))
             old, is_original = self._load()
             revised = {
@@ -123,16 +174,55 @@ class RollbackGuard:
                 for key, path in choices.paths.items()
                 if path.revision > old.paths.get(key, [0])[0]
             }
-            new = _Record(old.inode, old.has_excluded or choices.has_excluded, old.paths | revised)
-            if new != old or not is_original:
-                try:
+            removed = tuple(dict.fromkeys((*old.removed, *self._removed)))[-MAX_REMOVED_TRANSFERS:]
+            new = _Record(
+                old.inode,
+                derive_key(secret, b"rollback key id", 8).hex(),
+                old.has_excluded or choices.has_excluded,
+                old.paths | revised,
+                removed,
+            )
+            try:
+                if new != old or not is_original:
                     self._write(secret, new)
-                except OSError:
-                    # The outdated file must not vouch for a backup. Emptying it needs no room.
-                    if is_original:
-                        system.write_file_at_offset(self._place(secret), 0, b"", 0)
-                    raise
-            self._saved = choices
+            except OSError as error:
+                if error.errno in (errno.EROFS, errno.EACCES, errno.EPERM):
+                    with contextlib.suppress(OSError):
+                        system.ensure_owner_only_file(self._home.path / UNKEPT_MARKER_FILE)
+                # The outdated file must not vouch for a backup. Emptying it needs no room.
+                if is_original:
+                    system.write_file_at_offset(self._place(secret), 0, b"", 0)
+                raise
+            if new.paths or new.has_excluded or new.removed:
+                self._mark_place(secret)
+            self._saved, self._removed = choices, []
+
+    def _is_place_marked(self) -> bool:
+        """Whether this home, or another in its place, has withdrawn something."""
+        with contextlib.suppress(OSError):
+            return os.path.lexists(self._place_marker())
+        return False
+
+    def _mark_place(self, secret: bytes) -> None:
+        """Records that what is withdrawn in this place is now in this home's file, and in no other."""
+        marker, place, earlier = self._place_marker(), self._place(secret), ""
+        with contextlib.suppress(OSError, ValueError):
+            earlier = system.read_file_at_offset(marker, 0, len(place.name)).decode()
+        if earlier != place.name:
+            if RECORD_NAME.fullmatch(earlier):
+                _replace_with_copy(place.with_name(earlier))
+            _replace_file(marker, lambda _: place.name.encode())
+
+    def _leave_earlier_folder(self, secret: bytes) -> None:
+        """Stops the file in the folder from which the home was moved from vouching for a backup."""
+        place, earlier = self._place(secret), None
+        with contextlib.suppress(OSError, ValueError):
+            earlier = str(json.loads((self._home.path / FOLDER_FILE).read_bytes()))
+        if earlier != str(place.parent):
+            # A copy's earlier folder may be on a disk that hangs, and its original may still be in use there.
+            if earlier and not self._is_home_a_copy():
+                _replace_with_copy(Path(earlier, place.name))
+            self._home.write_file_atomically(FOLDER_FILE, json.dumps(str(place.parent)))
 
     def _load_or_replace_secret(self) -> bytes:
         try:
@@ -142,10 +232,18 @@ class RollbackGuard:
             return self._home.load_or_create_secret(SECRET_NAME)
 
     def _place(self, secret: bytes) -> Path:
+        name = derive_key(secret, b"rollback record name", 8).hex()
+        return self._real_home().parent / f".lanternfish-{name}"
+
+    def _place_marker(self) -> Path:
+        home = self._real_home()
+        return home.parent / f".lanternfish.{hashed_record_key(home.name)[:16]}"
+
+    def _real_home(self) -> Path:
         if os.path.ismount(home := self._home.path.resolve()):
             # The volume may be encrypted or removable so that the computer keeps no trace of the home.
             raise OSError(errno.EXDEV, "nothing is kept outside the home's volume")
-        return home.parent / f".lanternfish-{derive_key(secret, b'rollback record name', 8).hex()}"
+        return home
 
     def _load(self) -> tuple[_Record, bool]:
         """Returns the file's content, and whether the file is the very one that was written.
@@ -155,27 +253,18 @@ class RollbackGuard:
         with contextlib.suppress(OSError, Refused, InvalidTag, ValueError):
             if self._key_file.exists():
                 secret = self._home.load_or_create_secret(SECRET_NAME)
-                size = min((place := self._place(secret)).lstat().st_size, MAX_RECORD_BYTES)
-                sealed = system.read_file_at_offset(place, 0, size)
+                sealed = _read_file(place := self._place(secret))
                 text = _cipher(secret).decrypt(sealed[:NONCE_BYTES], sealed[NONCE_BYTES:], None)
                 record = msgspec.convert(json.loads(text), _Record)
                 return record, record.inode == _identity(place)[0] and os.access(place, os.W_OK)
         return _Record(), False
 
     def _write(self, secret: bytes, record: _Record) -> None:
-        place = self._place(secret)
-        draft = place.with_name(f"{place.name}-{os.urandom(8).hex()}")
-        try:
-            system.create_owner_only_file(draft)
-            record = replace(record, inode=_identity(draft)[0])
-            nonce, text = os.urandom(NONCE_BYTES), json.dumps(msgspec.to_builtins(record)).encode()
-            sealed = nonce + _cipher(secret).encrypt(nonce, text, None)
-            system.write_file_at_offset(draft, 0, sealed, len(sealed))
-            system.fsync_path(draft)
-            system.rename_replacing(draft, place)
-        finally:
-            draft.unlink(missing_ok=True)
-        system.fsync_path(place.parent)
+        def sealed(draft: Path) -> bytes:
+            text = json.dumps(msgspec.to_builtins(replace(record, inode=_identity(draft)[0]))).encode()
+            return (nonce := os.urandom(NONCE_BYTES)) + _cipher(secret).encrypt(nonce, text, None)
+
+        _replace_file(self._place(secret), sealed)
 
     def _recorded_identity(self) -> tuple[int, int] | None:
         with contextlib.suppress(OSError, ValueError):
@@ -207,6 +296,42 @@ def hold_published_paths(choices: LibrarySnapshot) -> None:
     for key, path in [*choices.paths.items()]:
         if path.root and not listed.isdisjoint([path.root, *choices.related_paths(path.root)]):
             choices.paths[key] = replace(path, copy_hold="found")
+
+
+def _removed_seeding_transfers(before: LibrarySnapshot, after: LibrarySnapshot) -> Iterator[str]:
+    """Yields the removed transfers that a backup would seed again.
+
+    A home that has neither shared nor mirrored yields none, so that it leaves nothing beside itself.
+    """
+    for id in sorted(before.transfers.keys() - after.transfers.keys()):
+        request = before.transfers[id].request
+        if seeder_visibility_of(request) and (after.paths or isinstance(request, MirrorCatalogueRequest)):
+            yield id
+
+
+def _read_file(place: Path) -> bytes:
+    return system.read_file_at_offset(place, 0, min(place.lstat().st_size, MAX_RECORD_BYTES))
+
+
+def _replace_file(place: Path, content_for: Callable[[Path], bytes]) -> None:
+    """Writes a file beside the home atomically. Its content may depend on the draft that is to hold it."""
+    draft = place.with_name(f"{place.name}-{os.urandom(8).hex()}")
+    try:
+        system.create_owner_only_file(draft)
+        content = content_for(draft)
+        system.write_file_at_offset(draft, 0, content, len(content))
+        system.fsync_path(draft)
+        system.rename_replacing(draft, place)
+    finally:
+        draft.unlink(missing_ok=True)
+    system.fsync_path(place.parent)
+
+
+def _replace_with_copy(place: Path) -> None:
+    """Leaves a record from which a backup can still catch up, but which no longer says that it is enough."""
+    with contextlib.suppress(FileNotFoundError, PermissionError):
+        content = _read_file(place)
+        _replace_file(place, lambda _: content)
 
 
 def _identity(path: Path) -> tuple[int, int]:

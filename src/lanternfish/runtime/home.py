@@ -11,6 +11,8 @@ library.reserve             room that the daemon keeps, to record a pause or a r
 exclusions-lost             exists after damage to library.db that may have cost exclusions
 exclusions.key              encrypts the copy of the exclusions that is kept beside the home (`rollback.py`)
 exclusions.identity         tells whether the home's files have been copied
+exclusions.folder           the folder in which that copy was last kept
+exclusions.unkept           exists once a process was not allowed to write that copy
 copied                      exists from when a command finds that they have, until the daemon starts
 seeds-hidden, seeds-public  one of these empty files says how the home seeds, once it has begun to
 ROLE-usage.db               the traffic in each month

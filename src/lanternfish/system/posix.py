@@ -153,7 +153,15 @@ def rename_exclusively(draft: Path, path: Path) -> None:
 
     The file `draft` may continue to exist too.
     """
-    os.link(draft, path)
+    try:
+        os.link(draft, path)
+    except OSError as error:
+        if error.errno not in (errno.EPERM, errno.ENOTSUP, errno.EOPNOTSUPP, errno.ENOSYS):
+            raise
+        # The file system has no hard links, so the racing processes take turns.
+        with _opened(path.parent.resolve(), os.O_RDONLY) as folder:
+            fcntl.flock(folder, fcntl.LOCK_EX)
+            rename_without_replacing(draft, path)
 
 
 def remove_file_or_empty_folder(path: Path) -> None:

@@ -1,0 +1,23 @@
+# A restored home served a catalogue and a mirror that were removed after the backup
+
+**Found by.** An independent tester of the operator's tools.
+
+**How it showed.** A publication and a mirror were removed, and the home was restored to its old place. Both were seeding
+again, and new readers fetched their collections.
+
+**Cause.** [The file beside the home](restored_home_serves_excluded_file_of_a_share.md) recorded the links that a removal
+ends. Removing a publication ends none, since a later edition may list them, and a mirror has none of its own.
+
+**Fix.** That file also lists the ids of the last 1,000 seeding transfers that were removed, and a restored home drops them.
+
+Open: a home that has never shared, and never removed a mirror, keeps no such file, so a removed `get --seed` returns with its
+backup. The machine is then as it would be without the removal. The only remedy is to leave a trace outside the home of every
+reader who seeds, and [the threat model](../../docs/threat-model.md) promises them that there is none.
+
+**Test.** `test_a_transfer_that_was_removed_after_the_backup_stays_removed` in `tests/client/test_restored_homes.py`. Its case
+`reader` is the strict expected failure.
+
+**Cost.** A home that has removed a mirror now leaves those files beside it too. A transfer that was only paused after the
+backup still runs again.
+
+**Failed attempts.** None.
