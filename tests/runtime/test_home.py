@@ -15,7 +15,7 @@ from lanternfish.runtime import (
     running_command_statuses,
 )
 from lanternfish.system.sockets import ControlChannelListener, connect_control_channel
-from tests.store.rig import posix_only
+from tests.store.rig import posix_only, put
 
 
 def test_racing_processes_agree_on_one_private_key(tmp_path):
@@ -92,6 +92,19 @@ def test_a_key_restored_with_a_loose_mode_is_made_private(tmp_path):
     (tmp_path / "relay.key").chmod(0o644)
     assert Home(tmp_path).load_or_create_secret("relay") == b"\xab" * 32
     assert system.is_owner_only(tmp_path / "relay.key")
+
+
+@posix_only
+def test_so_is_the_rest_of_a_restored_home_but_not_its_owners_other_files(tmp_path):
+    own = "library.db", "user.db", "user.db-reserve0", "user.db.damaged-1", "fixity.log", "fixity/0a"
+    home = put(tmp_path / "home", dict.fromkeys([*own, "thesis.db", "photos/one"], b""))
+    (home / "hashes").symlink_to(home / "photos")
+    for path in home, *home.rglob("*"):
+        path.chmod(0o755 if path.is_dir() else 0o644)
+    Home(home).ensure_folder("run")
+    still_open = {path.name for path in home.iterdir() if not system.is_owner_only(path)}
+    assert still_open == {"thesis.db", "photos", "hashes"}
+    assert (home / "fixity").stat().st_mode & 0o777 == 0o700
 
 
 def test_control_outlives_a_lack_of_descriptors_and_a_fault_in_one_answer(tmp_path, monkeypatch):

@@ -30,6 +30,7 @@ run/                        a control socket for each running command, locks, an
 
 import contextlib
 import os
+import re
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -50,6 +51,16 @@ FORMAT_WITHOUT_LIBRARY = 1
 SECRET_BYTES = 32
 # One file would not do, since another thread's temporary file may have taken the last inode for a moment.
 FILES_TRIED_FOR_ROOM = 8
+# Lanternfish's own entries in a home, which may be a folder that its owner also uses for other things.
+_OWN_ENTRY = re.compile(
+    r"""(
+        (library|user|relay|directory)(-usage)?\.db(-journal|-reserve\d)?
+        | (catalogue|catalogue-working|relay|directory|exclusions)\.key(\.sum)?
+        | exclusions\.(identity|folder) | fixity(\.log|\.order)? | disk-[0-9a-f]+
+        | hashes | edition | run | daemon\.log | bookmark\.html | network\.toml
+    )(\.damaged-\d+)?""",
+    re.VERBOSE,
+)
 
 
 class Home:
@@ -63,6 +74,7 @@ class Home:
             path = platformdirs.user_state_path("lanternfish", appauthor=False)
         self.path = path.absolute()
         self._stamped = False
+        self._has_checked_permissions = False
 
     def check_format(self) -> int:
         """Returns the home folder's format version. Raises Refused if only a newer release can read it."""
@@ -107,7 +119,20 @@ class Home:
             raise Refused(
                 f"Cannot use the home folder: {describe_os_error(error)}. Name another with --home."
             ) from None
+        if not self._has_checked_permissions:
+            self._has_checked_permissions = True
+            self._restrict_own_entries()
         return self.path / name
+
+    def _restrict_own_entries(self) -> None:
+        """Makes a home private again after it was restored without its permissions, as from a zip file."""
+        with contextlib.suppress(OSError):
+            for path in () if system.is_owner_only(self.path) else self.path.iterdir():
+                with contextlib.suppress(OSError):
+                    if _OWN_ENTRY.fullmatch(path.name) and not (
+                        path.is_symlink() or system.is_owner_only(path)
+                    ):
+                        system.restrict_to_owner(path)
 
     def refuse_to_share(self, path: Path) -> None:
         """Raises Refused if `path` contains the home folder or is inside it."""

@@ -233,8 +233,8 @@ def make_owner_only_folder(path: Path) -> None:
     path.mkdir(0o700, parents=True, exist_ok=True)
 
 
-def restrict_to_owner(file: Path) -> None:
-    file.chmod(0o600)
+def restrict_to_owner(path: Path) -> None:
+    path.chmod(0o700 if path.is_dir() else 0o600)
 
 
 def is_owner_only(path: Path) -> bool:

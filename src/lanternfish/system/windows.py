@@ -262,8 +262,10 @@ def make_owner_only_folder(path: Path) -> None:
                 raise
 
 
-def restrict_to_owner(file: Path) -> None:
-    win32.restrict_to_current_user(str(to_long_path_form(file)))
+def restrict_to_owner(path: Path) -> None:
+    # A folder's permissions do not protect the files that it has already.
+    for one in path, *path.rglob("*"):
+        win32.restrict_to_current_user(str(to_long_path_form(one)))
 
 
 def is_owner_only(path: Path) -> bool:
