@@ -163,3 +163,20 @@ def test_a_key_without_a_fingerprint_is_checked_against_the_catalogues_that_the_
     with pytest.raises(Refused, match="damaged"):
         rekey(home, tmp_path / "rotten")
     assert rekey(home, tmp_path / "sound") == uri
+
+
+def test_a_backup_that_rekey_would_refuse_is_not_confirmed(tmp_path):
+    library, request = Library(Home(tmp_path / "home")), BackUpCatalogueKey(str(tmp_path))
+    fingerprint = load_or_create_signer(library.home).uri.fingerprint
+    backup = Path(back_up_master_key(library, request)["backup"])
+    other = fingerprint[:-1] + ("b" if fingerprint.endswith("a") else "a")
+    backup.write_text(backup.read_text().replace(fingerprint, other))
+    with pytest.raises(Refused, match="damaged"):
+        back_up_master_key(library, request)
+
+
+def test_the_master_key_is_not_moved_to_a_wildcard_that_matched_nothing(tmp_path):
+    load_or_create_signer(home := Home(tmp_path / "home"))
+    with pytest.raises(Refused, match="No file matches"):
+        rekey(home, tmp_path / "lanternfish-*.key")
+    assert (home.path / "catalogue.key").exists()

@@ -154,6 +154,10 @@ def back_up_master_key(library: Library, request: BackUpCatalogueKey) -> dict[st
         LOCAL_DISK.sync(folder)
         if _read_hex(backup) != secret:
             raise Refused(f"{shown(backup)} exists, and is not this catalogue's key. Choose another folder.")
+        try:
+            _read_master_key(backup)
+        except Refused:
+            raise Refused(f"{shown(backup)} is damaged. Delete it, or choose another folder.") from None
         draft.settings[SINGLE_ROW_KEY] = replace(draft.current_settings, key_backup=str(backup))
     return describe_catalogue_key(library)
 
@@ -185,6 +189,8 @@ def rotate_working_key(
     if not path.exists():
         if not at_home.exists():
             raise Refused(f"{path} does not exist, and this home has no master key to move there.")
+        if {"*", "?"} & {*path.name}:  # The shell passes on a wildcard that matches nothing.
+            raise Refused(f"No file matches {path}. See that its disk is connected.")
         require_key_of_edition(home, choices.published_edition)
         _write_new_key_file(path, home.load_or_create_secret(CATALOGUE_KEY_NAME))
     master_key = _read_master_key(path)
