@@ -78,7 +78,8 @@ def record(archivist, reader, keeper):
 def main(command, network_file, archive):
     def keep(entry):
         entry.uid, entry.gid, entry.uname, entry.gname = 0, 0, "", ""
-        return None if Path(entry.name).name.startswith("events-") else entry
+        # The reserve is random bytes, which the daemon writes again at each start.
+        return None if Path(entry.name).name.startswith(("events-", "library.reserve")) else entry
 
     ROOT.mkdir(0o700)
     try:

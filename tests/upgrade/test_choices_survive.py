@@ -1,6 +1,6 @@
 """Every choice that people made with an earlier release survives the upgrade.
 
-`c5145e2.tar.xz` holds the homes and files that `make_homes.py` made with that commit.
+`c5145e2.tar.xz` and `e2e0ed49.tar.xz` hold the homes and files that `make_homes.py` made with those commits.
 """
 
 import contextlib
@@ -36,12 +36,12 @@ def unpacked():
     unlock()
 
 
-@pytest.fixture
-def people(unpacked, network_file):
+@pytest.fixture(params=["c5145e2", "e2e0ed49"])
+def people(request, unpacked, network_file):
     with contextlib.ExitStack() as stack:
         names = "archivist", "reader", "keeper", "stranger"
         users = [stack.enter_context(User(ROOT / name, network_file)) for name in names]
-        with tarfile.open(Path(__file__).with_name("c5145e2.tar.xz")) as tar:
+        with tarfile.open(Path(__file__).with_name(f"{request.param}.tar.xz")) as tar:
             tar.extraction_filter = getattr(tarfile, "tar_filter", None)  # new in Python 3.11.4
             tar.extractall(ROOT)
         # The network on which the homes were made is gone, and only `join` moves a home to another.
@@ -50,7 +50,7 @@ def people(unpacked, network_file):
         yield users
 
 
-def test_homes_of_c5145e2_keep_their_links_exclusions_selections_and_catalogues(people):
+def test_earlier_homes_keep_their_links_exclusions_selections_and_catalogues(people):
     archivist, reader, keeper, stranger = people
     links = json.loads((ROOT / "links.json").read_text())
     stranger.daemon()
