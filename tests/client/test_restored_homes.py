@@ -113,6 +113,22 @@ def test_a_copy_of_unknown_age_serves_nothing_until_its_owner_confirms(world, ow
     assert "tape" in settle(computer)
 
 
+@pytest.mark.parametrize("with_record", [False, True])
+def test_a_trial_restore_vouches_only_for_later_backups(world, owner, voices, maps, with_record):
+    owner.do("share", path=voices)
+    owner.do("share", path=maps)
+    computer, backup = on_a_new_computer(world, owner, with_record=with_record), back_up(owner)
+    owner.do("share", path=voices, exclude=["*.csv"])
+    owner.kill()
+    computer.start()
+    confirm(computer, "share", path=maps)
+    later = back_up(computer)
+    restore(computer, backup)
+    assert not settle(computer)
+    restore(computer, later)
+    assert settle(computer) == {"sheet"}
+
+
 def test_a_request_that_was_pending_in_the_copy_gives_out_nothing(world, owner, voices):
     owner.machine.job_seconds = 1
     owner.call("share", path=voices)

@@ -57,6 +57,7 @@ COPY_MARKER_FILE = "copied"
 FOLDER_FILE = "exclusions.folder"  # Names the folder in which the home last kept the file.
 # Exists once a process was not allowed to write the file, which then vouches for no later backup.
 UNKEPT_MARKER_FILE = "exclusions.unkept"
+EPOCH_FILE = "exclusions.epoch"  # Has the file's `epoch`, if that is set.
 RECORD_NAME = re.compile(r"\.lanternfish(-[0-9a-f]{16}){1,2}")  # Also matches a draft that a crash has left.
 NONCE_BYTES = 12
 MAX_RECORD_BYTES = 64 << 20  # A longer file, which another account may have planted, counts as missing.
@@ -78,6 +79,9 @@ class _Record(msgspec.Struct, frozen=True):
 
     inode: int = 0  # The file's own inode number, which a copy of the file does not have.
     key_id: str | None = None  # None if there is no file that the home's key can read.
+    # Random, and set when a home of unknown age writes the file. The file then lacks whatever that home had
+    # missed, so it vouches only for the backups that are made afterwards.
+    epoch: str | None = None
     has_excluded: bool = False
     paths: dict[str, tuple[int, _Restrictions]] = {}  # With their revisions, by the keys of their records.
     removed: tuple[str, ...] = ()  # The ids of the seeding transfers that have been removed, oldest first.
@@ -110,6 +114,7 @@ class RollbackGuard:
                     new = replace(new, copy_hold="found")
                 choices.paths[key] = new
         is_trusted = is_original and not (self._home.path / UNKEPT_MARKER_FILE).exists()
+        is_trusted = is_trusted and record.epoch in (None, self._read_note(EPOCH_FILE))
         self._is_age_unknown = not is_trusted and self._is_home_a_copy()
         if not os.path.lexists(self._home.path / IDENTITY_FILE):
             # Only an earlier release gave out links without that file, and it did not record `given_out`.
@@ -175,9 +180,11 @@ class RollbackGuard:
                 if path.revision > old.paths.get(key, [0])[0]
             }
             removed = tuple(dict.fromkeys((*old.removed, *self._removed)))[-MAX_REMOVED_TRANSFERS:]
+            is_new_epoch = self._is_age_unknown and not (is_original and old.epoch)
             new = _Record(
                 old.inode,
                 derive_key(secret, b"rollback key id", 8).hex(),
+                os.urandom(8).hex() if is_new_epoch else old.epoch,
                 old.has_excluded or choices.has_excluded,
                 old.paths | revised,
                 removed,
@@ -193,6 +200,8 @@ class RollbackGuard:
                 if is_original:
                     system.write_file_at_offset(self._place(secret), 0, b"", 0)
                 raise
+            if new.epoch and new.epoch != self._read_note(EPOCH_FILE):
+                self._home.write_file_atomically(EPOCH_FILE, json.dumps(new.epoch))
             if new.paths or new.has_excluded or new.removed:
                 self._mark_place(secret)
             self._saved, self._removed = choices, []
@@ -215,14 +224,17 @@ class RollbackGuard:
 
     def _leave_earlier_folder(self, secret: bytes) -> None:
         """Stops the file in the folder from which the home was moved from vouching for a backup."""
-        place, earlier = self._place(secret), None
-        with contextlib.suppress(OSError, ValueError):
-            earlier = str(json.loads((self._home.path / FOLDER_FILE).read_bytes()))
+        place, earlier = self._place(secret), self._read_note(FOLDER_FILE)
         if earlier != str(place.parent):
             # A copy's earlier folder may be on a disk that hangs, and its original may still be in use there.
             if earlier and not self._is_home_a_copy():
                 _replace_with_copy(Path(earlier, place.name))
             self._home.write_file_atomically(FOLDER_FILE, json.dumps(str(place.parent)))
+
+    def _read_note(self, name: str) -> str | None:
+        with contextlib.suppress(OSError, ValueError):
+            return str(json.loads((self._home.path / name).read_bytes()))
+        return None
 
     def _load_or_replace_secret(self) -> bytes:
         try:
