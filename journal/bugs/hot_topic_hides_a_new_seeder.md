@@ -38,10 +38,31 @@ Eight seeds then took at most 37 s.
 comes alone, so eight of ten seeders that joined a crowd opened 32 circuits instead of six. The test is
 `test_a_seeder_that_joins_a_crowd_never_announces_at_every_overflow_replica`.
 
-## Still open: a topic that is both full and hot
+## A topic that was both full and hot
 
-A stranger can also fill the topic, with 64 announcements at each replica every four hours. Such seeders are then listed at
-two overflow replicas again. In a network of 32 relays, a slow download took about 270 s to find four of nine of them.
-Origins and public seeders are not affected. No fix was built: a seeder cannot tell this from a real crowd, in which
-announcing everywhere would multiply the load on the overflow replicas by 14. The strict expected failure is
-`test_a_topic_made_full_and_hot_does_not_hide_a_seeder_that_has_finished_downloading`.
+**How it showed.** A stranger can also fill the topic, with 64 announcements at each replica every four hours. In a network of
+32 relays, a slow download then found only 10 of 24 such seeders within 200 s, and a stalled one 20.
+
+**Cause.** A seeder cannot tell this from a real crowd, so it announces at only two overflow replicas. The download visited
+those at random, and did not return to the usual replicas for five minutes.
+
+**Fix.** A slow or stalled download reads the whole of one usual replica on its first visit after every 50 s. An overflow
+replica that lists twelve different seeders stands in for that read. All 48 seeders of those scenes were then found within 52 s.
+
+**Test.** `test_a_topic_made_full_and_hot_does_not_hide_a_seeder_that_has_finished_downloading`, and the two tests after it.
+
+**Cost.** Slow downloads of a hot topic with few seeders visit the usual replicas more often. With 40 readers, and the threshold
+for a hot topic scaled to make them stand for 2,000, the four replicas had 354 visits in ten minutes instead of 202, and sent 344
+further pages instead of 32. With 64 seeders, they had 72 visits instead of 70. No format changed.
+
+## Open: a flood that never stops
+
+A stranger who goes on announcing evicts such a seeder soon after each of its announcements. At ten fakes a second at each
+replica, a slow download found 23 of 24 seeders within 200 s. At 64 a second, it found two of eight within 120 s. A stranger
+who lists twelve keys at the overflow replicas also passes for a crowd. Origins and public seeders announce at every overflow
+replica, and bid. The strict expected failure is
+`test_a_flood_that_never_stops_does_not_hide_a_seeder_that_has_finished_downloading`.
+
+**Failed attempts.** A hidden seeder that had finished was made to act as an origin. All eight were then found, but they made 958
+announcements instead of 301. A real crowd looks the same to a seeder: by calculation, 2,000 that had finished would send each
+overflow replica 67 announcements a second, where the slowest relays accept 45 circuits. It was not kept.

@@ -6,12 +6,13 @@ from itertools import count, pairwise
 import pytest
 
 from lab import Weather
-from lab.rigs.rendezvous import Downloader, Seeder, machine_of, ring_of
+from lab.rigs.rendezvous import URI, Downloader, Seeder, machine_of, ring_of, topic_of
 from lab.world import Original, World
 from lanternfish.relay.last_hop import LastHop
 from lanternfish.rendezvous.client.lookup import _RingReader
-from lanternfish.rendezvous.messages import AnnouncementReceipt
-from lanternfish.rendezvous.proof_of_work import NO_POW_SALT, ProofOfWorkQuote
+from lanternfish.rendezvous.descriptors import SeederKeys
+from lanternfish.rendezvous.messages import Announcement, AnnouncementReceipt
+from lanternfish.rendezvous.proof_of_work import NO_POW_SALT, ProofOfWork, ProofOfWorkQuote
 from lanternfish.rendezvous.relay.descriptor_store import (
     MAX_DESCRIPTORS_PER_TOPIC,
     DescriptorStore,
@@ -149,7 +150,6 @@ def test_a_topic_made_hot_does_not_hide_a_seeder_that_has_finished_downloading(s
     world.sim.run_until(lambda: keys <= reader.peers.keys(), 100, step=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it announces at two overflow replicas")
 def test_a_topic_made_full_and_hot_does_not_hide_a_seeder_that_has_finished_downloading(stores, monkeypatch):
     world = World(1, LOSSY, relays=32)
     announce_fakes(world, stores, MAX_DESCRIPTORS_PER_TOPIC, 3600)
@@ -157,6 +157,57 @@ def test_a_topic_made_full_and_hot_does_not_hide_a_seeder_that_has_finished_down
     world.sim.run(40)
     keys = finish_downloading(world, 8)
     world.sim.run(120)
+    assert keys <= reader.peers.keys()
+
+
+def test_a_topic_made_full_and_hot_does_not_hide_a_seeder_from_a_stalled_download(stores, monkeypatch):
+    world = World(1, LOSSY, relays=32)
+    announce_fakes(world, stores, MAX_DESCRIPTORS_PER_TOPIC, 3600)
+    reader = congested_reader(world, [stores[relay.host] for relay in ring_of(world)], monkeypatch)
+    reader.finder.congested, reader.finder.wants_more_seeders = False, True
+    world.sim.run(40)
+    keys = finish_downloading(world, 8)
+    world.sim.run_until(lambda: keys <= reader.peers.keys(), 90, step=1)
+
+
+@pytest.mark.parametrize(("seeders", "goes_back"), [(8, True), (16, False)])
+def test_a_slow_download_spares_a_hot_topics_usual_replicas_if_the_crowd_is_real(
+    seeders, goes_back, stores, monkeypatch
+):
+    """Every descriptor is announced at five claims, which must not count as five seeders."""
+    world = World(1, LOSSY, relays=12)
+    world.settle()
+    topic, usual = topic_of(world), [stores[relay.host] for relay in ring_of(world)]
+    for number in range(5 * seeders):
+        descriptor = SeederKeys(bytes([number % seeders]), URI).sign(False, True, [])
+        sealed = topic.encrypt_descriptor(descriptor.encode(), world.sim.random)
+        announcement = Announcement(topic.position, number.to_bytes(16), 3600, ProofOfWork(), sealed)
+        for relay in world.relays:
+            stores[relay.host]._store(announcement, 0, world.sim.now)
+    congested_reader(world, usual, monkeypatch)
+    world.sim.run(60)
+    add_reader, visited = DescriptorStore._add_reader, []
+
+    def record(store, *args):
+        visited.append(store)
+        return add_reader(store, *args)
+
+    monkeypatch.setattr(DescriptorStore, "_add_reader", record)
+    world.sim.run(180)
+    assert len(visited) > 3 and any(store in usual for store in visited) == goes_back
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each announcement is evicted within a second")
+def test_a_flood_that_never_stops_does_not_hide_a_seeder_that_has_finished_downloading(stores, monkeypatch):
+    world = World(1, LOSSY, relays=32)
+    announce_fakes(world, stores, MAX_DESCRIPTORS_PER_TOPIC, 3600)
+    reader = congested_reader(world, [stores[relay.host] for relay in ring_of(world)], monkeypatch)
+    world.sim.run(40)
+    keys = finish_downloading(world, 8)
+    for _ in range(120):
+        announce_fakes(world, stores, MAX_DESCRIPTORS_PER_TOPIC, 3600)
+        world.sim.run(1)
     assert keys <= reader.peers.keys()
 
 

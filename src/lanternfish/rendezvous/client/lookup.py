@@ -53,6 +53,12 @@ HOT_TOPIC_LONG_PAUSE_S = 80.0
 HOT_TOPIC_MEMORY_S = 300.0
 # A topic counts as hot only if this many relays say so, because one could use the claim to stall a lookup.
 HOT_TOPIC_WITNESSES = 2
+# A seeder of a full topic announces at only two overflow replicas, and anybody can fill a topic. A download
+# that is slow or stalled therefore reads the whole of a usual replica on its first visit after this interval.
+HOT_TOPIC_FULL_READ_INTERVAL_S = 50.0
+# An overflow replica that lists this many seeders stands in for that read. The interval exceeds the longest
+# pause between such a download's visits, so a real crowd of seeders spares the usual replicas.
+SEEDERS_IN_A_CROWD = 12
 
 # Descriptors are remembered so that each is reported only once. Beyond this many, the oldest is forgotten.
 MAX_REMEMBERED_PEERS = 2048
@@ -101,6 +107,7 @@ class DescriptorLookup(Generic[DescriptorT]):
         self._descriptors: dict[bytes, bytes] = {}
         self._avoided_until: dict[bytes, float] = {}
         self._said_hot_until: dict[bytes, float] = {}  # The last few relays that called the topic hot.
+        self._full_read_due_at = now + HOT_TOPIC_FULL_READ_INTERVAL_S
         # The rate limit for each ring relay, with the most recently used last.
         self._buckets: dict[bytes, TokenBucket] = {}
         self._readers = [
@@ -183,6 +190,9 @@ class DescriptorLookup(Generic[DescriptorT]):
     def _should_save_traffic(self, now: float) -> bool:
         return (self.congested and not self._wants_more_seeders) or self._circuits.budget.is_backing_off(now)
 
+    def _needs_better_seeders(self) -> bool:
+        return self._wants_more_seeders or self.congested
+
     def _note_hot(self, relay_id: bytes, now: float) -> None:
         self._said_hot_until.pop(relay_id, None)
         self._said_hot_until[relay_id] = now + HOT_TOPIC_MEMORY_S
@@ -225,20 +235,20 @@ class DescriptorLookup(Generic[DescriptorT]):
         free = [relay for relay in first + rest if relay.id not in taken]
         return sorted(free, key=lambda relay: self._avoided_until.get(relay.id, 0))
 
-    def _accept_descriptor(self, topic: Topic, relay_id: bytes, sealed: bytes, now: float) -> bool:
+    def _accept_descriptor(self, topic: Topic, relay_id: bytes, sealed: bytes, now: float) -> bytes | None:
         """Decrypts and verifies one descriptor, and reports it if it is new.
 
-        Returns False if the relay has exceeded its rate limit. Raises `Malformed` if the descriptor is
-        invalid.
+        Returns the signer's key, or None if the relay has exceeded its rate limit. Raises `Malformed` if the
+        descriptor is invalid.
         """
         descriptor = topic.decrypt_descriptor(sealed)
         if descriptor in self._descriptors:
-            return True
+            return self._descriptors[descriptor]
         bucket = self._buckets.pop(relay_id, None) or TokenBucket(DESCRIPTOR_BURST_PER_RELAY)
         self._buckets[relay_id] = bucket
         evict_oldest_entries(self._buckets, 2 * HOT_TOPIC_REPLICAS)
         if not bucket.try_take(DESCRIPTORS_PER_RELAY_PER_S * (1 + self._alarmed), now):
-            return False
+            return None
         signed = self._decode(descriptor)
         self._descriptors[descriptor] = signed.key
         evict_oldest_entries(self._descriptors, MAX_REMEMBERED_PEERS)
@@ -247,7 +257,7 @@ class DescriptorLookup(Generic[DescriptorT]):
             self._versions[signed.key] = signed.version
             evict_oldest_entries(self._versions, MAX_REMEMBERED_PEERS)
             self._on_descriptor(signed, now)
-        return True
+        return signed.key
 
 
 class SeederLookup(DescriptorLookup[SeederDescriptor]):
@@ -294,12 +304,17 @@ class _RingReader:
         # Marks requests as the download's first until a relay answers, so that ring relays count each
         # download only once.
         self._first = True
-        self._found = False
+        self._signers: set[bytes] = set()  # The first few seeders that the current relay has listed.
         # The last page was cut short by our rate limit on this relay's descriptors.
         self._rate_limited = False
         self._at_overflow_replica = False  # The current relay is one of a hot topic's overflow replicas.
+        self._is_full_read = False  # The current relay is read to its end, even if it calls the topic hot.
         self._hot_until = self._paused_until = self._built_at = self._polled_at = self._asked_at = now
         self._timer = lookup._host.timer(self._on_timer, now)
+
+    @property
+    def _found(self) -> bool:
+        return bool(self._signers)
 
     def poll_sooner(self) -> None:
         if self._circuit is not None and self._circuit.is_open:
@@ -341,7 +356,8 @@ class _RingReader:
             self._timer.set(now + self._circuit.rtt + RING_POLL_TIMEOUT_S)
 
     def _should_move(self, now: float) -> bool:
-        stay = RING_RELAY_ROTATION_INTERVAL_S if self._found else EMPTY_RING_RELAY_ROTATION_INTERVAL_S
+        is_worth_reading = self._found or self._is_full_read
+        stay = RING_RELAY_ROTATION_INTERVAL_S if is_worth_reading else EMPTY_RING_RELAY_ROTATION_INTERVAL_S
         if self._rotates and self._lookup.wants_more_seeders and now > self._built_at + stay:
             return True
         # While traffic is being saved, this may be the only reader, so no relay may keep it.
@@ -382,11 +398,14 @@ class _RingReader:
             self._timer.set(now + HOT_TOPIC_SHORT_PAUSE_S)
             return
         self._topic = lookup._topic(now)
-        self._at_overflow_replica = now < self._hot_until and lookup._is_hot(now)
+        is_hot = now < self._hot_until and lookup._is_hot(now)
+        is_due = self._rotates and lookup._needs_better_seeders() and now >= lookup._full_read_due_at
+        self._is_full_read, self._at_overflow_replica = is_hot and is_due, is_hot and not is_due
         for relay in lookup._candidates(self._topic, self._at_overflow_replica, now):
             if path := circuits.paths.choose_path(now, last=relay, busy=circuits.circuits_per_relay):
                 self.relay_id, self._built_at = relay.id, now
-                self._cursor, self._unanswered, self._found, self._rate_limited = 0, 0, False, False
+                self._cursor, self._unanswered, self._rate_limited = 0, 0, False
+                self._signers.clear()
                 flags = bytes([lookup.flood_alarm_raised, self._first and lookup.counts_as_download])
                 self._circuit = circuits.build(
                     path,
@@ -433,6 +452,8 @@ class _RingReader:
         self._rate_limited = not accepted_all
         behind = accepted_all and self._cursor < page.latest
         jitter = lookup._host.random.uniform(0.5, 1.5)
+        if self._is_full_read or len(self._signers) >= SEEDERS_IN_A_CROWD:
+            lookup._full_read_due_at = now + HOT_TOPIC_FULL_READ_INTERVAL_S
         if page.hot:
             self._hot_until = now + HOT_TOPIC_MEMORY_S
             lookup._note_hot(self.relay_id, now)
@@ -443,11 +464,12 @@ class _RingReader:
             self._hot_until = now
         # The reader stays at an overflow replica only while that relay has more descriptors and more are
         # wanted, or the present seeders are slow. It leaves a hot topic's usual replica as soon as it has
-        # received any descriptor.
+        # received any descriptor, except during a full read.
+        wants_rest = behind and lookup._needs_better_seeders()
         done_here = (
-            not (behind and (lookup.wants_more_seeders or lookup.congested))
+            not wants_rest
             if self._at_overflow_replica
-            else page.hot and self._found
+            else page.hot and self._found and not (self._is_full_read and wants_rest)
         )
         if done_here:
             self._leave(lookup._pause_at_hot_topic_s(now) * jitter, now)
@@ -471,14 +493,17 @@ class _RingReader:
 
     def _accept_page(self, page: DescriptorPage, now: float) -> bool:
         for sealed in page.descriptors:
+            if self._lookup._closed:
+                return False
             try:
-                if self._lookup._closed or not self._lookup._accept_descriptor(
-                    self._topic, self.relay_id, sealed, now
-                ):
-                    return False
-                self._found = True
+                signer = self._lookup._accept_descriptor(self._topic, self.relay_id, sealed, now)
             except Malformed:
                 self._lookup._host.drops["malformed announcement"] += 1
+                continue
+            if signer is None:
+                return False
+            if len(self._signers) < SEEDERS_IN_A_CROWD:
+                self._signers.add(signer)
         return True
 
     def _on_circuit_failed(self, why: CloseReason, now: float) -> None:
