@@ -11,6 +11,7 @@ from lanternfish.directory import Side
 from lanternfish.directory.client import PathSelector
 from lanternfish.directory.client.lanes import LANE_STAYS_WARM_S, MAX_SECRET_DELAY_S
 from lanternfish.directory.periods import DAY, HOUR
+from lanternfish.directory.records import FAMILY_ID_SIZE
 
 RELAYS = [fake_relay(number) for number in range(200)]
 
@@ -180,3 +181,20 @@ def test_nothing_is_drawn_when_the_stable_relays_become_too_few_to_count():
     ours = [*paths._guard_sample.members, *paths._lane_middles.values()]
     reader.publish(without(relays, without(relays[:48], ours)[:20]))
     assert lanes(paths, HOUR) == before
+
+
+@pytest.mark.parametrize("restart", [False, True])
+@pytest.mark.parametrize("relation", ["family", "subnet"])
+def test_a_lane_whose_relays_become_related_is_not_used_and_later_gets_a_new_middle(relation, restart):
+    reader, paths = seeder_over(RELAYS)
+    guard, (middle, _) = next(iter(lanes(paths, 0).items()))
+    changed = [replace(relay, family=bytes(range(FAMILY_ID_SIZE))) for relay in (guard, middle)]
+    if relation == "subnet":
+        changed = [guard, replace(middle, address=(guard.address[0], 1))]
+    relays = without(RELAYS, [guard, middle]) + changed
+    if restart:
+        reader, paths = seeder_over(relays, memory=reader.host.unsaved)
+    reader.publish(relays)
+    assert len(lanes(paths, 20)) == 3 and changed[0] not in lanes(paths, 20)
+    assert paths.path_from_guard(changed[0], 20) is None
+    assert lanes(paths, DAY + 40)[changed[0]][0].id != middle.id

@@ -88,6 +88,7 @@ class Lanes:
         sample: Container[bytes],
         guards: list[Relay],
         listed: Callable[[bytes], Relay | None],
+        is_related: Callable[[Relay, list[Relay]], bool],
         draw: Callable[[Relay, list[Relay]], Relay | None],
         pool: int,
         unix: float,
@@ -96,16 +97,18 @@ class Lanes:
 
         `guards` are the sampled guards that are currently listed. `draw` chooses a middle relay, given a
         guard and the relays to avoid if possible. `pool` is the total capacity of all listed relays, and
-        `unix` is the time according to the consensus.
+        `unix` is the time according to the consensus. A middle relay that has come to share a family or a
+        subnet with its guard counts as delisted.
         """
         self.by_guard = {id: lane for id, lane in self.by_guard.items() if id in sample}
-        for each in self.by_guard.values():
-            each.tenure.record_listing(listed(each.middle_id) is not None, pool, unix)
-        middles = {
-            guard.id: middle
-            for guard in guards
-            if guard.id in self.by_guard and (middle := listed(self.by_guard[guard.id].middle_id))
-        }
+        listed_guards, middles = {guard.id: guard for guard in guards}, {}
+        for id, each in self.by_guard.items():
+            middle = listed(each.middle_id)
+            if middle and id in listed_guards and is_related(middle, [listed_guards[id]]):
+                middle = None
+            each.tenure.record_listing(middle is not None, pool, unix)
+            if middle and id in listed_guards:
+                middles[id] = middle
         # New guards get their lanes first, because those lanes may make it unnecessary to replace a delisted
         # middle relay that could still return.
         for guard in sorted(guards, key=lambda guard: guard.id in self.by_guard):
@@ -124,7 +127,7 @@ class Lanes:
             return middles
         # Another command in this home has changed the lanes first, so its draws stand.
         self._restore()
-        return self.update_from_consensus(sample, guards, listed, draw, pool, unix)
+        return self.update_from_consensus(sample, guards, listed, is_related, draw, pool, unix)
 
     def weight_factor(self, lane: Lane, now: float) -> float:
         """Returns a factor of at most 1 on a lane's share of new circuits, lower for slower lanes."""

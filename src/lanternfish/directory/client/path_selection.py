@@ -346,6 +346,7 @@ class PathSelector:
                 sample,
                 members,
                 listed.get_reachable,
+                self._related,
                 self._draw_lane_middle,
                 self._weights.capacity,
                 self._time.unix_time(now),

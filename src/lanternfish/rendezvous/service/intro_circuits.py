@@ -77,11 +77,19 @@ class IntroCircuitSet:
     def is_open(self) -> bool:
         return any(member.is_open for member in self._members)
 
-    def replace_unlisted_points(self, relays: RelayList, now: float) -> None:
-        """Replaces any introduction point that is no longer listed, as downloaders could not reach it."""
+    def follow_list(self, relays: RelayList, now: float) -> None:
+        """Replaces any introduction point that is no longer listed, as downloaders could not reach it.
+
+        A circuit whose guard and middle have become related is rebuilt. The introduction point is not
+        compared with them, because it could change its family or its address in order to find the guard.
+        """
         for member in self._members:
             if member.relay is None or relays.get_reachable(member.relay.id) is None:
                 member.move_to_another_relay(now)
+            elif member.circuit is not None and not self._public:
+                guard, middle = (relays.get_reachable(hop.id) or hop for hop in member.circuit.path[:2])
+                if self._circuits.paths.is_related(guard, [middle]):
+                    member.rebuild(now)
 
     def close(self, now: float) -> None:
         for member in self._members:
@@ -141,8 +149,11 @@ class _OwnIntroCircuit:
         return self._confirmed and self.circuit is not None and self.circuit.is_open
 
     def move_to_another_relay(self, now: float) -> None:
-        self.close(now)
         self.relay = None
+        self.rebuild(now)
+
+    def rebuild(self, now: float) -> None:
+        self.close(now)
         self._timer.set(now)
 
     def close(self, now: float) -> None:
@@ -206,8 +217,7 @@ class _OwnIntroCircuit:
         """Rebuilds the circuit if it shares its lane, so that one relay's failure does not break both."""
         others = [each.circuit for each in self._owner._members if each is not self and each.is_open]
         if self.circuit and any(other and other.path[0] == self.circuit.path[0] for other in others):
-            self.close(now)
-            self._timer.set(now)
+            self.rebuild(now)
 
     def _receive(self, command: int, payload: bytes, now: float) -> None:
         reader = Reader(payload)

@@ -146,7 +146,7 @@ class SeederListener:
     def _list_changed(self, now: float) -> None:
         if self._directory_client.current is not None:
             for intro_circuits in self._sets:
-                intro_circuits.replace_unlisted_points(self._directory_client.current, now)
+                intro_circuits.follow_list(self._directory_client.current, now)
         for offer in list(self._offers.values()):
             offer._published.reassign_ring_relays(now)
 
