@@ -47,11 +47,24 @@ When a reboot made it the first copy, it counted under both tags. All of a home'
 (`test_a_copy_that_changes_its_key_slot_counts_once`). Others therefore count two whole copies in one home as one, and can tell
 that they have the same seeder.
 
-## Open: a catalogue's counts
+## A catalogue's counts
 
-The count beside each collection of a catalogue still comes from the ring relays alone, which cannot read tags, so it includes
-the descriptors that restarts have left (`test_restarts_do_not_raise_the_count_in_a_catalogue`). It does not decide "at risk", or
-whether a mirror may delete a copy. We tried reading the descriptors of each collection with a count above one. In the
+**How it showed.** After its only seeder had rebooted three times, a collection in a catalogue showed four seeders.
+
+**Cause.** That count comes from the ring relays alone, which counted slots, and cannot read the tags.
+
+**Fix.** The last four bytes of a claim depend only on the home, the topic and the relay, and a relay counts the different ones.
+They are the last bytes of the claim that e2e0ed49 used, so an upgrade from that release counts once too. The other twelve still
+give each copy its own slot.
+
+**Test.** `test_restarts_do_not_raise_the_count_in_a_catalogue`, and
+`test_a_partial_copys_restarts_do_not_hide_a_whole_copy_from_the_count`, since there can now be more descriptors than seeders.
+
+**Cost.** For a day, a ring relay can tell which of a topic's slots have the same home, as it could in e2e0ed49. That now includes
+partial copies. The count for "at risk" takes its full 10 s for a collection that has a partial seeder. No message changed, and relays of
+earlier releases still count slots.
+
+**Failed attempts.** We tried reading the descriptors of each collection with a count above one. In the
 simulator, 20 collections then showed 1 seeder each instead of 4, but the count took 24 s instead of 3 s. At that rate, 10,000
 collections would cost each subscriber nearly three hours of lookups for a count that lasts one hour, so it was undone. Keeping a
 seeder's ring slots across reboots was the first design, and let [clones hide each other](twin_home_hides_the_seeder.md).

@@ -203,6 +203,17 @@ def test_another_homes_restarts_do_not_count_as_more_copies(world, owner, reader
     assert counted(world, reader, id) == (1, True)
 
 
+def test_a_partial_copys_restarts_do_not_hide_a_whole_copy_from_the_count(world, owner, reader, get):
+    path = put(owner.folder / "holdings" / "voices", {"large": bytes(600_000)})
+    get |= {"link": share(owner, path)["link"]}
+    id = reader.do("get", seed=True, only=["tape"], **get)["id"]
+    owner.kill()
+    world.sim.run(200)
+    reboot_three_times(world, reader)
+    owner.start()  # Its descriptor now follows a whole page of the reader's.
+    assert counted(world, reader, id) == (1, True)
+
+
 def test_a_copy_that_changes_its_key_slot_counts_once(world, owner, reader, get, tmp_path):
     path = put(owner.folder / "holdings" / "voices", {"large": bytes(600_000)})
     get |= {"link": share(owner, path)["link"]}
@@ -217,7 +228,6 @@ def test_a_copy_that_changes_its_key_slot_counts_once(world, owner, reader, get,
     assert counted(world, reader, id) == (2, False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ring relays count descriptors, not seeders")
 def test_restarts_do_not_raise_the_count_in_a_catalogue(world, owner, voices, reader):
     catalogue = owner.do("publish", paths=[voices], title="Harbour")["link"]
     reader.call("subscribe", link=catalogue)

@@ -149,6 +149,7 @@ class SeederKeys:
         self.connection_key = _connection_key(secret, self.key)
         # The tag begins the lasting key that earlier releases use, so it also matches their descriptors.
         lasting = SeederKeys(owner_secret or secret, uri) if nonce else self
+        self.lasting_secret: bytes = lasting.secret
         self._owner_tag = lasting.key[:DESCRIPTOR_RESERVED_BYTES]
         # Versions count from a secret number, so that equal counts do not link one seeder's collections.
         self._version = int.from_bytes(derive_key(self.secret, b"version", DESCRIPTOR_VERSION_SIZE - 1))

@@ -13,6 +13,8 @@ from lanternfish.wire import Malformed, Reader, sizes
 CLAIM_SECRET_SIZE = (
     16  # A claim is a secret that proves ownership of a descriptor slot or an introduction circuit.
 )
+# A claim's last bytes are the same for all of one home's slots in a topic, so that a tally counts them once.
+CLAIM_OWNER_SIZE = 4
 # A cookie is a secret that a rendezvous point uses to match the downloader's and the seeder's circuits.
 RENDEZVOUS_COOKIE_SIZE = 16
 
@@ -186,7 +188,7 @@ class DescriptorPage:
 class TopicTally:
     """One ring relay's counts of the seeders and the recent downloads of one collection."""
 
-    seeders: int  # The number of stored descriptors, which any downloader could also count by a lookup.
+    seeders: int  # The number of homes that have slots. Earlier releases count the slots themselves.
     public: int  # The number of those seeders that say they are public.
     # The number of downloads started in the last complete counting period, plus random noise that can make
     # the figure negative.

@@ -129,10 +129,14 @@ async def _count_complete(user: UserNode, side: Side, uri: ShareUri, seeders: in
         latest[descriptor.key] = descriptor
         news.notify()
 
+    def has_read_everybody() -> bool:
+        # Partial copies have no tags, and one may have left several descriptors, so none ends the wait.
+        return len({one.owner_tag for one in latest.values() if one.complete}) >= seeders
+
     lookup = SeederLookup(host, user.circuit_manager(side), user.directory_client, uri, host.now, found)
     lookup.counts_as_download = False
     with close_on_exit(host, lookup):
-        await news.wait_until(lambda: len(latest) >= seeders, DESCRIPTOR_COUNT_PATIENCE_S)
+        await news.wait_until(has_read_everybody, DESCRIPTOR_COUNT_PATIENCE_S)
     owners = {one.owner_tag for one in latest.values() if user.is_whole_copy_of_another_home(uri, one)}
     return user.count_whole_copies(uri) + len(owners) if lookup.answered else None
 

@@ -15,6 +15,7 @@ from lanternfish.host import Host, budget
 from lanternfish.onion import CircuitEnd
 from lanternfish.rendezvous import proof_of_work
 from lanternfish.rendezvous.messages import (
+    CLAIM_OWNER_SIZE,
     DESCRIPTORS_PER_CELL,
     DESCRIPTORS_PER_REPLY,
     FLOOD_ALARM_DURATION_S,
@@ -246,8 +247,9 @@ class DescriptorStore:
         while positions.remaining:
             position = positions.take(RING_POSITION_SIZE)
             slots = self._topics[position].slots if position in self._topics else {}
-            public = sum(slot.public for slot in slots.values())
-            reply += TopicTally(len(slots), public, self._demand.published_count(position, now)).encode()
+            owners = {claim[-CLAIM_OWNER_SIZE:]: slot.public for claim, slot in slots.items()}
+            downloads = self._demand.published_count(position, now)
+            reply += TopicTally(len(owners), sum(owners.values()), downloads).encode()
         return reply
 
     def _first_page(self, topic: _StoredTopic, now: float) -> DescriptorPage:

@@ -21,6 +21,7 @@ from lanternfish.manifest import ShareUri
 from lanternfish.onion import Circuit, CircuitManager, CloseReason
 from lanternfish.rendezvous.descriptors import Descriptor
 from lanternfish.rendezvous.messages import (
+    CLAIM_OWNER_SIZE,
     CLAIM_SECRET_SIZE,
     DEFER_UNTIL_CONFIRMED,
     FLOOD_ALARM_DURATION_S,
@@ -155,14 +156,17 @@ class PublishedDescriptor:
         on_stored: Callable[[float], None],
         *,
         bids_without_alarm: bool = False,
+        owner_secret: bytes = b"",
     ) -> None:
         """Sets up the publication.
 
         `bids_without_alarm` is for descriptors, such as catalogue pointers, whose readers cannot tell that
-        they have been given only fakes, and so never raise an alarm.
+        they have been given only fakes, and so never raise an alarm. Ring relays count publications
+        with the same `owner_secret`, which is by default `secret`, as one seeder.
         """
         self.announcer = announcer
         self.secret = secret
+        self._owner_secret = owner_secret or secret
         self.origin = origin
         self._on_stored = on_stored
         self._uri = uri
@@ -221,6 +225,13 @@ class PublishedDescriptor:
         self.check_days(now)
         for placement in self._placements.values():
             placement.reannounce_now(now)
+
+    def claim_at(self, topic: Topic, relay: Relay) -> bytes:
+        own, owners = (
+            derive_key(secret, b"claim" + topic.position + relay.id, CLAIM_SECRET_SIZE)
+            for secret in (self.secret, self._owner_secret)
+        )
+        return own[:-CLAIM_OWNER_SIZE] + owners[-CLAIM_OWNER_SIZE:]
 
     def encrypted_for_topic(self, topic: Topic) -> bytes:
         return self._topics[topic]
@@ -304,7 +315,7 @@ class _Placement:
         self.alarm_until = self._nominal_bids_paused_until = self._next_nominal_bid_at = now
         self._published = published
         self._announcer = published.announcer
-        self._claim = derive_key(published.secret, b"claim" + topic.position + relay.id, CLAIM_SECRET_SIZE)
+        self._claim = published.claim_at(topic, relay)
         self._proof: ProofOfWork | None = None
         self._salt, self._target = NO_POW_SALT, MIN_ANNOUNCEMENT_POW_SCORE
         self._failures = 0

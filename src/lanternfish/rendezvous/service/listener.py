@@ -250,7 +250,12 @@ class OfferedCollection:
         self._closed = False
         slot_secret = derive_key(listener._secret, b"lanternfish slots" + uri.info_hash + copy)
         self._published = PublishedDescriptor(
-            listener._announcer, uri, slot_secret, complete, self._check_findable
+            listener._announcer,
+            uri,
+            slot_secret,
+            complete,
+            self._check_findable,
+            owner_secret=self._seeder_keys.lasting_secret,
         )
         self._timer = listener._host.timer(self._update, now)
 
