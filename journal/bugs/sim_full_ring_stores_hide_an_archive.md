@@ -12,6 +12,6 @@ it is spread over topics, and no slot is held for good. Any seeder that is refus
 
 **Test.** `tests/rendezvous/relay/test_services.py` and `tests/rendezvous/service/test_renewal.py`.
 
-**Cost.** A slot takes a little more memory. A renewal no longer learns that the store is full. A stranger who keeps
+**Cost.** A slot takes a little more memory. A stranger who keeps
 the stores full and goes on bidding can still displace slots that are newer than the stranger's own, until their
-seeders next announce.
+seeders next announce, which [they now do sooner](brief_floods_hide_a_large_archive.md#floods-of-whole-stores).

@@ -29,6 +29,7 @@ MIN_ANNOUNCEMENT_POW_SCORE = 16
 # interval at which seeders re-announce to a full topic, so each of them sees the report.
 FLOOD_ALARM_DURATION_S = 20.0
 MAX_SLOT_LIFETIME_S = 4 * 3600  # A ring relay keeps an announcement for no longer than this.
+_STORED_BUT_EXPOSED = 2
 DESCRIPTORS_PER_REPLY = 3
 MAX_TALLIES_PER_REQUEST = 30  # No more ring positions than this fit in one CREATE cell.
 # Three serial numbers, the flag for a hot topic, and the number of descriptors.
@@ -143,15 +144,17 @@ class AnnouncementReceipt:
     hot: bool  # The topic is so popular that readers are being sent to further relays.
     price: ProofOfWorkQuote  # The current bid for a slot. Its score is 0 while there are free slots.
     alarm: bool = False  # A downloader has recently reported that none of the announced seeders serves it.
+    # The relay's store is so full that a flood could evict this slot. Earlier releases take it for `stored`.
+    exposed: bool = False
 
     def encode(self) -> bytes:
-        return bytes([self.stored, self.hot]) + self.price.encode() + bytes([self.alarm])
+        outcome = _STORED_BUT_EXPOSED if self.stored and self.exposed else self.stored
+        return bytes([outcome, self.hot]) + self.price.encode() + bytes([self.alarm])
 
     @classmethod
     def read(cls, reader: Reader) -> "AnnouncementReceipt":
-        return cls(
-            bool(reader.uint(1)), bool(reader.uint(1)), ProofOfWorkQuote.read(reader), bool(reader.uint(1))
-        )
+        outcome, hot, price = reader.uint(1), bool(reader.uint(1)), ProofOfWorkQuote.read(reader)
+        return cls(bool(outcome), hot, price, bool(reader.uint(1)), outcome == _STORED_BUT_EXPOSED)
 
 
 @dataclass(frozen=True, slots=True)

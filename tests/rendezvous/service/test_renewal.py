@@ -2,10 +2,16 @@
 
 from unittest.mock import Mock
 
+import pytest
+
 from lab.rigs.rendezvous import URI, Downloader, Seeder, ring_of, uri_for
 from lab.world import Original, World
+from lanternfish.rendezvous.messages import Announcement, AnnouncementReceipt
+from lanternfish.rendezvous.proof_of_work import ProofOfWork
 from lanternfish.rendezvous.relay import descriptor_store
 from lanternfish.rendezvous.service import announcer
+from lanternfish.rendezvous.topic import ENCRYPTED_DESCRIPTOR_SIZE
+from lanternfish.wire import Reader
 from tests.rendezvous.fakes import announce_fakes
 
 
@@ -95,3 +101,73 @@ def test_brief_floods_between_a_large_archives_renewals_do_not_keep_it_hidden(st
 
 def test_the_first_brief_flood_does_not_hide_a_large_archive(stores, monkeypatch):
     assert is_found_after_a_burst(large_archive_behind_the_oldest_slots(stores, monkeypatch), stores)
+
+
+def flood_whole_stores(world: World, stores: dict, count: int, bids: bool) -> None:
+    """Announces fakes under other topics at every relay, with rising bids if asked."""
+    for store in stores.values():
+        proof, sealed = ProofOfWork(), bytes(ENCRYPTED_DESCRIPTOR_SIZE)
+        for score in range(count):
+            fake = Announcement(world.sim.random.randbytes(32), bytes(16), 14_400, proof, sealed)
+            receipt = AnnouncementReceipt.read(Reader(store._store(fake, score, world.sim.now)))
+            proof = ProofOfWork(receipt.price.salt) if bids else proof
+
+
+@pytest.mark.parametrize("filled_first", [24, 90, 99, 100])
+def test_a_flood_of_whole_stores_does_not_keep_a_large_archive_hidden(filled_first, stores, monkeypatch):
+    monkeypatch.setattr(descriptor_store, "MAX_STORED_DESCRIPTORS", 100)
+    monkeypatch.setattr(announcer.Announcer, "reannounce_interval_s", 4800)
+    world = World(1, relays=4, authorities=1)
+    flood_whole_stores(world, stores, filled_first, bids=False)
+    seeder = Seeder(world)
+    offer = seeder.offer(URI)
+    world.sim.run(60)
+    assert seeder.findable
+    flood_whole_stores(world, stores, 1000, bids=True)
+    world.sim.run(45)
+    assert offer.wait_reason or is_found(world, URI)
+    world.sim.run(90)  # The flood's bids lapse.
+    assert is_found(world, URI)
+
+
+def test_a_full_topic_does_not_hide_a_large_mirror_that_began_without_the_collection(stores, monkeypatch):
+    monkeypatch.setattr(announcer.Announcer, "reannounce_interval_s", 4800)
+    world = World(1, relays=4, authorities=1)
+    announce_fakes(world, stores, descriptor_store.MAX_DESCRIPTORS_PER_TOPIC, 180)
+    seeder = Seeder(world)
+    seeder.offer(URI, complete=False)
+    world.sim.run(20)
+    assert seeder.findable
+    announce_fakes(world, stores, descriptor_store.MAX_DESCRIPTORS_PER_TOPIC, 1)
+    world.sim.run(45)
+    assert is_found(world, URI)
+
+
+def test_full_stores_add_only_a_bounded_rate_to_a_large_archives_renewals(stores, monkeypatch):
+    monkeypatch.setattr(descriptor_store, "MAX_STORED_DESCRIPTORS", 1000)
+    monkeypatch.setattr(announcer.Announcer, "reannounce_interval_s", 4800)
+    world = World(1, relays=4, authorities=1)
+    flood_whole_stores(world, stores, 500, bids=False)
+    seeder, start, sent = Seeder(world, public=True), announcer._Placement.start, []
+    offers = [seeder.offer(uri_for(number)) for number in range(50)]
+    world.sim.run(300)
+    monkeypatch.setattr(announcer._Placement, "start", lambda *args: sent.append(1) or start(*args))
+    world.sim.run(600)
+    assert 0 < len(sent) / 600 < 1.5 * announcer.REANNOUNCEMENTS_PER_S
+    for offer in offers:
+        offer.close(world.sim.now)
+    assert seeder.listener._announcer.exposed_count == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its renewals have a bounded rate")
+def test_a_large_archive_is_soon_found_again_although_all_its_stores_were_flooded(stores, monkeypatch):
+    """The rate is scaled down, so that one collection stands for hundreds."""
+    monkeypatch.setattr(descriptor_store, "MAX_STORED_DESCRIPTORS", 100)
+    monkeypatch.setattr(announcer, "REANNOUNCEMENTS_PER_S", 0.001)
+    world = World(1, relays=4, authorities=1)
+    flood_whole_stores(world, stores, 99, bids=False)
+    offer = Seeder(world).offer(URI)
+    world.sim.run(60)
+    flood_whole_stores(world, stores, 1000, bids=True)
+    world.sim.run(45)
+    assert is_found(world, URI) or offer.wait_reason

@@ -43,6 +43,9 @@ MAX_DESCRIPTORS_PER_TOPIC = 64
 # newcomer can always buy a place, because no slot is exempt.
 MAX_STORED_DESCRIPTORS = budget.ANNOUNCEMENTS.max_entries
 EVICTION_SAMPLE_SLOTS = 8
+# A slot that was stored or renewed while the store was no fuller than this is hardly ever the newest of such
+# a sample: it takes over 30 million bids to evict it. The seeders of other slots are told to renew them soon.
+MAX_SAFE_STORE_FRACTION = 0.25
 # This many of a topic's oldest descriptors cannot be evicted by newer announcements for the same topic.
 PROTECTED_OLDEST_SLOTS = 4
 # A seeder that asks for a longer lifetime than this renews too rarely to notice an eviction. If it was told
@@ -175,6 +178,10 @@ class DescriptorStore:
     def slot_count(self) -> int:
         return len(self._slots)
 
+    @property
+    def _capacity(self) -> float:
+        return max(1, MAX_STORED_DESCRIPTORS * self._host.room)
+
     def handle_announcement(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes | None:
         announcement = Announcement.read(request)
         position, claim, proof = announcement.position, announcement.claim, announcement.proof
@@ -205,7 +212,10 @@ class DescriptorStore:
             self._host.drops["announcement outbid"] += 1
             self._forget_if_unused(position)
         quote = proof_of_work.ProofOfWorkQuote(self._salts.current_salt(now), price)
-        return AnnouncementReceipt(stored, topic.is_hot(now), quote, now < topic.alarm_until).encode()
+        exposed = self.slot_count > MAX_SAFE_STORE_FRACTION * self._capacity
+        return AnnouncementReceipt(
+            stored, topic.is_hot(now), quote, now < topic.alarm_until, exposed
+        ).encode()
 
     def handle_lookup(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes:
         """Replies to a lookup with the first page of descriptors.
@@ -276,7 +286,7 @@ class DescriptorStore:
         if len(topic.evictable_slots()) >= MAX_DESCRIPTORS_PER_TOPIC - PROTECTED_OLDEST_SLOTS:
             rival, price = topic.cheapest_slot(now), topic.median_evictable_bid(now)
             wins = bid > rival.current_bid(now) or not rival.current_bid(now)
-        elif claim not in topic.slots and self.slot_count >= max(1, MAX_STORED_DESCRIPTORS * self._host.room):
+        elif claim not in topic.slots and self.slot_count >= self._capacity:
             sample = self._host.random.sample(self._slots, min(EVICTION_SAMPLE_SLOTS, self.slot_count))
             rival = max(sample, key=lambda slot: (slot.created_at, slot.index))
             wins, price = bid > rival.current_bid(now), max(1, rival.current_bid(now))

@@ -78,6 +78,11 @@ MAX_SLOT_BID = 2**17  # The highest bid for a descriptor slot, which takes about
 OUTBID_BACKOFF_S = 1200.0
 
 
+def _interval_for_s(placements: int) -> float:
+    multiple = max(1, placements / REANNOUNCEMENTS_PER_S / MIN_REANNOUNCE_INTERVAL_S)
+    return min(MIN_REANNOUNCE_INTERVAL_S * (1 << round(math.log2(multiple))), MAX_REANNOUNCE_INTERVAL_S)
+
+
 class Announcer:
     """Queues and sends the announcements for all of a seeder's collections, under shared rate limits."""
 
@@ -88,6 +93,7 @@ class Announcer:
         self.circuits = circuits
         self.directory_client = directory_client
         self.placement_count = 0
+        self.exposed_count = 0  # The placements that a flood could evict between two renewals.
         self.public = public
         self._queue: deque[_Placement] = deque()
         self._in_flight = 0
@@ -102,8 +108,12 @@ class Announcer:
 
         Ring relays see it, so it takes only a few values. An exact one would mark all of a seeder's topics.
         """
-        multiple = max(1, self.placement_count / REANNOUNCEMENTS_PER_S / MIN_REANNOUNCE_INTERVAL_S)
-        return min(MIN_REANNOUNCE_INTERVAL_S * (1 << round(math.log2(multiple))), MAX_REANNOUNCE_INTERVAL_S)
+        return _interval_for_s(self.placement_count)
+
+    @property
+    def exposed_interval_s(self) -> float:
+        """The same for exposed placements. They have a rate of their own, so floods at most add that rate."""
+        return _interval_for_s(self.exposed_count)
 
     def path_to(self, relay: Relay, now: float) -> tuple[Relay, ...] | None:
         if self.public and relay.side is Side.SEED:
@@ -312,6 +322,7 @@ class _Placement:
         self.hot = False
         self.contested = False
         self.refused = False
+        self._is_exposed = False
         self.alarm_until = self._nominal_bids_paused_until = self._next_nominal_bid_at = now
         self._published = published
         self._announcer = published.announcer
@@ -345,6 +356,7 @@ class _Placement:
     def close(self, now: float) -> None:
         self._closed = True
         self._announcer.placement_count -= 1
+        self._set_exposed(False)
         self._timer.close()
         self._expiry_timer.close()
         if self._search is not None:
@@ -409,8 +421,11 @@ class _Placement:
             return
         self.stored, self.hot, self.failing, self._failures = receipt.stored, receipt.hot, False, 0
         self._expiry_timer.set(self._expires_at)
-        pause = self._interval * self._announcer.host.random.uniform(0.75, 1.25)
         self.contested, self.refused = bool(receipt.price.score or not receipt.stored), not receipt.stored
+        # An origin that is quoted a price, and any seeder that is refused, have shorter pauses of their own.
+        self._set_exposed(self.stored and (not self._published.origin if self.contested else receipt.exposed))
+        pause = min(self._interval, self._announcer.exposed_interval_s if self._is_exposed else math.inf)
+        pause *= self._announcer.host.random.uniform(0.75, 1.25)
         self.alarm_until = now + FLOOD_ALARM_DURATION_S * receipt.alarm
         if self.refused and not self._published.origin:
             pause = self._bid_when_shut_out(receipt.price)
@@ -428,6 +443,10 @@ class _Placement:
             self._next_nominal_bid_at = now + pause + MIN_NOMINAL_BID_INTERVAL_S
         self._timer.set(now + pause if self._sent == self._published.encrypted_for_topic(self.topic) else now)
         self._published.on_announcement_result(now)
+
+    def _set_exposed(self, is_exposed: bool) -> None:
+        self._announcer.exposed_count += is_exposed - self._is_exposed
+        self._is_exposed = is_exposed
 
     def _on_expired(self, now: float) -> None:
         """Stops counting on a slot that could not be renewed in time."""
