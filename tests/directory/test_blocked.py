@@ -147,3 +147,9 @@ def test_a_reader_whose_guards_have_died_is_not_told_that_udp_is_blocked():
             relay.kill()
     world.sim.run_until(lambda: reader.saved_at, 120)
     assert not blocked_waits(reader.machine)
+
+
+def test_a_newcomer_is_not_told_that_udp_is_blocked_before_anybody_could_have_answered():
+    world = World(1, ROUGH)
+    reader = world.downloader(TALK).machine
+    assert "UDP" not in reader.node.directory_client.wait_reason

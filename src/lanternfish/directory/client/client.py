@@ -58,6 +58,7 @@ FALLBACK_RELAYS_ASKED = 3
 STALE_CONSENSUS_AGE_S = 3 * HOUR
 # The node reports that it is offline after requesting a consensus for this long without receiving any cell.
 ASSUME_OFFLINE_AFTER_S = 10.0
+SUSPECT_BLOCK_AFTER_S = 5.0  # A newcomer, who has never had an answer, is given the advice sooner.
 
 UDP_BLOCKED_ADVICE = (
     "this network probably blocks UDP, which Lanternfish needs, or this machine is offline. Waiting will not"
@@ -176,6 +177,8 @@ class DirectoryClient:
                 NO_RELAY_ANSWERS_MESSAGE if self.is_offline else self.upgrade_advice.mandatory_upgrade_message
             )
         if self.is_offline or not (self._ever_answered or self._busy_rounds):
+            if self._silent_for < SUSPECT_BLOCK_AFTER_S:
+                return "no directory has answered yet"
             return f"no directory has answered: {UDP_BLOCKED_ADVICE}"
         if self._busy_rounds:
             return "the network is busy: its directories are serving other newcomers first"
