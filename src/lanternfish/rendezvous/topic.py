@@ -39,13 +39,19 @@ def topic_day_number(uri: ShareUri, unix_time: float) -> int:
 
 
 def plausible_times(directory_client: DirectoryClient, now: float) -> list[float]:
-    """Returns the best estimate of the Unix time, and also the relay list's date if that is hours earlier.
+    """Returns the best estimate of the Unix time, followed by any other time that may be the right one.
 
-    Until the next list arrives, a node cannot tell whether its clock is ahead or the authorities are down.
+    Until new lists keep arriving, a node cannot tell whether its clock is ahead or the authorities are down.
+    The other times are therefore the date of a list that seems hours old, and the reading of a clock that has
+    provisionally been put back.
     """
-    estimate, relays = directory_client.clock.unix_time(now), directory_client.current
-    is_in_doubt = relays is not None and estimate - relays.serial > MAX_CLOCK_SKEW_S / 2
-    return [estimate, relays.serial] if relays is not None and is_in_doubt else [estimate]
+    clock, relays = directory_client.clock, directory_client.current
+    times = [estimate := clock.unix_time(now)]
+    if relays is not None and estimate - relays.serial > MAX_CLOCK_SKEW_S / 2:
+        times.append(relays.serial)
+    if clock.may_be_right_after_all(now):
+        times.append(estimate + clock.error_s(now))
+    return times
 
 
 @dataclass(frozen=True, slots=True)

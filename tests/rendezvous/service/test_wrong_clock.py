@@ -5,6 +5,7 @@ import pytest
 from lab import Weather
 from lab.rigs.rendezvous import Downloader, Seeder
 from lab.world import Original, World
+from lanternfish.directory import Side
 
 TALKS = [Original.make(f"talk{number}", [2000]) for number in range(6)]
 
@@ -50,3 +51,29 @@ def test_a_seeder_whose_clock_is_set_moves_its_descriptor_within_seconds(monkeyp
     monkeypatch.setattr(clock, "error_s", lambda now: 3 * 86_400)
     world.sim.run(6)
     assert {topic.day for topic in offer._published._topics} == {day - 3 for day in days}
+
+
+def test_a_late_copy_of_an_old_list_does_not_hide_a_seeder_whose_clock_is_right():
+    """Three days into an outage of the directory, a relay returns that had got one more list than the rest."""
+    world = World(1, relays=4, authorities=1)
+    seeder, reader = (Seeder(world, public=True), Downloader(world))
+    world.sim.run(30)
+    for machine in seeder.machine, reader.machine, *world.relays[1:]:
+        machine.kill()
+    world.sim.run(5)
+    for machine in world.authorities[0], world.relays[0]:
+        machine.kill()
+    for machine in seeder.machine, reader.machine, *world.relays:
+        machine.clock_error = 3 * 86_400
+    for machine in world.relays[1:]:
+        machine.restart()
+    seeder.restart()
+    offer = seeder.offer()
+    world.sim.run(20)
+    world.relays[0].restart()
+    world.sim.run_until(lambda: seeder.node.directory_client.clock.error_s(world.sim.now) > 0, 120)
+    world.sim.run(120)  # The earlier announcements expire.
+    reader.node = reader.machine.restart()
+    reader.circuits = reader.node.circuit_manager(Side.DOWNLOAD)
+    reader.node.directory_client.clock.note_nothing_newer = lambda now: None  # It is not misled itself.
+    reader.search().reach(offer.key, 60)
