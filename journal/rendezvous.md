@@ -98,7 +98,7 @@ Both include asking for the relay list every 3 s, as a testing network does.
 
 A large seeder spaces its repeats out. At one a second it cost 165 kbit/s on a steady network, but 203 over six hours of
 churn in `lab.benchmarks.population steady`, which is over the budget of 200. Hence 0.75. The price is that a restarted
-ring relay may wait nearly two hours for such a seeder, and the other three replicas have to carry it meanwhile.
+ring relay may wait nearly two hours for such a seeder, so relays [now save those slots](bugs/restarted_ring_relays_hide_an_archive.md).
 
 ## Where a cold start's nine seconds go
 

@@ -47,7 +47,7 @@ class RelayNode:
         self.publisher = RelayPublisher(
             host, self.links, self.directory_client, identity, address, side, upload, family, now, address6
         )
-        served = create_last_hop_services(host, timings_for_network(network).demand)
+        served = create_last_hop_services(host, timings_for_network(network).demand, now)
         self.circuit_table = CircuitTable(
             host, self.links, self.publisher.onion_keys, self.directory_client, served
         )

@@ -2,7 +2,7 @@ import pytest
 
 from lanternfish.rendezvous import proof_of_work
 from lanternfish.rendezvous.messages import DescriptorPage, IntroduceStatus, ServiceCommand, ServiceRequest
-from lanternfish.rendezvous.relay import descriptor_store, introduction_point
+from lanternfish.rendezvous.relay import create_last_hop_services, descriptor_store, introduction_point
 from lanternfish.wire import Reader
 from lanternfish.wire.reader import length_prefixed
 from tests.rendezvous.services_rig import CLAIM, HERE, THERE, FakeCircuitEnd, ServicesRig
@@ -37,6 +37,26 @@ def test_a_slot_can_be_overwritten_by_its_owner_and_later_expires(relay):
     assert relay.read_all() == [2, 3]
     relay.wait(45)
     assert relay.read_all() == [2]
+
+
+def test_a_restart_keeps_exactly_the_long_lived_slots_until_they_expire(relay):
+    def restart():
+        relay.host.timers = type(relay.host.timers)()
+        relay.services = create_last_hop_services(relay.host, now=relay.now)
+
+    for n in range(60):
+        relay.announce(n, lifetime=(30, 1000, 3000)[n % 3])
+    relay.announce(1, lifetime=1000, text=100)
+    relay.wait(60)  # The expired slots make others move between the saved pages.
+    for _ in range(2):
+        restart()
+        assert sorted(relay.read_all()) == [n for n in range(2, 60) if n % 3] + [100]
+        relay.wait(15)
+    relay.wait(1000)
+    restart()
+    assert sorted(relay.read_all()) == list(range(2, 60, 3))
+    relay.wait(2000)
+    assert relay.read_all() == [] and not any(relay.host.unsaved.values())
 
 
 def test_a_large_store_is_swept_in_steps(relay, monkeypatch):

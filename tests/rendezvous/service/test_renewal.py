@@ -171,3 +171,15 @@ def test_a_large_archive_is_soon_found_again_although_all_its_stores_were_floode
     flood_whole_stores(world, stores, 1000, bids=True)
     world.sim.run(45)
     assert is_found(world, URI) or offer.wait_reason
+
+
+def test_ring_relays_that_restart_in_turn_do_not_hide_a_large_archive(monkeypatch):
+    monkeypatch.setattr(announcer.Announcer, "reannounce_interval_s", 4800)
+    world = World(1, relays=8, authorities=1)
+    offer = Seeder(world, public=True).offer(URI)
+    world.sim.run(30)
+    offer._timer.close()  # A new descriptor, as after a change of introduction points, would repair the ring.
+    for relay in ring_of(world):
+        relay.restart()
+        world.sim.run(15)
+    assert is_found(world, URI)

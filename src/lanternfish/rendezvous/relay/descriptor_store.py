@@ -1,6 +1,6 @@
-"""A ring relay's store of seeder descriptors, which are encrypted and are kept only in memory.
+"""A ring relay's store of seeder descriptors, which are encrypted.
 
-Seeders re-announce their descriptors periodically, so a relay that restarts soon fills up again. Meanwhile
+A relay that restarts keeps the long-lived slots, and the seeders of the others soon announce again. Meanwhile
 the other three replicas still hold the descriptors, and downloaders never take one empty answer to mean that
 there are no seeders.
 """
@@ -30,6 +30,7 @@ from lanternfish.rendezvous.messages import (
     act_when_confirmed,
 )
 from lanternfish.rendezvous.relay.demand import DemandCounter
+from lanternfish.rendezvous.relay.saved_slots import SavedSlot, SavedSlots
 from lanternfish.rendezvous.topic import RING_POSITION_SIZE
 from lanternfish.wire import Reader
 
@@ -163,7 +164,7 @@ class _StoredTopic:
 class DescriptorStore:
     """Handles the ANNOUNCE, LOOK_UP and TALLY requests at a ring relay."""
 
-    def __init__(self, host: Host, demand_period: float) -> None:
+    def __init__(self, host: Host, demand_period: float, now: float = 0.0) -> None:
         self._host = host
         self._demand = DemandCounter(host, demand_period)
         self._salts = proof_of_work.SaltIssuer(host)
@@ -173,6 +174,10 @@ class DescriptorStore:
         # The ring positions that the current expiry sweep has not yet checked.
         self._unswept: list[bytes] = []
         self._sweeper = host.timer(self._sweep)
+        # Slots in later places are exposed, so their seeders renew them soon in any case.
+        places = int(MAX_SAFE_STORE_FRACTION * MAX_STORED_DESCRIPTORS)
+        self._saved = SavedSlots(host, places, self._slots_to_save)
+        self._restore(now)
 
     @property
     def slot_count(self) -> int:
@@ -203,11 +208,10 @@ class DescriptorStore:
         if not has_room:
             price = max(1, price)
         if stored:
-            slot = self._write(topic, announcement, now)
+            slot = self._write(position, claim, announcement.sealed, now)
             slot.expires_at = now + min(announcement.lifetime, MAX_SLOT_LIFETIME_S)
             slot.bid, slot.bid_expires_at, slot.public = bid, lapses_at, announcement.public
             slot.is_reserved = has_room and announcement.lifetime > MAX_UNRESERVED_LIFETIME_S
-            self._sweeper.set_no_later_than(now + EXPIRY_SWEEP_INTERVAL_S)
         else:
             self._host.drops["announcement outbid"] += 1
             self._forget_if_unused(position)
@@ -295,22 +299,24 @@ class DescriptorStore:
         if claim in topic.slots:
             return True, price
         if wins:
-            self._remove(rival)
+            self._remove(rival, now)
             if self._topics[rival.position] is not topic:
                 self._forget_if_unused(rival.position)
         return wins, price
 
-    def _remove(self, slot: _Slot) -> None:
+    def _remove(self, slot: _Slot, now: float) -> None:
         del self._topics[slot.position].slots[slot.claim]
         last = self._slots.pop()
+        for place in slot.index, last.index:
+            self._saved.note_change(place, now)
         if last is not slot:
             self._slots[slot.index], last.index = last, slot.index
 
-    def _write(self, topic: _StoredTopic, announcement: Announcement, now: float) -> _Slot:
-        claim, sealed = announcement.claim, announcement.sealed
+    def _write(self, position: bytes, claim: bytes, sealed: bytes, now: float) -> _Slot:
+        topic = self._topic(position, now)
         slot = topic.slots.get(claim)
         if slot is None:
-            slot = topic.slots[claim] = _Slot(announcement.position, claim, now, self.slot_count)
+            slot = topic.slots[claim] = _Slot(position, claim, now, self.slot_count)
             self._slots.append(slot)
         if slot.sealed != sealed:
             topic.latest += 1
@@ -318,7 +324,23 @@ class DescriptorStore:
             if len(topic.readers) <= MAX_READERS_FOR_PUSH and not topic.is_hot(now):
                 for reader in topic.readers:
                     reader.schedule_push(now)
+        self._saved.note_change(slot.index, now)
+        self._sweeper.set_no_later_than(now + EXPIRY_SWEEP_INTERVAL_S)
         return slot
+
+    def _slots_to_save(self, places: slice, now: float) -> list[SavedSlot]:
+        unix_time = self._host.unix_time
+        return [
+            SavedSlot(s.position, s.claim, s.sealed, int(unix_time(s.expires_at)), s.public, s.is_reserved)
+            for s in self._slots[places]
+            if s.expires_at > now + MAX_UNRESERVED_LIFETIME_S
+        ]
+
+    def _restore(self, now: float) -> None:
+        for saved in self._saved.load(now):
+            if (left := min(saved.expires_at_unix - self._host.unix_time(now), MAX_SLOT_LIFETIME_S)) > 0:
+                slot = self._write(saved.position, saved.claim, saved.sealed, now)
+                slot.expires_at, slot.public, slot.is_reserved = now + left, saved.public, saved.is_reserved
 
     def _reader_left(self, position: bytes, reader: "_ReaderSession", now: float) -> None:
         reader.close()
@@ -337,7 +359,7 @@ class DescriptorStore:
             if (topic := self._topics.get(position)) is None:
                 continue
             for slot in [slot for slot in topic.slots.values() if slot.expires_at <= now]:
-                self._remove(slot)
+                self._remove(slot, now)
             # Copy the dicts to free memory, because a dict does not shrink when entries are deleted.
             topic.slots, topic.readers = dict(topic.slots), dict(topic.readers)
             self._forget_if_unused(position)

@@ -1,0 +1,22 @@
+# Ring relays that restarted in turn hid a large archive's collections
+
+**Found by.** An independent tester of the network's core.
+
+**How it showed.** A seeder shared 300 collections, and nine of eleven relays were restarted one at a time, as in a round of upgrades.
+Three of ten links could then not be found, although the seeder said `sharing`. That lasts until the next renewal, for up to 100 minutes.
+
+**Cause.** Relays kept descriptors only in memory, and a seeder cannot see a restart that leaves the list unchanged.
+
+**Fix.** A relay saves each slot that has more than three minutes left, and restores it before it answers. It saves 4,096 at most,
+because the seeders of a fuller store [are told to renew soon](brief_floods_hide_a_large_archive.md#floods-of-whole-stores). A relay
+that loses its whole disk has a new key, so the list changes and seeders announce again.
+
+**Test.** `test_ring_relays_that_restart_in_turn_do_not_hide_a_large_archive` and
+`test_a_restart_keeps_exactly_the_long_lived_slots_until_they_expire`.
+
+**Cost.** Up to 1.3 MB of memory and of disk, of which the changed pages are written every ten seconds. Whoever seizes a relay's disk
+can see which positions it stored, with their encrypted descriptors. A crash still loses the last ten seconds. A relay loses its slots
+as before if it runs an earlier release, cannot write, or returns with its key but no other state. All four replicas must do so between two
+renewals to hide a collection.
+
+**Failed attempts.** None.
