@@ -54,7 +54,7 @@ def test_a_seeder_whose_clock_is_set_moves_its_descriptor_within_seconds(monkeyp
 
 
 def test_a_late_copy_of_an_old_list_does_not_hide_a_seeder_whose_clock_is_right():
-    """Three days into an outage of the directory, a relay returns that had got one more list than the rest."""
+    """Three days into an outage of the directory, a relay returns with one more list than the rest."""
     world = World(1, relays=4, authorities=1)
     seeder, reader = (Seeder(world, public=True), Downloader(world))
     world.sim.run(30)
