@@ -1,5 +1,6 @@
 """Derives a collection's daily ring position, and its descriptors' encryption key, from its share URI."""
 
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from random import Random
 
@@ -7,6 +8,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from lanternfish.crypto import derive_key
+from lanternfish.directory import Relay, RelayList
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.manifest import ShareUri
 from lanternfish.rendezvous.descriptors import DESCRIPTOR_SIZE
@@ -67,6 +69,19 @@ class Topic:
     def for_day(cls, uri: ShareUri, day: int) -> "Topic":
         secrets = derive_key(uri.info_hash, b"lanternfish topic" + day.to_bytes(4), RING_POSITION_SIZE + 32)
         return cls(day, secrets[:RING_POSITION_SIZE], secrets[RING_POSITION_SIZE:])
+
+    def unrelated_replica(
+        self, relays: RelayList, is_related: Callable[[Relay, Iterable[Relay]], bool]
+    ) -> list[Relay]:
+        """Returns the next unrelated relay on the ring if all the replicas share a family or a subnet.
+
+        No path leads to those replicas from a guard that shares it too, so that relay is a further replica.
+        """
+        ring = relays.ring_successors(self.day, self.position, HOT_TOPIC_REPLICAS)
+        for place, relay in enumerate(ring):
+            if not is_related(relay, ring[:1]):
+                return [relay] if place >= DESCRIPTOR_REPLICAS else []
+        return []
 
     def encrypt_descriptor(self, descriptor: bytes, random: Random) -> bytes:
         nonce = random.randbytes(NONCE_SIZE)

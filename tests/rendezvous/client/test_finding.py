@@ -8,6 +8,7 @@ import pytest
 from lab.rigs.rendezvous import URI, Downloader, Seeder, machine_of, ring_of, topic_of, uri_for
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import World
+from lanternfish.directory import Side
 from lanternfish.rendezvous import SeederDescriptor
 from lanternfish.rendezvous.client import introducer
 from lanternfish.rendezvous.introduction import Invitation, collection_label, initiate_handshake
@@ -299,3 +300,26 @@ def test_a_large_seeder_soon_tries_again_for_a_collection_that_is_stored_nowhere
 
 def refuse_to_read(reader):
     raise Malformed("noise")
+
+
+def test_a_reader_whose_guards_are_one_family_finds_collections_whose_replicas_are_in_it_too():
+    world = World(1, relays=3)
+    for _ in range(24):  # Three outsiders then leave at least eight members in a row on the ring.
+        world.relay(side=Side.DOWNLOAD)
+    world.relay(side=Side.SEED)
+    family = [machine for machine in world.relays if machine.node.publisher._relay.side is Side.DOWNLOAD]
+    for machine in family:
+        machine.node.publisher._family = "one volunteer"
+        machine.node.publisher._set_own_record(machine.node.publisher._relay)
+    world.sim.run(60)
+    seeder, reader = Seeder(world, public=True), Downloader(world)
+
+    def leading_members(uri) -> int:
+        return [machine in family for machine in ring_of(world, 32, uri)].index(False)
+
+    # In one case a reserve relay is outside the family, and in the other not even that.
+    for members in range(4, 8), range(8, 32):
+        reader.uri = next(uri for uri in map(uri_for, range(1000)) if leading_members(uri) in members)
+        offer = seeder.offer(reader.uri)
+        reader.search()
+        world.sim.run_until(lambda key=offer.key: key in reader.peers, 30)

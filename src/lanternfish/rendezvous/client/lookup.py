@@ -213,11 +213,12 @@ class DescriptorLookup(Generic[DescriptorT]):
         )
 
     def _ring(self, topic: Topic, count: int) -> list[Relay]:
-        return (
-            []
-            if self._directory_client.current is None
-            else self._directory_client.current.ring_successors(topic.day, topic.position, count)
-        )
+        """Returns the topic's first `count` relays, and its unrelated replica if that lies beyond them."""
+        if (relays := self._directory_client.current) is None:
+            return []
+        ring = relays.ring_successors(topic.day, topic.position, count)
+        further = topic.unrelated_replica(relays, self._circuits.paths.is_related)
+        return ring + [relay for relay in further if relay not in ring]
 
     def _candidates(self, topic: Topic, hot: bool, now: float) -> list[Relay]:
         """Returns the ring relays to try, in order: replicas, reserves, and relays that recently failed."""

@@ -297,6 +297,7 @@ class PublishedDescriptor:
                 working += placement is None or not placement.failing
                 hot |= placement is not None and placement.hot
                 with_room += placement is not None and placement.stored and not placement.contested
+        chosen += topic.unrelated_replica(relays, self.announcer.circuits.paths.is_related)
         if hot:
             overflow = relays.ring_successors(topic.day, topic.position, HOT_TOPIC_REPLICAS)[
                 DESCRIPTOR_REPLICAS:

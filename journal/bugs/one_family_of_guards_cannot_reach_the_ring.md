@@ -1,0 +1,19 @@
+# Readers whose guards were one family could not find some collections
+
+**Found by.** An independent tester of the network's core.
+
+**How it showed.** One volunteer ran all 12 download-side relays of 18, as one family. Readers were told that nobody was seeding 6 or 7
+of a public seeder's 24 collections, for the rest of the day.
+
+**Cause.** All four replicas of those topics were in the family, so no path led to them from a reader's guard. The seeder could reach
+them, and so announced at no reserve relay.
+
+**Fix.** If all the replicas share a family or a subnet, the next relay on the ring that does not is a fifth replica, for seeders and
+readers alike.
+
+**Test.** `test_a_reader_whose_guards_are_one_family_finds_collections_whose_replicas_are_in_it_too`.
+
+**Cost.** One more announcement for such a topic, on which those readers depend alone. The search for that relay ends after 32. Readers
+of earlier releases find it if it is one of the four reserves. No format changed.
+
+**Failed attempts.** None.
