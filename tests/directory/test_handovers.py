@@ -1,12 +1,14 @@
 """A change of authorities is never forgotten or undone, and never founds a second network."""
 
 from contextlib import suppress
+from dataclasses import replace
 from itertools import pairwise, product
 from operator import ne
 from string import ascii_lowercase
 
 import pytest
 
+from lab import MBIT
 from lab.rigs.directory import (
     NETWORK,
     Federation,
@@ -17,6 +19,7 @@ from lab.rigs.directory import (
     production_federation,
     run_to_second,
 )
+from lanternfish.directory.authority import succession
 from lanternfish.directory.consensus import Consensus, SignatureSubject, SignedHeader
 from lanternfish.directory.messages import ConsensusPart, document_id
 from lanternfish.directory.periods import HOUR, MINUTE
@@ -365,3 +368,37 @@ def test_returning_to_an_earlier_network_file_is_refused_aloud():
     for authority in federation.a, federation.b, federation.c:
         [warning] = authority.reported("warning")
         assert "an earlier set" in warning["message"] and directory_client(authority).network == successors
+
+
+@pytest.mark.parametrize(
+    "starts_with_first_file",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, raises=TimeoutError, reason="no list names it")
+        ),
+    ],
+)
+def test_a_handover_from_before_an_upgrade_outlasts_the_disk_of_the_last_founder(
+    starts_with_first_file, monkeypatch
+):
+    federation = Federation().settled()
+    sim, first, a = federation.sim, federation.network, federation.a
+    federation.machines["e"] = sim.machine("e", up=100 * MBIT, down=100 * MBIT)
+    with monkeypatch.context() as earlier_release:  # Its lists name no handovers, and newcomers keep none.
+        earlier_release.setattr(succession, "HANDOVERS_EXTENSION_TYPE", 100)
+        for names, retired in ("abd", federation.c), ("ade", federation.b):
+            retired.kill()
+            for name in names:
+                federation.start(name, last := federation.network_of(names))
+            federation.periods(10)
+            newcomer = directory_client(federation.machines[names[-1]])
+            newcomer.consensus = replace(newcomer.consensus, handovers=())
+    federation.periods(5)
+    a.wipe()
+    federation.start("a", first if starts_with_first_file else last)
+    sim.run_until(lambda: directory_client(a).current, 120)
+    federation.start("a", last)
+    federation.periods(5)
+    user = federation.user()
+    sim.run_until(lambda: directory_client(user).current, 30)
