@@ -1,0 +1,30 @@
+# A stranger's burst demotes a seeder's introduction circuits
+
+**Found by.** A developer, by reading [the rule that demotes them](slowed_downloads_pass_for_quiet_circuits.md).
+
+**How it showed.** In the simulator, somebody with a link sent five introductions a second for ten seconds. Ten minutes later, all nine
+hops of the seeder's three introduction circuits still ranked them with slowed downloads. That matters only while a circuit sends more than
+its fair share of a full relay. The table gives the longest added delay at 5 Mbit/s, beside 300 busy circuits. Circuits that were not
+demoted gained nothing, except for a second in the last case.
+
+| slowed downloads | only pings, 0.2 cells a second | 0.5 a second | 1 a second |
+|---|---|---|---|
+| 300 | none | none | 9 s |
+| 1,200 | none | 15 s | 9 s |
+| 2,400 | none | 18 s | 9 s |
+
+**Cause.** A relay ranks a circuit by what it has sent, and cannot see who caused the cells. An honest crowd has the same effect.
+
+**Fix.** Open, for a seeder that gets about 20 introductions a minute or more on each circuit, through so crowded a relay. Downloaders send
+each introduction to two of the three circuits, and retry. Forgetting the burst would not be enough, because the stranger can go on sending.
+
+**Test.** `tests/link/test_demoted_circuits.py`, whose last case is a strict expected failure.
+
+**Cost.** None.
+
+**Failed attempts.** A relay was made to forgive a circuit after twelve cells that were over four seconds apart. That restored only
+circuits that were not delayed anyway, and the test still failed. Forgiving faster ones is what had let slowed downloads go first.
+
+Introduction points were limited to 0.9 cells a second instead of four, so that nobody could demote the circuit. At four, 40 users opened 1,000
+connections within 40 s. At 0.9, the same simulation was stopped unfinished, when the two had taken nine minutes of processor time. The likely cause is that the honest crowd
+had to bid for its introductions.

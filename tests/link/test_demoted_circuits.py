@@ -1,0 +1,31 @@
+"""Whoever has a link can send a burst down a seeder's introduction circuits, and so demote them for life."""
+
+import pytest
+
+from lab.rigs.link import delays
+from lanternfish.rendezvous.service.intro_circuits import INTRO_CIRCUIT_PING_INTERVAL_S
+from tests.link.test_quiet import BOUND_S, burst, crowded_relay
+
+DEMOTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it gets only its fair share")
+
+
+@pytest.mark.parametrize(
+    ("per_second", "burst_cells"),
+    [(1 / INTRO_CIRCUIT_PING_INTERVAL_S, 20), (0.5, 0), pytest.param(0.5, 20, marks=DEMOTED)],
+    ids=["idle, after a burst", "popular", "popular, after a burst"],
+)
+def test_an_introduction_circuit_is_not_delayed_by_a_crowd(per_second, burst_cells):
+    rig, relay, other = crowded_relay(bulk_flows=0)
+    circuit = rig.steady(relay, other, per_second)
+    rig.run(12)
+    burst(rig, [circuit], burst_cells)
+    rig.run(80)
+    for _ in range(300):
+        rig.bulk(relay, other)
+    downloads = [rig.steady(relay, other, 1) for _ in range(1200)]
+    rig.run(8)
+    burst(rig, downloads, 14)
+    rig.run(20)
+    since = rig.now
+    rig.run(30)
+    assert max(delays(circuit, other, since), default=30) < BOUND_S
