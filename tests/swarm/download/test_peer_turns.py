@@ -241,3 +241,16 @@ def test_a_seeder_that_has_rebooted_many_times_does_not_wait_behind_its_old_keys
     world.sim.run(6)
     reader = world.downloader(atlas)
     world.sim.run_until(lambda: is_receiving(reader, honest), 120, step=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a peer's turn adds a circuit")
+def test_turns_do_not_exceed_a_fixed_number_of_circuits(hostile):
+    world, atlas = World(1, LOSSY), Original.make("atlas", [8_000_000])
+    for _ in range(3):
+        hostile.add(world, atlas, Hostile.having(gap_s=0.05))
+    world.settle()
+    reader, seconds_over = world.downloader(atlas, circuits=1), 0
+    for _ in range(60):
+        world.sim.run(1)
+        seconds_over += sum(each.takes_requests for each in reader.download.fetch.pool.connections) > 1
+    assert not seconds_over
