@@ -9,7 +9,7 @@ import pytest
 
 from lab import MBIT
 from lab.rigs.onion import MEET, SAY, CircuitTestbed
-from lanternfish.host import Host, no_op_callback
+from lanternfish.host import UNSYNCED_VALUE_KEY, Host, no_op_callback
 from lanternfish.link import CellKind
 from lanternfish.onion import CloseReason
 from lanternfish.onion.layers import encode_cell_plaintext
@@ -235,32 +235,48 @@ def test_a_replayed_create_is_not_acted_on_again():
 
 
 @pytest.mark.parametrize(
-    ("age_s", "stops_gently"),
+    ("age_s", "ending"),
     [
-        (1, True),
-        (6, False),
+        (1, "stop"),
+        (1, "kill"),
+        (6, "power cut"),
         pytest.param(
             1,
-            False,
+            "power cut",
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the last seconds are not yet saved"
+                strict=True, raises=AssertionError, reason="the last seconds are not yet synced"
             ),
         ),
     ],
 )
-def test_a_replayed_create_is_not_acted_on_after_a_restart(age_s, stops_gently):
+def test_a_replayed_create_is_not_acted_on_after_a_restart(age_s, ending):
     bed = CircuitTestbed(relays=1)
     relay, create = bed.machines[0], bed.begin(path=(0,)).circuit._handshake.create
     bed.sim.run(age_s)
     assert relay.node.circuit_table.status()["circuits_admitted"] == 1
-    if stops_gently:
+    if ending == "stop":
         relay.node.circuit_table.drain(bed.sim.now)
         bed.sim.run(0.2)
+    if ending != "kill":
+        relay.memory.pop(UNSYNCED_VALUE_KEY)
     relay.restart()
     link = bed.add_user("replayer").links.connect(relay.address, bed.relays[0].key, bed.sim.now)
     link.create_flow_queue(77).push(CellKind.CREATE, create, bed.sim.now)
     bed.sim.run(2)
     assert link.is_open and relay.node.circuit_table.status()["circuits_admitted"] == 0
+
+
+def test_creates_that_outlasted_a_kill_reach_the_synced_pages():
+    creates = [b"\0" + number.to_bytes(8) for number in range(replays.MAX_UNSYNCED_FINGERPRINTS)]
+    log = replays.ReplayLog(killed := Host(Random(1)))
+    for create in creates:
+        log.append(create, 0)
+    replays.ReplayLog(
+        restarted := Host(Random(1), 0, {UNSYNCED_VALUE_KEY: killed.unsaved[UNSYNCED_VALUE_KEY]})
+    )
+    assert UNSYNCED_VALUE_KEY not in restarted.unsaved
+    seen = replays.ReplayLog(Host(Random(1), 0, restarted.unsaved)).restore_cache()
+    assert all(create in seen for create in creates)
 
 
 def test_the_saved_memory_of_creates_is_bounded_and_keeps_the_newest():

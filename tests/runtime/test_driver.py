@@ -12,6 +12,7 @@ import weakref
 import pytest
 
 from lanternfish import system
+from lanternfish.host import UNSYNCED_VALUE_KEY
 from lanternfish.runtime import EventLoopDriver, Refused, SavedState, UdpSockets
 from lanternfish.wire import sizes
 
@@ -215,3 +216,19 @@ def test_garbage_that_has_grown_old_is_collected_without_waiting_for_more_object
     with running(driver):
         driver.call_soon_threadsafe(make_old_garbage)
         assert freed.wait(TIMEOUT)
+
+
+def test_the_unsynced_value_is_written_while_the_database_is_stalled(driver, tmp_path):
+    state = driver._saved_state
+    state.queue_for_saving({"key": b"value"})
+    state.save()
+    with running(driver), state._saving:
+        driver.call_and_wait(lambda now: driver.host.save_value("key", b"stalled"))
+        for size in range(8, 4097, 8):
+            driver.call_and_wait(
+                lambda now, size=size: driver.host.save_value(UNSYNCED_VALUE_KEY, b"x" * size)
+            )
+        deadline = time.monotonic() + TIMEOUT
+        while SavedState(tmp_path / "memory.db").load() != {"key": b"value", UNSYNCED_VALUE_KEY: b"x" * 4096}:
+            assert time.monotonic() < deadline
+            time.sleep(0.01)

@@ -10,6 +10,7 @@ from lanternfish.host.coroutines import ConditionVariable, Semaphore, Task, Task
 from lanternfish.host.host import (
     RESERVE_CONSENSUS_KEY,
     SAVED_CONSENSUS_KEY,
+    UNSYNCED_VALUE_KEY,
     BlockingJob,
     Closable,
     Event,
@@ -23,6 +24,7 @@ from lanternfish.host.timers import Timer, TimerQueue
 __all__ = [
     "RESERVE_CONSENSUS_KEY",
     "SAVED_CONSENSUS_KEY",
+    "UNSYNCED_VALUE_KEY",
     "BlockingJob",
     "Closable",
     "ConditionVariable",

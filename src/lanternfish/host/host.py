@@ -20,6 +20,9 @@ SECRET_SIZE = 32
 # The saved value for which the driver reserves disk space, because a node must never go back to an older
 # consensus. If it was ever saved there, the next start finds that copy, newer or older, under the second key.
 SAVED_CONSENSUS_KEY, RESERVE_CONSENSUS_KEY = "relay-list", "relay-list-reserve"
+# The saved value that may change many times a second. The driver writes it at once, but does not sync it. It
+# outlasts a killed process, whereas a power cut may leave an older value or garbage. It must never shrink.
+UNSYNCED_VALUE_KEY = "unsynced"
 
 
 def no_op_callback(*_: object) -> None:

@@ -4,7 +4,9 @@ The first message of a handshake can be replayed. Without this check, the previo
 repeat the same extension or request many times, in a pattern that an accomplice could recognise.
 """
 
-from lanternfish.host import Host, budget
+from collections.abc import Iterator
+
+from lanternfish.host import UNSYNCED_VALUE_KEY, Host, budget
 
 # The replay cache keeps two generations of this many entries. When the newer is full, the older is discarded.
 REPLAY_CACHE_ENTRIES_PER_GENERATION = budget.REPLAY_MARKS.max_entries // 2
@@ -16,7 +18,10 @@ _FINGERPRINT_BYTES = 8
 SAVED_REPLAY_PAGE_KEY = "replays-{}"
 FINGERPRINTS_PER_PAGE = 256
 SAVED_PAGES = 2 * REPLAY_CACHE_ENTRIES_PER_GENERATION // FINGERPRINTS_PER_PAGE
-REPLAY_SAVE_DELAY_S = 5.0  # A crash forgets the CREATE cells of at most this many seconds.
+REPLAY_SAVE_DELAY_S = 5.0  # A power cut forgets the CREATE cells of at most this many seconds.
+# The latest fingerprints are also written at once, without a sync, so that a killed process keeps them. They
+# cover the newest page and the one before it, which may still be on its way to the disk.
+MAX_UNSYNCED_FINGERPRINTS = 2 * FINGERPRINTS_PER_PAGE
 _PAGE_NUMBER_BYTES = 8
 
 
@@ -48,23 +53,42 @@ class ReplayLog:
         self._timer = host.timer(self.save)
         # The newest page: its serial number, and then its fingerprints.
         self._page = max(self._saved_pages(), default=bytes(_PAGE_NUMBER_BYTES))
+        latest = host.load_saved_value(UNSYNCED_VALUE_KEY) or b""
+        self._latest = latest + bytes(-len(latest) % _FINGERPRINT_BYTES)  # A power cut may leave any length.
+        saved = set(self._saved_fingerprints())
+        if rescued := [each for each in _split(self._latest) if each not in saved]:
+            for fingerprint in rescued:
+                self._add_to_page(fingerprint)
+            self._save_page()
 
     def restore_cache(self) -> ReplayCache:
         cache = ReplayCache()
-        for page in sorted(self._saved_pages()):
-            for start in range(_PAGE_NUMBER_BYTES, len(page), _FINGERPRINT_BYTES):
-                cache.add_fingerprint(int.from_bytes(page[start : start + _FINGERPRINT_BYTES]))
+        for fingerprint in self._saved_fingerprints():
+            cache.add_fingerprint(fingerprint)
         return cache
 
     def append(self, create: bytes, now: float) -> None:
-        if len(self._page) >= _PAGE_NUMBER_BYTES + FINGERPRINTS_PER_PAGE * _FINGERPRINT_BYTES:
-            self.save(now)
-            self._page = (self._page_number + 1).to_bytes(_PAGE_NUMBER_BYTES)
-        self._page += _fingerprint(create).to_bytes(_FINGERPRINT_BYTES)
+        self._add_to_page(fingerprint := _fingerprint(create))
         self._timer.set_no_later_than(now + REPLAY_SAVE_DELAY_S)
+        self._latest += fingerprint.to_bytes(_FINGERPRINT_BYTES)
+        self._latest = self._latest[-MAX_UNSYNCED_FINGERPRINTS * _FINGERPRINT_BYTES :]
+        self._host.save_value(UNSYNCED_VALUE_KEY, self._latest)
 
     def save(self, now: float) -> None:
+        self._save_page()
+
+    def _add_to_page(self, fingerprint: int) -> None:
+        if len(self._page) >= _PAGE_NUMBER_BYTES + FINGERPRINTS_PER_PAGE * _FINGERPRINT_BYTES:
+            self._save_page()
+            self._page = (self._page_number + 1).to_bytes(_PAGE_NUMBER_BYTES)
+        self._page += fingerprint.to_bytes(_FINGERPRINT_BYTES)
+
+    def _save_page(self) -> None:
         self._host.save_value(SAVED_REPLAY_PAGE_KEY.format(self._page_number % SAVED_PAGES), self._page)
+
+    def _saved_fingerprints(self) -> Iterator[int]:
+        for page in sorted(self._saved_pages()):
+            yield from _split(page[_PAGE_NUMBER_BYTES:])
 
     def _saved_pages(self) -> list[bytes]:
         keys = map(SAVED_REPLAY_PAGE_KEY.format, range(SAVED_PAGES))
@@ -73,6 +97,11 @@ class ReplayLog:
     @property
     def _page_number(self) -> int:
         return int.from_bytes(self._page[:_PAGE_NUMBER_BYTES])
+
+
+def _split(fingerprints: bytes) -> Iterator[int]:
+    for start in range(0, len(fingerprints), _FINGERPRINT_BYTES):
+        yield int.from_bytes(fingerprints[start : start + _FINGERPRINT_BYTES])
 
 
 def _fingerprint(create: bytes) -> int:

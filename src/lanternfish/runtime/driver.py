@@ -21,7 +21,7 @@ from time import sleep, time
 from typing import TypeVar
 
 from lanternfish import system
-from lanternfish.host import Event, Host, Node, Timer, no_op_callback
+from lanternfish.host import UNSYNCED_VALUE_KEY, Event, Host, Node, Timer, no_op_callback
 from lanternfish.runtime.loop_pacer import LoopPacer
 from lanternfish.runtime.other_commands import OtherCommandsInHome
 from lanternfish.runtime.pauses import (
@@ -230,6 +230,8 @@ class EventLoopDriver:
         if host.fresh_port_outbox:
             self.udp.send_from_fresh_port(host.fresh_port_outbox, host.drops, now)
             host.fresh_port_outbox.clear()
+        if UNSYNCED_VALUE_KEY in host.unsaved:
+            self._saved_state.unsynced.save(host.unsaved.pop(UNSYNCED_VALUE_KEY), host)
         if host.unsaved or host.awaiting_save:
             self._saved_state.queue_for_saving(host.unsaved)
             host.unsaved.clear()

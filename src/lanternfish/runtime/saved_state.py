@@ -12,9 +12,10 @@ from pathlib import Path
 
 from lanternfish import system
 from lanternfish.directory.consensus import is_later_document
-from lanternfish.host import RESERVE_CONSENSUS_KEY, SAVED_CONSENSUS_KEY
+from lanternfish.host import RESERVE_CONSENSUS_KEY, SAVED_CONSENSUS_KEY, UNSYNCED_VALUE_KEY
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption, quarantine_damaged_file
 from lanternfish.runtime.reserve import DiskReserve
+from lanternfish.runtime.unsynced import UnsyncedFile
 
 log = logging.getLogger(__name__)
 
@@ -36,6 +37,7 @@ class SavedState:
         # Whether the disk refused the last consensus, and a restart may find an earlier one there.
         self.holds_outdated_consensus = False
         self.unix_time: Callable[[], float] = lambda: math.inf  # The driver supplies the clock.
+        self.unsynced = UnsyncedFile(path)
         self._path = path
         # The checksum of each value as this process last read or wrote it.
         self._seen: dict[str, int] = {}
@@ -69,6 +71,8 @@ class SavedState:
             self.save()
         if reserved := self._reserve.load():
             values[RESERVE_CONSENSUS_KEY] = reserved
+        if unsynced := self.unsynced.load():
+            values[UNSYNCED_VALUE_KEY] = unsynced
         self._seen = {key: _crc(key.encode(), value) for key, value in values.items()}
         return values
 

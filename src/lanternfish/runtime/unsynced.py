@@ -1,0 +1,48 @@
+"""One small value that is written at once and never synced, so that it outlasts a killed process cheaply.
+
+The value has a file of its own, because a power cut during an unsynced write could damage a database. It also
+has its own worker thread, so that it does not wait for the database's commits.
+"""
+
+import contextlib
+from pathlib import Path
+
+from lanternfish import system
+from lanternfish.host import Host
+
+# No more than this is read back. It is one page of memory, which a killed process writes whole or not at all.
+MAX_UNSYNCED_BYTES = 4096
+
+
+class UnsyncedFile:
+    """Holds the value that is saved under `UNSYNCED_VALUE_KEY`. A failing disk only loses that value."""
+
+    def __init__(self, beside: Path) -> None:
+        self._path = beside.with_name(f"{beside.name}-unsynced")
+        self._value = b""
+        self._is_writing = False
+
+    def load(self) -> bytes:
+        with contextlib.suppress(OSError), open(self._path, "rb") as file:
+            return file.read(MAX_UNSYNCED_BYTES)
+        return b""
+
+    def save(self, value: bytes, host: Host) -> None:
+        """Has the value written without blocking. It replaces any value that is still waiting."""
+        self._value = value
+        if not self._is_writing:
+            self._is_writing = True
+            host.run("unsynced", self._write, lambda written, now: self._on_written(written, host))
+
+    def _write(self) -> bytes:
+        value = self._value
+        with contextlib.suppress(OSError):
+            system.ensure_owner_only_file(self._path)
+            with open(self._path, "r+b", buffering=0) as file:
+                file.write(value)
+        return value
+
+    def _on_written(self, written: bytes, host: Host) -> None:
+        self._is_writing = False
+        if written != self._value:
+            self.save(self._value, host)
