@@ -483,33 +483,75 @@ def test_a_household_cannot_spend_its_neighbours_handshakes_and_a_whole_source_c
     assert many["flood"] < 2 * (one["flood"] + one["neighbour"])
 
 
+class SharedSource:
+    """A relay's admission, at which the households of one /48 open a circuit a second."""
+
+    def __init__(self):
+        self.table, self.now = neighbours(0)[0], 0
+        self.table._links.is_relay = lambda address: False
+
+    def open(self, household):
+        link = SimpleNamespace(address=(f"2600:1:2:{household:x}00::1", 7000), neighbour_key=b"")
+        self.now += 1
+        answer = self.table.admit_or_refuse(link, self.now)
+        if isinstance(answer, admission.CircuitRefusal):
+            return answer
+        self.table.add(hop := Hoarded(), answer, self.now, link.address)
+        return hop
+
+    def hoard(self, household, count=2 * admission.PER_USER_CIRCUIT_LIMITS.hops):
+        return sum(isinstance(self.open(household), Hoarded) for _ in range(count))
+
+
+class Hoarded:
+    def charge_to(self, user):
+        """A circuit that only takes up room sends nothing."""
+
+
 def test_a_household_that_holds_all_its_sources_circuits_leaves_room_for_a_neighbour():
-    table, _ = neighbours(0)
-    table._links.is_relay = lambda address: False
-    hoarder, user = (
-        SimpleNamespace(address=(f"2600:1:2:{number}00::1", 7000), neighbour_key=b"") for number in (1, 2)
-    )
-    table.admit_or_refuse(hoarder, 0).hops = dict.fromkeys(range(admission.PER_USER_CIRCUIT_LIMITS.hops))
-    assert table.admit_or_refuse(hoarder, 60) is admission.CircuitRefusal.SOURCE_HOPS
-    assert isinstance(table.admit_or_refuse(user, 60), admission.CircuitSource)
+    source = SharedSource()
+    assert source.hoard(1) == admission.PER_USER_CIRCUIT_LIMITS.hops
+    assert source.open(1) is admission.CircuitRefusal.SOURCE_HOPS
+    assert isinstance(source.open(2), Hoarded)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a source has only two sets of limits")
+def test_a_household_that_takes_its_sources_last_circuit_leaves_room_for_a_busy_neighbour():
+    source = SharedSource()
+    source.hoard(1, admission.PER_USER_CIRCUIT_LIMITS.hops - 1)
+    for _ in range(32):
+        source.table.remove(source.open(2))
+    assert isinstance(source.open(1), Hoarded)
+    assert isinstance(source.open(2), Hoarded)
+
+
+def test_several_households_that_hoard_circuits_leave_room_and_a_whole_source_counts_at_most_twice():
+    source = SharedSource()
+    held = [source.hoard(household) for household in range(1, 16)]
+    assert held[:5] == [1024, 512, 256, 128, 64] and sum(held) <= 2 * admission.PER_USER_CIRCUIT_LIMITS.hops
+    for hop in list(source.table.hops):
+        source.table.remove(hop)
+    assert source.hoard(1) == 1024
+
+
+def test_households_are_bounded_and_forgotten(monkeypatch):
+    monkeypatch.setattr(admission, "MAX_TRACKED_HOUSEHOLDS", 10)
+    source = SharedSource()
+    kept, *closed = (source.open(household) for household in range(1, 21))
+    assert len(source.table._households) == 10
+    for hop in closed:
+        source.table.remove(hop)
+    for _ in range(10):
+        source.table.forget_idle_sources(source.now)
+    assert len(source.table._households) == 1 and list(source.table._household_of_hop) == [kept]
+
+
+@pytest.mark.parametrize("households", [2, 3, 8])
+def test_a_user_gets_its_share_of_the_handshakes_although_several_households_in_its_source_flood(households):
+    admitted = flood_from_a_shared_source(households)
+    before_the_flood = 20
+    assert admitted["neighbour"] - before_the_flood >= 0.5 * min(120, admitted["flood"] / households)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the user asks for more than any of them")
 def test_a_user_gets_its_circuits_although_several_households_in_the_same_source_flood():
     assert flood_from_a_shared_source(255)["neighbour"] == 140
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="handshakes, not circuits, decide who is heaviest"
-)
-def test_a_household_that_takes_its_sources_last_circuit_leaves_room_for_a_busy_neighbour():
-    table, _ = neighbours(0)
-    table._links.is_relay = lambda address: False
-    hoarder, user = (
-        SimpleNamespace(address=(f"2600:1:2:{number}00::1", 7000), neighbour_key=b"") for number in (1, 2)
-    )
-    table.admit_or_refuse(hoarder, 0).hops = dict.fromkeys(range(admission.PER_USER_CIRCUIT_LIMITS.hops - 1))
-    for _ in range(2 * admission.MAX_HOUSEHOLD_LEAD):  # The user opens and closes these circuits.
-        table.admit_or_refuse(user, 0)
-    table.admit_or_refuse(hoarder, 60).hops["last"] = None
-    assert isinstance(table.admit_or_refuse(user, 120), admission.CircuitSource)

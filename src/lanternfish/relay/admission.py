@@ -9,8 +9,9 @@ source with the most circuits loses one, so that a few addresses cannot lock eve
 singled out for this only if it holds a large fraction of the table. Otherwise a relay's new circuit can
 replace only an idle circuit.
 
-Several households may share an IPv6 /48. While it is at its limits, all but its heaviest household use a
-second set of limits. One household's flood therefore spares the rest, and a whole /48 counts at most twice.
+Several households may share an IPv6 /48. A household may exceed its source's limits by as much as it has left
+to the others, so the heaviest household is always refused first. A whole /48 has the handshake rate of one
+source, and at most twice the circuits and twice the burst.
 """
 
 import math
@@ -20,6 +21,7 @@ from enum import Enum
 from lanternfish.host import Host, TokenBucket, budget
 from lanternfish.link import CELL_WIRE_BYTES, Link, Links, SharedRation, Source, household_of
 from lanternfish.relay.hop import Hop
+from lanternfish.wire import Address
 
 # The most circuits that one relay carries. lab/benchmarks/circuit_flood.py measures the memory that they use.
 MAX_CIRCUITS_PER_RELAY = budget.HOPS.max_entries
@@ -61,9 +63,12 @@ PER_RELAY_CIRCUIT_LIMITS = SourceLimits(
     max_sharing_sources=4,
 )
 
-# The heaviest household of a source is found by Boyer and Moore's majority vote over its handshakes. A lead
-# stops growing at this many, so that a household that starts to flood soon takes it over.
-MAX_HOUSEHOLD_LEAD = 16
+# At each sweep, the counts of recent handshakes by which households are compared shrink by this factor.
+RECENT_HANDSHAKES_DECAY = 0.8
+# A household is forgotten once it has no circuits, and its count has fallen below this.
+MIN_RECENT_HANDSHAKES = 0.25
+# When this many households are tracked, a further one is held to its source's own limits.
+MAX_TRACKED_HOUSEHOLDS = MAX_CIRCUITS_PER_RELAY
 
 # One further handshake limit applies to all other relays together, and leaves room for honest relays beside
 # one that floods. Anybody can send a circuit through any relay and see whether it is refused here. If each
@@ -133,6 +138,14 @@ class CircuitRefusal(Enum):
 OrderedHopSet = dict[Hop, None]  # An ordered set of a relay's circuits, oldest first.
 
 
+@dataclass(slots=True)
+class Household:
+    """What one IPv6 /56 has used of its source's limits."""
+
+    hop_count: int = 0
+    recent_handshakes: float = 0.0
+
+
 @dataclass(slots=True, repr=False, eq=False)
 class CircuitSource:
     """A neighbour that creates circuits at this relay: another relay, or the users in one netblock."""
@@ -141,17 +154,16 @@ class CircuitSource:
     refilled_at: float  # The time at which this source's handshake allowance will be full again.
     hops: OrderedHopSet = field(default_factory=dict)
     arrived_at: float = -math.inf
-    heaviest_household: int = 0
-    household_lead: int = 0
+    recent_handshakes: float = 0.0
 
-    def is_too_fast(self, now: float) -> bool:
-        return (self.refilled_at - now) * self.limits.handshakes_per_second >= self.limits.handshake_burst
+    def has_too_many(self, household: Household | None) -> bool:
+        held = len(self.hops)
+        return held + (household.hop_count if household else held) >= 2 * self.limits.hops
 
-    def count_household(self, household: int) -> None:
-        if not self.household_lead:
-            self.heaviest_household = household
-        change = 1 if household == self.heaviest_household else -1
-        self.household_lead = min(self.household_lead + change, MAX_HOUSEHOLD_LEAD)
+    def is_too_fast(self, household: Household | None, now: float) -> bool:
+        own_fraction = household.recent_handshakes / (self.recent_handshakes or 1) if household else 1
+        burst = (2 - own_fraction) * self.limits.handshake_burst
+        return (self.refilled_at - now) * self.limits.handshakes_per_second >= burst
 
     def is_paced(self, now: float) -> bool:
         """Whether this source's next circuit counts towards the limit for all new users."""
@@ -171,6 +183,8 @@ class AdmissionControl:
         self._host = host
         self._links = links
         self._sources: dict[Source, CircuitSource] = {}
+        self._households: dict[tuple[CircuitSource, int], Household] = {}
+        self._household_of_hop: dict[Hop, Household] = {}
         self._repeats = SharedRation(CREATE_REPEAT_BURST_S * self._repeats_per_s)
         self._from_relays = TokenBucket(ALL_RELAYS_HANDSHAKE_BURST)
         self._from_users = SharedRation(NEW_USERS_HANDSHAKE_BURST)
@@ -206,9 +220,10 @@ class AdmissionControl:
         limits, active = source.limits, self._active_sources[source.limits]
         if self._links.uplink.fair_rate(now) < limits.min_fair_rate:
             return CircuitRefusal.UPLINK
-        if len(source.hops) >= limits.hops:
+        household = self._household_at(link.address, source)
+        if source.has_too_many(household):
             return CircuitRefusal.SOURCE_HOPS
-        if source.is_too_fast(now):
+        if source.is_too_fast(household, now):
             return CircuitRefusal.SOURCE_RATE
         if limits is PER_RELAY_CIRCUIT_LIMITS and not self._from_relays.try_take(
             ALL_RELAYS_HANDSHAKES_PER_CELL * self._uplink_cells_per_s, now
@@ -225,7 +240,10 @@ class AdmissionControl:
         source.refilled_at = max(source.refilled_at, now) + min(1 / rate, MAX_HANDSHAKE_CHARGE_S)
         if source.refilled_at > now + ACTIVE_SOURCE_THRESHOLD_S:
             active.add(source)
-        source.count_household(household_of(link.address))
+        source.recent_handshakes += 1
+        if household:
+            household.recent_handshakes += 1
+            self._households[source, household_of(link.address)] = household
         return source
 
     def allows_repeat(self, link: Link, now: float, earlier_repeats: int = 0) -> bool:
@@ -236,7 +254,8 @@ class AdmissionControl:
         spare_fraction = SPARE_FRACTION_PER_REPEAT * min(earlier_repeats, MAX_COUNTED_REPEATS)
         return self._repeats.try_take(_ALL_RELAYS, self._repeats_per_s, now, spare_fraction)
 
-    def add(self, hop: Hop, source: CircuitSource, now: float) -> None:
+    def add(self, hop: Hop, source: CircuitSource, now: float, address: Address | None = None) -> None:
+        """Adds an admitted circuit, and charges it to its source and to any household at `address`."""
         if self._is_full and (candidates := self._eviction_candidates(source, now)):
             # Unless a circuit is idle, the newest is evicted, so that a flood sent through an honest relay
             # does not displace that relay's established users.
@@ -244,6 +263,9 @@ class AdmissionControl:
             self._host.drops["circuit evicted"] += 1
         self.hops[hop] = source
         source.hops[hop] = None
+        if address and (household := self._households.get((source, household_of(address)))):
+            household.hop_count += 1
+            self._household_of_hop[hop] = household
         if source.limits is PER_RELAY_CIRCUIT_LIMITS:
             self._relayed[hop] = None
         else:
@@ -253,6 +275,8 @@ class AdmissionControl:
 
     def remove(self, hop: Hop) -> None:
         del self.hops.pop(hop).hops[hop]
+        if household := self._household_of_hop.pop(hop, None):
+            household.hop_count -= 1
         self._relayed.pop(hop, None)
         self._idle.pop(hop, None)
 
@@ -272,6 +296,15 @@ class AdmissionControl:
         for source in self._sources.values():
             # The dictionary is copied because Python does not shrink one when its entries are deleted.
             source.hops = dict(source.hops)
+            source.recent_handshakes *= RECENT_HANDSHAKES_DECAY
+        for household in self._households.values():
+            household.recent_handshakes *= RECENT_HANDSHAKES_DECAY
+        tracked = set(self._sources.values())
+        self._households = {
+            key: each
+            for key, each in self._households.items()
+            if key[0] in tracked and (each.hop_count or each.recent_handshakes >= MIN_RECENT_HANDSHAKES)
+        }
         active = [source for source in self._sources.values() if source.refilled_at > now]
         self._active_sources = {
             kind: {each for each in active if each.limits is kind}
@@ -319,20 +352,17 @@ class AdmissionControl:
 
     def _source_of(self, link: Link, now: float) -> CircuitSource | None:
         key = self._links.source_of(link)
-        if not isinstance(key, str):
-            return self._track(key, PER_RELAY_CIRCUIT_LIMITS, now, now)
-        source = self._track(key, PER_USER_CIRCUIT_LIMITS, now, now)
-        if (
-            source
-            and (source.is_too_fast(now) or len(source.hops) >= source.limits.hops)
-            and household_of(link.address) != source.heaviest_household
-        ):
-            return self._track(f"the rest of {key}", source.limits, source.arrived_at, now)
-        return source
-
-    def _track(
-        self, key: Source, limits: SourceLimits, arrived_at: float, now: float
-    ) -> CircuitSource | None:
         if key not in self._sources and len(self._sources) < MAX_TRACKED_CIRCUIT_SOURCES:
-            self._sources[key] = CircuitSource(limits, now, arrived_at=arrived_at)
+            limits = PER_USER_CIRCUIT_LIMITS if isinstance(key, str) else PER_RELAY_CIRCUIT_LIMITS
+            self._sources[key] = CircuitSource(limits, now, arrived_at=now)
         return self._sources.get(key)
+
+    def _household_at(self, address: Address, source: CircuitSource) -> Household | None:
+        """Returns the household at an address, or None if its source counts as a whole.
+
+        A household that is not yet tracked has used nothing, and is not tracked until it is admitted.
+        """
+        if source.limits is not PER_USER_CIRCUIT_LIMITS or not (number := household_of(address)):
+            return None
+        has_room = len(self._households) < MAX_TRACKED_HOUSEHOLDS
+        return self._households.get((source, number), Household() if has_room else None)

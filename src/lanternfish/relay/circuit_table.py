@@ -143,13 +143,13 @@ class CircuitTable:
                 if proposed.padded
                 else ForwardingHop(self, link, circuit_id, proposed, now)
             )
-            self._admission.add(transit, source, now)
+            self._admission.add(transit, source, now, link.address)
             self._extend(
                 transit, proposed.next_id, link.address if proposed.depth == HOPS_AFTER_GUARD else None, now
             )
         else:
             last = LastHop(self, link, circuit_id, proposed, now)
-            self._admission.add(last, source, now)
+            self._admission.add(last, source, now, link.address)
             service = self._services.get(proposed.inner[0]) if proposed.inner else None
             last.start_service(service, proposed.inner[1:], now)
 
