@@ -16,8 +16,9 @@ CREEP_FRACTION_PER_S = 0.0075
 CREEP_S = 6.0
 STEEP_GROWTH = 0.003
 # Between these times of a climb, the last queue has drained and the rate is still below the capacity. The
-# range of the delay that three quarters of the neighbours see then is the noise.
-CALM_FROM_S, CALM_UNTIL_S = 1.0, 2.2
+# range of the delay that three quarters of the neighbours see then is the noise. The reports are up to
+# half a second old, and the end of a queue that passed for noise would let the next one grow twice as deep.
+CALM_FROM_S, CALM_UNTIL_S = 1.6, 2.8
 # The relay turns back when that delay exceeds the range by the range's own width, and by this much more.
 TURN_BACK_DELAY_S = 0.003
 CREEP_WINDOW_S = 0.2  # Each neighbour's least delay over this many seconds of sending counts.
