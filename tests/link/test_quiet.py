@@ -124,13 +124,29 @@ def test_circuits_that_look_quiet_cannot_take_more_than_half_of_the_uplink():
     assert sum(len(arrivals(end, other, since=20)) for end in bulk) / 10 > 0.45 * cells_per_second(5)
 
 
+def test_the_quietest_circuits_cannot_take_more_than_four_fifths_of_the_uplink():
+    rig, relay, other = crowded_relay(bulk_flows=1)
+    rig.run(1)
+    bulk = [rig.bulk(relay, other) for _ in range(400)]
+    for _ in range(600):
+        rig.steady(relay, other, 1)
+    rig.run(30)
+    assert sum(len(arrivals(end, other, since=20)) for end in bulk) / 10 > 0.17 * cells_per_second(5)
+
+
 @pytest.mark.parametrize(
-    "cells",
-    [14, pytest.param(4, marks=pytest.mark.xfail(strict=True, reason="they look like stalled pings"))],
+    ("cells", "count"),
+    [
+        (14, 300),
+        (4, 300),
+        pytest.param(
+            4, 520, marks=pytest.mark.xfail(strict=True, reason="they need more than the whole uplink")
+        ),
+    ],
 )
-def test_downloads_that_a_crowd_has_slowed_do_not_go_ahead_of_a_quiet_circuit(cells):
+def test_downloads_that_a_crowd_has_slowed_do_not_go_ahead_of_a_quiet_circuit(cells, count):
     rig, relay, other = crowded_relay(bulk_flows=300)
-    quiet, downloads = rig.steady(relay, other, 1), [rig.steady(relay, other, 1) for _ in range(300)]
+    quiet, downloads = rig.steady(relay, other, 1), [rig.steady(relay, other, 1) for _ in range(count)]
     rig.run(8)
     burst(rig, downloads, cells)
     rig.run(20)

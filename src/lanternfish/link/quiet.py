@@ -49,6 +49,9 @@ MAX_FIRST_RANKED_CELLS_PER_USER = 4
 MAX_QUIET_TURNS = 2048
 # Once quiet cells have been sent this many times more often than other waiting cells, the two take turns.
 MAX_QUIET_LEAD_CELLS = 128
+# A cell that ranks ahead of the slowed downloads counts for only this much of a turn. Such cells may thus
+# take four fifths of the uplink, and all other quiet cells half.
+QUIETEST_CELL_TURN_FRACTION = 1 / 4
 
 FlowT = TypeVar("FlowT")
 
@@ -115,6 +118,11 @@ class QuietQueue(Generic[FlowT]):
         if len(self.turns) > MAX_QUIET_TURNS:
             self.turns[:] = heapq.nsmallest(MAX_QUIET_TURNS // 2, self.turns)
             self._first_ranked = Counter(user for *_, user in self.turns if user is not None)
+
+    @property
+    def next_turn_fraction(self) -> float:
+        """How much the next cell adds to the quiet cells' lead over the others."""
+        return QUIETEST_CELL_TURN_FRACTION if self.turns[0][0] < LEAST_RANKED_ACTIVITY_IF_FORMERLY_BUSY else 1
 
     def pop(self) -> FlowT:
         _, _, flow_queue, user = heapq.heappop(self.turns)

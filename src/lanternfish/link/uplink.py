@@ -206,7 +206,7 @@ class Uplink:
         self._heap: list[tuple[float, int, FlowQueue]] = []
         self._order = itertools.count()
         self._quiet: QuietQueue[FlowQueue] = QuietQueue()
-        self._quiet_lead = 0  # How many more quiet cells than other cells were sent while both were waiting.
+        self._quiet_lead = 0.0  # How many more turns quiet cells have had than others, while both waited.
         self._virtual = 0.0
         self._handshakes: deque[tuple[bytes, Address]] = deque()
         self._idle = True  # Whether nothing is queued, in which case a new cell may bypass the scheduler.
@@ -363,7 +363,7 @@ class Uplink:
                 self.estimator.on_shaper_delay(max(self._timer.due - now, turn) + self._host.lag, now)
                 return
             if quiet and (self._quiet_lead < MAX_QUIET_LEAD_CELLS or not (heap or self._handshakes)):
-                self._serve_quiet(self._quiet.pop(), now)
+                self._serve_quiet(now)
                 continue
             if self._handshakes:
                 self._host.outbox.append(self._handshakes.popleft())
@@ -378,12 +378,13 @@ class Uplink:
                 self._serve_flow_queue(flow_queue, now)
         self._timer.set(now + 1e-6)
 
-    def _serve_quiet(self, flow_queue: FlowQueue, now: float) -> None:
+    def _serve_quiet(self, now: float) -> None:
+        turn_fraction, flow_queue = self._quiet.next_turn_fraction, self._quiet.pop()
         # A quiet cell also waits in the fair queue, which may have sent it already.
         if flow_queue._cells and flow_queue._link.is_open:
             _, head, body = flow_queue._cells.pop(0)
             self.queued -= 1
-            self._quiet_lead = min(self._quiet_lead + 1, MAX_QUIET_LEAD_CELLS)
+            self._quiet_lead = min(self._quiet_lead + turn_fraction, MAX_QUIET_LEAD_CELLS)
             self._send(flow_queue, head, body, now)
             if flow_queue._tag < self._virtual + MAX_QUIET_DEBT_CELLS:
                 flow_queue._tag += 1 / flow_queue.weight
@@ -404,7 +405,7 @@ class Uplink:
             flow_queue._scheduled = False
             return
         if self._quiet_lead:
-            self._quiet_lead -= 1
+            self._quiet_lead = max(0, self._quiet_lead - 1)
         if flow_queue._tag > self._virtual:
             self._virtual = flow_queue._tag
         flow_queue._tag += 1 / flow_queue.weight
