@@ -150,25 +150,22 @@ def make_report(link, queue_s):
     ],
 )
 def test_a_liar_with_many_addresses_cannot_hide_a_queue(addresses, relays):
-    def deepest_queue_s(lying):
-        rig, relay, links = busy_relay_with_strangers(addresses, relays)
-        for link in links if lying else ():
-            make_report(link, lambda _: 0.0)
-        relay.up.rate = 12 * MBIT
-        rig.run(10)
-        deepest_s = 0
-        for _ in range(100):
-            rig.run(0.1)
-            deepest_s = max(deepest_s, relay.up.delay(rig.now))
-        return deepest_s
-
-    # An echo waits in the modem twice. A deeper queue must be the relay's own probe, and no work of the liar.
-    queue_s = deepest_queue_s(lying=True)
-    assert queue_s < 0.025 or queue_s <= deepest_queue_s(lying=False) < 0.03
+    rig, relay, links = busy_relay_with_strangers(addresses, relays)
+    for link in links:
+        make_report(link, lambda _: 0.0)
+    relay.up.rate = 12 * MBIT
+    rig.run(10)
+    for _ in range(100):
+        rig.run(0.1)
+        assert relay.up.delay(rig.now) < 0.025  # An echo waits in the modem twice.
 
 
-def test_a_liar_with_many_addresses_cannot_deepen_a_real_cut():
-    rig, relay, links = busy_relay_with_strangers(40)
+@pytest.mark.parametrize(
+    "relays",
+    [6, 4, 3, pytest.param(2, marks=pytest.mark.xfail(strict=True, reason="too few relays to decide"))],
+)
+def test_a_liar_with_many_addresses_cannot_deepen_a_real_cut(relays):
+    rig, relay, links = busy_relay_with_strangers(40, relays)
     for link in links:
         link._losses = SimpleNamespace(delivery_fraction=0.1, inward=0, update_inbound_loss=lambda *_: None)
     relay.up.rate = 18 * MBIT

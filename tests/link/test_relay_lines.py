@@ -27,11 +27,11 @@ def test_a_relay_on_a_slower_line_probes_it_without_filling_its_modem(seed):
     assert sum(rates) / len(rates) > 0.97 * 4.5
 
 
-def relay_with_senders(down_mbit, busy=True):
-    """Returns a relay of 5 Mbit/s, and five neighbours that each send it a little."""
+def relay_with_senders(down_mbit, busy=True, count=5):
+    """Returns a relay of 5 Mbit/s, and some neighbours that each send it a little."""
     rig = LinkTestbed(**LOSSY)
     relay = rig.relay(5, up=5 * MBIT, down=down_mbit * MBIT)
-    senders = [rig.relay(100) for _ in range(5)]
+    senders = [rig.relay(100) for _ in range(count)]
     for sender in senders:
         rig.steady(sender, relay, 20)
     if busy:
@@ -128,8 +128,12 @@ def test_a_pause_of_every_process_is_not_taken_for_a_full_downlink():
     assert relay.node.links.downlink._capacity == math.inf
 
 
-def test_a_liar_with_many_addresses_cannot_hide_a_full_downlink():
-    rig, relay, senders = relay_with_senders(6)
+@pytest.mark.parametrize(
+    "relays",
+    [6, 4, 3, pytest.param(2, marks=pytest.mark.xfail(strict=True, reason="too few relays to decide"))],
+)
+def test_a_liar_with_many_addresses_cannot_hide_a_full_downlink(relays):
+    rig, relay, senders = relay_with_senders(6, count=relays - 1)  # The relay also sends to one.
     relay.node.links.is_relay = {sender.address for sender in senders}.__contains__
     ends = [rig.steady(rig.user(), relay, 9) for _ in range(10)]
     rig.run(2)

@@ -257,6 +257,18 @@ def test_a_source_that_holds_links_cannot_take_the_only_link_of_a_user_in_a_larg
     assert addresses_with_links(relay) == {LISTED[0]: 3, "30.7.0.1": 3, "30.7.0.2": 3, "30.7.9.9": 1}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the subnet looks exactly like one hoarder's")
+def test_a_botnet_in_many_subnets_cannot_take_the_links_of_a_large_subnets_users(monkeypatch):
+    monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 20)
+    rig = LinkTestbed()
+    everybody = Stranger(rig, relay := rig.relay(100))
+    users = [f"30.7.{number}.1" for number in range(10)]
+    for address in users + [f"31.{number}.0.1" for number in range(20)]:
+        everybody.open((address, 7000))
+        rig.run(1)
+    assert set(users) <= addresses_with_links(relay).keys()
+
+
 def test_a_protected_link_does_not_shield_the_rest_of_its_subnet(monkeypatch):
     monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 10)
     rig = LinkTestbed()

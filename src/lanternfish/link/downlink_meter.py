@@ -17,6 +17,7 @@ from lanternfish.link.uplink import Uplink
 from lanternfish.link.uplink_estimator import (
     MIN_QUEUE_DELAY_S,
     MIN_RELAYS_FOR_STRONG_EVIDENCE,
+    MIN_RELAYS_TO_OVERRULE_DENIALS,
     REPORTS_OUTVOTED_BY_A_DENIAL,
 )
 from lanternfish.wire.sizes import CELL_SIZE
@@ -79,12 +80,13 @@ class DownlinkMeter:
         if self._capacity < math.inf:
             self._review_limit(rate, is_busy, seconds, now)
         # One party can have any number of addresses, so the relays decide alone if there are enough of them.
-        relays_suffice = len(self._relays) >= MIN_RELAYS_FOR_STRONG_EVIDENCE
+        delayed_relays = sum(self._delays[relay][0] > MIN_QUEUE_DELAY_S for relay in self._relays)
+        relays_agree = delayed_relays == len(self._relays) >= MIN_RELAYS_TO_OVERRULE_DENIALS
+        relays_suffice = relays_agree or len(self._relays) >= MIN_RELAYS_FOR_STRONG_EVIDENCE
         delays = [each for name, each in self._delays.items() if name in self._relays or not relays_suffice]
         delayed = sum(least > MIN_QUEUE_DELAY_S for least, _ in delays)
         if delayed >= MIN_WITNESSES and delayed > REPORTS_OUTVOTED_BY_A_DENIAL * (len(delays) - delayed):
             # However few the relays are, most of them must see the queue.
-            delayed_relays = sum(self._delays[relay][0] > MIN_QUEUE_DELAY_S for relay in self._relays)
             if is_busy and rate > busy_rate and 2 * delayed_relays >= len(self._relays):
                 self._capacity, self._measured_at = rate, now
                 self._averted_s = self._needless_s = 0.0

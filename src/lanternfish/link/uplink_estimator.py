@@ -71,7 +71,7 @@ MIN_RELAYS_FOR_STRONG_EVIDENCE = REPORTS_OUTVOTED_BY_A_DENIAL + 2
 # They do so only if they have all reported within this many seconds. Rarer reports show a queue too late.
 FREQUENT_REPORTS_S = 0.4
 # If this many listed relays report a queue and none denies it, other neighbours cannot deny it either.
-# So many also decide alone when a probe turns back.
+# So many also decide alone how deep a cut is, and when a probe turns back.
 MIN_RELAYS_TO_OVERRULE_DENIALS = 3
 # A neighbour is expected to report again if it has reported within this many seconds.
 REPORTER_LIFETIME_S = 2.0
@@ -345,6 +345,9 @@ class UplinkEstimator:
             and _arriving(recent) > HEAVY_LOSS_DELIVERY_FRACTION
         ):
             return []
+        overrule = MIN_RELAYS_TO_OVERRULE_DENIALS
+        if len(relays & onsets.keys()) >= overrule and self._relays_report(overrule, now):
+            recent = [each for each in recent if each.is_relay]
         return _credible(
             [each for each in recent if each.neighbour in onsets and each.queued_s > MIN_QUEUE_DELAY_S / 2]
         )
