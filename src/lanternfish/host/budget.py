@@ -48,6 +48,7 @@ TABLE_MEMORY_SHARES = (
     REMEMBERED_HANDSHAKES := TableMemoryShare(1 * MIB, 256),
     CLOSED_HOPS := TableMemoryShare(256 * KIB, 256),
     HELD_CELLS := TableMemoryShare(2816 * KIB, 1408),
+    WAITING_CREATES := TableMemoryShare(704 * KIB, 1408),
     REPLAY_MARKS := TableMemoryShare(6 * MIB, 96),
     ANNOUNCEMENTS := TableMemoryShare(
         19 * MIB, 1216

@@ -22,6 +22,7 @@ from lanternfish.relay.last_hop import LastHop
 from lanternfish.relay.next_hops import NextHopHandshake, NextHops
 from lanternfish.relay.padding import DelayLine, PaddedForwardingHop
 from lanternfish.relay.replays import ReplayLog
+from lanternfish.relay.waiting_creates import WaitingCreates
 from lanternfish.wire import Address, Malformed
 
 IDLE_CIRCUIT_SWEEP_INTERVAL_S = 3.0
@@ -52,6 +53,7 @@ class CircuitTable:
         self._admission = AdmissionControl(host, links)
         self._replay_log = ReplayLog(host)
         self._replays = self._replay_log.restore_cache()
+        self._waiting_creates = WaitingCreates(host, self._create)
         self._next_hops = NextHops(links)
         self._delay_line = DelayLine(host)
         self._unknown_circuits = UnknownCircuitResponder(links)
@@ -112,8 +114,10 @@ class CircuitTable:
         self, link: Link, kind: CellKind, circuit_id: int, body: bytes, now: float
     ) -> None:
         if kind is CellKind.CREATE and (link.standing or not link.outgoing) and body not in self._replays:
-            self._create(link, circuit_id, body, now)
+            self._waiting_creates.add(link, circuit_id, body, now)
         else:
+            if kind is CellKind.DESTROY:
+                self._waiting_creates.cancel(link, circuit_id)
             self.host.drops["no such circuit"] += 1
             if kind is CellKind.DESTROY or not self.answers_unknown_circuits(link):
                 return
@@ -123,12 +127,16 @@ class CircuitTable:
                 self._unknown_circuits.answer_with_destroy(link, kind, circuit_id, body, now)
 
     def _create(self, link: Link, circuit_id: int, create: bytes, now: float) -> None:
+        if create in self._replays or circuit_id in link.circuits:  # This may have changed while it waited.
+            self.host.drops["no such circuit"] += 1
+            return
         self._sweeper.set_no_later_than(now + IDLE_CIRCUIT_SWEEP_INTERVAL_S)
         source = self._admission.admit_or_refuse(link, now)
         if isinstance(source, CircuitRefusal):
             self._refused[source.value] += 1
             self._refusals.answer(link, circuit_id, CellKind.CREATED, CreatedStatus.BUSY.to_bytes(), now)
             return
+        self._waiting_creates.count_handshake()
         proposed = self._open(create)
         if proposed is None:
             self.host.drops["bad CREATE"] += 1

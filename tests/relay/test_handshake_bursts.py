@@ -1,0 +1,100 @@
+"""A burst of circuit handshakes takes turns on the processor with the cells of the open circuits."""
+
+import pytest
+
+from lab import MBIT, Weather
+from lab.rigs.onion import SAY, CircuitTestbed
+from lanternfish.link import CellKind
+from lanternfish.relay import waiting_creates
+
+HANDSHAKE_S = 0.00025
+
+
+def spend_processor_time(bed):
+    """Stops the relay for as long as each handshake takes. Processor time is otherwise free here."""
+    relay, sim, busy_until = bed.machines[0], bed.sim, 0
+    open_create = relay.node.circuit_table._open
+
+    def open_slowly(create):
+        nonlocal busy_until
+        busy_until = until = max(busy_until, sim.now) + HANDSHAKE_S
+        relay.pause()
+        sim.after(until - sim.now, lambda: busy_until == until and relay.resume())
+        return open_create(create)
+
+    relay.node.circuit_table._open = open_slowly
+
+
+def relay_with_users(count):
+    bed = CircuitTestbed(weather=Weather(rtt=0.1), relays=1, upload=1000 * MBIT)
+    users = [bed.add_user(f"user{number}") for number in range(count)]
+    for user in users:
+        bed.build(path=(0,), user=user)
+    bed.sim.run(31)
+    return bed, users
+
+
+def test_a_burst_of_handshakes_does_not_hold_up_a_quiet_circuit():
+    bed, users = relay_with_users(40)
+    quiet = bed.build(path=(0,))
+    spend_processor_time(bed)
+    attempts = [bed.begin(path=(0,), user=user) for user in users * 12]
+    sent_at = []
+    for number in range(20):
+
+        def ping(number=number):
+            quiet.circuit.send(SAY, b"%d" % number, bed.sim.now)
+            sent_at.append(bed.sim.now)
+
+        bed.sim.after(number / 100, ping)
+    arrivals = []
+    while len(arrivals) < 20:
+        bed.sim.run(0.001)
+        arrivals += [bed.sim.now] * (len(quiet.cells) - len(arrivals))
+    assert max(back - sent for sent, back in zip(sent_at, arrivals, strict=True)) < 0.1 + 0.02
+    bed.sim.run(1)
+    assert all(attempt.circuit.is_open for attempt in attempts)
+
+
+def creates(bed, user, count):
+    """Returns a link to the relay, and CREATE cells that the relay has never received."""
+    bed.machines[0].cut()
+    circuits = [bed.begin(path=(0,), user=user).circuit for _ in range(count)]
+    link, cells = circuits[0]._link, [circuit._handshake.create for circuit in circuits]
+    for circuit in circuits:
+        circuit.close(bed.sim.now)
+    bed.sim.run(0.3)
+    bed.machines[0].heal()
+    return link, cells
+
+
+@pytest.mark.parametrize(
+    ("then", "left"), [("repeated", 1), ("replayed", 1), ("destroyed", 0), ("closed", 0)]
+)
+def test_a_create_that_waits_is_acted_on_at_most_once(monkeypatch, then, left):
+    monkeypatch.setattr(waiting_creates, "HANDSHAKES_PER_S", 1)
+    monkeypatch.setattr(waiting_creates, "HANDSHAKE_BURST", 1)
+    bed, (user,) = relay_with_users(1)
+    link, (first, second) = creates(bed, user, 2)
+    table = bed.machines[0].node.circuit_table
+    link.send(CellKind.CREATE, 70, first, bed.sim.now)
+    link.send(CellKind.CREATE, 71, second, bed.sim.now)
+    user.links.on_unknown_circuit = lambda *_: None
+    bed.sim.run(0.2)
+    assert table.status()["circuits_admitted"] == 2
+    if then == "closed":
+        link.close(bed.sim.now)
+    else:
+        kind = CellKind.DESTROY if then == "destroyed" else CellKind.CREATE
+        link.send(kind, 72 if then == "replayed" else 71, second, bed.sim.now)
+    bed.sim.run(3)
+    assert table.status()["circuits_admitted"] == 2 + left
+
+
+def test_no_create_is_lost_when_too_many_wait(monkeypatch):
+    monkeypatch.setattr(waiting_creates, "HANDSHAKES_PER_S", 0.1)
+    monkeypatch.setattr(waiting_creates, "MAX_WAITING_CREATES", 5)
+    bed, (user,) = relay_with_users(1)
+    attempts = [bed.begin(path=(0,), user=user) for _ in range(100)]
+    bed.sim.run(2)
+    assert sum(attempt.circuit.is_open for attempt in attempts) == 100 - 5
