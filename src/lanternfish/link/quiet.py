@@ -49,9 +49,10 @@ MAX_FIRST_RANKED_CELLS_PER_USER = 4
 MAX_QUIET_TURNS = 2048
 # Once quiet cells have been sent this many times more often than other waiting cells, the two take turns.
 MAX_QUIET_LEAD_CELLS = 128
-# A cell that ranks ahead of the slowed downloads counts for only this much of a turn. Such cells may thus
-# take four fifths of the uplink, and all other quiet cells half.
-QUIETEST_CELL_TURN_FRACTION = 1 / 4
+# Cells that rank ahead of the slowed downloads may extend that lead to this many. Beyond it, four of them go
+# for each other cell. They may thus take four fifths of the uplink, but only if they alone need over half.
+MAX_QUIETEST_LEAD_CELLS = 2 * MAX_QUIET_LEAD_CELLS
+QUIETEST_CELLS_PER_OTHER_CELL = 4
 
 FlowT = TypeVar("FlowT")
 
@@ -120,9 +121,10 @@ class QuietQueue(Generic[FlowT]):
             self._first_ranked = Counter(user for *_, user in self.turns if user is not None)
 
     @property
-    def next_turn_fraction(self) -> float:
-        """How much the next cell adds to the quiet cells' lead over the others."""
-        return QUIETEST_CELL_TURN_FRACTION if self.turns[0][0] < LEAST_RANKED_ACTIVITY_IF_FORMERLY_BUSY else 1
+    def max_lead(self) -> int:
+        """The lead over the other waiting cells at which the next quiet cell must give way to one."""
+        is_quietest = self.turns[0][0] < LEAST_RANKED_ACTIVITY_IF_FORMERLY_BUSY
+        return MAX_QUIETEST_LEAD_CELLS + 1 if is_quietest else MAX_QUIET_LEAD_CELLS
 
     def pop(self) -> FlowT:
         _, _, flow_queue, user = heapq.heappop(self.turns)

@@ -17,7 +17,12 @@ from typing import Protocol
 
 from lanternfish.host import Host, budget
 from lanternfish.link.cell import CELL_KIND_SHIFT, CELL_WIRE_BYTES, CellKind
-from lanternfish.link.quiet import MAX_QUIET_LEAD_CELLS, Activity, QuietQueue
+from lanternfish.link.quiet import (
+    MAX_QUIETEST_LEAD_CELLS,
+    QUIETEST_CELLS_PER_OTHER_CELL,
+    Activity,
+    QuietQueue,
+)
 from lanternfish.link.uplink_estimator import UplinkEstimator
 from lanternfish.wire import Address
 
@@ -362,7 +367,7 @@ class Uplink:
                 self._timer.set(max(self._free_at, now + (0 if turn else MIN_SEND_BATCH_INTERVAL_S)))
                 self.estimator.on_shaper_delay(max(self._timer.due - now, turn) + self._host.lag, now)
                 return
-            if quiet and (self._quiet_lead < MAX_QUIET_LEAD_CELLS or not (heap or self._handshakes)):
+            if quiet and (self._quiet_lead < self._quiet.max_lead or not (heap or self._handshakes)):
                 self._serve_quiet(now)
                 continue
             if self._handshakes:
@@ -379,12 +384,13 @@ class Uplink:
         self._timer.set(now + 1e-6)
 
     def _serve_quiet(self, now: float) -> None:
-        turn_fraction, flow_queue = self._quiet.next_turn_fraction, self._quiet.pop()
+        max_lead, flow_queue = self._quiet.max_lead, self._quiet.pop()
         # A quiet cell also waits in the fair queue, which may have sent it already.
         if flow_queue._cells and flow_queue._link.is_open:
             _, head, body = flow_queue._cells.pop(0)
             self.queued -= 1
-            self._quiet_lead = min(self._quiet_lead + turn_fraction, MAX_QUIET_LEAD_CELLS)
+            if (lead := self._quiet_lead) < max_lead:
+                self._quiet_lead += 1 if lead < MAX_QUIETEST_LEAD_CELLS else 1 / QUIETEST_CELLS_PER_OTHER_CELL
             self._send(flow_queue, head, body, now)
             if flow_queue._tag < self._virtual + MAX_QUIET_DEBT_CELLS:
                 flow_queue._tag += 1 / flow_queue.weight
