@@ -56,6 +56,6 @@ Misses are bold. The link layer changed between caa98c39 and dc9b1fd3.
   and so are [their long gaps](bugs/long_gaps_on_symmetric_lines.md).
 - **The six marked runs** all missed. Idle processes recorded up to 2,063 pauses in one phase, of up to 182 ms. Subtracting the
   longest pause that each echo may have met clears only `plain` 7 and `lossy` 6, so the other four are not excused.
-- **Two more missed while the crowd started, and are unexplained.** In `plain` 9 a relay's loop spent 62 ms on one batch of
-  datagrams. In `sudden` 7 a relay was descheduled for 49 ms, as forty Pythons started on its ten cores. No fix has been tried,
-  and no test shows this, since processor time is free in the simulator.
+- **Two more missed while the crowd started.** In `plain` 9 a relay's loop spent 62 ms on one batch of datagrams. [A burst
+  of handshakes](bugs/a_burst_of_handshakes_stalls_a_relay.md) does that in the simulator, and has since been spread out. In
+  `sudden` 7 a relay was descheduled for 49 ms, as forty Pythons started on its ten cores. These runs have not been repeated.

@@ -66,7 +66,8 @@ Every flow queue now starts with 8 cells of credit, and `link/quiet.py` puts qui
   and then the rest by their rate, with [those that once sent more](bugs/slowed_downloads_pass_for_quiet_circuits.md)
   counted as sending a cell and a half a second at least. Cells that carry no data have only their credit.
 - **A quiet cell also waits in the fair queue,** and leaves by whichever turn comes first, so none starves.
-- **The bounds.** After a lead of 128 cells, quiet cells alternate with the others. At its guard, a user has at most
+- **The bounds.** After a lead of 128 cells, quiet cells alternate with the others. Those that rank ahead of the slowed
+  downloads may lead by 256, and then go four at a time. At its guard, a user has at most
   four cells in the first two ranks. Later relays make no such distinction between their neighbours, because the delay
   would show from which relay a circuit comes.
 

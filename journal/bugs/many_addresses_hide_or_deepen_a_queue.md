@@ -25,10 +25,15 @@ reported silenced twelve busy users. The modem's queue then exceeded 50 ms for 4
 returned at later probes. It now does so once, for 1 to 4 s. When users still counted as much as relays, it took 1 s.
 
 With fewer relays, other neighbours cannot deny a queue that three relays report and none denies, and those three decide
-when a probe turns back. If only one or two report it, more are asked.
+how deep the cut is and when a probe turns back. If only one or two report it, more are asked. Three relays that all see a
+full downlink cannot be outvoted either. Before that, 40 addresses cut a relay that heard three or four to 4.8 of 18 Mbit/s.
+
+The test of a hidden queue also showed a relay's own probe queueing for 26 ms, and for 43 ms in another seed. The relay
+measured the noise in the delays while reports of its previous queue were still arriving, and so turned back late. It now
+measures 0.6 s later. The deepest queue in 24 runs is 17 ms, at the same throughput.
 
 Two cases are open. While fewer than three relays report often, a few addresses can hide a real queue for seconds at a
-time, or for good if there are only two. While fewer than five do, they can deepen a cut or hide a full downlink. And a party that runs over three quarters of the reporting relays can invent a queue, while one that
+time, or for good if there are only two. They can then also deepen a cut or hide a full downlink. And a party that runs over three quarters of the reporting relays can invent a queue, while one that
 runs a quarter can hide one. Ten such relays cut a relay with three honest neighbours to 3% of its rate.
 
 No vote can remove the second case. A relay that hears ten neighbours report a queue and three deny it hears the same
@@ -40,12 +45,18 @@ A rule can only choose which lie is the dearer. Weighing the votes by the relays
 `test_five_relays_that_seldom_report_do_not_silence_the_users`,
 `test_a_liar_with_many_addresses_cannot_deepen_a_real_cut` and
 `test_a_liar_with_many_addresses_cannot_keep_a_relay_from_regaining_its_line`. In `tests/link/test_relay_lines.py`:
-`test_a_liar_with_many_addresses_cannot_hide_a_full_downlink`.
+`test_a_liar_with_many_addresses_cannot_hide_a_full_downlink`. The tests of a deeper cut and of a full downlink each have an
+expected failure with two relays.
 
 **Cost.** Honest users no longer help to outvote lying relays. A relay whose queue only two to four relays report may
 wait a second longer before it cuts. Three lying relays can cut a relay that hears from no honest one, whatever its users
-say. Neither formats nor the protocol changed.
+say, or hold it to 60% by feigning a full downlink. Neither formats nor the protocol changed.
 
 **Failed attempts.** Letting any two relays veto a cut stopped the ten liars. But two liars among twelve then kept a
 relay's modem full after its line had slowed, which is a far cheaper attack.
 `test_two_listed_relays_among_twelve_cannot_hide_a_queue` guards against that.
+
+Letting two relays overrule the other neighbours brought the hidden queue down from 251 ms to 10. But a relay that served
+six honest users and two relays then fell from 16.9 Mbit/s to 10.2-12.8 when those two merely had slow downlinks, and to
+6.8-12.9 when they lied (three seeds each). In a network of three relays, the first needs no attacker. The reports cannot tell
+the cases apart: in each of them, two relays report a queue and every other neighbour denies it.

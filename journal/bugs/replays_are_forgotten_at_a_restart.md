@@ -7,16 +7,19 @@ more, and make the relay repeat its extension or request.
 
 **Cause.** The onion keys were saved across restarts, but the replay cache was not.
 
-**Fix.** The cache's fingerprints are saved, within five seconds and at the start of a shutdown. One part is still open:
-a crash forgets the last five seconds, and each of those cells can be replayed once. A seeder forgot the
+**Fix.** The cache's fingerprints are saved, within five seconds and at the start of a shutdown. The latest 512 are also
+written at once to `relay.db-unsynced`, by a thread of their own and without a sync, so a killed process forgets only those that
+this thread had not yet written. One part is still open: a power cut forgets the last five seconds, and each of those cells can
+be replayed once. A seeder forgot the
 introductions that it had answered too. It now has new keys at each start, so it cannot read the earlier ones.
 
 **Test.** `test_a_replayed_create_is_not_acted_on_after_a_restart` in `tests/relay/test_circuit_table.py`. Its case of a
-crash after one second is a strict expected failure. For seeders, see
+power cut after one second is a strict expected failure. The file is tested by
+`test_the_unsynced_value_is_written_while_the_database_is_stalled` in `tests/runtime/test_driver.py`. For seeders, see
 `test_an_introduction_does_not_work_again_after_the_seeder_restarts` in `tests/rendezvous/client/test_finding.py`.
 
 **Cost.** Up to 0.5 MB in `relay.db`, under new keys that earlier releases ignore, and one small write every five
-seconds while circuits arrive.
+seconds while circuits arrive. The unsynced file has 4 KB, and no circuit waits for it.
 
 **Failed attempts.** Saving each fingerprint before acting on its CREATE was built, and measured with the real event
 loop and 100 circuits of one hop in five seconds. On a fast disk the median time to build went from 1 ms to 4, and the
@@ -29,6 +32,5 @@ for as long as its onion key.
 
 With this CREATE cell, no fix for a power cut can avoid the wait for the disk. A relay that acts before its disk knows of
 a CREATE restarts in the same state whether the CREATE came or not, so it must treat a replay as it treats a new cell. It
-could only refuse all of them, by erasing its onion key, and would be useless until every user had the next list. Two
-partial remedies have not been built. A date inside CREATE would change the protocol, and would not protect the users of
-earlier releases. Writing each fingerprint without syncing it would cover a killed process, but not a power cut.
+could only refuse all of them, by erasing its onion key, and would be useless until every user had the next list. A date
+inside CREATE has not been built. It would change the protocol, and would not protect the users of earlier releases.

@@ -15,16 +15,18 @@ holds the most gives way. The rations of handshakes, cookies and path challenges
 heaviest user first.
 
 One /56 also cannot spend its neighbours' handshakes or circuits. It has the limit on link handshakes to itself, and its
-/48 has twice that. While a /48 is at its limits on circuits, all but its heaviest /56 use a second set of limits.
+/48 has twice that. A /56 may exceed its /48's limits on circuits and their handshakes by as much as it has left to the
+other /56s, so the heaviest is refused first. Households that hoard one after another get 1,024 circuits, 512, 256 and so on.
+Beside two, three or eight flooding households, a neighbour got 101, 76 and 28 of 120 circuits. It got 2 when a /48 had
+two sets of limits, of which the second served all but the /56 with the most recent handshakes.
 
 Three cases are open: one link from each of 4,704 subnets, a user who holds all that an IPv4 address or IPv6 /56 may
-have, and a flood from several /56s of one /48. The relay then sees exactly what it would see if these were honest
+have, and a flood or a hoard from a dozen or more /56s of one /48. The relay then sees exactly what it would see if these were honest
 users. Any rule that lets the newcomer in therefore also lets a stranger displace honest users by arriving.
 
-A fourth is open, and no fix has been attempted. The heaviest /56 is found by its recent handshakes, not by the circuits that
-it holds. One that takes its /48's last circuit just after a neighbour has opened and closed some leaves that neighbour as the
-heaviest, and shut out. `test_a_household_that_takes_its_sources_last_circuit_leaves_room_for_a_busy_neighbour` is a strict
-expected failure.
+A fourth is the price of comparing subnets: once a botnet with one link in each of thousands of subnets has filled the
+table, each further link displaces one of the largest subnet, even if that is an honest provider's. The relay sees the same
+when one hoarder holds that subnet and the newcomers are honest, so a rule can only choose which of the two succeeds.
 
 **Test.** `test_in_a_full_link_table_the_largest_holder_gives_way_and_cannot_grow_back`,
 `test_a_newcomer_gets_a_link_although_each_is_held_by_another_source`,
@@ -32,13 +34,17 @@ expected failure.
 `test_a_listed_relay_gets_no_more_links_than_anybody_else` and `test_one_source_cannot_use_up_the_answers_to_handshakes`
 in `tests/link/test_sources.py`, with `test_a_source_that_holds_links_cannot_take_the_only_link_of_a_user_in_a_large_subnet`
 and `test_a_household_cannot_spend_the_handshakes_of_its_neighbours`. For circuits, see
-`test_a_user_gets_a_circuit_although_a_neighbour_in_the_same_source_floods` in `tests/relay/test_circuit_table.py`.
-`test_a_newcomer_gets_a_link_although_nothing_sets_the_holders_apart` and
+`test_a_user_gets_a_circuit_although_a_neighbour_in_the_same_source_floods`,
+`test_a_household_that_takes_its_sources_last_circuit_leaves_room_for_a_busy_neighbour` and
+`test_a_user_gets_its_share_of_the_handshakes_although_several_households_in_its_source_flood` in `tests/relay/test_circuit_table.py`.
+`test_a_newcomer_gets_a_link_although_nothing_sets_the_holders_apart`,
+`test_a_botnet_in_many_subnets_cannot_take_the_links_of_a_large_subnets_users` and
 `test_a_user_gets_its_circuits_although_several_households_in_the_same_source_flood` are strict expected failures.
 
 **Cost.** In a full table, honest users can lose a link that carries circuits, if their address or their subnet holds
 the most. Whoever has filled a table can count the links of a subnet in which it has addresses. The owner of a whole /48
-can have twice the circuits and handshakes of an IPv4 address.
+can have twice the circuits and link handshakes of an IPv4 address. The households of a /48 share one source's rate of
+circuit handshakes, and a relay keeps up to 2 MB of records about them.
 
 **Failed attempts.** Comparing subnets only after every idle link let the flood close a newcomer's link before its first
 circuit. Comparing them for every newcomer let a source with many links close the only link of a user in a large subnet,
@@ -57,3 +63,13 @@ users, and for a minute a stranger opened four links a second, each from a new s
 Making each /56 a source gives the neighbour its circuit, but lets the owner of a /48 count 256 times. In a minute's
 flood at a 5 Mbit/s relay, that owner got 4,829 circuits instead of 380, and a user elsewhere got 19 of 120 instead of
 all.
+
+Two rules that spare a large subnet were built and run, with a table of 40. In one scene, 20 users of one subnet were followed
+by 60 bots, each in its own subnet. In the other, a hoarder in two subnets filled the table, and ten newcomers followed. Both
+rules let a few subnets close a relay, which is far cheaper than the botnet.
+
+| a subnet gives way | users who kept their links | newcomers who got one |
+|---|---|---|
+| if it holds the most, which is the rule | 1 | 10 |
+| only if it holds over half of the table | 20 | 0 |
+| only with a link that is under ten seconds old | 20 | 0 |

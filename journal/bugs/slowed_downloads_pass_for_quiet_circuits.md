@@ -15,15 +15,29 @@ rank, where its cell starved. Each later cell's turn then sent only the cell bef
 one that has not. With the relay at 6 or 5.5 Mbit/s, none of 1,400 echoes in three minutes was late. At 5 Mbit/s, the 99th
 percentile fell from 90 ms to 28, and is 44 ms if the relay is that slow before the crowd starts.
 
-**Test.** `test_downloads_that_a_crowd_has_slowed_do_not_go_ahead_of_a_quiet_circuit` and the three tests after it, in
+Circuits that had never sent that much still starved each other once they needed half of the uplink. They may now take four
+fifths. At 5 Mbit/s, beside 300 busy circuits, the table gives a quiet circuit's longest wait, and a busy circuit's cells a second.
+
+| circuits of a cell a second | with half | with four fifths |
+|---|---|---|
+| 230 | 4 ms, 0.84 | 4 ms, 0.84 |
+| 300 | 8.4 s, 0.80 | 14 ms, 0.60 |
+| 340 | 9.0 s, 0.75 | 124 ms, 0.47 |
+| 400 | 8.9 s, 0.66 | 8.1 s, 0.31 |
+| 520 | 8.3 s, 0.58 | 8.7 s, 0.31 |
+
+**Test.** `test_downloads_that_a_crowd_has_slowed_do_not_go_ahead_of_a_quiet_circuit` and the three tests after it, and
+`test_the_quietest_circuits_cannot_take_more_than_four_fifths_of_the_uplink`, in
 `tests/link/test_quiet.py`.
 
 **Cost.** A circuit that falls quiet after a download, a long burst or a stall of over ten seconds still goes ahead of the busy ones, but from then on it
 waits with the slowed downloads. Whoever has a seeder's link can do that to its introduction circuits. Circuits that are kept quiet on purpose are not affected, so [an attacker with enough of
-them](../../docs/threat-model.md) still delays the others. Neither formats nor the protocol changed.
+them](../../docs/threat-model.md) still delays the others, and can now leave the busy circuits a fifth of the uplink instead of
+half. Neither formats nor the protocol changed.
 
-**Open.** Circuits that have never sent that much still rank first. If the crowd in that test has sent bursts of only four
-cells, the quiet circuit waits up to 9 s. That case is an expected failure. The last attempt below made it pass.
+**Open.** Quiet circuits that together need about four fifths of a full uplink, or more, still wait for seconds. That takes over
+3,400 at 50 Mbit/s. With eight ninths, 450 circuits still waited 8.4 s, and a busy one got 0.17 cells a second.
+No scheduler can serve the 520 of the expected failure, because they are all alike and need more than the whole uplink.
 
 **Failed attempts.** Letting quiet cells within their fair share take eight ninths of the uplink left the same delays,
 because the slowed downloads were at their fair share or above it. Remembering a busy spell for only two minutes
@@ -32,3 +46,6 @@ after a minute without a probe did the same: 147 of 1,373 echoes were late at 5.
 
 Demoting every circuit that had ever been busy left only 15 ms at 5 Mbit/s. But four cells that a stall had bunched then
 demoted a quiet circuit for life. After one burst, such circuits gained 650 ms (p99) at 6 Mbit/s, and 7 s at 5.
+
+Counting each of the quietest cells as a quarter of a turn at all times also raised the slowed downloads' share. A full crowd on
+symmetric lines then had 1,666 gaps of over 3 s in eight seeds, against 1,545 before and 1,386 now.
