@@ -17,8 +17,8 @@ not been measured on real processes. It does not help a relay that its machine d
 **Test.** `test_a_burst_of_handshakes_does_not_hold_up_a_quiet_circuit`, and the other tests in
 `tests/relay/test_handshake_bursts.py`.
 
-**Cost.** During a burst, a circuit may take a quarter of a second longer at each hop. The waiting cells take up to 704 KiB.
-When 512 wait, the relay handles the oldest at once, as it did before, so that a flood cannot crowd others out. Neither formats
+**Cost.** During a burst, a circuit may take 0.2 s longer at each hop. The uplink's queue gave up the memory, and holds 16,000
+cells instead of 16,384. When 384 CREATE cells wait, the relay handles the oldest at once, as it did before, so that a flood cannot crowd others out. Neither formats
 nor the protocol changed.
 
 **Failed attempts.** None.

@@ -42,13 +42,13 @@ TABLE_MEMORY_SHARES = (
     # source records in admission control.
     HOPS := TableMemoryShare(36 * MIB, 6 * KIB),
     QUEUED_CELLS := TableMemoryShare(
-        22 * MIB, 1408
+        22_000 * KIB, 1408
     ),  # This share holds eight queued cells for each of 2,000 circuits.
     DELAYED_CELLS := TableMemoryShare(2 * MIB, 1472),
     REMEMBERED_HANDSHAKES := TableMemoryShare(1 * MIB, 256),
     CLOSED_HOPS := TableMemoryShare(256 * KIB, 256),
     HELD_CELLS := TableMemoryShare(2816 * KIB, 1408),
-    WAITING_CREATES := TableMemoryShare(704 * KIB, 1408),
+    WAITING_CREATES := TableMemoryShare(528 * KIB, 1408),
     REPLAY_MARKS := TableMemoryShare(6 * MIB, 96),
     ANNOUNCEMENTS := TableMemoryShare(
         19 * MIB, 1216
