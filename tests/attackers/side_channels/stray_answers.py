@@ -19,7 +19,7 @@ from lab import MBIT
 from lab.rigs.rendezvous import URI, Downloader
 from lanternfish.directory import Relay, Side
 from lanternfish.directory.relays import ONION_KEY_EXTENSION_TYPE
-from lanternfish.host import no_op_callback
+from lanternfish.host import TokenBucket, no_op_callback
 from lanternfish.link import CellKind
 from lanternfish.onion import unknown_circuits
 from lanternfish.onion.handshake import OriginatorHandshake
@@ -101,6 +101,7 @@ class Gatekeeper:
     def __init__(self, net: Net, spy: Relay) -> None:
         node = net.machines[spy].node
         node.circuit_table._services = {ServiceRequest.JOIN: lambda *_: b""}
+        node.circuit_table._waiting_creates._handshakes = TokenBucket(math.inf)  # A spy does not pace itself.
         self.host = node.host
         self.waiting: defaultdict[Relay, dict] = defaultdict(dict)  # by middle
         self._net = net
