@@ -12,6 +12,7 @@ from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
 from lanternfish.client.tasks import mirror as mirroring
 from lanternfish.client.tasks import publish
+from lanternfish.client.tasks.curator import MirrorCurator
 from lanternfish.library.keys import WORKING_KEY_FILE, rotate_working_key
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.rendezvous.client import DescriptorLookup
@@ -360,3 +361,22 @@ def test_an_update_that_is_waiting_does_not_undo_an_unsubscription(owner, reader
     reader.sim.run(600)
     assert reader.call("catalogues") == []
     assert "unsubscribed" in reader.run(update.wait_for_events())[-1]["error"]
+
+
+def test_a_mirror_with_a_disk_limit_fetches_a_revised_collection_before_it_says_mirrored(
+    owner, reader, voices, monkeypatch
+):
+    monkeypatch.setattr(mirroring, "MirrorCurator", with_a_real_period)
+    link = owner.do("publish", paths=[voices], title="Voices")["link"]
+    id = reader.do("mirror", link=link, to=str(reader.folder / "mirror"), disk=10**9)["id"]
+    put(Path(voices), {"added": b"later"})
+    owner.do("publish", paths=[voices], title="Voices")
+    reader.sim.run_until(lambda: sum(one["event"] == "mirrored" for one in reader.events) == 2, 600)
+    assert [*reader.folder.glob("mirror/*/voices/added")]
+    assert reader.call("summary", id=id)["state"] == "seeding"
+
+
+def with_a_real_period(*arguments):
+    curator = MirrorCurator(*arguments)
+    curator._period = 4 * 3600
+    return curator

@@ -168,6 +168,14 @@ class MirrorPolicy(Generic[CollectionKeyT]):
             free -= offered[key]
         return plan
 
+    def plan_downloads_into_free_space(
+        self, offered: Mapping[CollectionKeyT, int], held: Mapping[CollectionKeyT, int], upload: float
+    ) -> MirrorPlan[CollectionKeyT]:
+        """Plans between two periods. However often that happens, nothing is deleted sooner."""
+        new = [key for key in self._ideal_holdings(offered, held, held, upload) if key not in held]
+        self._random.shuffle(new)
+        return MirrorPlan(new, [])
+
     def _ideal_holdings(
         self,
         offered: Mapping[CollectionKeyT, int],

@@ -32,7 +32,7 @@ from lanternfish.client.events import (
 from lanternfish.client.task import user_message_for_error
 from lanternfish.client.tasks.one_shots import query_tallies
 from lanternfish.directory import Side
-from lanternfish.host import no_op_callback
+from lanternfish.host import ConditionVariable, no_op_callback
 from lanternfish.manifest import ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.rendezvous.messages import TopicTally
@@ -44,6 +44,8 @@ from lanternfish.swarm.download import disk_job_queue_name
 MIRROR_JOB_QUEUE = "mirror claims"
 # The delay before retrying, when no ring relay answered or the disk could not be read.
 CURATOR_RETRY_S = 10.0
+# The choice among a new edition's collections waits this long, so that their seeders have been announced.
+NEW_EDITION_DELAY_S = 60.0
 # After a copy could not be deleted, this many periods pass before the next attempt.
 EVICTION_RETRY_PERIODS = 6
 
@@ -76,7 +78,7 @@ class MirrorCurator:
         disk: int,
         report: Callable[[Event], object],
     ) -> None:
-        self.has_chosen = False  # Whether the first period's choice has been made.
+        self.has_chosen = False  # Whether a choice has been made that considered all that is now listed.
         self._link = link
         self._user = user
         self._host = user.host
@@ -93,6 +95,7 @@ class MirrorCurator:
         self._held: dict[ShareUri, MirroredCopy] = {}
         self._to_fetch: list[ShareUri] = []
         self._withdrawn: ShareUri | None = None
+        self._new_edition = ConditionVariable(user.host)
         self._kept_until: dict[ShareUri, float] = {}
 
     def set_candidate_collections(self, items: dict[ShareUri, CatalogueEntry], reserved: int) -> None:
@@ -102,6 +105,8 @@ class MirrorCurator:
         """
         self._reserved = reserved
         self._update_room()
+        self.has_chosen &= items.keys() <= self._offered.keys()
+        self._new_edition.notify()
         self._offered = {
             uri: estimate_disk_usage_bytes(uri, item.files, item.bytes) for uri, item in items.items()
         }
@@ -111,15 +116,23 @@ class MirrorCurator:
         self._policy.disk = max(0, self._disk - self._reserved - self._replaced)
 
     async def run(self) -> None:
+        host = self._host
         while True:
-            began_at = self._host.now
-            if await self._run_period():
-                await self._host.sleep(began_at + self._period - self._host.now)
-            else:
-                await self._host.sleep(CURATOR_RETRY_S)
+            ends_at = host.now + self._period
+            if not await self._choose(is_periodic=True):
+                await host.sleep(CURATOR_RETRY_S)
+                continue
+            while await self._new_edition.wait_until(lambda: not self.has_chosen, ends_at - host.now):
+                await host.sleep(min(NEW_EDITION_DELAY_S, ends_at - host.now))
+                if host.now >= ends_at:
+                    break
+                await self._choose(is_periodic=False)
 
-    async def _run_period(self) -> bool:
-        """Makes one period's choice of copies. Returns False if the disk or the ring could not be read."""
+    async def _choose(self, *, is_periodic: bool) -> bool:
+        """Makes a choice of copies. Returns False if the disk or the ring could not be read.
+
+        Between the periodic choices, it asks only about new collections, and only fills the free space.
+        """
         try:
             self._replaced = await self._host.await_blocking_job(
                 MIRROR_JOB_QUEUE, self._copies.measure_replaced_files
@@ -136,21 +149,28 @@ class MirrorCurator:
         self._held = {uri: MirroredCopy(self._offered[uri], whole=False, ours=True) for uri in begun} | found
         self._to_fetch = []
         self._update_keeper()
-        tallies = await query_tallies(self._user, Side.DOWNLOAD, [*self._offered, *self._held])
+        listed = {*self._offered}
+        known = {} if is_periodic else self._policy.estimates
+        asked = [uri for uri in (*self._offered, *self._held) if uri not in known]
+        tallies = await query_tallies(self._user, Side.DOWNLOAD, asked)
         if tallies and not any(tallies.values()):
             return False
+        # An estimate without new counts stays as it is.
+        tallies = {uri: [] for uri in known if uri in listed or uri in self._held} | tallies
         self._update_estimates(tallies)
         self._kept_until = {uri: until for uri, until in self._kept_until.items() if until > self._host.now}
-        plan = self._policy.plan_downloads_and_deletions(
-            offered={uri: size for uri, size in self._offered.items() if uri in tallies},
-            held={uri: copy.size for uri, copy in self._held.items()},
-            kept={uri for uri, copy in self._held.items() if uri in self._kept_until or not copy.ours},
-            upload=(self._user.links.uplink.ceiling or math.inf) * self._period,
-        )
+        offered = {uri: size for uri, size in self._offered.items() if uri in tallies}
+        held = {uri: copy.size for uri, copy in self._held.items()}
+        upload = (self._user.links.uplink.ceiling or math.inf) * self._period
+        if is_periodic:
+            kept = {uri for uri, copy in self._held.items() if uri in self._kept_until or not copy.ours}
+            plan = self._policy.plan_downloads_and_deletions(offered, held, kept, upload)
+        else:
+            plan = self._policy.plan_downloads_into_free_space(offered, held, upload)
         self._to_fetch = plan.take
         for uri in plan.drop:
             await self._evict(uri)
-        self.has_chosen = True
+        self.has_chosen = self._offered.keys() <= listed
         self._update_keeper()
         self._report_holdings()
         return True
