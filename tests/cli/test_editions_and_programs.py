@@ -179,6 +179,14 @@ def test_a_download_outlives_another_call_for_the_same_link(
         assert reader.has("tapes") == files and not node._client.transfers
 
 
+def test_a_program_is_told_where_an_update_has_put_an_edited_file(archivist, reader, network_file):
+    first, second = (archivist.offer(f"{n}/maps", {"edition": n.encode(), "index": b"same"}) for n in "12")
+    with Lanternfish(reader.home, network_file) as node:
+        put(node.get(first, reader.folder), {"index": b"corrected"})
+        with pytest.warns(UserWarning, match="replaced"):
+            node.get(second, reader.folder, replace="maps")
+
+
 def test_reading_files_for_longer_than_the_patience_is_no_timeout(archivist, network_file, monkeypatch):
     patience_s, scan_path = 20, links.scan_path
 

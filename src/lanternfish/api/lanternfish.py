@@ -140,7 +140,7 @@ class Lanternfish:
         """Downloads a collection into the folder `to`, and returns the path that was saved.
 
         `progress` is called in the caller's thread. `replace` names an earlier download in that folder, which
-        this collection replaces as a new edition.
+        this collection replaces as a new edition. A `UserWarning` says where any replaced files were kept.
         """
         saved = self._perform(
             DownloadRequest(link, os.path.abspath(to), seed=bool(seed), replace=replace), progress
@@ -172,7 +172,7 @@ class Lanternfish:
                     progress(found)
             if seeder_visibility_of(request):
                 callers.seeded_task = task
-            if isinstance(request, ShareRequest) and (notice := self._bridge.run(_notice_of(task))):
+            if notice := self._bridge.run(_notice_of(task)):
                 warnings.warn(notice, stacklevel=3)
             return found
 
