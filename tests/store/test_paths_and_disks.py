@@ -7,8 +7,9 @@ from pathlib import Path
 
 import pytest
 
-from lanternfish.manifest import PIECE_SIZE
+from lanternfish.manifest import PIECE_SIZE, ShareUri
 from lanternfish.store import (
+    STAGING_FOLDER,
     DamagedPiecesError,
     DownloadDestination,
     LocalDisk,
@@ -187,3 +188,14 @@ def test_a_rotten_file_that_is_not_chosen_this_time_comes_back_into_view(fetch):
     store = fetch.start([0])
     assert store.reverify_pieces(store.pieces_awaiting_audit())
     assert contents(fetch.fill(store).verify_and_move_into_place()) == FILES
+
+
+def test_a_download_starts_although_another_tidies_up_their_folder_just_then(fetch):
+    class Tidied(LocalDisk):
+        def make_folder(self, path):
+            if path.parent.name == STAGING_FOLDER and others:
+                others.pop().close()
+            super().make_folder(path)
+
+    others = [DownloadDestination(ShareUri(bytes(32), 100), fetch.out)]
+    assert contents(fetch.fill(fetch.start(disk=Tidied())).verify_and_move_into_place()) == FILES

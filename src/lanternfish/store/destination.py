@@ -60,6 +60,8 @@ from lanternfish.store.update import EditionUpdate, inherited_files, overtaken_e
 # Errors to ignore when syncing a destination's ancestor folders, which may be unreadable, read-only or on a
 # virtual file system.
 _IGNORED_SYNC_ERRORS = errno.EACCES, errno.EINVAL, errno.EROFS
+# Another download that closes removes `DIR/.lanternfish` if it is empty, which it is until ours is inside.
+MAX_ATTEMPTS_TO_MAKE_STAGING = 10
 
 
 class DownloadDestination:
@@ -117,6 +119,24 @@ class DownloadDestination:
             require_disk_present(disk, self._staging)
         require_supported_staging_format(disk, self._staging)
         self._fresh = not disk.stat(self._staging)
+        for attempts_left in reversed(range(MAX_ATTEMPTS_TO_MAKE_STAGING)):
+            try:
+                self._make_staging_folder()
+                break
+            except FileNotFoundError:
+                if not attempts_left:
+                    raise
+        try:
+            self._unlock = disk.lock(self._staging / "lock")
+        except BlockingIOError:
+            where = shown(self.directory)
+            raise StoreError(
+                f"this collection is already being fetched to {where} by another Lanternfish command; wait"
+                " for that command to finish, or stop it first"
+            ) from None
+
+    def _make_staging_folder(self) -> None:
+        disk = self._disk
         for folder in [*reversed(self._staging.parents), self._staging]:
             entry = disk.stat(folder)
             if not entry:
@@ -126,14 +146,6 @@ class DownloadDestination:
                     f"cannot save under {shown(folder)}, because it is not a folder; choose another"
                     " place to save to"
                 )
-        try:
-            self._unlock = disk.lock(self._staging / "lock")
-        except BlockingIOError:
-            where = shown(self.directory)
-            raise StoreError(
-                f"this collection is already being fetched to {where} by another Lanternfish command; wait"
-                " for that command to finish, or stop it first"
-            ) from None
 
     def stored_manifest(self) -> Manifest | None:
         """Returns the manifest kept in the staging folder, or None if it is missing or damaged."""
