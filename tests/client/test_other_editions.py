@@ -380,3 +380,16 @@ def with_a_real_period(*arguments):
     curator = MirrorCurator(*arguments)
     curator._period = 4 * 3600
     return curator
+
+
+def test_a_mirror_says_so_if_it_makes_do_with_an_earlier_edition(owner, reader, voices):
+    link = owner.do("publish", paths=[voices], title="Voices")["link"]
+    id = reader.call("mirror", link=link, to=str(reader.folder / "mirror"))["id"]
+    first = reader.follow(id)[-1]
+    reader.kill()
+    owner.do("publish", paths=[voices], title="More voices")
+    owner.kill()
+    reader.start()
+    *earlier, last = reader.follow(id)
+    assert last["edition"] == first["edition"] and "a newer edition" in last["message"]
+    assert any(event.get("stage") == "catalogue" for event in earlier)

@@ -206,6 +206,9 @@ class CatalogueMirror:
         def is_complete() -> bool:
             return len(self.saved) == len(self._wanted) and self.knows_what_it_wants
 
+        def may_report() -> bool:
+            return is_replaced() or (is_complete() and self.is_current)
+
         self._make_room(len(catalogue.collections))
         self.title = catalogue.title[:MAX_TITLE_CHARS]
         self._items = {ShareUri.parse(item.link): item for item in catalogue.collections}
@@ -220,21 +223,20 @@ class CatalogueMirror:
         self._report(MirrorFollowsNewEdition(self._link, unix_time_of_version(version), message))
         await self._news.wait_until(lambda: is_replaced() or is_complete())
         # A mirror that was away serves its edition at once, but must not pass it off as the newest.
-        await self._wait_reporting_if_behind(lambda: is_replaced() or (is_complete() and self.is_current))
-        if not is_replaced():
-            what = "All that is chosen for now" if self._curator else "Everything in this edition"
-            what += ", apart from what you excluded," if self.skipped else ""
-            self._report(
-                MirrorUpToDate(
-                    self._link, unix_time_of_version(version), f"{what} is saved, and is being seeded."
-                )
-            )
-        await self._wait_reporting_if_behind(is_replaced)
-
-    async def _wait_reporting_if_behind(self, condition: Callable[[], bool]) -> None:
-        while not await self._news.wait_until(condition, MIRROR_REVIEW_INTERVAL_S):
-            if not self.is_current:
+        while not is_replaced():
+            if is_complete() and self.is_current:
+                self._report_up_to_date(version)
+                await self._news.wait_until(lambda: is_replaced() or not self.is_current)
+            elif not (await self._news.wait_until(may_report, MIRROR_REVIEW_INTERVAL_S) or self.is_current):
                 self._report(self._subscriber.make_waiting_event(MIRROR_REVIEW_INTERVAL_S, self._link))
+
+    def _report_up_to_date(self, version: int) -> None:
+        what = "All that is chosen for now" if self._curator else "Everything in this edition"
+        what += ", apart from what you excluded," if self.skipped else ""
+        message = f"{what} is saved, and is being seeded."
+        if (known := self._subscriber.subscription) and not known.has_newest_edition:
+            message += " There is a newer edition, which could not be fetched. The mirror keeps trying."
+        self._report(MirrorUpToDate(self._link, unix_time_of_version(version), message))
 
     async def _keep_copy(self, uri: ShareUri) -> None:
         while True:

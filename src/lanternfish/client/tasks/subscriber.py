@@ -40,6 +40,8 @@ from lanternfish.wire import Malformed
 
 CATALOGUE_JOB_QUEUE = "catalogues"
 EDITION_RETRY_S = 10.0
+# A mirror makes do with its earlier edition while nothing of the newest has arrived for this long.
+NEWEST_EDITION_PATIENCE_S = 30.0
 PRUNE_INTERVAL_S = 5
 UPDATE_POLL_INTERVAL_S = 0.25
 WAIT_REPORT_INTERVAL_S = 6
@@ -88,6 +90,7 @@ class CatalogueSubscriber:
         self._storage_error: str | None = None
         self._requested: SignedEditionPointer | None = None
         self._seeded: SignedEditionPointer | None = None
+        self._fetching: dict[int, AwaitableDownload] = {}  # The editions being downloaded, by version.
 
     def has_finished_updating(self, now: float) -> bool:
         """Returns whether the ring has had time to answer, and no newer edition remains to be downloaded."""
@@ -104,11 +107,13 @@ class CatalogueSubscriber:
 
     @property
     def is_current(self) -> bool:
-        """Whether the ring has had time to answer, if only with nothing, and no newer edition is awaited."""
+        """Whether the ring has had time to answer, if only with nothing, and no newer edition can be had."""
         known, heard = self.subscription, self.newest_on_ring
         if not (self._has_asked_ring and known) or (heard and heard.version > known.newest.version):
             return False
-        return known.has_newest_edition or self.refusal is not None
+        fetching = self._fetching.get(known.newest.version)
+        is_unobtainable = fetching is not None and fetching.idle_s() > NEWEST_EDITION_PATIENCE_S
+        return known.has_newest_edition or self.refusal is not None or is_unobtainable
 
     @property
     def wait_reason(self) -> str:
@@ -199,7 +204,12 @@ class CatalogueSubscriber:
                 with await AwaitableDownload.open_destination_and_start(
                     self._user, uri, claim, CATALOGUE_JOB_QUEUE, seed=self._seed, public=self._public
                 ) as fetching:
-                    if path := await fetching.wait_until_saved(max_bytes=MAX_CATALOGUE_BYTES):
+                    self._fetching[pointer.version] = fetching
+                    try:
+                        path = await fetching.wait_until_saved(max_bytes=MAX_CATALOGUE_BYTES)
+                    finally:
+                        self._fetching.pop(pointer.version, None)
+                    if path:
                         if self._seed:
                             # On a full disk the edition is still seeded, and the next start tries again.
                             with contextlib.suppress(OSError):
