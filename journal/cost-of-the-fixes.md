@@ -19,3 +19,21 @@ The two workloads ran at the same time, and the load average at the end of a run
 
 No run had a violation. One download alone is as fast as before. Under faults, the median download took 2-10% longer, and
 was slower on every seed. Relays used 1-13% more processor time there. Nothing was tuned to win that back.
+
+## The busiest hour
+
+`peak` ran alone on the same kind of machine, in turn at e2e0ed49 and at 373fba53, with the same command and seeds.
+
+| figure | e2e0ed49 | 373fba53 |
+|---|---|---|
+| time ÷ ideal, median | 1.56, 1.48, 1.55 | 1.96, 1.98, 2.38 |
+| time ÷ ideal, 95th percentile | 2.21, 1.98, 2.47 | 2.73, 2.61, 3.64 |
+| median download, in seconds | 180, 181, 187 | 237, 262, 301 |
+| longest stall, in seconds | 32, 25, 31 | 22, 24, 28 |
+| relayed bytes for each verified byte | 5.72, 5.87, 5.85 | 6.33, 6.37, 6.51 |
+| relays' processor seconds for each GB | 354, 335, 330 | 436, 446, 586 |
+| largest client, in MiB | 142, 132, 138 | 132, 114, 114 |
+| processor time that the host withheld, in seconds | 436, 63, 244 | 10, 206, 1,081 |
+
+No run had a violation. **When the relays are full, the fixes are expensive:** the median download took 31%, 45% and 61%
+longer, and relays sent 8-11% more for each byte. The host disturbed the third run of 373fba53 most. Nothing was tuned to win that back.
