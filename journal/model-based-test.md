@@ -71,6 +71,8 @@ After the fourth attack's fixes, 102,524 steps in all five scenes at b0326aa (`-
 fifth attacker nevertheless found 23 defects in that code, mostly in steps that the model lacks.
 After those were fixed, 28,117 steps at 5656115 (`--steps 25000 --seed 701`) reported nothing.
 
+17,697 steps in all seven scenes at 373fba53 (`--seed 770000 --keep-going`) reported nothing.
+
 ## Does it find old defects?
 
 `tests/model/bugs.py` puts old defects back as patches. CI replays a short run for each. This table is of a blind

@@ -6,8 +6,11 @@
 
 **Cause.** A repair keeps the damaged file in `.lanternfish/replaced`, and the mirror measured its copies only by their manifests.
 
-**Fix.** In each period, the mirror measures those files, takes them off its limit, and says how to get the room back. It is over
-its limit from the repair until its next choice, and for as long as nobody else has the copies that it would give up.
+**Fix.** In each period, the mirror measures those files, takes them off its limit, and says how to get the room back.
+
+**Still open.** It is over its limit from the repair until its next choice, and for as long as nobody else has the copies that it
+would give up. Making a repair wait for room has not been attempted.
+`test_a_repair_never_takes_a_mirror_over_its_disk` is an expected failure.
 
 **Test.** `test_a_file_that_a_repair_has_set_aside_counts_against_a_mirrors_disk`.
 

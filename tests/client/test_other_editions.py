@@ -393,3 +393,16 @@ def test_a_mirror_says_so_if_it_makes_do_with_an_earlier_edition(owner, reader, 
     *earlier, last = reader.follow(id)
     assert last["edition"] == first["edition"] and "a newer edition" in last["message"]
     assert any(event.get("stage") == "catalogue" for event in earlier)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="`update` and `subscribe` send the same request"
+)
+def test_an_update_that_is_sent_again_after_a_restart_does_not_undo_an_unsubscription(owner, reader, voices):
+    link = owner.do("publish", paths=[voices], title="Voices")["link"]
+    reader.stream("update_catalogues", links=[link])
+    reader.call("unsubscribe", link=link)
+    reader.start()
+    with contextlib.suppress(Refused):
+        reader.stream("update_catalogues", links=[link])  # As a waiting `catalogue update` does.
+    assert reader.call("catalogues") == []

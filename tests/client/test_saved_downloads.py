@@ -206,7 +206,7 @@ def test_a_request_with_one_mistyped_pattern_fetches_nothing(owner, voices, read
     assert contents(folder) == before | {"more": b"added later"}
 
 
-def test_a_file_that_a_repair_has_set_aside_counts_against_a_mirrors_disk(owner, reader):
+def mirror_with_rot(owner, reader):
     film = put(owner.folder / "film", {"reel": bytes(range(256)) * 4000})
     catalogue, mirror = (
         owner.do("publish", paths=[str(film)], title="Films")["link"],
@@ -216,6 +216,21 @@ def test_a_file_that_a_repair_has_set_aside_counts_against_a_mirrors_disk(owner,
     reader.kill()
     rot(next(mirror.glob("*/film/reel")))
     reader.start()
+    return id, mirror
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a repair reserves no room for the damaged file"
+)
+def test_a_repair_never_takes_a_mirror_over_its_disk(owner, reader):
+    id, mirror = mirror_with_rot(owner, reader)
+    for _ in range(200):
+        reader.sim.run(0.5)
+        assert sum(map(len, contents(mirror).values())) <= 1_500_000, reader.call("summary", id=id)
+
+
+def test_a_file_that_a_repair_has_set_aside_counts_against_a_mirrors_disk(owner, reader):
+    id, mirror = mirror_with_rot(owner, reader)
     reader.sim.run_until(lambda: any(event["event"] == "released" for event in reader.events), 3600, step=1)
     reader.sim.run(3 * reader.client.user_node.directory_client.periods.demand)
     assert 1_000_000 < sum(map(len, contents(mirror).values())) <= 1_500_000

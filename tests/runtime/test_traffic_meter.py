@@ -169,3 +169,12 @@ def test_a_count_that_cannot_be_saved_is_not_tried_at_every_check(metered, monke
     for second in range(1, 10):
         turn(second)
     assert warning.call_count == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="traffic is saved only after it has been used")
+def test_very_many_crashes_do_not_add_up(metered):
+    for _ in range(3):
+        _, udp, turn, _ = metered(1000)
+        udp.received_bytes = 5 * DATAGRAM_BYTES
+        turn(1)
+    assert metered(1000)[0].bytes_used_this_month >= 15 * DATAGRAM_BYTES
