@@ -111,7 +111,10 @@ def queues_without_limit() -> Patch:
 
 
 def serves_round_robin() -> Patch:
-    return patch.multiple(uplink, MAX_CREDIT_CELLS=0, MIN_CREDIT_CELLS=0, MAX_QUIET_LEAD_CELLS=0)
+    class NeverAhead(uplink.QuietQueue):
+        max_lead = 0
+
+    return patch.multiple(uplink, MAX_CREDIT_CELLS=0, MIN_CREDIT_CELLS=0, QuietQueue=NeverAhead)
 
 
 def enters_on_the_wrong_side() -> Patch:
