@@ -17,4 +17,5 @@ longer read the library, and so would miss even the exclusions that it understan
 **Cost.** A user's home cannot go back to the earlier release. The tables are unchanged, so nothing is migrated. A home that has only run a
 relay or a directory keeps format 1.
 
-**Failed attempts.** None.
+**Failed attempts.** The first version let a command that read the daemon's transfers stamp the home as if it were the daemon.
+An independent tester found that `catalogue publish` thus locked out a running earlier daemon. The test now covers that.

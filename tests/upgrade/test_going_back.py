@@ -44,6 +44,7 @@ def test_a_running_earlier_release_is_not_locked_out_of_new_exclusions(home, fol
         else home.lock_role("hidden-0123abcd")
     ):
         Library(home).exclude_files(ExcludeFiles(str(folder), ["names"]))
+        Library(home).snapshot_with_daemon_transfers()
         assert home.check_format() == LAST_FORMAT_OF_E2E0ED49
     Library(home).exclude_files(ExcludeFiles(str(folder), ["notes"]))
     assert home.check_format() > LAST_FORMAT_OF_E2E0ED49

@@ -185,8 +185,8 @@ class Database:
 
     def _format_to_stamp(self) -> int:
         """Keeps the earlier format while an earlier release runs here, since it would miss new exclusions."""
-        # Another process's daemon may be of either release. One of this release stamps the home itself.
-        if is_earlier_release_seeding(self.home) or (not self.for_daemon and is_daemon_listening(self.home)):
+        # A daemon of this release has stamped the home before it listens.
+        if is_earlier_release_seeding(self.home) or is_daemon_listening(self.home):
             return FIRST_FORMAT_WITH_LIBRARY
         return HOME_FORMAT_VERSION
 
