@@ -12,8 +12,13 @@
 these spellings excludes the file. Stored exclusions are read in the same way, so a link that has such a file is no longer
 served after the upgrade.
 
-**Test.** `test_a_wildcard_matches_at_least_what_it_does_in_a_shell` in `tests/client/test_exclusions.py`.
+A second tester found two more differences from a shell. Composing splits a few letters, so the name is also tried as it is
+on disk. And `[^1]` meant "`^` or `1`", which gave out exactly the wrong files. It is now also read as `[!1]`. The first reading
+stays, since a stored exclusion must not shrink, so such a pattern leaves out more than a shell would.
 
-**Cost.** Such patterns take up to three times as long to match. A folder whose link ends in that way must be shared again.
+**Test.** `test_so_does_a_negated_class_or_a_letter_that_composing_splits` and
+`test_a_wildcard_matches_at_least_what_it_does_in_a_shell` in `tests/client/test_exclusions.py`.
+
+**Cost.** Such patterns take up to four times as long to match. A folder whose link ends in that way must be shared again.
 
 **Failed attempts.** None.

@@ -158,6 +158,11 @@ def test_a_wildcard_matches_at_least_what_it_does_in_a_shell(pattern, name, othe
     assert not rules.excludes((other,))
 
 
+@pytest.mark.parametrize(("pattern", "name"), [("tape-[^1].wav", "tape-2.wav"), ("p-?.txt", "p-\u09dc.txt")])
+def test_so_does_a_negated_class_or_a_letter_that_composing_splits(pattern, name):
+    assert FileSelectionRules(exclude=(pattern,)).excludes((name,))
+
+
 @pytest.mark.parametrize("pattern", ["**/*.csv", "**/a/**/b.csv"])
 def test_a_double_star_pattern_also_matches_zero_folders(pattern):
     rules = FileSelectionRules(exclude=(pattern,))

@@ -117,7 +117,7 @@ def _spellings(pattern: str, cwd: Path | None) -> list[Path]:
 
 
 def _fits(name: str, pattern: str) -> bool:
-    return name == pattern or fnmatchcase(name, pattern)
+    return name == pattern or any(fnmatchcase(name, one) for one in (pattern, pattern.replace("[^", "[!")))
 
 
 def _refuse_whole_root(roots: Sequence[Path], pattern: str, cwd: Path | None) -> None:

@@ -102,11 +102,14 @@ def _matchers(patterns: tuple[str, ...]) -> list[_Matcher]:
 
     The collision key turns `ü` and `ß` into two characters each, but `?` and `[...]` match only one. So
     patterns with those are also tried on composed names, both ignoring case and, for `[!A-Z]`, heeding it.
+    Composing splits a few letters, such as some in Bengali, so names are tried as they are too.
     """
     matchers = [_compiled(patterns, file_name_collision_key)]
     if counting := [one for one in patterns if "?" in one or "[" in one]:
+        counting += [one.replace("[^", "[!") for one in counting if "[^" in one]  # As shells read it.
         composed = partial(unicodedata.normalize, "NFC")
         matchers += [_compiled(counting, composed, re.IGNORECASE), _compiled(counting, composed)]
+        matchers.append(_compiled(counting, str))
     return matchers
 
 
