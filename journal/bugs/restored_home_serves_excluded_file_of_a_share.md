@@ -54,6 +54,7 @@ Later attacks and the list of open cases led to these additions:
   that it was not allowed to, and every later backup carries that note.
 - **A second restore at a new place** was not held, because the file that the first had written there vouched for it. An
   independent tester found this. A file that a home of unknown age writes now vouches only for backups that are made afterwards.
+  At first a new file in the home told those apart, but it survived when an older backup was unpacked over the home. The identity file now does.
 - [A database restored alone](library_db_restored_alone.md), and [removed catalogues and
   mirrors](restore_revives_removed_catalogue.md), have their own files.
 
@@ -81,7 +82,7 @@ too. A home that is moved to another disk serves none of its own links until the
 from then on. Its mirrors and seeding downloads must be resumed. So it is with every restore of a home whose daemon has ever run in a sandbox.
 A home also passes for a copy if, between two runs, its files
 change owner and its disk renumbers them, or it is first seen through overlayfs. Every commit reads the file.
-An exclusion that was lifted after the backup returns with it. The home has up to five more small files, and a
+An exclusion that was lifted after the backup returns with it. The home has up to four more small files, and a
 path's record three more optional fields.
 
 **Failed attempts.** Two were tried, and neither was kept.

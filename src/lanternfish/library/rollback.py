@@ -27,6 +27,7 @@ import os
 import re
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 from cryptography.exceptions import InvalidTag
@@ -50,14 +51,14 @@ from lanternfish.runtime.home import Home
 from lanternfish.store import KEEP_STORED_RULES, LOCAL_DISK, FileSelectionRules
 
 SECRET_NAME = "exclusions"
-# Has the inode number and change time that the key's file had when this home was last known to be current.
+# Has the inode number and change time that the key's file had when this home was last known to be current,
+# and the record's `epoch`. Every backup has this file, so unpacking one over a later home replaces the epoch.
 IDENTITY_FILE = "exclusions.identity"
 # Only the daemon can pause its transfers, so a command that finds the home to be a copy leaves it this file.
 COPY_MARKER_FILE = "copied"
 FOLDER_FILE = "exclusions.folder"  # Names the folder in which the home last kept the file.
 # Exists once a process was not allowed to write the file, which then vouches for no later backup.
 UNKEPT_MARKER_FILE = "exclusions.unkept"
-EPOCH_FILE = "exclusions.epoch"  # Has the file's `epoch`, if that is set.
 RECORD_NAME = re.compile(r"\.lanternfish(-[0-9a-f]{16}){1,2}")  # Also matches a draft that a crash has left.
 NONCE_BYTES = 12
 MAX_RECORD_BYTES = 64 << 20  # A longer file, which another account may have planted, counts as missing.
@@ -72,6 +73,14 @@ class _Restrictions(StoredRecord, frozen=True):
     waived: tuple[ExclusionOverride, ...] = ()
     withdrawn: bytes = b""
     ended_links: tuple[str, ...] = ()
+
+
+class _Identity(NamedTuple):
+    """The content of `IDENTITY_FILE`."""
+
+    inode: int
+    changed: int
+    epoch: str | None = None
 
 
 class _Record(msgspec.Struct, frozen=True):
@@ -114,7 +123,8 @@ class RollbackGuard:
                     new = replace(new, copy_hold="found")
                 choices.paths[key] = new
         is_trusted = is_original and not (self._home.path / UNKEPT_MARKER_FILE).exists()
-        is_trusted = is_trusted and record.epoch in (None, self._read_note(EPOCH_FILE))
+        if record.epoch and (identity := self._recorded_identity()) and identity.epoch != record.epoch:
+            is_trusted = False
         self._is_age_unknown = not is_trusted and self._is_home_a_copy()
         if not os.path.lexists(self._home.path / IDENTITY_FILE):
             # Only an earlier release gave out links without that file, and it did not record `given_out`.
@@ -170,9 +180,6 @@ class RollbackGuard:
             secret = self._load_or_replace_secret()
             with contextlib.suppress(OSError):
                 self._leave_earlier_folder(secret)
-            # A home that has never shared has nothing to confirm, and so may be moved freely.
-            if choices.paths and self._recorded_identity() != (identity := _identity(self._key_file)):
-                self._home.write_file_atomically(IDENTITY_FILE, json.dumps(identity))
             old, is_original = self._load()
             revised = {
                 key: (path.revision, _restrictions_of(path))
@@ -189,6 +196,10 @@ class RollbackGuard:
                 old.paths | revised,
                 removed,
             )
+            # A home that has never shared has nothing to confirm, and so may be moved freely.
+            identity = _Identity(*_identity(self._key_file), new.epoch)
+            if choices.paths and self._recorded_identity() != identity:
+                self._home.write_file_atomically(IDENTITY_FILE, json.dumps(identity))
             try:
                 if new != old or not is_original:
                     self._write(secret, new)
@@ -200,8 +211,6 @@ class RollbackGuard:
                 if is_original:
                     system.write_file_at_offset(self._place(secret), 0, b"", 0)
                 raise
-            if new.epoch and new.epoch != self._read_note(EPOCH_FILE):
-                self._home.write_file_atomically(EPOCH_FILE, json.dumps(new.epoch))
             if new.paths or new.has_excluded or new.removed:
                 self._mark_place(secret)
             self._saved, self._removed = choices, []
@@ -224,17 +233,14 @@ class RollbackGuard:
 
     def _leave_earlier_folder(self, secret: bytes) -> None:
         """Stops the file in the folder from which the home was moved from vouching for a backup."""
-        place, earlier = self._place(secret), self._read_note(FOLDER_FILE)
+        place, earlier = self._place(secret), None
+        with contextlib.suppress(OSError, ValueError):
+            earlier = str(json.loads((self._home.path / FOLDER_FILE).read_bytes()))
         if earlier != str(place.parent):
             # A copy's earlier folder may be on a disk that hangs, and its original may still be in use there.
             if earlier and not self._is_home_a_copy():
                 _replace_with_copy(Path(earlier, place.name))
             self._home.write_file_atomically(FOLDER_FILE, json.dumps(str(place.parent)))
-
-    def _read_note(self, name: str) -> str | None:
-        with contextlib.suppress(OSError, ValueError):
-            return str(json.loads((self._home.path / name).read_bytes()))
-        return None
 
     def _load_or_replace_secret(self) -> bytes:
         try:
@@ -278,9 +284,9 @@ class RollbackGuard:
 
         _replace_file(self._place(secret), sealed)
 
-    def _recorded_identity(self) -> tuple[int, int] | None:
+    def _recorded_identity(self) -> _Identity | None:
         with contextlib.suppress(OSError, ValueError):
-            return msgspec.json.decode((self._home.path / IDENTITY_FILE).read_bytes(), type=tuple[int, int])
+            return msgspec.json.decode((self._home.path / IDENTITY_FILE).read_bytes(), type=_Identity)
         return None
 
     def _is_home_a_copy(self) -> bool:

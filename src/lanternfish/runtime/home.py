@@ -12,7 +12,6 @@ exclusions-lost             exists after damage to library.db that may have cost
 exclusions.key              encrypts the copy of the exclusions that is kept beside the home (`rollback.py`)
 exclusions.identity         tells whether the home's files have been copied
 exclusions.folder           the folder in which that copy was last kept
-exclusions.epoch            tells the backups that were made since the home was last of unknown age
 exclusions.unkept           exists once a process was not allowed to write that copy
 copied                      exists from when a command finds that they have, until the daemon starts
 seeds-hidden, seeds-public  one of these empty files says how the home seeds, once it has begun to
@@ -57,7 +56,7 @@ _OWN_ENTRY = re.compile(
     r"""(
         (library|user|relay|directory)(-usage)?\.db(-journal|-reserve\d)?
         | (catalogue|catalogue-working|relay|directory|exclusions)\.key(\.sum)?
-        | exclusions\.(identity|folder|epoch) | fixity(\.log|\.order)? | disk-[0-9a-f]+
+        | exclusions\.(identity|folder) | fixity(\.log|\.order)? | disk-[0-9a-f]+
         | hashes | edition | run | daemon\.log | bookmark\.html | network\.toml
     )(\.damaged-\d+)?""",
     re.VERBOSE,
