@@ -8,7 +8,8 @@ again, and new readers fetched their collections.
 **Cause.** [The file beside the home](restored_home_serves_excluded_file_of_a_share.md) recorded the links that a removal
 ends. Removing a publication ends none, since a later edition may list them, and a mirror has none of its own.
 
-**Fix.** That file also lists the ids of the last 1,000 seeding transfers that were removed, and a restored home drops them.
+**Fix.** That file also lists the ids of the last 1,000 seeding transfers that were removed, and a restored home drops them, with a warning.
+Adding the same transfer again takes it off the list.
 
 Open: a home that has never shared, and never removed a mirror, keeps no such file, so a removed `get --seed` returns with its
 backup. The machine is then as it would be without the removal. The only remedy is to leave a trace outside the home of every
@@ -20,4 +21,5 @@ reader who seeds, and [the threat model](../../docs/threat-model.md) promises th
 **Cost.** A home that has removed a mirror now leaves those files beside it too. A transfer that was only paused after the
 backup still runs again.
 
-**Failed attempts.** None.
+**Failed attempts.** The first version never took a transfer off the list. An independent tester found that a restore then
+dropped, without a word, a share and a mirror that had been removed and added again. The same test now covers that.

@@ -419,8 +419,11 @@ def test_a_transfer_that_was_removed_after_the_backup_stays_removed(world, owner
     owner.call("remove", id=id)
     restore(owner, backup)
     assert settle(owner) == ({"sheet"} if kind == "download" else set())
+    assert "removed since" in owner.client.library.database.warning
     owner.do(request[0], **request[1])
     owner.start()
+    assert "tape" in settle(owner)
+    restore(owner, backup)  # The removal has been undone.
     assert "tape" in settle(owner)
 
 

@@ -267,6 +267,10 @@ class Database:
 
     def _catch_up(self, known: LibrarySnapshot) -> None:
         self.choices = self._rollback_guard.caught_up(known, were_exclusions_lost=self.were_exclusions_lost)
+        if len(self.choices.transfers) < len(known.transfers):
+            self.warning = (
+                "This home has been restored, and the transfers that you had removed since have gone again."
+            )
         if any(one != known.transfers[id] for id, one in self.choices.transfers.items()):
             self.warning = (
                 f"Mirrors and seeding downloads have been paused, since {COPIED_HOME_REASON}. Repeat any"

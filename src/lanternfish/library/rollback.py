@@ -25,7 +25,7 @@ import errno
 import json
 import os
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -45,7 +45,13 @@ from lanternfish.library.choices import (
     hashed_record_key,
 )
 from lanternfish.library.contents import split_ids
-from lanternfish.library.requests import MirrorCatalogueRequest, seeder_visibility_of
+from lanternfish.library.requests import (
+    MirrorCatalogueRequest,
+    PublishCatalogueRequest,
+    ShareRequest,
+    TransferRequest,
+    seeder_visibility_of,
+)
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 from lanternfish.store import KEEP_STORED_RULES, LOCAL_DISK, FileSelectionRules
@@ -93,7 +99,8 @@ class _Record(msgspec.Struct, frozen=True):
     epoch: str | None = None
     has_excluded: bool = False
     paths: dict[str, tuple[int, _Restrictions]] = {}  # With their revisions, by the keys of their records.
-    removed: tuple[str, ...] = ()  # The ids of the seeding transfers that have been removed, oldest first.
+    # The `_subject` of each seeding transfer that was removed and not added again, by id, oldest first.
+    removed: dict[str, str] = {}
 
 
 class RollbackGuard:
@@ -106,7 +113,9 @@ class RollbackGuard:
         self._key_id: str | None = None  # Likewise.
         self._key_file = home.path / f"{SECRET_NAME}.key"
         self._saved: LibrarySnapshot | None = None  # The choices that were last copied to the file.
-        self._removed: list[str] = []  # The removals that have yet to be copied to it.
+        self._removed: dict[str, str] = {}  # The removals that have yet to be copied to it.
+        self._added: set[str] = set()  # Likewise, the subjects that have been added again.
+        self._removed_subjects: set[str] = set()  # Those that the file had when it was last read.
 
     def caught_up(self, stored: LibrarySnapshot, *, were_exclusions_lost: bool) -> LibrarySnapshot:
         """Returns the choices with what they have missed. This writes nothing, so it works on a full disk."""
@@ -133,7 +142,7 @@ class RollbackGuard:
             if self._is_place_marked() and (has_links or not os.path.lexists(self._key_file)):
                 self._is_age_unknown = True
                 choices.mark_as_having_excluded()
-        self._key_id = record.key_id
+        self._key_id, self._removed_subjects = record.key_id, {*record.removed.values()}
         if record.key_id and any(
             one.guarded_by not in (None, record.key_id) for one in stored.paths.values()
         ):
@@ -167,10 +176,10 @@ class RollbackGuard:
 
         A failure is ignored, since nothing may block a withdrawal. The next commit tries again.
         """
-        self._removed += _removed_seeding_transfers(earlier, choices)
+        self._note_transfers(earlier, choices)
         before = self._saved
         is_saved = before and (before.paths, before.withheld) == (choices.paths, choices.withheld)
-        if (is_saved or not choices.paths) and not (self._is_age_unknown or self._removed):
+        if (is_saved or not choices.paths) and not (self._is_age_unknown or self._removed or self._added):
             return
         with contextlib.suppress(OSError, Refused):
             if self._is_age_unknown and self._for_daemon:
@@ -186,7 +195,7 @@ class RollbackGuard:
                 for key, path in choices.paths.items()
                 if path.revision > old.paths.get(key, [0])[0]
             }
-            removed = tuple(dict.fromkeys((*old.removed, *self._removed)))[-MAX_REMOVED_TRANSFERS:]
+            removed = [one for one in (old.removed | self._removed).items() if one[1] not in self._added]
             is_new_epoch = self._is_age_unknown and not (is_original and old.epoch)
             new = _Record(
                 old.inode,
@@ -194,7 +203,7 @@ class RollbackGuard:
                 os.urandom(8).hex() if is_new_epoch else old.epoch,
                 old.has_excluded or choices.has_excluded,
                 old.paths | revised,
-                removed,
+                dict(removed[-MAX_REMOVED_TRANSFERS:]),
             )
             # A home that has never shared has nothing to confirm, and so may be moved freely.
             identity = _Identity(*_identity(self._key_file), new.epoch)
@@ -213,7 +222,21 @@ class RollbackGuard:
                 raise
             if new.paths or new.has_excluded or new.removed:
                 self._mark_place(secret)
-            self._saved, self._removed = choices, []
+            self._saved, self._removed, self._added = choices, {}, set()
+
+    def _note_transfers(self, before: LibrarySnapshot, after: LibrarySnapshot) -> None:
+        """Notes the removals that a backup would undo, and those that the owner has undone.
+
+        A home that has neither shared nor mirrored notes none, so that it leaves nothing beside itself.
+        """
+        for id in sorted(before.transfers.keys() - after.transfers.keys()):
+            request = before.transfers[id].request
+            if seeder_visibility_of(request) and (after.paths or isinstance(request, MirrorCatalogueRequest)):
+                self._removed[id] = _subject(request)
+                self._added.discard(self._removed[id])
+        new = after.transfers.keys() - before.transfers.keys() if self._for_daemon else ()
+        added = {_subject(after.transfers[id].request) for id in new}
+        self._added |= added & self._removed_subjects.union(self._removed.values())
 
     def _is_place_marked(self) -> bool:
         """Whether this home, or another in its place, has withdrawn something."""
@@ -316,15 +339,16 @@ def hold_published_paths(choices: LibrarySnapshot) -> None:
             choices.paths[key] = replace(path, copy_hold="found")
 
 
-def _removed_seeding_transfers(before: LibrarySnapshot, after: LibrarySnapshot) -> Iterator[str]:
-    """Yields the removed transfers that a backup would seed again.
-
-    A home that has neither shared nor mirrored yields none, so that it leaves nothing beside itself.
-    """
-    for id in sorted(before.transfers.keys() - after.transfers.keys()):
-        request = before.transfers[id].request
-        if seeder_visibility_of(request) and (after.paths or isinstance(request, MirrorCatalogueRequest)):
-            yield id
+def _subject(request: TransferRequest) -> str:
+    """Returns a hash of what a request seeds, and how."""
+    match request:
+        case ShareRequest():
+            what = [request.path]
+        case PublishCatalogueRequest():
+            what = sorted(request.paths)
+        case _:
+            what = [request.link, request.to]
+    return hashed_record_key(ascii((type(request).__name__, seeder_visibility_of(request), what)))
 
 
 def _read_file(place: Path) -> bytes:
