@@ -14,6 +14,10 @@ are downloaded later. The download's own record of dates was never renewed by a 
 check records the new date of a file that it finds intact. Rot that comes between a copy and its first check still cannot be told
 from an edit.
 
+A second tester still had rot accepted: through a symbolic link, in an original that `get` had put back after an accepted edit, and
+after a check whose repair had failed. `--accept` now asks every download that holds the real path or lies in it, whatever the baseline says, and
+dates are also recorded before a repair. A check still expects the accepted edit, so in the second case `get` is what repairs the file.
+
 **Test.** `tests/archive/test_rot_in_downloads.py`.
 
 **Cost.** The first check after a copy reads the files twice, and writes to the download's record. `--accept` also reads a

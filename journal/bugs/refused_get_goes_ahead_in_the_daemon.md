@@ -9,7 +9,9 @@ swapped the editions.
 
 **Fix.** One pattern that matches nothing voids all the patterns of a new download, and of any update. If several requests for an
 ordinary download were merged before its list of files arrived, the others' files are still fetched, and the error says so.
+At first the refused request still passed its `--update` and `--seed` on to the next request for that link. It no longer does.
 
-**Test.** `test_a_request_with_one_mistyped_pattern_fetches_nothing`.
+**Test.** `test_a_request_with_one_mistyped_pattern_fetches_nothing` and
+`test_a_later_request_does_not_carry_out_one_that_was_refused`.
 
 **Cost.** None.

@@ -9,9 +9,10 @@ So did every repair of a collection whose parent folder the account could not wr
 unless that was a mount point.
 
 **Fix.** A folder that cannot be read is an error only if the collection has files in it, and otherwise counts as one added or
-left-out entry. If `.lanternfish` cannot be made beside a collection, a repair makes it inside.
+left-out entry. A baseline of files that were never shared leaves out an unreadable `lost+found`, but fails on any other
+unreadable folder, which may hold part of the collection. If `.lanternfish` cannot be made or written to beside a collection that is
+not a download, a repair makes it inside.
 
 **Test.** `tests/archive/test_permissions.py`.
 
-**Cost.** Two accounts, of which only one may write to the parent, use different locks for such a collection until that one has made
-`.lanternfish` there.
+**Cost.** Two accounts, of which only one may write to the parent, use different locks for such a collection.

@@ -39,6 +39,8 @@ except PermissionError:
         ("(maps / 'lost+found').mkdir(0)", "True"),
         ("(maps / 'b').chmod(0)", "denied"),
         ("rot(maps / 'kept'); maps.parent.chmod(0o555)", "True"),
+        ("rot(maps / 'kept'); (maps.parent / '.lanternfish').mkdir(0o555)", "True"),
+        ("(maps / 'lost+found').mkdir(0); library = Library(Home(maps.parent / 'unshared'))", "True"),
     ],
 )
 def test_only_the_permissions_of_the_collection_itself_stop_a_check(tmp_path, change, outcome):

@@ -347,6 +347,9 @@ def test_a_damaged_download_is_not_called_intact_by_another_name(archive, name):
     (archive.root / "alias").symlink_to("out/maps")
     with pytest.raises(StoreError, match=r"name .*out/maps$"):
         archive.expected(archive.root / name)
+    with pytest.raises(StoreError, match="usually means corruption"):
+        archive.expected(archive.root / name, accept=True)
+    edit(archive.root / "out/maps/data/é.tif")
     assert archive.expected(archive.root / name, accept=True)
 
 

@@ -11,7 +11,7 @@ from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.runtime import Home
 from lanternfish.store import StoreError
 from tests.archive.test_every_disk_operation import NEW, NOTES, ONE, TWO, get, verify
-from tests.store.rig import contents, edit, put, rot
+from tests.store.rig import contents, edit, link, put, rot
 
 
 @pytest.fixture
@@ -69,3 +69,32 @@ def test_an_edit_of_a_download_is_left_alone_and_is_named_when_accepted(tmp_path
         assert not verify(library, folder) and not verify(library, folder)
     assert accept(library, folder) == ["edition"]
     assert verify(library, folder) and contents(folder) == edited
+
+
+def test_rot_in_an_original_that_has_replaced_an_accepted_edit_is_not_accepted(tmp_path, library):
+    get(tmp_path / "room", TWO)
+    accept(library, folder := put(tmp_path / "room/maps", {"edition": b"my own"}))
+    (folder / "edition").unlink()
+    get(tmp_path / "room", TWO)
+    rot(folder / "edition")
+    with pytest.raises(StoreError, match="edition changed although"):
+        accept(library, folder)
+
+
+@pytest.mark.parametrize("name", ["shortcut", "room/maps/b"])
+def test_rot_is_not_accepted_through_a_link_or_a_subfolder(tmp_path, library, name):
+    get(tmp_path / "room", TWO)
+    if name == "shortcut":
+        link(tmp_path / name, tmp_path / "room/maps")
+    rot(tmp_path / "room/maps/b/tape")
+    with pytest.raises(StoreError, match="tape changed although"):
+        accept(library, tmp_path / name)
+
+
+def test_a_check_records_new_dates_although_its_repair_never_ends(tmp_path, library):
+    get(tmp_path / "room", TWO)
+    os.utime((folder := tmp_path / "room/maps") / "edition", (1, 1))
+    rot(folder / "kept")
+    FixityCheck(library, folder, FixityCheckOptions()).verify_and_log()
+    rot(folder / "edition")
+    assert verify(library, folder) and contents(folder) == TWO.files

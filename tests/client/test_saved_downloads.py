@@ -235,3 +235,15 @@ def test_a_file_that_a_repair_has_set_aside_counts_against_a_mirrors_disk(owner,
     reader.sim.run(3 * reader.client.user_node.directory_client.periods.demand)
     assert 1_000_000 < sum(map(len, contents(mirror).values())) <= 1_500_000
     assert ".lanternfish/replaced" in reader.call("summary", id=id)["notice"]
+
+
+def test_a_later_request_does_not_carry_out_one_that_was_refused(owner, voices, reader, get, folder):
+    reader.do("get", **get)
+    put(owner.folder / "holdings" / "voices", {"tape": b"recorded again"})
+    before, later = contents(folder), later_edition(owner, voices, get)
+    with pytest.raises(Refused, match="typo"):
+        reader.do("get", only=["more", "typo"], replace="voices", seed=True, **later)
+    with pytest.raises(Refused, match="--update"):
+        reader.do("get", only=["more"], **later)
+    assert contents(folder) == before
+    assert not any(task.request.seed for task in reader.client.transfers.values())

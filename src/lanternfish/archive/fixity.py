@@ -8,6 +8,7 @@ import contextlib
 import hashlib
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -37,6 +38,7 @@ from lanternfish.store import (
     SharedPath,
     StoreError,
     download_saved_at_path,
+    downloads_saved_in_folder,
     staging_folder_name,
     to_manifest_names,
     walk_folder_tree,
@@ -48,7 +50,7 @@ from lanternfish.store.hashes import (
     read_checksummed_cache,
     write_checksummed_cache,
 )
-from lanternfish.store.selection import join_truncated
+from lanternfish.store.selection import ROOT_ANCHORED_PATTERN_PREFIX, join_truncated
 from lanternfish.store.source import FILE_DAMAGE_ERRORS, hash_pieces, read_or_empty_if_damaged
 
 
@@ -174,7 +176,7 @@ def _accepted_baseline(
     `new_files` have been shared since the previous baseline was stored.
     """
     old = _expected_before_accepting(path, record, cache, rules)
-    manifest = SharedPath.open(path, cache, rules=rules).manifest
+    manifest = _present_manifest(path, cache, rules)
     manifest = _extended(manifest, _left_out_as_they_are(old, rules) if old and rules else ())
     before = {file.path: file for file in new_files if not (rules and rules.omits_path(file.path))}
     if old:
@@ -196,7 +198,7 @@ def _own_baseline(
         refuse_path_overlapping_download(as_spelled_on_disk(LOCAL_DISK.resolve(path)))
     if LOCAL_DISK.stat(record):
         return _load_baseline(record)
-    return shared or SharedPath.open(path, cache, rules=rules).manifest
+    return shared or _present_manifest(path, cache, rules)
 
 
 def files_differing_from_latest_link(
@@ -315,7 +317,7 @@ def _expected_before_accepting(
     that the cache does not cover, and raises StoreError if one is corrupted.
     """
     baseline, old = LOCAL_DISK.stat(record), None
-    suspects: list[LocalCollection] = []
+    suspects = [*_unedited_downloads_at(LOCAL_DISK.resolve(path))]
     # Ignore a damaged record, because `--accept` is how the user replaces one.
     with contextlib.suppress(StoreError):
         old = _download_since_baseline(path, record)
@@ -331,8 +333,6 @@ def _expected_before_accepting(
                     key: one for key, one in known.items() if not rules.omits_path(tuple(key.split("/")))
                 }
             suspects.append(replace(old, files=[*_unchanged_but_unknown(old, known, baseline.modified)]))
-            if saved := download_saved_at_path(path):
-                suspects.append(_unedited_and_still_expected(saved, old.manifest))
     corrupted = {
         shown("/".join(one.manifest.files[file].path))
         for one in suspects
@@ -349,16 +349,33 @@ def _expected_before_accepting(
     return old
 
 
-def _unedited_and_still_expected(download: LocalCollection, baseline: Manifest) -> LocalCollection:
-    """Returns the downloaded files that look unedited, and of which no other version has been accepted.
+def _unedited_downloads_at(root: Path) -> Iterator[LocalCollection]:
+    """Yields the downloaded files at or below a real path that look unedited, whatever a baseline says."""
+    places = [one for one in (root, *root.parents) if one.name]
+    for parts, entry in walk_folder_tree(
+        LOCAL_DISK, root, STAGING_FOLDER, partial(LOCAL_DISK.permits, writing=False)
+    ):
+        if entry.kind is EntryKind.FOLDER:
+            with contextlib.suppress(PermissionError, StoreError):
+                places += [one.path for one in downloads_saved_in_folder(root.joinpath(*parts))]
+    for place in dict.fromkeys(places):
+        with contextlib.suppress(PermissionError, StoreError):
+            if saved := download_saved_at_path(place):
+                unedited = files_with_saved_size_and_mtime(saved)
+                yield replace(
+                    saved, files=[one for one in unedited if saved.path_of(one).is_relative_to(root)]
+                )
 
-    Those that were saved after the baseline was recorded are not in the hash cache.
-    """
-    accepted, files = {file.path: file for file in baseline.files}, download.manifest.files
-    unedited = files_with_saved_size_and_mtime(download)
-    return replace(
-        download, files=[one for one in unedited if accepted.get(files[one].path, files[one]) == files[one]]
-    )
+
+def _present_manifest(path: Path, cache: Path, rules: FileSelectionRules | None) -> Manifest:
+    """Hashes a path as it is now. The `lost+found` at the top of a disk is left out if it is root's alone."""
+    if (
+        not rules
+        and (path / "lost+found").is_dir()
+        and not LOCAL_DISK.permits(path / "lost+found", writing=False)
+    ):
+        rules = FileSelectionRules(hidden=True, exclude=(f"{ROOT_ANCHORED_PATTERN_PREFIX}lost+found",))
+    return SharedPath.open(path, cache, rules=rules).manifest
 
 
 def _unchanged_but_unknown(old: LocalCollection, known: HashesByPath, made_at: int) -> Iterator[int]:

@@ -301,12 +301,12 @@ def _replace_file(path: Path, new: Path, aside: Path) -> None:
 def _working_folder_of(path: Path) -> Path:
     """Returns the folder for a repair's files, which must be on the collection's own disk to be renamed."""
     root = LOCAL_DISK.resolve(path)
-    is_parent_closed = not (
-        LOCAL_DISK.permits(root.parent, writing=True) or LOCAL_DISK.stat(root.parent / STAGING_FOLDER)
-    )
-    return (
-        root if is_mount_point(root) or (is_parent_closed and root.is_dir()) else root.parent
-    ) / STAGING_FOLDER
+    beside = root.parent / STAGING_FOLDER
+    is_closed = not LOCAL_DISK.permits(beside if LOCAL_DISK.stat(beside) else root.parent, writing=True)
+    # A download's lock stays beside it, where its updates take it.
+    if is_mount_point(root) or (is_closed and root.is_dir() and not download_saved_at_path(root)):
+        return root / STAGING_FOLDER
+    return beside
 
 
 def _record_of(collection: LocalCollection) -> Path:

@@ -32,6 +32,9 @@ def asked_again(id: str, old: Transfer, new: Transfer, progress: ResumeData, sta
             # The new request asks only for the file list, which the existing download already covers.
             if again.files == [] and not again.only:
                 return old
+            # A request that was refused whole passes on neither its update nor its seeding.
+            if old.refusal and before.files == [] and not before.only:
+                return replace(new, round=old.round + 1)
             files, only = union_of_files(before.files, again.files), before.only + again.only
             merged = replace(again, files=files, only=only, seed=before.seed or again.seed)
             name = progress.name

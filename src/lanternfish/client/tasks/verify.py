@@ -266,6 +266,8 @@ class FixityCheck:
             self._left_alone = findings.damaged_or_missing_files
         elif options.repair and findings.damaged_or_missing_files:
             self._plan_repair(findings.damaged_or_missing_files, shared, saved)
+            if self.to_repair:  # The repair may fail, and the check then goes no further.
+                self._refresh_dates()
         own = [name for name in findings.added if not (rules and rules.omits_path(tuple(name.split("/"))))]
         # The first check of files that were never shared has no earlier hashes to compare with, so it cannot
         # call them intact.
@@ -285,6 +287,11 @@ class FixityCheck:
             left_out=len(findings.added) - len(own),
             part=self._part(),
         )
+
+    def _refresh_dates(self) -> None:
+        refresh_cached_mtimes(LOCAL_DISK, self.holding.path, self._cache)
+        if saved := self._saved_download():
+            refresh_saved_mtimes(saved)
 
     def _saved_download(self) -> LocalCollection | None:
         paths = dict.fromkeys([as_spelled_on_disk(self._path), LOCAL_DISK.resolve(self._path)])
@@ -391,9 +398,7 @@ class FixityCheck:
 
     def log_unrepaired_files(self) -> FixityLogEntry | None:
         """Logs a failure that names any changed or damaged files that were not repaired."""
-        refresh_cached_mtimes(LOCAL_DISK, self.holding.path, self._cache)
-        if saved := self._saved_download():
-            refresh_saved_mtimes(saved)
+        self._refresh_dates()
         if names := self._names(self._superseded):
             message = (
                 f"you have shared another version of {join_truncated(names, 3)}, and the earlier one is back;"
