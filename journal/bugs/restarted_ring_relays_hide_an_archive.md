@@ -20,3 +20,8 @@ as before if it runs an earlier release, cannot write, or returns with its key b
 renewals to hide a collection.
 
 **Failed attempts.** None.
+
+**A gap in that fix.** If the seeder had restarted while all four replicas were away, they restored a dead descriptor. A reader then
+alternated between them for minutes, and never tried the reserves, where the live one was. A stalled download now avoids a relay that
+listed few seeders for 30 s, and so reaches a reserve after two replicas. That takes about 45 s, where empty replicas took 16
+(`test_replicas_that_restore_a_dead_descriptor_do_not_keep_a_reader_from_the_reserves`).

@@ -183,3 +183,25 @@ def test_ring_relays_that_restart_in_turn_do_not_hide_a_large_archive(monkeypatc
         relay.restart()
         world.sim.run(15)
     assert is_found(world, URI)
+
+
+def test_replicas_that_restore_a_dead_descriptor_do_not_keep_a_reader_from_the_reserves(monkeypatch):
+    monkeypatch.setattr(announcer.Announcer, "reannounce_interval_s", 4800)
+    world = World(1, relays=12, authorities=1)
+    seeder = Seeder(world, public=True)
+    seeder.offer(URI)
+    reader = Downloader(world)
+    world.sim.run(30)
+    replicas = ring_of(world)
+    for machine in *world.authorities, *replicas:
+        machine.kill()
+    seeder.restart()
+    offer = seeder.offer(URI)
+    world.sim.run(60)
+    for machine in replicas:
+        machine.restart()
+    world.sim.run(30)
+    assert not offer.wait_reason
+    reader.search()
+    world.sim.run_until(lambda: offer.key in reader.peers, 70, step=1)
+    assert len(reader.peers) == 2

@@ -42,6 +42,9 @@ RING_POLL_TIMEOUT_S = 1.5
 EMPTY_RING_RELAY_ROTATION_INTERVAL_S = 5.0
 RING_RELAY_ROTATION_INTERVAL_S = 20.0
 AVOID_FAILED_RING_RELAY_S = 20.0
+# A replica that was away may list only dead seeders, while the live ones are at the reserves. A stalled
+# download therefore avoids a relay that listed few for longer than it stays at the next, and so gets to them.
+AVOID_UNHELPFUL_RING_RELAY_S = 1.5 * RING_RELAY_ROTATION_INTERVAL_S
 LOOKUP_RETRY_PAUSE_S = 0.5
 NO_PATH_BACKOFF_S = 2.0
 
@@ -384,9 +387,10 @@ class _RingReader:
         return topic != self._topic or all(relay.id != self.relay_id for relay in ring)
 
     def _move(self, now: float) -> None:
-        self._lookup._avoided_until[self.relay_id] = now + (
-            LOOKUP_RETRY_PAUSE_S if self._found else AVOID_FAILED_RING_RELAY_S
-        )
+        pause = LOOKUP_RETRY_PAUSE_S if self._found else AVOID_FAILED_RING_RELAY_S
+        if self._lookup.wants_more_seeders and 0 < len(self._signers) < SEEDERS_IN_A_CROWD:
+            pause = AVOID_UNHELPFUL_RING_RELAY_S
+        self._lookup._avoided_until[self.relay_id] = now + pause
         self._leave(0, now)
 
     def _build(self, now: float) -> None:
