@@ -22,4 +22,6 @@ reader who seeds, and [the threat model](../../docs/threat-model.md) promises th
 backup still runs again.
 
 **Failed attempts.** The first version never took a transfer off the list. An independent tester found that a restore then
-dropped, without a word, a share and a mirror that had been removed and added again. The same test now covers that.
+dropped, without a word, a share and a mirror that had been removed and added again. The same test now covers that. Since it
+went by ids alone, it also dropped a new transfer that drew a removed one's id, and applied a removal in a trial copy to the real
+home beside it. A removal now names what was seeded, and the home's folder.

@@ -16,7 +16,7 @@ from lab.rigs.daemon import SimulatedDaemon
 from lanternfish import system
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
-from lanternfish.library.requests import ExcludeFiles
+from lanternfish.library.requests import ExcludeFiles, RemoveTransfer
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import FileSelectionRules, LocalDisk
 from tests.client.test_other_editions import back_up, restore, roll_back
@@ -435,6 +435,32 @@ def test_a_home_whose_key_is_damaged_goes_on_serving(owner, voices, damaged):
     for _ in range(3):
         owner.start()
         assert settle(owner) == {"tape", "notes"}
+
+
+def test_a_removal_in_a_copy_beside_the_home_leaves_the_home_alone(owner, voices):
+    id = owner.do("publish", paths=[voices], title="Harbour")["id"]
+    Library(Home(back_up(owner)), for_daemon=True).change_transfer(RemoveTransfer(id))
+    owner.start()
+    assert "tape" in settle(owner)
+
+
+def test_a_new_transfer_may_draw_the_id_of_a_removed_one(owner, voices, maps, monkeypatch):
+    id = owner.call("remove", id=owner.do("share", path=voices)["id"])["id"]
+    monkeypatch.setattr("lanternfish.library.library.new_transfer_id", lambda taken: id)
+    owner.call("share", path=maps)
+    assert settle(owner) == {"sheet"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The home looks as if it had been restored.")
+def test_an_exclusion_that_an_earlier_releases_daemon_has_lifted_stays_lifted(tmp_path, monkeypatch):
+    folder, home = put(tmp_path / "voices", {"a": b"a", "b": b"b"}), Home(tmp_path / "home")
+    offer(folder, home.path, rules=FileSelectionRules(exclude=("a",)))
+    with monkeypatch.context() as earlier:  # That release drops the revision when it rewrites a record.
+        earlier.setattr("lanternfish.library.database.raise_revisions", lambda *_: None)
+        with Database(home).transaction() as draft:
+            for key, path in [*draft.paths.items()]:
+                draft.paths[key] = replace(path, rules=FileSelectionRules(), revision=0)
+    assert not Database(home).read_snapshot().own_exclusion_patterns(str(folder))
 
 
 def test_a_home_that_only_mirrors_may_be_moved(world, owner, voices):

@@ -89,6 +89,13 @@ class _Identity(NamedTuple):
     epoch: str | None = None
 
 
+class _Removal(NamedTuple):
+    """A transfer that has been removed. Its id alone would not do, since a later one may draw the same."""
+
+    subject: str
+    home: str  # The name of the home's folder, since copies of a home share the file.
+
+
 class _Record(msgspec.Struct, frozen=True):
     """The content of the file beside the home."""
 
@@ -99,8 +106,8 @@ class _Record(msgspec.Struct, frozen=True):
     epoch: str | None = None
     has_excluded: bool = False
     paths: dict[str, tuple[int, _Restrictions]] = {}  # With their revisions, by the keys of their records.
-    # The `_subject` of each seeding transfer that was removed and not added again, by id, oldest first.
-    removed: dict[str, str] = {}
+    # The seeding transfers that were removed and not added again, by id, oldest first.
+    removed: dict[str, _Removal] = {}
 
 
 class RollbackGuard:
@@ -113,7 +120,7 @@ class RollbackGuard:
         self._key_id: str | None = None  # Likewise.
         self._key_file = home.path / f"{SECRET_NAME}.key"
         self._saved: LibrarySnapshot | None = None  # The choices that were last copied to the file.
-        self._removed: dict[str, str] = {}  # The removals that have yet to be copied to it.
+        self._removed: dict[str, _Removal] = {}  # The removals that have yet to be copied to it.
         self._added: set[str] = set()  # Likewise, the subjects that have been added again.
         self._removed_subjects: set[str] = set()  # Those that the file had when it was last read.
 
@@ -142,7 +149,7 @@ class RollbackGuard:
             if self._is_place_marked() and (has_links or not os.path.lexists(self._key_file)):
                 self._is_age_unknown = True
                 choices.mark_as_having_excluded()
-        self._key_id, self._removed_subjects = record.key_id, {*record.removed.values()}
+        self._key_id, self._removed_subjects = record.key_id, {one.subject for one in record.removed.values()}
         if record.key_id and any(
             one.guarded_by not in (None, record.key_id) for one in stored.paths.values()
         ):
@@ -155,9 +162,12 @@ class RollbackGuard:
                 if seeder_visibility_of(transfer.request) and not transfer.roots:
                     choices.transfers[id] = replace(transfer, paused=True)
         for id in choices.transfers.keys() & record.removed:
-            del choices.transfers[id]
-            choices.resume_data.pop(id, None)
-            choices.drop_pending_rules(id)
+            subject, home = record.removed[id]
+            is_ours = home == self._home.path.resolve().name or self._is_home_a_copy()
+            if is_ours and subject == _subject(choices.transfers[id].request):
+                del choices.transfers[id]
+                choices.resume_data.pop(id, None)
+                choices.drop_pending_rules(id)
         return stored if choices == stored else choices
 
     def name_key_in(self, draft: LibrarySnapshot) -> None:
@@ -195,7 +205,9 @@ class RollbackGuard:
                 for key, path in choices.paths.items()
                 if path.revision > old.paths.get(key, [0])[0]
             }
-            removed = [one for one in (old.removed | self._removed).items() if one[1] not in self._added]
+            removed = [
+                one for one in (old.removed | self._removed).items() if one[1].subject not in self._added
+            ]
             is_new_epoch = self._is_age_unknown and not (is_original and old.epoch)
             new = _Record(
                 old.inode,
@@ -232,11 +244,11 @@ class RollbackGuard:
         for id in sorted(before.transfers.keys() - after.transfers.keys()):
             request = before.transfers[id].request
             if seeder_visibility_of(request) and (after.paths or isinstance(request, MirrorCatalogueRequest)):
-                self._removed[id] = _subject(request)
-                self._added.discard(self._removed[id])
+                self._removed[id] = _Removal(_subject(request), self._home.path.resolve().name)
+                self._added.discard(self._removed[id].subject)
         new = after.transfers.keys() - before.transfers.keys() if self._for_daemon else ()
         added = {_subject(after.transfers[id].request) for id in new}
-        self._added |= added & self._removed_subjects.union(self._removed.values())
+        self._added |= added & self._removed_subjects.union(one.subject for one in self._removed.values())
 
     def _is_place_marked(self) -> bool:
         """Whether this home, or another in its place, has withdrawn something."""
