@@ -11,6 +11,10 @@ ends. Removing a publication ends none, since a later edition may list them, and
 **Fix.** That file also lists the ids of the last 1,000 seeding transfers that were removed, and a restored home drops them, with a warning.
 Adding the same transfer again takes it off the list.
 
+A collection that was dropped with `--without` came back likewise, once the relays had forgotten the newer edition. The file
+now has the last signed pointer too, so the home knows of [that edition](restored_home_signs_over_newer_edition.md) at once
+(`test_a_collection_that_was_dropped_after_the_backup_is_never_served_again`).
+
 Open: a home that has never shared, and never removed a mirror, keeps no such file, so a removed `get --seed` returns with its
 backup. The machine is then as it would be without the removal. The only remedy is to leave a trace outside the home of every
 reader who seeds, and [the threat model](../../docs/threat-model.md) promises them that there is none.

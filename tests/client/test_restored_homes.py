@@ -437,6 +437,18 @@ def test_a_home_whose_key_is_damaged_goes_on_serving(owner, voices, damaged):
         assert settle(owner) == {"tape", "notes"}
 
 
+def test_a_collection_that_was_dropped_after_the_backup_is_never_served_again(owner, voices, maps):
+    owner.do("publish", paths=[voices, maps], title="Harbour")
+    backup = back_up(owner)
+    owner.do("publish", keep=True, without=[maps])
+    owner.kill()
+    owner.sim.run(3600)  # The relays forget the newer edition.
+    restore(owner, backup)
+    assert "sheet" not in settle(owner)
+    owner.do("publish", keep=True, without=[maps], all_new_files=True)
+    assert settle(owner) == {"tape", "notes", "names.csv"}
+
+
 def test_a_removal_in_a_copy_beside_the_home_leaves_the_home_alone(owner, voices):
     id = owner.do("publish", paths=[voices], title="Harbour")["id"]
     Library(Home(back_up(owner)), for_daemon=True).change_transfer(RemoveTransfer(id))

@@ -35,6 +35,7 @@ from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 from msgspec.structs import replace
 
 from lanternfish import system
+from lanternfish.archive.pointer import EDITION_VERSION_BYTES
 from lanternfish.crypto import derive_key
 from lanternfish.library.choices import (
     ExclusionOverride,
@@ -105,6 +106,7 @@ class _Record(msgspec.Struct, frozen=True):
     # missed, so it vouches only for the backups that are made afterwards.
     epoch: str | None = None
     has_excluded: bool = False
+    edition: tuple[str, bytes] | None = None  # The catalogue's link, and the pointer that was last signed.
     paths: dict[str, tuple[int, _Restrictions]] = {}  # With their revisions, by the keys of their records.
     # The seeding transfers that were removed and not added again, by id, oldest first.
     removed: dict[str, _Removal] = {}
@@ -138,6 +140,15 @@ class RollbackGuard:
                 if key in stored.paths and not new.links and {*later.ended_links} - {*path.past_links}:
                     new = replace(new, copy_hold="found")
                 choices.paths[key] = new
+        if (
+            record.edition
+            and choices.published_edition
+            and choices.published_edition.link == record.edition[0]
+        ):
+            # The home then treats itself as it would once it had heard of that edition from the network.
+            link, pointer = record.edition
+            if (followed := choices.catalogues.get(link)) and _version(pointer) > _version(followed.newest):
+                choices.catalogues[link] = replace(followed, newest=pointer)
         is_trusted = is_original and not (self._home.path / UNKEPT_MARKER_FILE).exists()
         if record.epoch and (identity := self._recorded_identity()) and identity.epoch != record.epoch:
             is_trusted = False
@@ -189,6 +200,7 @@ class RollbackGuard:
         self._note_transfers(earlier, choices)
         before = self._saved
         is_saved = before and (before.paths, before.withheld) == (choices.paths, choices.withheld)
+        is_saved = is_saved and before and before.editions == choices.editions
         if (is_saved or not choices.paths) and not (self._is_age_unknown or self._removed or self._added):
             return
         with contextlib.suppress(OSError, Refused):
@@ -214,6 +226,7 @@ class RollbackGuard:
                 derive_key(secret, b"rollback key id", 8).hex(),
                 os.urandom(8).hex() if is_new_epoch else old.epoch,
                 old.has_excluded or choices.has_excluded,
+                _later_edition(old.edition, choices),
                 old.paths | revised,
                 dict(removed[-MAX_REMOVED_TRANSFERS:]),
             )
@@ -349,6 +362,17 @@ def hold_published_paths(choices: LibrarySnapshot) -> None:
     for key, path in [*choices.paths.items()]:
         if path.root and not listed.isdisjoint([path.root, *choices.related_paths(path.root)]):
             choices.paths[key] = replace(path, copy_hold="found")
+
+
+def _version(pointer: bytes | None) -> bytes:
+    return (pointer or b"")[:EDITION_VERSION_BYTES]
+
+
+def _later_edition(old: tuple[str, bytes] | None, choices: LibrarySnapshot) -> tuple[str, bytes] | None:
+    own = choices.published_edition
+    if own and not (old and old[0] == own.link and _version(old[1]) > _version(own.pointer)):
+        return own.link, own.pointer
+    return old
 
 
 def _subject(request: TransferRequest) -> str:
