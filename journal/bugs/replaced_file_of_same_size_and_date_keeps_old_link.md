@@ -11,11 +11,10 @@ test that said otherwise. The two cases cannot be told apart.
 **Fix.** A file that has been replaced by another gets its own hashes again. `share` and `catalogue publish` ask about
 it in any home, even with `--all-new-files`, and `verify --accept` still refuses it until it is touched.
 
-A file that is overwritten in place, as `cp -p` does, has a new change time. The request then
-reads it, and asks the same question if its content differs. At first only the daemon and a command at a terminal did so. Now
-`catalogue publish` and the Python interface always do, and so does any `share` in a home that has excluded something. A confirmed file gets new hashes.
+A file that is overwritten in place, as `cp -p` does, has a new change time. The daemon, and a command at a terminal, then
+read it, and ask the same question if its content differs. A confirmed file gets new hashes.
 
-Open: in other homes, a `share` with neither a daemon nor a terminal, or with `--json`, still warns and keeps the old link. Rot followed by
+Open: a program, or a command with neither a daemon nor a terminal, or with `--json`, still warns and keeps the old link. Rot followed by
 `chmod` leaves exactly the same file, and a service that starts again after that must go on serving its intact files
 (`test_rot_does_not_pass_for_an_edit_when_the_cache_has_been_deleted`). No rule can satisfy both without somebody to ask.
 One case of `test_a_command_without_a_daemon_asks_about_an_overwritten_file` is the expected failure.
@@ -27,11 +26,11 @@ there such a write leaves exactly what rot does, and no fix is possible.
 `test_an_overwritten_file_is_asked_about_on_a_disk_without_change_times` imitates that, and is an expected failure.
 
 **Test.** `test_a_file_replaced_by_one_of_its_size_and_date_makes_a_new_link` in `tests/library/test_links.py` is
-restored, and `tests/client/test_confirming.py` and `tests/cli/test_editions_and_programs.py` have the question.
+restored, and `tests/client/test_confirming.py` has the question.
 
 **Cost.** After a bad copy to another disk, `share` stops with the question, where it used to warn and serve the old
 link. After a change of owner or permissions, the next request reads the affected files twice, and stops with the question
-if one has rotted. The daemon serves the old link meanwhile, but a service without one stops until the file is repaired. On Windows, the first request after an upgrade reads every file
+if one has rotted. The daemon serves the old link meanwhile. On Windows, the first request after an upgrade reads every file
 twice likewise, and each later one opens every file to ask for its change time.
 
 **Failed attempts.** The first version also asked about two files that had swapped names, which stopped
@@ -52,3 +51,8 @@ as the yardstick does it, and were killed and started again. Unchanged, both pri
 
 A refusal, a new link, silence and the old link are all the answers there are, and the command cannot tell the two histories
 apart. Only the old link keeps the promises about a restarted seeder.
+
+We also asked wherever the contract does not forbid it: in `catalogue publish`, in the Python interface, and in any home that has
+excluded something. An independent tester then showed that one rotten file and a `chmod` took an unattended publisher's whole
+catalogue offline at its restart. That is worse than the old link with a warning, so the change was undone. For a catalogue,
+serving the last edition while the question is open has not been tried.

@@ -68,8 +68,8 @@ rule can therefore stop only the backups that are outdated, and the failed attem
 - The exclusion was made in a copy of the home, in another folder or on another computer.
 - The exclusion was made by a sandboxed daemon, the backup is older than that daemon's first start, and a command outside the
   sandbox opens the restored home first.
-- Under rule 2, an unattended `share`, with neither a daemon nor a terminal, asks only if the home knows that it has excluded
-  something. An empty home would give out the same files. `catalogue publish` and the Python interface now always ask.
+- Under rule 2, a program, or a command with neither a daemon nor a terminal, asks only if the home knows that it has excluded
+  something. An empty home would give out the same files.
 
 **Test.** `tests/client/test_restored_homes.py`, and
 `test_a_restored_home_without_a_catalogue_does_not_serve_what_it_had_excluded` in `tests/client/test_other_editions.py`.

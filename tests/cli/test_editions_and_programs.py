@@ -131,22 +131,13 @@ def test_getting_again_does_not_end_the_seeding_that_a_program_asked_for(archivi
         archivist.ask("get", link, "--to", "back")
 
 
-def test_a_program_is_warned_of_an_omitted_file_and_asked_about_an_overwritten_one(archivist, network_file):
-    folder = put(archivist.folder / "tapes", {"tape": Random(7).randbytes(1000), ".notes": b"notes"})
+def test_a_program_is_warned_that_a_file_which_it_shares_is_damaged(archivist, network_file):
+    folder = put(archivist.folder / "tapes", {"tape": Random(7).randbytes(1000)})
     with Lanternfish(archivist.home, network_file) as node:
-        with pytest.warns(UserWarning, match="Left out"):
-            node.share(folder)
+        node.share(folder)
         rot(folder / "tape")
-        with pytest.raises(Refused, match="bad copy"):
+        with pytest.warns(UserWarning, match="Damaged"):
             node.share(folder)
-
-
-def test_an_unattended_publication_asks_about_an_overwritten_file(archivist):
-    folder = put(archivist.folder / "tapes", {"tape": Random(9).randbytes(1000)})
-    archivist.start("catalogue", "publish", folder, "--title", "Tapes").wait_for("published")
-    archivist.close()
-    rot(folder / "tape")
-    assert "bad copy" in archivist.refusal("catalogue", "publish", "--keep")
 
 
 def test_a_download_that_another_thread_has_asked_to_seed_is_kept(archivist, reader, network_file):

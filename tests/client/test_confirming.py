@@ -215,15 +215,7 @@ def test_a_command_without_a_daemon_asks_about_an_overwritten_file(tmp_path, at_
     offer(folder := put(tmp_path / "maps", {"sheet": b"sheet"}), home := tmp_path / "home")
     overwrite_keeping_the_date(folder / "sheet")
     with pytest.raises(Refused, match="bad copy"):
-        Library(Home(home), can_ask=at_terminal).add_transfers(ShareRequest(str(folder)))
-
-
-def test_so_does_an_unattended_one_in_a_home_that_has_excluded_something(tmp_path):
-    folder, home = put(tmp_path / "maps", {"sheet": b"sheet", "names": b"names"}), tmp_path / "home"
-    offer(folder, home, rules=FileSelectionRules(exclude=("names",)))
-    overwrite_keeping_the_date(folder / "sheet")
-    with pytest.raises(Refused, match="bad copy"):
-        offer(folder, home, all_new_files=True)
+        Library(Home(home), at_terminal=at_terminal).add_transfers(ShareRequest(str(folder)))
 
 
 @pytest.mark.parametrize("consent", ["confirmed", "waived"])

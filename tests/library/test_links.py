@@ -191,9 +191,8 @@ def test_rot_in_a_file_that_was_excluded_for_a_while_is_noticed(folder, home):
     before = links(sharing.offer(folder, home))
     sharing.offer(folder, home, rules=FileSelectionRules(exclude=("reel",)))
     rot(folder / "reel/tape")
-    with pytest.raises(Refused, match=r"reel: tape \(which you had excluded, .* may be a bad copy"):
-        sharing.offer(folder, home, rules=FileSelectionRules(exclude=("",)), all_new_files=True)
-    assert [str(SharedPath.open(folder, home / "hashes").manifest.uri)] == before
+    offering = sharing.offer(folder, home, rules=FileSelectionRules(exclude=("",)), all_new_files=True)
+    assert links(offering)[:1] == before and "cannot finish: reel/tape" in offering.notice
 
 
 def test_finding_related_paths_does_not_scan_the_others(monkeypatch):

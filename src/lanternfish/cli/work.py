@@ -210,8 +210,7 @@ def run_on_in_process_node(
         stop(client.host.now)
 
     at_terminal = bool(sys.stdin and sys.stdin.isatty()) and not common.json
-    network = common.require_network()
-    library = Library(common.home, can_ask=at_terminal or command != "share")
+    network, library = common.require_network(), Library(common.home, at_terminal=at_terminal)
     # Store the requests first, so that an invalid one is refused before the node sends any packet.
     ids = library.add_transfers(*requests)
     with NodeProcess(common, command) as process:

@@ -109,10 +109,10 @@ class Library:
     Only the daemon stores transfers on disk. Those of other commands end with their process.
     """
 
-    def __init__(self, home: Home, *, for_daemon: bool = False, can_ask: bool = False) -> None:
+    def __init__(self, home: Home, *, for_daemon: bool = False, at_terminal: bool = False) -> None:
         self.home = home
-        # False for an unattended `share`. It may be a service that is starting again, and must go on seeding.
-        self.can_ask = for_daemon or can_ask
+        # False for a command that may be a service starting again, which a refusal would keep from seeding.
+        self.can_ask = for_daemon or at_terminal
         self.database = Database(home, for_daemon=for_daemon)
         self.roles = SeedingRoleLocks(home, self.snapshot_with_daemon_transfers)
         # The latest progress of each transfer, by id. Tasks update it in memory, and `save_resume_data`

@@ -188,9 +188,7 @@ def review_files_to_share(
     # The newer edition may have withdrawn any file, so none counts as having been given out already.
     warning = f"{lineage.describe_newer_edition(newer)} " if newer and (publication or doubted) else ""
     warning += "" if copied.isdisjoint(selections) else f"{COPIED_HOME_REASON.capitalize()}. "
-    contents = before.withdrawn_contents.union(*withdrawn.values())
-    # Where new files need a confirmation, even an unattended command must expect a question.
-    comparer = _Comparer(library, draft, contents, warning, can_ask=library.can_ask or is_strict)
+    comparer = _Comparer(library, draft, before.withdrawn_contents.union(*withdrawn.values()), warning)
     comparisons, unconfirmed = {}, []
     for root, selected in selections.items():
         request = draft.transfers[transfers[root]].request
@@ -232,16 +230,10 @@ class _Comparer:
     """Compares selected files with a previous link, reading only those whose size and date leave a doubt."""
 
     def __init__(
-        self,
-        library: Library,
-        draft: LibrarySnapshot,
-        withdrawn: frozenset[ContentId],
-        warning: str,
-        *,
-        can_ask: bool,
+        self, library: Library, draft: LibrarySnapshot, withdrawn: frozenset[ContentId], warning: str
     ) -> None:
         self._warning = warning
-        self._can_ask = can_ask
+        self._can_ask = library.can_ask
         self._cache = library.home.path / "hashes"
         self._draft = draft
         self._withdrawn = withdrawn
