@@ -153,3 +153,17 @@ def test_a_copy_that_has_only_a_manifest_is_deleted_once_its_download_has_stoppe
     assert not copies.list_copies({}) and destination.stored_manifest()
     destination.close()
     assert not copies.list_copies({}) and not disk.contents(PLACE)
+
+
+def test_replaced_files_that_cannot_be_read_are_not_counted_and_stop_nothing(monkeypatch):
+    def list_unless_replaced(folder):
+        if folder.name == "replaced":
+            raise PermissionError
+        return list_folder(folder)
+
+    disk, copies = mirrored()
+    disk.put(PLACE / ".lanternfish/replaced", {"map": b"rotten"})
+    assert copies.measure_replaced_files() == 6
+    list_folder = disk.list_folder
+    monkeypatch.setattr(disk, "list_folder", list_unless_replaced)
+    assert copies.measure_replaced_files() == 0

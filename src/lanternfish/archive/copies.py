@@ -189,7 +189,9 @@ class MirrorFolder:
                 not marked or any(one.name.startswith(self.name) for one in marked)
             ):
                 entries = walk_folder_tree(disk, self._folder / name / STAGING_FOLDER / REPLACED_FILES_FOLDER)
-                size += sum(entry.size for _, entry in entries if entry.kind is EntryKind.FILE)
+                # Another account may have made the repair. What cannot be read must not stop the mirror.
+                with contextlib.suppress(OSError):
+                    size += sum(entry.size for _, entry in entries if entry.kind is EntryKind.FILE)
         return size
 
     def _has_data(self, place: Path, staging: Path) -> bool:
