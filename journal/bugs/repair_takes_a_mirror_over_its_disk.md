@@ -7,7 +7,8 @@
 **Cause.** A repair keeps the damaged file in `.lanternfish/replaced`, and the mirror measured its copies only by their manifests.
 
 **Fix.** In each period, the mirror measures those files, takes them off its limit, and says how to get the room back.
-At first, one such folder that it could not read kept it from serving anything. That folder is now left uncounted.
+At first, one such folder that it could not read kept it from serving anything. That folder is now left uncounted,
+and is not searched for interrupted updates either.
 
 **Still open.** It is over its limit from the repair until its next choice, and for as long as nobody else has the copies that it
 would give up. Making a repair wait for room has not been attempted.

@@ -166,4 +166,6 @@ def test_replaced_files_that_cannot_be_read_are_not_counted_and_stop_nothing(mon
     assert copies.measure_replaced_files() == 6
     list_folder = disk.list_folder
     monkeypatch.setattr(disk, "list_folder", list_unless_replaced)
+    monkeypatch.setattr(disk, "permits", lambda folder, writing: folder.name != "replaced")
     assert copies.measure_replaced_files() == 0
+    save(copies.open_copy(MAPS.uri))

@@ -30,7 +30,9 @@ def unjournaled_updates(
 ) -> Iterator[tuple[Manifest, EditionUpdate]]:
     """Yields each update that has moved an edition aside and stopped, from the staging folders `names`."""
     entry = disk.stat(folder := working_folder / REPLACED_FILES_FOLDER)
-    replaced = disk.list_folder(folder) if entry and entry.kind is EntryKind.FOLDER else []
+    # A folder that cannot be read was made by another account, and must not stop this one's download.
+    is_readable = entry and entry.kind is EntryKind.FOLDER and disk.permits(folder, writing=False)
+    replaced = disk.list_folder(folder) if is_readable else []
     for found in filter(None, map(_ASIDE_NAME.fullmatch, replaced)):
         for staging in (working_folder / name for name in names if name.startswith(found[1])):
             if awaits_merge(disk, staging, int(found[2])) and (
