@@ -1,5 +1,6 @@
 """A relay cuts its rate only on evidence that cannot be one party's."""
 
+from dataclasses import replace
 from random import Random
 from types import SimpleNamespace
 
@@ -7,6 +8,8 @@ import pytest
 
 from lab import MBIT, Weather
 from lab.rigs.link import LinkTestbed, neighbours
+from lab.world import World
+from lanternfish.directory import RelayList
 from lanternfish.link import CellKind
 from lanternfish.link.cell import CELL_KIND_SHIFT, LOSS_MASK, LOSS_SHIFT, TIMESTAMP_FLAG
 from lanternfish.link.meters import DelayMeter
@@ -242,3 +245,53 @@ def test_five_relays_that_seldom_report_do_not_silence_the_users(reports_per_s):
     for _ in range(250):
         rig.run(0.1)
         assert relay.up.delay(rig.now) < 0.05
+
+
+def test_one_listed_relay_with_many_links_cannot_outvote_three_honest_ones():
+    rig = LinkTestbed(**LOSSY)
+    relay = rig.relay(20, up=20 * MBIT)
+    for other in neighbours(rig, relay, 3):
+        rig.bulk(relay, other)
+    for _ in range(16):
+        add_liar(rig, relay, [0], 0.11)
+    rig.run(2)
+    links = relay.node.links
+    links.is_outbound_relay = {b"key"}.__contains__
+    for link in links._incoming:
+        link.neighbour_key = b"key"
+    rig.run(10)
+    assert links.uplink.estimator.cuts == 0
+
+
+def test_a_relay_has_one_name_in_votes_wherever_its_links_were_opened():
+    world = World(1, Weather(rtt=0.1), relays=3)
+    world.settle()
+    machine, address6 = world.relays[0], ("2001:db8::1", 7400)
+    client, links = machine.node.directory_client, machine.node.links
+    other = next(each for each in client.current.relays if each.address != machine.address)
+    now, stranger = world.sim.now, world.seeder().machine
+    stranger.node.links.connect(machine.address, links._acceptor.identity.public, now).ping(now)
+    world.sim.run(1)
+    link = next(each for each in links._incoming if each.address == stranger.address)
+    client.current = RelayList(client.current.serial, [replace(other, address6=address6)])
+    name, is_relay = links.connect(other.address, other.key, world.sim.now).reporter
+    assert is_relay
+
+    link.netblock, link.address = other.address[0], (other.address[0], 1)
+    assert link.reporter[0] != name and not link.reporter[1]
+    link.netblock = stranger.address[0]
+    for link.address, link.neighbour_key in (
+        (other.address, b""),
+        (address6, b""),
+        (stranger.address, other.key),
+    ):
+        assert link.reporter == (name, True)
+
+
+def test_users_that_report_a_queue_in_the_name_of_relays_that_do_not_cannot_crash_a_relay():
+    estimator = UplinkEstimator(10 * MBIT, lambda *_: False, at_relay=True)
+    for tick in range(300):
+        now, is_relay = tick / 50, tick // 3 % 2 == 0
+        sample = DelaySample(now - 0.2, tick, 0 if is_relay else 0.15, f"netblock {tick % 3}", 0.1, is_relay)
+        estimator.on_delay_sample(sample, now)
+    assert estimator.cuts

@@ -120,7 +120,10 @@ class RelayList:
         return self._by_id.get(id) or self._outbound_by_id.get(id)
 
     def has_address(self, address: Address) -> bool:
-        return address in self._addresses
+        return address in self._by_address
+
+    def at_address(self, address: Address) -> Relay | None:
+        return self._by_address.get(address)
 
     def ring_successors(self, day: int, position: bytes, count: int) -> list[Relay]:
         """Returns up to `count` relays that are at or after `position` on the given day's hash ring."""
@@ -132,8 +135,8 @@ class RelayList:
         return [ring[(start + step) % len(ring)][1] for step in range(min(count, len(ring)))]
 
     @cached_property
-    def _addresses(self) -> frozenset[Address]:
-        return frozenset(address for relay in self.relays for address in relay.addresses)
+    def _by_address(self) -> dict[Address, Relay]:
+        return {address: relay for relay in self.relays for address in relay.addresses}
 
     def _arrange(self, value: bytes) -> list[tuple[bytes, Relay]]:
         """Builds the hash ring, by sorting the stable relays by a hash of their ids and the day's value.

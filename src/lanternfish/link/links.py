@@ -76,6 +76,8 @@ class Links:
         self.message_handlers: dict[int, Callable[[Link, bytes, float], None]] = {}
         self.is_relay: Callable[[Address], bool] = lambda address: False
         self.is_outbound_relay: Callable[[bytes], bool] = lambda key: False
+        # Takes a relay's key or one of its addresses. Returns its main address, or else its argument.
+        self.main_address_of: Callable[[Address | bytes], Address | bytes] = lambda relay: relay
         # Whether each reachable relay's newest link to this node is protected from eviction, as standing
         # links always are. Otherwise an attacker could fill a middle relay's link table, and identify a
         # seeder's guard as the only relay whose link had survived.
@@ -396,12 +398,12 @@ class Links:
 
     def _ping_other_neighbours(self, neighbours: Container[str], now: float) -> bool:
         links = itertools.chain(self._outgoing.values(), reversed(self._incoming))
-        # Each netblock has one vote, so one with many links must not be the only one that is asked.
+        # Each reporter has one vote, so one with many links must not be the only one that is asked.
         asked: set[str] = set()
         for link in links:
-            if link.is_open and link.netblock not in neighbours and link.netblock not in asked:
+            if link.is_open and (name := link.reporter[0]) not in neighbours and name not in asked:
                 link.ping(now)
-                asked.add(link.netblock)
+                asked.add(name)
                 if len(asked) == NEIGHBOURS_PINGED_FOR_DELAY:
                     break
         return bool(asked)

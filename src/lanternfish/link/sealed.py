@@ -85,6 +85,7 @@ class LinkTable(LinkDispatcher, Protocol):
     is_user: bool
     is_relay: Callable[[Address], bool]
     is_outbound_relay: Callable[[bytes], bool]
+    main_address_of: Callable[[Address | bytes], Address | bytes]
     by_index: dict[bytes, tuple["SealedLink", Session]]
     testing: bool
 
@@ -252,9 +253,21 @@ class SealedLink(Link):
         return TIMESTAMP_FLAG | self._losses.inward << LOSS_SHIFT
 
     @property
-    def _is_with_relay(self) -> bool:
+    def reporter(self) -> tuple[str, bool]:
+        """The name under which this link's delays count in a vote, and whether that is a listed relay's.
+
+        All the links of a relay have one name, wherever they were opened, and no other neighbour has it.
+        """
         table, key = self._table, self.neighbour_key
-        return self.outgoing or table.is_relay(self.address) or bool(key and table.is_outbound_relay(key))
+        if self.outgoing or table.is_relay(self.address):
+            relay = table.main_address_of(self.address)
+        elif key and table.is_outbound_relay(key):
+            relay = table.main_address_of(key)
+        else:
+            return self.netblock, False
+        return "relay " + (
+            relay.hex() if isinstance(relay, bytes) else netblock_of(relay, table.testing)
+        ), True
 
     def _read_report(self, report: int, head: int, now: float) -> None:
         self._their_report = report
@@ -264,7 +277,7 @@ class SealedLink(Link):
         echo = self.meter.read(report, stamped, now)
         if stamped and not self._table.is_user:
             inward_s = self.meter.inward_s - LOOP_LAG_CORRECTION_FACTOR * self._host.lag
-            self._table.downlink.on_delay(self.netblock, self._is_with_relay, inward_s, now)
+            self._table.downlink.on_delay(*self.reporter, inward_s, now)
         if echo:
             sent_at, sent_cells, queued_s = echo
             # The echoed timestamp had to wait for a cell to carry it, so the sample is only an upper bound on
@@ -273,8 +286,8 @@ class SealedLink(Link):
             if queued_s is not None:
                 own_delay_s = self._host.send_delay_s(sent_at) + LOOP_LAG_CORRECTION_FACTOR * self._host.lag
                 queued_s = max(0.0, queued_s - own_delay_s)
-                arriving, is_relay = self._losses.delivery_fraction, self._is_with_relay
-                sample = DelaySample(sent_at, sent_cells, queued_s, self.netblock, arriving, is_relay)
+                arriving, (name, is_relay) = self._losses.delivery_fraction, self.reporter
+                sample = DelaySample(sent_at, sent_cells, queued_s, name, arriving, is_relay)
                 self._uplink.estimator.on_delay_sample(sample, now)
                 if queued_s < DEEP_QUEUE_DELAY_S and sample.arriving > HEAVY_LOSS_DELIVERY_FRACTION:
                     self.healthy_at = now

@@ -345,12 +345,14 @@ class UplinkEstimator:
             and _arriving(recent) > HEAVY_LOSS_DELIVERY_FRACTION
         ):
             return []
+        evidence = [
+            each for each in recent if each.neighbour in onsets and each.queued_s > MIN_QUEUE_DELAY_S / 2
+        ]
+        from_relays = [each for each in evidence if each.is_relay]
         overrule = MIN_RELAYS_TO_OVERRULE_DENIALS
-        if len(relays & onsets.keys()) >= overrule and self._relays_report(overrule, now):
-            recent = [each for each in recent if each.is_relay]
-        return _credible(
-            [each for each in recent if each.neighbour in onsets and each.queued_s > MIN_QUEUE_DELAY_S / 2]
-        )
+        if len({each.neighbour for each in from_relays}) >= overrule and self._relays_report(overrule, now):
+            evidence = from_relays
+        return _credible(evidence)
 
     def _is_agreed(
         self, onsets: dict[str, float], calm: dict[str, float], relays: set[str], onset: float, now: float

@@ -38,6 +38,7 @@ class AuthorityNode:
         directory_client = self.authority.directory_client
         history = self.authority.reachability.history
         self.links.is_outbound_relay = directory_client.lists_key
+        self.links.main_address_of = directory_client.main_address_of
         self.scanner = RelayThroughputScanner(host, self.links, directory_client, history, bandwidth, now)
         host.report("ready")
 

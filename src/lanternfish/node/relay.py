@@ -42,6 +42,7 @@ class RelayNode:
         self.receive = self.links.receive
         self.directory_client = DirectoryClient(host, self.links, network, now, caches=None)
         self.links.is_outbound_relay = self.directory_client.lists_key
+        self.links.main_address_of = self.directory_client.main_address_of
         install_identity_handler(host, self.links, identity)
         self.cache = DirectoryCache(host, self.links, self.directory_client)
         self.publisher = RelayPublisher(

@@ -197,6 +197,13 @@ class DirectoryClient:
         """Whether the current consensus lists a relay with the given key."""
         return self.current is not None and self.current.get_reachable_or_outbound(relay_id(key)) is not None
 
+    def main_address_of(self, name: Address | bytes) -> Address | bytes:
+        """Returns the main address of the reachable relay with the given address or key, or else `name`."""
+        if (listed := self.current) is None:
+            return name
+        relay = listed.get_reachable(relay_id(name)) if isinstance(name, bytes) else listed.at_address(name)
+        return relay.address if relay else name
+
     def next_request_in_s(self, now: float) -> int:
         """Returns the seconds until the next request for a consensus."""
         return max(1, round(self._timer.due - now))
