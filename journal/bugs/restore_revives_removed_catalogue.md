@@ -9,7 +9,7 @@ again, and new readers fetched their collections.
 ends. Removing a publication ends none, since a later edition may list them, and a mirror has none of its own.
 
 **Fix.** That file also lists the ids of the last 1,000 seeding transfers that were removed, and a restored home drops them, with a warning.
-Adding the same transfer again takes it off the list.
+Adding the same transfer again undoes that, until its next removal.
 
 A collection that was dropped with `--without` came back likewise, once the relays had forgotten the newer edition. The file
 now has the last signed pointer too, so the home knows of [that edition](restored_home_signs_over_newer_edition.md) at once
@@ -29,3 +29,7 @@ backup still runs again.
 dropped, without a word, a share and a mirror that had been removed and added again. The same test now covers that. Since it
 went by ids alone, it also dropped a new transfer that drew a removed one's id, and applied a removal in a trial copy to the real
 home beside it. A removal now names what was seeded, and the home's folder.
+
+The second version deleted the entry of a transfer that was added again. A second removal then listed only the new id, which the
+backup did not have, as an independent tester showed. It also missed a publication whose paths had changed since the backup.
+`test_the_last_removal_of_a_publication_outlasts_a_restore` covers both.

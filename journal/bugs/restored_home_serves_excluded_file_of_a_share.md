@@ -55,6 +55,9 @@ Later attacks and the list of open cases led to these additions:
 - **A second restore at a new place** was not held, because the file that the first had written there vouched for it. An
   independent tester found this. A file that a home of unknown age writes now vouches only for backups that are made afterwards.
   At first a new file in the home told those apart, but it survived when an older backup was unpacked over the home. The identity file now does.
+  A backup from an earlier release has no identity file to overwrite it with, so there the database tells, by having links that were never held.
+- **`catalogue publish` and the Python interface** asked nothing under rule 2, unless they had a daemon or a terminal. Both
+  now do. An independent tester found that 69a7cc6f had undone this along with an unrelated question.
 - [A database restored alone](library_db_restored_alone.md), and [removed catalogues and
   mirrors](restore_revives_removed_catalogue.md), have their own files.
 
@@ -68,7 +71,7 @@ rule can therefore stop only the backups that are outdated, and the failed attem
 - The exclusion was made in a copy of the home, in another folder or on another computer.
 - The exclusion was made by a sandboxed daemon, the backup is older than that daemon's first start, and a command outside the
   sandbox opens the restored home first.
-- Under rule 2, a program, or a command with neither a daemon nor a terminal, asks only if the home knows that it has excluded
+- Under rule 2, an unattended `share`, with neither a daemon nor a terminal, asks only if the home knows that it has excluded
   something. An empty home would give out the same files.
 
 **Test.** `tests/client/test_restored_homes.py`, and
@@ -82,6 +85,7 @@ too. A home that is moved to another disk serves none of its own links until the
 from then on. Its mirrors and seeding downloads must be resumed. So it is with every restore of a home whose daemon has ever run in a sandbox.
 A home also passes for a copy if, between two runs, its files
 change owner and its disk renumbers them, or it is first seen through overlayfs. Every commit reads the file.
+An unattended publisher in a copy of unknown age stops until somebody confirms its files.
 An exclusion that was lifted after the backup returns with it. The home has up to four more small files, and a
 path's record three more optional fields.
 

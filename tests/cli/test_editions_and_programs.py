@@ -3,6 +3,7 @@
 import contextlib
 import io
 import re
+import shutil
 import subprocess
 import sys
 import time
@@ -188,3 +189,13 @@ def test_reading_files_for_longer_than_the_patience_is_no_timeout(archivist, net
     monkeypatch.setattr(links, "scan_path", slowly)
     with Lanternfish(archivist.home, network_file, patience=patience_s) as node:
         assert node.share(put(archivist.folder / "maps", {"coast.tif": b"read slowly"}), public=True)
+
+
+def test_a_program_in_a_copied_home_is_asked_before_it_shares_again(archivist, network_file):
+    folder = put(archivist.folder / "tapes", {"tape": Random(9).randbytes(1000)})
+    with Lanternfish(archivist.home, network_file) as node:
+        node.share(folder)
+    copy = archivist.folder / "server" / "home"
+    shutil.copytree(archivist.home, copy, ignore=shutil.ignore_patterns("run"))
+    with Lanternfish(copy, network_file) as node, pytest.raises(Refused, match="restored"):
+        node.share(folder)

@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import sys
 from pathlib import Path
+from unittest import mock
 from unittest.mock import Mock
 
 import pytest
@@ -16,7 +17,8 @@ from lab.rigs.daemon import SimulatedDaemon
 from lanternfish import system
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
-from lanternfish.library.requests import ExcludeFiles, RemoveTransfer
+from lanternfish.library.requests import ExcludeFiles, PublishCatalogueRequest, RemoveTransfer
+from lanternfish.library.rollback import RollbackGuard
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import FileSelectionRules, LocalDisk
 from tests.client.test_other_editions import back_up, restore, roll_back
@@ -268,7 +270,7 @@ def test_a_copy_is_noticed_although_it_gets_the_inode_numbers_of_what_it_replace
 
 def without_a_key(home):
     """Makes a home look as an earlier release left it."""
-    with Database(Home(home)).transaction() as draft:
+    with mock.patch.object(RollbackGuard, "name_key_in"), Database(Home(home)).transaction() as draft:
         draft.paths.update(
             {key: replace(path, given_out=None, guarded_by=None) for key, path in draft.paths.items()}
         )
@@ -577,3 +579,37 @@ def test_the_record_that_a_deleted_home_left_is_not_shared_with_hidden_files(tmp
     assert len(offer(folder, tmp_path / "home").shared_path.manifest.files) == 1
     rules = FileSelectionRules(hidden=True, exclude=(".lanternfish-" + "?" * 16,))
     assert len(offer(folder, tmp_path / "home", rules=rules).shared_path.manifest.files) == 2
+
+
+def test_a_backup_without_a_key_is_held_when_it_is_copied_over_its_own_restore(owner, voices):
+    owner.do("share", path=voices)
+    backup = without_a_key(back_up(owner))
+    owner.do("share", path=voices, exclude=["*.csv"])
+    restore(owner, backup)
+    owner.kill()
+    shutil.copytree(backup, owner.home, dirs_exist_ok=True)
+    owner.start()
+    assert not settle(owner)
+    confirm(owner, "share", path=voices, exclude=["*.csv"])
+    owner.start()
+    assert settle(owner) == {"tape", "notes"}
+
+
+@pytest.mark.parametrize("history", ["removed twice", "changed, and then removed"])
+def test_the_last_removal_of_a_publication_outlasts_a_restore(owner, voices, maps, history):
+    id = owner.do("publish", paths=[voices], title="Harbour")["id"]
+    backup = back_up(owner)
+    if history == "removed twice":
+        owner.call("remove", id=id)
+    paths = [voices] if history == "removed twice" else [voices, maps]
+    owner.call("remove", id=owner.do("publish", paths=paths)["id"])
+    restore(owner, backup)
+    assert not settle(owner) and not owner.client.choices.transfers
+
+
+def test_an_unattended_publisher_in_a_copy_asks(owner, voices):
+    owner.do("share", path=voices)
+    owner.do("publish", paths=[voices], title="Harbour")
+    copy = shutil.copytree(back_up(owner), owner.folder / "server" / "home")
+    with pytest.raises(Refused, match=r"restored.*names\.csv"):
+        Library(Home(copy)).add_transfers(PublishCatalogueRequest(paths=[voices]))

@@ -65,7 +65,7 @@ class Lanternfish:
         """
         home = home or os.environ.get("LANTERNFISH_HOME")
         network = network or os.environ.get("LANTERNFISH_NETWORK")
-        library = Library(Home(Path(home) if home else None))
+        library = Library(Home(Path(home) if home else None), for_program=True)
         named = load_network_file(library.home, Path(network)) if network else None
         named = named and network_for_user(library.home, named)
         if invitation:  # Imported here, so that programs that do not use an invitation start faster.

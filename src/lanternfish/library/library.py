@@ -109,10 +109,14 @@ class Library:
     Only the daemon stores transfers on disk. Those of other commands end with their process.
     """
 
-    def __init__(self, home: Home, *, for_daemon: bool = False, at_terminal: bool = False) -> None:
+    def __init__(
+        self, home: Home, *, for_daemon: bool = False, at_terminal: bool = False, for_program: bool = False
+    ) -> None:
         self.home = home
         # False for a command that may be a service starting again, which a refusal would keep from seeding.
         self.can_ask = for_daemon or at_terminal
+        # A program is not asked about a file that may have rotted, but is asked in a home of unknown age.
+        self.can_ask_about_copy = self.can_ask or for_program
         self.database = Database(home, for_daemon=for_daemon)
         self.roles = SeedingRoleLocks(home, self.snapshot_with_daemon_transfers)
         # The latest progress of each transfer, by id. Tasks update it in memory, and `save_resume_data`

@@ -1,21 +1,22 @@
 """Lets a home that was restored from a backup catch up with what its owner has withdrawn since.
 
-Every change to a path's exclusions or ended links raises that path's `revision`, and is copied to a small
-file beside the home folder, which a restore of the home leaves alone. The file is encrypted, and named, with
-a key from the home, so it tells nothing once the home has been deleted. A path whose revision is behind the
-file's takes on the file's restrictions. Nothing is ever lifted that way. The file also lists the seeding
-transfers that have been removed, and a restored home drops those too.
+The rule: a home that shows any sign of being a restore serves nothing of its own unless a record vouches that
+it has caught up.
 
-If the home's files are copies, and that file is missing or is a copy too, nothing says how old the home is.
-Its links are then held until their owner shares them again, and the daemon pauses its mirrors and the
-downloads that seed. So a file that falls behind is replaced with a copy of itself. That happens when the home
-moves to another folder, and when a home with another key withdraws something in its place.
+The record is a small file beside the home folder, which a restore of the home leaves alone. It has each
+path's exclusions and ended links, with a `revision` that every change raises, the last signed edition, and
+the seeding transfers that have been removed. A home takes on whatever restrictions it has missed, and nothing
+is ever lifted that way. The file is encrypted, and named, with a key from the home, so it tells nothing once
+the home has been deleted.
 
-A backup from an earlier release has no key. A second file beside the home, the place marker, is named after
-the home's folder, and says that something has been withdrawn there. A home without a key that finds it is of
-unknown age too. A new home gets its key before its database, so the marker does not bind it. A database that
-was restored without the rest of its home is known by having links but no identity file, or by naming
-another key.
+A record vouches only while it is the very file that was written. So one that falls behind is emptied, or is
+replaced with a copy of itself: when it cannot be rewritten, when the home moves to another folder, and when a
+home with another key withdraws something in its place.
+
+Without such a record, the home's age is unknown. Its links are then held until their owner shares them again,
+and the daemon pauses its mirrors and the downloads that seed. `RollbackGuard._is_of_unknown_age` has the
+signs of a restore. One is a second file beside the home, the place marker, which is named after the home's
+folder, and tells a backup without a key that something has been withdrawn there.
 
 Every function here blocks.
 """
@@ -95,6 +96,7 @@ class _Removal(NamedTuple):
 
     subject: str
     home: str  # The name of the home's folder, since copies of a home share the file.
+    is_undone: bool = False  # Whether the subject has been added again since its last removal.
 
 
 class _Record(msgspec.Struct, frozen=True):
@@ -108,7 +110,7 @@ class _Record(msgspec.Struct, frozen=True):
     has_excluded: bool = False
     edition: tuple[str, bytes] | None = None  # The catalogue's link, and the pointer that was last signed.
     paths: dict[str, tuple[int, _Restrictions]] = {}  # With their revisions, by the keys of their records.
-    # The seeding transfers that were removed and not added again, by id, oldest first.
+    # The seeding transfers that have been removed, by id, oldest first.
     removed: dict[str, _Removal] = {}
 
 
@@ -149,22 +151,10 @@ class RollbackGuard:
             link, pointer = record.edition
             if (followed := choices.catalogues.get(link)) and _version(pointer) > _version(followed.newest):
                 choices.catalogues[link] = replace(followed, newest=pointer)
-        is_trusted = is_original and not (self._home.path / UNKEPT_MARKER_FILE).exists()
-        if record.epoch and (identity := self._recorded_identity()) and identity.epoch != record.epoch:
-            is_trusted = False
-        self._is_age_unknown = not is_trusted and self._is_home_a_copy()
-        if not os.path.lexists(self._home.path / IDENTITY_FILE):
-            # Only an earlier release gave out links without that file, and it did not record `given_out`.
-            self._is_age_unknown = any(path.given_out for path in stored.paths.values())
-            has_links = any(path.links for path in stored.paths.values())
-            if self._is_place_marked() and (has_links or not os.path.lexists(self._key_file)):
-                self._is_age_unknown = True
-                choices.mark_as_having_excluded()
+        if is_keyless := self._is_keyless_backup(stored):
+            choices.mark_as_having_excluded()
+        self._is_age_unknown = is_keyless or self._is_of_unknown_age(stored, record, is_original=is_original)
         self._key_id, self._removed_subjects = record.key_id, {one.subject for one in record.removed.values()}
-        if record.key_id and any(
-            one.guarded_by not in (None, record.key_id) for one in stored.paths.values()
-        ):
-            self._is_age_unknown = True
         for key in stored.paths if self._is_age_unknown else ():
             choices.paths[key] = replace(choices.paths[key], copy_hold="found", agreed=None)
         if self._for_daemon and (self._is_age_unknown or (self._home.path / COPY_MARKER_FILE).exists()):
@@ -173,13 +163,36 @@ class RollbackGuard:
                 if seeder_visibility_of(transfer.request) and not transfer.roots:
                     choices.transfers[id] = replace(transfer, paused=True)
         for id in choices.transfers.keys() & record.removed:
-            subject, home = record.removed[id]
+            subject, home, is_undone = record.removed[id]
             is_ours = home == self._home.path.resolve().name or self._is_home_a_copy()
-            if is_ours and subject == _subject(choices.transfers[id].request):
+            if is_ours and not is_undone and subject == _subject(choices.transfers[id].request):
                 del choices.transfers[id]
                 choices.resume_data.pop(id, None)
                 choices.drop_pending_rules(id)
         return stored if choices == stored else choices
+
+    def _is_of_unknown_age(self, stored: LibrarySnapshot, record: _Record, *, is_original: bool) -> bool:
+        """Whether the home, or its database alone, has been restored, and the record cannot vouch for it."""
+        paths, identity = stored.paths.values(), self._recorded_identity()
+        if record.key_id and any(path.guarded_by not in (None, record.key_id) for path in paths):
+            return True  # The database came from another home.
+        if record.epoch and any(one.links and not (one.given_out or one.copy_hold) for one in paths):
+            return True  # An epoch begins with every link held, so an earlier release's backup has come back.
+        if not os.path.lexists(self._home.path / IDENTITY_FILE):
+            # Only an earlier release gave out links without that file, and it did not record `given_out`.
+            return any(path.given_out for path in paths)
+        is_before_epoch = record.epoch and identity and identity.epoch != record.epoch
+        vouches = is_original and not (is_before_epoch or (self._home.path / UNKEPT_MARKER_FILE).exists())
+        return not vouches and self._is_home_a_copy()
+
+    def _is_keyless_backup(self, stored: LibrarySnapshot) -> bool:
+        """Whether an earlier release's backup lies where something has been withdrawn since.
+
+        A new home gets its key before its database, so the place marker does not bind it.
+        """
+        if os.path.lexists(self._home.path / IDENTITY_FILE) or not self._is_place_marked():
+            return False
+        return any(path.links for path in stored.paths.values()) or not os.path.lexists(self._key_file)
 
     def name_key_in(self, draft: LibrarySnapshot) -> None:
         """Ties the database to this home's key. Call this in a transaction that has caught up."""
@@ -217,8 +230,16 @@ class RollbackGuard:
                 for key, path in choices.paths.items()
                 if path.revision > old.paths.get(key, [0])[0]
             }
+            # A backup may have any of the ids that a subject has had, so its last removal applies to all.
+            latest = {one.subject: one for one in self._removed.values()}
             removed = [
-                one for one in (old.removed | self._removed).items() if one[1].subject not in self._added
+                (
+                    id,
+                    one._replace(is_undone=True)
+                    if one.subject in self._added
+                    else latest.get(one.subject, one),
+                )
+                for id, one in (old.removed | self._removed).items()
             ]
             is_new_epoch = self._is_age_unknown and not (is_original and old.epoch)
             new = _Record(
@@ -381,7 +402,7 @@ def _subject(request: TransferRequest) -> str:
         case ShareRequest():
             what = [request.path]
         case PublishCatalogueRequest():
-            what = sorted(request.paths)
+            what = []  # A home has one catalogue, whatever its editions list.
         case _:
             what = [request.link, request.to]
     return hashed_record_key(ascii((type(request).__name__, seeder_visibility_of(request), what)))
