@@ -19,3 +19,5 @@ relay or a directory keeps format 1.
 
 **Failed attempts.** The first version let a command that read the daemon's transfers stamp the home as if it were the daemon.
 An independent tester found that `catalogue publish` thus locked out a running earlier daemon. The test now covers that.
+The repair made the daemon take its own socket for an earlier one's. If it had started beside an earlier `share`, it never stamped
+the home, as another tester found (`test_a_daemon_closes_the_home_once_an_earlier_release_has_stopped`).

@@ -63,9 +63,11 @@ class _Damaged(sqlite3.DatabaseError):
 class Database:
     """Reads and changes the user's stored choices. A disk failure raises OSError and changes nothing."""
 
-    def __init__(self, home: Home, *, for_daemon: bool = False) -> None:
+    def __init__(self, home: Home, *, for_daemon: bool = False, is_onlooker: bool = False) -> None:
+        """An onlooker reads the daemon's tables, but is not the daemon."""
         self.home = home
         self.for_daemon = for_daemon
+        self._is_daemon = for_daemon and not is_onlooker
         self.path = home.path / DATABASE_FILE
         self.choices = (
             LibrarySnapshot()
@@ -185,8 +187,8 @@ class Database:
 
     def _format_to_stamp(self) -> int:
         """Keeps the earlier format while an earlier release runs here, since it would miss new exclusions."""
-        # A daemon of this release has stamped the home before it listens.
-        if is_earlier_release_seeding(self.home) or is_daemon_listening(self.home):
+        # Another process's daemon may be of either release. One of this release stamps the home itself.
+        if is_earlier_release_seeding(self.home) or (not self._is_daemon and is_daemon_listening(self.home)):
             return FIRST_FORMAT_WITH_LIBRARY
         return HOME_FORMAT_VERSION
 

@@ -230,9 +230,9 @@ class Library:
     def snapshot_with_daemon_transfers(self) -> LibrarySnapshot:
         """Returns a database snapshot that includes the daemon's transfers, even if it is not running."""
         choices = self.database.read_snapshot()
-        return (
-            Database(self.home, for_daemon=True).read_snapshot() if self.database.path.exists() else choices
-        )
+        if not self.database.path.exists():
+            return choices
+        return Database(self.home, for_daemon=True, is_onlooker=True).read_snapshot()
 
     def file_hashes_of_link(self, document: str) -> HashesByPath:
         """Returns the hashes, size and date of each file of an issued link, unless they are damaged."""

@@ -470,7 +470,7 @@ def _with_schedules(library: Library) -> LibrarySnapshot:
     database = library.database
     with contextlib.suppress(OSError, Refused):
         if not database.for_daemon and database.path.exists():
-            return Database(library.home, for_daemon=True).read_snapshot()
+            return Database(library.home, for_daemon=True, is_onlooker=True).read_snapshot()
     return database.choices
 
 
