@@ -35,3 +35,7 @@ That left four faults, which are also fixed:
 stopped it could have believed the exclusion recorded. Such a command is still refused. `--no-hidden` was overlooked: after it had waited
 and been stopped, the next `share` gave out the hidden files again. The daemon that `open` starts waited too, unseen, so
 `open` hung and left a process that `stop` could not end. Both are refused again, and so is a start at login.
+
+An independent tester found two faults in the wait for a link. It kept the files' earlier hashes, so a file that was deleted to make
+room stayed in the link. Each attempt now reads the folders again. An edition that dropped a collection waited too, while that
+collection was still served, and now fails. A command with `--without` is also refused at its start, as was intended.

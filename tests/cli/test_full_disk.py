@@ -176,3 +176,14 @@ def test_a_database_that_cannot_be_opened_for_another_reason_is_not_waited_for(t
     with pytest.raises(OSError, match="unable to open") as raised:
         Database(Home(tmp_path), for_daemon=True).read_snapshot()
     assert not is_due_to_full_disk(raised.value)
+
+
+@pytest.mark.slow
+def test_leaving_out_a_collection_is_refused_too(archivist):
+    archivist.command = [sys.executable, "-c", ON_A_FULL_DISK]
+    folder = put(archivist.folder / "holdings", {"songs/song": b"la", "private/names": b"names"})
+    publish = archivist.start(
+        "catalogue", "publish", "--subfolders", folder, "--without", folder / "private", "--title", "Songs"
+    )
+    archivist.wait_for(lambda: publish.process.poll() or waited_for_room(publish))
+    assert not waited_for_room(publish)

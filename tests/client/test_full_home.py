@@ -1,12 +1,16 @@
 """Transfers whose home's disk fills up after their request has been accepted."""
 
 import errno
+from pathlib import Path
 
 import pytest
 
 from lanternfish import system
+from lanternfish.library import editions
+from lanternfish.runtime import Refused
 from tests.client.test_reconciling import voices  # noqa: F401
 from tests.client.test_restored_homes import served
+from tests.store.rig import put
 
 # ruff: noqa: F811
 
@@ -57,3 +61,32 @@ def test_a_restarted_share_waits_for_an_inode_for_its_lock(owner, voices, monkey
         assert owner.call("summary", id=id)["waiting"]["stage"] == "disk"
     owner.follow(id)
     assert served(owner)
+
+
+def fill_up_before_an_edition(monkeypatch):
+    def fail(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(editions, "commit_published_edition", fail)
+
+
+def test_a_file_that_is_deleted_to_make_room_is_not_in_the_link(owner, voices, monkeypatch):
+    with monkeypatch.context() as patch:
+        fill_up_before_an_edition(patch)
+        id = owner.call("publish", paths=[voices], title="Voices")["id"]
+        owner.sim.run(100)
+        assert waits(owner)
+        Path(voices, "interviews", "names.csv").unlink()
+    owner.follow(id)
+    assert served(owner) == {"tape", "notes"}
+
+
+def test_an_edition_that_drops_a_collection_fails_instead_of_waiting(owner, voices, monkeypatch):
+    maps = str(put(owner.folder / "maps", {"sheet": b"sheet"}))
+    owner.do("publish", paths=[voices, maps], title="Voices")
+    fill_up_before_an_edition(monkeypatch)
+    id = owner.call("publish", keep=True, without=[maps])["id"]
+    owner.sim.run(100)
+    assert not waits(owner)
+    with pytest.raises(Refused, match="space"):
+        owner.follow(id)

@@ -133,7 +133,7 @@ def perform_transfers(
 def _keeps_something_back(request: "TransferRequest") -> bool:
     from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest, exclusion_rules_by_path
 
-    if isinstance(request, PublishCatalogueRequest) and request.without:
+    if isinstance(request, PublishCatalogueRequest) and (request.without or request.left_out):
         return True
     return isinstance(request, ShareRequest | PublishCatalogueRequest) and any(
         rules.hidden is False or any(rules.exclude or ())

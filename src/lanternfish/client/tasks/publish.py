@@ -160,11 +160,18 @@ class PublishTask(SeedingTask):
             finally:
                 self._announced = None
 
-    async def _issue(self, transfer: Transfer, readings: dict[str, links.ScannedPath]) -> str | None:
-        host, library = self.host, self.client.library
+    def _paths_dropped_by(self, transfer: Transfer) -> list[str]:
         before = edition.listings if (edition := self.client.choices.published_edition) else ()
         roots = {*transfer.roots, *transfer.roots.values()}
-        dropped = [shown(one.path) for one in before if roots.isdisjoint((one.path, one.root))]
+        return [shown(one.path) for one in before if roots.isdisjoint((one.path, one.root))]
+
+    @property
+    def _may_wait_for_room(self) -> bool:
+        # A dropped collection is served until the new edition has been stored.
+        return not self._paths_dropped_by(self.transfer)
+
+    async def _issue(self, transfer: Transfer, readings: dict[str, links.ScannedPath]) -> str | None:
+        host, library, dropped = self.host, self.client.library, self._paths_dropped_by(transfer)
         # A home without a key begins a new catalogue, of which nobody can have an edition.
         if uri := await host.await_blocking_job("covers", partial(keys.catalogue_uri_if_any, library.home)):
             await self._look_for_newer_edition(uri)

@@ -78,15 +78,23 @@ class SeedingTask(TransferTask):
         self._warnings = _joined(warnings)
 
     async def _read_and_issue(self) -> None:
-        host, transfer, readings = self.host, self.transfer, {}
+        # The files are read again after each wait, since their owner may have deleted some to make room.
+        attempt = partial(self._try_to_read_and_issue, self.transfer)
+        await (self.client.wait_out_full_disk(attempt, self) if self._may_wait_for_room else attempt())
+
+    @property
+    def _may_wait_for_room(self) -> bool:
+        """Whether all that the request withdraws is recorded already, so that a wait misleads nobody."""
+        return True
+
+    async def _try_to_read_and_issue(self, transfer: Transfer) -> None:
+        host, readings = self.host, {}
         for path in transfer.roots:
             self.emit_event(HashingStarted(f"Reading {path}"))
             reading = partial(links.scan_path, self.client.library, self.id, transfer, path)
             # All hashing shares one job queue, because a disk is fastest when it is read sequentially.
-            readings[path] = await self.client.wait_out_full_disk(
-                partial(host.await_blocking_job, "hashing", reading), self
-            )
-        warning = await self.client.wait_out_full_disk(partial(self._issue, transfer, readings), self)
+            readings[path] = await host.await_blocking_job("hashing", reading)
+        warning = await self._issue(transfer, readings)
         # Issuing a link again repairs its stored record, so retry any link that could not be served.
         for root, link in self._main_links():
             self.client.seeds.retry_link(root, link, host.now)
