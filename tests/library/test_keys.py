@@ -3,6 +3,7 @@ from pathlib import Path
 
 import pytest
 
+from lanternfish.archive.publisher import sign_edition
 from lanternfish.library.database import Database
 from lanternfish.library.keys import (
     WORKING_KEY_FILE,
@@ -14,7 +15,7 @@ from lanternfish.library.library import Library
 from lanternfish.library.requests import BackUpCatalogueKey, SubscribeToCatalogue
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.runtime import Home, Refused
-from lanternfish.store import LOCAL_DISK
+from lanternfish.store import LOCAL_DISK, StoreError
 from tests.library.rig import offer
 from tests.store.rig import put
 
@@ -180,3 +181,26 @@ def test_the_master_key_is_not_moved_to_a_wildcard_that_matched_nothing(tmp_path
     with pytest.raises(Refused, match="No file matches"):
         rekey(home, tmp_path / "lanternfish-*.key")
     assert (home.path / "catalogue.key").exists()
+
+
+def rekeyed_within_a_minute(tmp_path):
+    homes = Home(tmp_path / "robbed"), Home(tmp_path / "new")
+    load_or_create_signer(homes[0])
+    for home, unix_time in zip(homes, (6000, 6030), strict=True):
+        rekey(home, tmp_path / "safe", unix_time)
+    return map(load_or_create_signer, homes)
+
+
+@pytest.mark.parametrize("document", [b"first", b"second"])
+def test_a_key_that_does_not_outrank_the_last_editions_signs_nothing(tmp_path, document):
+    stolen, new = rekeyed_within_a_minute(tmp_path)
+    last = sign_edition(stolen, b"first", None, 6010)
+    assert sign_edition(stolen, document, last, 6040)
+    with pytest.raises(StoreError, match="rekey"):
+        sign_edition(new, document, last, 6040)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Neither computer knows of the other's key.")
+def test_a_new_key_outranks_an_unused_one_from_the_same_minute(tmp_path):
+    stolen, new = rekeyed_within_a_minute(tmp_path)
+    assert new.generation > stolen.generation

@@ -115,6 +115,10 @@ class SignedEditionPointer:
         """
         return self.decode(uri, self._signed + deed)
 
+    def has_key_certificate(self, deed: bytes) -> bool:
+        """Whether the pointer was signed under this deed. The catalogue's own key has the empty one."""
+        return self._signed[_STATED + SIGNATURE_SIZE :] == deed
+
     def encode(self) -> bytes:
         """Encodes the pointer, padded so that ring relays cannot tell it from a seeder's descriptor."""
         return self._signed.ljust(DESCRIPTOR_SIZE, b"\0")

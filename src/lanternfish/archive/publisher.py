@@ -41,6 +41,13 @@ def sign_edition(
             f"a catalogue may have {MAX_CATALOGUE_BYTES >> 20} MiB at most; split this one in two"
         )
     edition = InMemoryEditionSource(document).manifest.uri
+    # Two computers that rekey in one minute get one generation, and neither key then revokes the other.
+    is_same_generation = last and key_generation_of_version(last.version) == signer.generation
+    if last and is_same_generation and not last.has_key_certificate(signer.deed):
+        raise StoreError(
+            "the signing key on this computer does not replace the one that signed the last edition; run"
+            " `lanternfish catalogue rekey` again"
+        )
     if last and last.edition == edition and last.version >= signer.lowest_edition_version:
         return last
     version = max(signer.lowest_edition_version + int(unix_time), last.version + 1 if last else 0)
