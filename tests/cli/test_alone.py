@@ -6,12 +6,14 @@ import random
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.manifest import ShareUri
-from lanternfish.runtime import SavedState
+from lanternfish.runtime import Home, SavedState
+from lanternfish.runtime.network_file import load_network_file, remember_network
 from tests.store.rig import put
 
 pytestmark = pytest.mark.slow
@@ -201,3 +203,20 @@ def test_ctrl_c_before_the_goal_gives_130_except_for_a_download(reader, has_daem
         running.wait_for("waiting")
         running.process.send_signal(number)
         assert running.process.wait(60) == status, running.process.args[3:]
+
+
+def test_the_doctor_does_not_make_a_relays_home_a_users(reader, network_file):
+    relay = Home(reader.home)
+    relay.load_or_create_secret("relay")
+    remember_network(relay, load_network_file(relay, network_file))
+    assert reader.run("doctor").returncode == 0
+    assert not relay.has_had_a_user()
+
+
+def test_a_bag_says_that_it_is_partial_and_does_not_call_accepted_edits_damage(reader, link):
+    saved = reader.ask("get", link, "--to", "room", "--only", "notes")
+    assert reader.ask("bag", saved["path"])["part"] == saved["part"]
+    put(Path(saved["path"]), {"notes/index.txt": b"three tapes"})
+    reader.ask("verify", saved["path"], "--accept")
+    refusal = reader.run("bag", saved["path"], "--to", "edited.bag").stderr
+    assert "differs from its link" in refusal and "notes/index.txt" in refusal

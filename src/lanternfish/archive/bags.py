@@ -228,10 +228,12 @@ def export_as_bag(collection: LocalCollection, target: Path) -> None:
                 shutil.copyfile(system.to_long_path_form(collection.path_of(file)), copy.path_of(file))
         # Verify the copy rather than the original, because the bag's checksums will be computed from the
         # copy.
-        if check_fixity(copy).damaged_or_missing_files:
+        if differing := check_fixity(copy).damaged_or_missing_files:
+            names = [shown("/".join(manifest.files[file].path) or manifest.name) for file in differing]
             raise StoreError(
-                f"{shown(collection.path)} is damaged, so no bag was made; repair it first with"
-                " `lanternfish verify`"
+                f"{shown(collection.path)} differs from its link in {join_truncated(names, 3)}, so no bag was"
+                " made; if it is damaged, repair it with `lanternfish verify`, and if you have edited it,"
+                " download the link to another folder and bag that"
             )
         if not _is_valid_bag(draft):
             _wrap(draft, collection)

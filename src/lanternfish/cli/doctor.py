@@ -4,6 +4,7 @@ It contacts only the guards that its home already uses, so it reveals this machi
 A home that has no guards yet might go on to use either side, so there it contacts only the directories.
 """
 
+import contextlib
 import os
 import shutil
 import socket
@@ -22,7 +23,8 @@ from lanternfish.directory import RelayList, Side
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.host import no_op_callback
 from lanternfish.link.probe import PathMtuProbe
-from lanternfish.runtime import Refused, UdpSockets, describe_os_error
+from lanternfish.runtime import Home, Refused, UdpSockets, describe_os_error
+from lanternfish.runtime.network_file import remember_network
 from lanternfish.runtime.units import format_duration, format_size
 from lanternfish.wire import Address, sizes
 
@@ -89,7 +91,22 @@ def _examine(common: CommonOptions, to: Path, patience: float) -> Iterator[Diagn
     if home.verdict != "problem":
         if not common.json:
             print_notice("Joining the network...")
-        yield from _join(common, patience)
+        with _outside_an_operators_home(common) as options:
+            yield from _join(options, patience)
+
+
+@contextlib.contextmanager
+def _outside_an_operators_home(common: CommonOptions) -> Iterator[CommonOptions]:
+    """Keeps a user's records out of a relay's or directory's home, whose network file they would freeze."""
+    home = common.home
+    if home.has_had_a_user() or not any(
+        (home.path / f"{role}.key").exists() for role in ("relay", "directory")
+    ):
+        yield common
+        return
+    with tempfile.TemporaryDirectory() as scratch:
+        remember_network(visitor := Home(Path(scratch)), common.require_network())
+        yield CommonOptions(visitor, None, common.json)
 
 
 def check_folder_is_usable(check: str, path: Path, private: bool = False) -> DiagnosticResult:

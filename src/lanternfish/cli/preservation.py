@@ -239,6 +239,7 @@ def bag(common: CommonOptions, path: Path, to: Path | None) -> None:
     from lanternfish.archive.downloads import as_spelled_on_disk, find_download_at_path
     from lanternfish.store import StoreError
     from lanternfish.store.place import settle_places_in
+    from lanternfish.store.saved import partial_copy_size
 
     path = as_spelled_on_disk(path.resolve())
     target = to.resolve() if to else Path(f"{path}.bag")
@@ -251,7 +252,7 @@ def bag(common: CommonOptions, path: Path, to: Path | None) -> None:
         raise Refused(f"{path} was not saved there by `lanternfish get`. Give the path that it printed.")
     if not target.parent.is_dir():
         raise Refused(f"{target.parent} is not a folder. Name another place with --to.")
-    if len(holding.files) < len(holding.manifest.files):
+    if part := partial_copy_size(holding.manifest, holding.files):
         print_notice(
             f"Only {len(holding.files):,} of its {len(holding.manifest.files):,} files were fetched."
         )
@@ -259,9 +260,10 @@ def bag(common: CommonOptions, path: Path, to: Path | None) -> None:
         bags.export_as_bag(holding, target)
     except StoreError as error:
         raise Refused(str(error)) from None
-    print_json({"event": "bagged", "path": str(target)}) if common.json else print_result(
-        f"Made the bag {target}"
-    )
+    if common.json:
+        print_json({"event": "bagged", "path": str(target), **({"part": part} if part else {})})
+    else:
+        print_result(f"Made the bag {target}")
 
 
 COMMANDS = (verify, bag)
