@@ -99,7 +99,8 @@ def catalogue() -> None:
     "--csv", type=click.File("rb"), help="Descriptions, with a row for each collection. Remembered."
 )
 # `--preview` shows a mistake before it goes out. How many it catches was not measured. It is off because
-# nothing is published with it. Turn it on to check an edition first (journal/asking-first.md).
+# nothing is published with it. Turn it on to check an edition first. The journal has no entry on this flag;
+# journal/asking-first.md says how a preview is made.
 @click.option("--preview", is_flag=True, help="Only show how this edition would differ from the last.")
 @rules
 @common
@@ -295,7 +296,8 @@ def list_(common: CommonOptions) -> None:
 @catalogue.command()
 @click.argument("which", required=False)
 # `--news` shortens the listing to what has changed. That is a convenience, and was not measured. It is off
-# because it hides the other collections. Turn it on after a new edition (journal/first-start.md).
+# because it hides the other collections. Turn it on after a new edition. The journal has no entry on this
+# flag; journal/first-start.md says what counts as new.
 @click.option(
     "--news", is_flag=True, help="Only what is new or changed since the edition that you had before."
 )

@@ -38,7 +38,8 @@ KEEP_CIRCUITS_READY_S = 60
 @click.command()
 # `--page` prints the page's address at the start. That is a convenience, and was not measured. It is off
 # because it opens a local port that other accounts can reach, and `lanternfish open` starts the page when it
-# is wanted. Turn it on if a script needs the address (journal/web-page.md).
+# is wanted. Turn it on if the page should be served from the start. The journal has no entry on this flag;
+# journal/web-page.md describes the page.
 @configurable_option("--page/--no-page", help="Serve the web page from the start, and print its address.")
 @configurable_option(
     "--page-port", type=click.IntRange(0, 65535), default=0, help="By default, any free port."
@@ -204,8 +205,8 @@ def resume(common: CommonOptions, which: str) -> None:
 @click.command()
 @which
 # `--discard` frees the space that an unfinished download takes, which is not a measured gain. It is off
-# because the verified pieces are then lost. Turn it on if the download will not be resumed
-# (journal/deleting.md).
+# because the verified pieces are then lost. Turn it on if the download will not be resumed. The journal has
+# no entry on this flag; journal/deleting.md gives the rules for deleting.
 @click.option("--discard", is_flag=True, help="Also delete the data of a download that is not finished.")
 @common
 def remove(common: CommonOptions, which: str, discard: bool) -> None:

@@ -145,8 +145,8 @@ def common(function: CommandFunction) -> CommandFunction:
         "--network", type=click.Path(path_type=Path), help="The network file. A home remembers its first."
     )
     # `--json` gives output whose format is promised, which is not a measured gain. It is off because people
-    # read the default output. Turn it on in scripts. The journal has no entry on this flag; journal/daemon.md
-    # says how its events are made.
+    # read the default output. Turn it on in scripts. The journal has no entry on this flag;
+    # journal/one-client.md describes the client that reports the events.
     @click.option("--json", is_flag=True, help="Print one JSON object a line, for scripts.")
     @functools.wraps(function)
     def command(home: Home, network: Path | None, json: bool, **rest: Any) -> Any:

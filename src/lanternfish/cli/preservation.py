@@ -50,7 +50,8 @@ MAX_SLEEP_S = 60
     "--every", type=DURATION_PARAM_TYPE, help="Check each path this often, such as 30d, until stopped."
 )
 # `--unschedule` spares the disk the scheduled checks, by an amount that was not measured. It is off because
-# rot then goes unnoticed (journal/archives.md). Turn it on for a path that is no longer kept.
+# rot then goes unnoticed. Turn it on for a path that is no longer kept. The journal has no entry on this
+# flag; journal/archives.md describes the checks.
 @click.option("--unschedule", is_flag=True, help="Have the daemon stop checking these paths.")
 @click.option(
     "--patience",

@@ -52,26 +52,28 @@ if TYPE_CHECKING:
 @click.option(
     "--only", metavar="PATTERN", multiple=True, help="A file, folder or wildcard to fetch. Repeatable."
 )
-# `--update` fetches only what changed: 2.0 to 3.8 MB when 1 MB of 2 GB has changed (journal/editions.md). It
-# is off because it replaces the edition in the folder. Turn it on to bring a saved copy up to date.
+# `--update` fetches only what changed: 2.0 to 3.8 MB were downloaded when 1 MB of 2 GB had changed
+# (journal/editions.md). It is off because it replaces the edition in the folder. Turn it on to bring a saved
+# copy up to date.
 @click.option(
     "--update", is_flag=True, help="Replace the earlier edition there, and fetch only what changed."
 )
 @click.option("--replace", metavar="NAME", help="Like --update, in a folder that holds several downloads.")
 # `--seed` adds this machine's uplink to the swarm. The gain was not measured by itself. It is off because the
-# command then never ends, and because one relay knows both addresses for 2-4% of the pairs in which the
-# downloader seeds (journal/bugs/people_who_seed_and_download_share_relays.md). Turn it on to keep a
+# machine then goes on uploading, and because one relay knows both addresses for 2-4% of the pairs in which
+# the downloader seeds (journal/bugs/people_who_seed_and_download_share_relays.md). Turn it on to keep a
 # collection available, if docs/threat-model.md says that you can afford to seed.
 @click.option("--seed", is_flag=True, help="Serve it to others too, during and after, until stopped.")
 # `--circuits` switches off the controller that adapts the number of circuits, which makes experiments
 # repeatable. No gain in speed was measured. It is off because a fixed number lets one popular collection slow
-# the readers of rare ones (journal/connection-count.md). Turn it on only for measurements.
+# the readers of rare ones (measured in journal/connection-count.md; journal/multipath.md has the present
+# controller). Turn it on only for measurements.
 @click.option(
     "--circuits", type=click.IntRange(1, MAX_FIXED_CIRCUITS), help="Fix how many circuits carry data."
 )
 # `--detach` frees the terminal at once. That is a convenience, and was not measured. It is off because exit
-# status 0 otherwise means that the files are saved. Turn it on to queue downloads in a running daemon
-# (journal/daemon.md).
+# status 0 otherwise means that the files are saved. Turn it on to queue downloads in a running daemon. The
+# journal has no entry on this flag; journal/daemon.md describes the daemon.
 @click.option("--detach", is_flag=True, help="Leave it to the daemon, and return at once.")
 @common
 @limits

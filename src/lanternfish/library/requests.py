@@ -92,6 +92,9 @@ class ShareRequest(RequestWithExclusionRules, tag="share", frozen=True):
 
     path: str
     public: bool = False
+    # `exclude_as_is` accepts patterns that match no file, which is not a measured gain. It is off because a
+    # mistyped pattern would then give out a private file. Turn it on only for patterns that have been checked
+    # already. The journal has no entry on this flag; journal/asking-first.md says why requests are checked.
     exclude_as_is: bool = False  # True if the caller has already resolved and checked the exclusion patterns.
     # The confirmation code from an earlier refusal that listed possibly private files.
     confirm: str | None = None
@@ -110,6 +113,7 @@ class PublishCatalogueRequest(RequestWithExclusionRules, tag="publish", frozen=T
         str, RequestWithExclusionRules
     ] = {}  # Exclusion rules that apply to individual paths, by path.
     public: bool = False
+    # `ShareRequest.exclude_as_is` explains this switch.
     exclude_as_is: bool = False
     confirm: str | None = None
     all_new_files: bool = False
