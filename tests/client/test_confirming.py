@@ -198,6 +198,15 @@ def test_an_overwritten_file_gets_a_new_link_once_it_is_confirmed(owner, maps, s
     owner.do("share", path=path)
 
 
+@pytest.mark.parametrize("method", ["share", "publish"])
+def test_the_code_of_a_refusal_that_made_the_first_exclusion_is_accepted(owner, voices, method):
+    request = {"path": voices} if method == "share" else {"paths": [voices], "title": "Harbour"}
+    owner.do(method, **request)
+    overwrite_keeping_the_date(put(Path(voices), {"added": b"later"}) / "tape")
+    confirm(owner, method, exclude=["*.csv"], **request)
+    assert settle(owner) == {"tape", "notes", "added"}
+
+
 def test_a_file_whose_permissions_changed_is_not_asked_about(owner, maps):
     before = owner.do("share", path=maps)["link"]
     Path(maps, "sheet").chmod(0o600)

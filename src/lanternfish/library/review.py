@@ -189,7 +189,7 @@ def review_files_to_share(
     warning = f"{lineage.describe_newer_edition(newer)} " if newer and (publication or doubted) else ""
     warning += "" if copied.isdisjoint(selections) else f"{COPIED_HOME_REASON.capitalize()}. "
     comparer = _Comparer(library, draft, before.withdrawn_contents.union(*withdrawn.values()), warning)
-    comparisons, unconfirmed = {}, []
+    comparisons, unconfirmed, unwaived = {}, list[_NewFile](), list[_NewFile]()
     for root, selected in selections.items():
         request = draft.transfers[transfers[root]].request
         assert isinstance(request, ShareRequest | PublishCatalogueRequest)
@@ -205,11 +205,13 @@ def review_files_to_share(
         previous = library.file_hashes_of_link(document) if document and is_trusted else {}
         comparisons[root] = found = comparer.compare(transfers[root], root, selected.selection, previous)
         if found.digest != record.agreed:
-            unconfirmed += [
-                file
-                for file in found.new_files
-                if file.remark in _NEVER_WAIVED or (is_strict and not request.all_new_files)
+            unconfirmed += [file for file in found.new_files if file.remark in _NEVER_WAIVED]
+            unwaived += [
+                file for file in found.new_files if file.remark in _NEVER_WAIVED or not request.all_new_files
             ]
+    # A refusal may commit a first exclusion. Its code must still fit the stricter review of the repetition.
+    if is_strict or (unconfirmed and has_excluded):
+        unconfirmed = unwaived
     question = _question(warning, unconfirmed) if unconfirmed else None
     supersedes = newer.version if newer else before.outdating_version
     return SharingReview(selections, question, comparisons, withdrawn, has_excluded, supersedes, is_strict)
