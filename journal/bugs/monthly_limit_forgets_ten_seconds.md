@@ -9,11 +9,13 @@ commands at once in one home fetched 30 MB.
 
 **Fix.** It is also saved at the next check, within half a second, once the unsaved bytes exceed 1% of what is left of the limit.
 
-**Still open.** A crash can still lose that much, so very many crashes add up, and each running command can go half a second beyond the limit.
-Without a limit, a crash still loses up to ten seconds of the figure that is shown. Recording traffic before it is used has not
-been attempted. `test_very_many_crashes_do_not_add_up` is an expected failure.
+At first, each crash could still lose that much, so very many crashes added up. The total is now also saved once the unsaved bytes
+exceed 1% of what this process has already saved. Any number of crashes then lose at most 1% of the counted traffic between them.
+The meter looks twice a second, so a command can still go half a second beyond the limit, and a crash loses its last half second.
+Without a limit, a crash loses up to ten seconds of the figure that is shown.
 
-**Test.** `test_commands_that_are_killed_within_seconds_do_not_renew_the_limit` and
-`test_commands_that_run_at_once_soon_hear_of_each_other`.
+**Test.** `test_commands_that_are_killed_within_seconds_do_not_renew_the_limit`,
+`test_commands_that_run_at_once_soon_hear_of_each_other` and `test_very_many_crashes_do_not_add_up`.
 
-**Cost.** A node that is close to its limit writes to its home up to twice a second.
+**Cost.** A node that is close to its limit writes to its home up to twice a second. So does any node with a limit when it starts:
+at a steady rate, it makes about 300 more writes over its first 17 minutes.

@@ -171,10 +171,20 @@ def test_a_count_that_cannot_be_saved_is_not_tried_at_every_check(metered, monke
     assert warning.call_count == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="traffic is saved only after it has been used")
 def test_very_many_crashes_do_not_add_up(metered):
     for _ in range(3):
         _, udp, turn, _ = metered(1000)
         udp.received_bytes = 5 * DATAGRAM_BYTES
         turn(1)
     assert metered(1000)[0].bytes_used_this_month >= 15 * DATAGRAM_BYTES
+
+
+def test_a_node_that_has_run_for_a_while_saves_only_every_ten_seconds(metered, monkeypatch):
+    _, udp, turn, _ = metered(10**9)
+    udp.received_bytes = 10_000 * DATAGRAM_BYTES
+    turn(1)
+    monkeypatch.setattr(traffic_meter, "_add", add := Mock(wraps=traffic_meter._add))
+    for second in range(2, 32):
+        udp.received_bytes += 5 * DATAGRAM_BYTES
+        turn(second)
+    assert add.call_count == 3

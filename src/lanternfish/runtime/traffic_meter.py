@@ -24,7 +24,8 @@ QUOTA_CHECK_INTERVAL_S = 0.5
 # The traffic count is saved this often, so a crash loses at most this many seconds of it.
 TRAFFIC_COUNT_SAVE_INTERVAL_S = 10
 # It is saved sooner once the unsaved bytes are this fraction of what is left of the limit. Otherwise commands
-# that are killed, or that run at once, could each use all that is left.
+# that are killed, or that run at once, could each use all that is left. The same fraction of what this
+# process has already saved applies too, so that what many crashes lose stays a fraction of the total.
 MAX_UNSAVED_FRACTION = 0.01
 SAVED_TRAFFIC_KEY = "traffic"
 _MONTH_SIZE = 4
@@ -122,7 +123,8 @@ class TrafficMeter:
     def _has_much_unsaved(self) -> bool:
         if self.limit is None or self.spent or self._has_save_failed:
             return False
-        return self._uncounted() > MAX_UNSAVED_FRACTION * (self.limit - self.bytes_used_this_month)
+        left = self.limit - self.bytes_used_this_month
+        return self._uncounted() > MAX_UNSAVED_FRACTION * min(left, self._counted)
 
     def _save(self, now: float) -> None:
         def add_and_read() -> tuple[bool, int | None]:
