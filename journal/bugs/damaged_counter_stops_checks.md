@@ -9,7 +9,8 @@ many `[` in a log raised `RecursionError` in whatever read it.
 **Cause.** The counter was trusted whatever its length. Python refuses to print a number of over 4,300 digits, and the search
 for a log's last number passes over those of more than 18.
 
-**Fix.** One limit, `MAX_ORDER_DIGITS`, applies to both. A longer counter is replaced, as a lost one is. A line that is nested
+**Fix.** One limit, `MAX_ORDER_DIGITS`, applies to both. A counter that is as long or longer is replaced, as a lost one is. At first,
+18 nines were still accepted, although their successor has 19 digits. A line that is nested
 too deeply counts as damaged.
 
 **Test.** `test_a_damaged_counter_stops_no_check_and_hides_no_damage` and

@@ -125,7 +125,7 @@ def test_a_home_that_has_lost_its_counter_still_orders_its_logs(tmp_path, check_
     assert results_in(tmp_path)[str(path)]["state"] == "damaged"
 
 
-@pytest.mark.parametrize("digits", [19, 4300, 4301])
+@pytest.mark.parametrize("digits", [17, 18, 19, 4300, 4301])
 def test_a_damaged_counter_stops_no_check_and_hides_no_damage(tmp_path, check_in, digits):
     path, counter = put(tmp_path / "voices", VOICES), tmp_path / "home" / "fixity.order"
     check_in(2020, path)

@@ -2,13 +2,15 @@
 
 import os
 import shutil
+from unittest.mock import Mock
 
 import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
+from lanternfish.archive.repair import CollectionRepair
 from lanternfish.library.library import Library
 from lanternfish.runtime import Home, Refused
-from lanternfish.store import STAGING_FOLDER, FileSelectionRules
+from lanternfish.store import STAGING_FOLDER, FileSelectionRules, StoreError
 from tests.client.test_reconciling import VOICES, served, settle, voices  # noqa: F401
 from tests.library.rig import share
 from tests.store.rig import contents, edit, link, put, rot
@@ -247,3 +249,33 @@ def test_a_later_request_does_not_carry_out_one_that_was_refused(owner, voices, 
         reader.do("get", only=["more"], **later)
     assert contents(folder) == before
     assert not any(task.request.seed for task in reader.client.transfers.values())
+
+
+@pytest.mark.parametrize("was_repaired_before", [False, True])
+def test_what_a_stopped_repair_has_fetched_does_not_undo_a_later_removal(
+    reader, get, folder, monkeypatch, was_repaired_before
+):
+    reader.do("get", **get)
+    if was_repaired_before:
+        rot(folder / "tape")
+        reader.stream("inspect", path=str(folder))
+        [kept] = folder.parent.glob(".lanternfish/replaced/*/voices")
+        os.utime(kept, (10**9, 10**9))
+    rot(folder / "tape")
+    with monkeypatch.context() as patched:
+        patched.setattr(CollectionRepair, "swap_in_repaired_files", Mock(side_effect=StoreError("stopped")))
+        reader.stream("inspect", path=str(folder))
+    assert [*folder.parent.glob(".lanternfish/repair-*/voices/tape")]
+    (folder / "tape").unlink()
+    events = reader.stream("inspect", path=str(folder))
+    assert not (folder / "tape").exists()
+    assert [event["entry"] for event in events if event["event"] == "fixity"][-1]["changed"] == ["tape"]
+
+
+def test_an_acceptance_is_not_shown_as_a_pass_of_the_next_edition(owner, voices, reader, get, folder):
+    id = reader.do("get", **get)["id"]
+    edit(folder / "tape")
+    checked(reader, folder, accept=True)
+    assert reader.call("summary", id=id)["fixity"]["state"] == "intact"
+    id = reader.do("get", replace="voices", **later_edition(owner, voices, get))["id"]
+    assert reader.call("summary", id=id)["fixity"]["state"] == "unchecked"

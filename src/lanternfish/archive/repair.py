@@ -67,14 +67,15 @@ def files_possibly_edited_by_user(
     unedited = (
         {saved.manifest.files[file] for file in files_with_saved_size_and_mtime(saved)} if saved else ()
     )
-    # A missing file was not deleted on purpose if it has a draft: either its download is repairing it, or a
-    # repair was killed between two renames.
-    drafts = _record_of(collection) / "draft", join_manifest_path(_scratch_of(collection), manifest.name)
+    # A missing file was not deleted on purpose if its download is repairing it, and so has a draft of it.
+    draft = replace(collection, path=_record_of(collection) / "draft")
 
     def is_accident(index: int) -> bool:
         file, path = manifest.files[index], collection.path_of(index)
         if not (entry := LOCAL_DISK.stat(path)):
-            return any(LOCAL_DISK.stat(replace(collection, path=draft).path_of(index)) for draft in drafts)
+            return bool(LOCAL_DISK.stat(draft.path_of(index))) or _was_killed_between_renames(
+                collection, index
+            )
         if collection.downloaded:
             return not dates.looks_edited(index, entry)
         if file in unedited:
@@ -85,6 +86,26 @@ def files_possibly_edited_by_user(
         return is_unmodified_since_hashing(LOCAL_DISK, path, old)
 
     return [index for index in unsound if not is_accident(index)]
+
+
+def _was_killed_between_renames(collection: LocalCollection, file: int) -> bool:
+    """Whether a repair has fetched a file's replacement, and has since moved the file aside.
+
+    A replacement alone proves nothing, since a repair that was refused or stopped leaves one too.
+    """
+
+    def path_in(folder: Path) -> Path:
+        return replace(collection, path=join_manifest_path(folder, collection.manifest.name)).path_of(file)
+
+    replaced = _working_folder_of(collection.path) / REPLACED_FILES_FOLDER
+    if not (fetched := LOCAL_DISK.stat(path_in(_scratch_of(collection)))):
+        return False
+    with contextlib.suppress(OSError):
+        for aside in (path_in(replaced / label) for label in LOCAL_DISK.list_folder(replaced)):
+            folder = LOCAL_DISK.stat(aside) and LOCAL_DISK.stat(aside.parent)
+            if folder and folder.modified >= fetched.modified:
+                return True
+    return False
 
 
 def refresh_saved_mtimes(download: LocalCollection) -> None:

@@ -158,8 +158,8 @@ def next_entry_order(home: Home, logs: Iterable[Path]) -> int:
     """
     order = max(int(datetime.now(UTC).timestamp() * 1000), *(FixityLog(log).last_order() + 1 for log in logs))
     with contextlib.suppress(OSError, ValueError):
-        # A longer number is damage. It would also be passed over when the logs are searched.
-        if len(counter := (home.path / FIXITY_ORDER_NAME).read_bytes()) <= MAX_ORDER_DIGITS:
+        # A longer number is damage. Its successor might also be passed over when the logs are searched.
+        if len(counter := (home.path / FIXITY_ORDER_NAME).read_bytes()) < MAX_ORDER_DIGITS:
             order = max(order, int(counter) + 1)
     with contextlib.suppress(OSError, Refused):
         home.write_file_atomically(FIXITY_ORDER_NAME, str(order))
@@ -251,8 +251,8 @@ class FixityCheck:
         self._premise = self._acceptance_version(), shared and shared.uri, _link_of(saved)
         # Record which download was checked, so that the result is not shown for another edition at the same
         # path.
-        if self.holding.downloaded:
-            self._subject["download"] = staging_folder_name(self.holding.manifest.uri)
+        if download := self.holding if self.holding.downloaded else saved:
+            self._subject["download"] = staging_folder_name(download.manifest.uri)
         findings = check_fixity(self.holding)
         if shared and is_current and not self.holding.downloaded:
             self._uncovered = damaged_files_outside_baseline(self.holding, shared)
