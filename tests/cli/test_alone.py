@@ -14,7 +14,7 @@ from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Home, SavedState
 from lanternfish.runtime.network_file import load_network_file, remember_network
-from tests.store.rig import put
+from tests.store.rig import put, rot
 
 pytestmark = pytest.mark.slow
 
@@ -85,6 +85,18 @@ def test_a_seeding_download_outlives_its_saving_and_ends_well(reader, link):
     seeding.wait_for("saved")
     seeding.wait_for("sharing")
     assert seeding.terminate() == 0
+
+
+def test_a_seeding_download_that_is_stopped_during_a_repair_has_failed(reader, archivist, link):
+    seeding = reader.start("get", link, "--to", reader.folder, "--seed")
+    seeding.wait_for("saved")
+    seeding.wait_for("sharing")
+    archivist.close()
+    rot(reader.folder / "talks" / "tapes" / "first.wav")
+    archivist.start("get", link, "--to", archivist.folder / "again")
+    seeding.wait_for("repairing")
+    assert seeding.terminate() == 1
+    assert "tapes/first.wav" not in reader.has("talks")
 
 
 def test_ping(reader, link):

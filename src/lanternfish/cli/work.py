@@ -181,7 +181,7 @@ def run_on_in_process_node(
     from lanternfish.client.events import DownloadSaved, event_to_json
     from lanternfish.library.library import Library
 
-    done = False
+    done = is_unsaved = False
     errors: list[str] = []
     # Downloads that have reported being saved. That report comes one event-loop iteration before the task is
     # marked as having reached its goal.
@@ -193,8 +193,9 @@ def run_on_in_process_node(
         show(event_to_json(event), monotonic())
 
     def stop(now: float) -> None:
-        nonlocal done
+        nonlocal done, is_unsaved
         done = done or all(task.goal_reached or task in saved for task in tasks)
+        is_unsaved = is_unsaved or any(task.is_seeding_unsaved_files for task in tasks)
         errors.extend(filter(None, (task.refusal_reason for task in tasks)))
         client.stop(now)
         process.schedule_shutdown(now)
@@ -228,7 +229,7 @@ def run_on_in_process_node(
         process.run(client, on_signal=stop)
     if errors:
         raise Refused(errors[0])
-    return done
+    return done and not is_unsaved
 
 
 def _show_all(events: "Iterable[Event]", show: EventHandler) -> bool:

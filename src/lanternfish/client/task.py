@@ -102,6 +102,11 @@ class Task(ABC):
         return self.is_finished or self.success_event is not None
 
     @property
+    def is_seeding_unsaved_files(self) -> bool:
+        """Whether the task is a seeding download that is not saved, as when it is repairing its files."""
+        return False
+
+    @property
     @abstractmethod
     def needs_download_guards(self) -> bool:
         """Whether the task needs guards on the download side while it runs."""

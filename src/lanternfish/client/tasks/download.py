@@ -448,6 +448,10 @@ class DownloadTask(TransferTask):
         return not self.request.seed and self.success_event is not None
 
     @property
+    def is_seeding_unsaved_files(self) -> bool:
+        return bool(self.request.seed and self._download and not self._download.saved)
+
+    @property
     def needs_download_guards(self) -> bool:
         return not (self.success_event or self._is_choosing)
 
