@@ -11,6 +11,12 @@ with the new date. It had stopped serving the old link, and did not fetch the ne
 again within its free space. That choice deletes nothing and earns no allowance for deleting, so a publisher cannot speed up the
 turnover. A full mirror still waits for the next period, and its `mirrored` covers only what it has chosen.
 
-**Test.** `test_a_mirror_with_a_disk_limit_fetches_a_revised_collection_before_it_says_mirrored`.
+An independent tester of that fix showed that a mirror with room for only one edition still said `mirrored`, with 0 of 1. A mirror now
+withholds `mirrored` while it has chosen nothing, although a collection with too few seeders is within its limit. Its report says
+that it is waiting for a seeder or for room.
 
-**Cost.** One query for each new link, and `mirrored` comes at least a minute after a new edition.
+**Test.** `test_a_mirror_with_a_disk_limit_fetches_a_revised_collection_before_it_says_mirrored` and
+`test_a_mirror_with_room_for_one_edition_does_not_say_mirrored_with_nothing`.
+
+**Cost.** One query for each new link, and `mirrored` comes at least a minute after a new edition. With a daemon, `catalogue mirror`
+waits for as long as the mirror is empty in that way, which can be for several periods.

@@ -28,6 +28,24 @@ def test_a_daemon_keeps_a_catalogue_and_its_mirror_across_restarts(archivist, re
     assert reader.ask("catalogue", "update")["edition"] == published["edition"]
 
 
+def test_an_update_that_outlives_its_daemon_does_not_undo_an_unsubscription(archivist, reader):
+    (tape := archivist.folder / "tape").write_bytes(os.urandom(1000))
+    publisher, daemon = archivist.daemon(), reader.daemon()
+    link = archivist.ask("catalogue", "publish", tape, "--title", "Harbour")["link"]
+    reader.ask("catalogue", "subscribe", link)
+    archivist.ask("catalogue", "publish", tape, "--title", "Harbour again")
+    publisher.kill()
+    update = reader.start("catalogue", "update", "--patience", "1h")
+    update.wait_for("waiting")
+    daemon.kill()
+    assert reader.run("catalogue", "unsubscribe", link).returncode == 0
+    archivist.daemon()
+    reader.daemon()
+    reader.wait_for(lambda: update.process.poll() is not None)
+    assert update.process.returncode == 1
+    assert "Harbour" not in reader.run("catalogue", "list").stdout
+
+
 def test_a_repair_and_a_listing_are_the_daemons_work(archivist, reader):
     link = archivist.offer("talks", {"tape": os.urandom(200_000)})
     daemon = reader.daemon()

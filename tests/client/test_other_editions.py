@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 import sqlite3
+from functools import partial
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -376,9 +377,9 @@ def test_a_mirror_with_a_disk_limit_fetches_a_revised_collection_before_it_says_
     assert reader.call("summary", id=id)["state"] == "seeding"
 
 
-def with_a_real_period(*arguments):
+def with_a_real_period(*arguments, period=4 * 3600):
     curator = MirrorCurator(*arguments)
-    curator._period = 4 * 3600
+    curator._period = period
     return curator
 
 
@@ -395,14 +396,24 @@ def test_a_mirror_says_so_if_it_makes_do_with_an_earlier_edition(owner, reader, 
     assert any(event.get("stage") == "catalogue" for event in earlier)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="`update` and `subscribe` send the same request"
-)
 def test_an_update_that_is_sent_again_after_a_restart_does_not_undo_an_unsubscription(owner, reader, voices):
     link = owner.do("publish", paths=[voices], title="Voices")["link"]
     reader.stream("update_catalogues", links=[link])
     reader.call("unsubscribe", link=link)
     reader.start()
-    with contextlib.suppress(Refused):
-        reader.stream("update_catalogues", links=[link])  # As a waiting `catalogue update` does.
+    with pytest.raises(Refused, match="unsubscribed"):
+        reader.stream("update_catalogues", links=[link], only_followed=True)  # As `catalogue update` does.
     assert reader.call("catalogues") == []
+
+
+def test_a_mirror_with_room_for_one_edition_does_not_say_mirrored_with_nothing(owner, reader, monkeypatch):
+    monkeypatch.setattr(mirroring, "MirrorCurator", partial(with_a_real_period, period=600))
+    film = put(owner.folder / "film", {"reel": bytes(range(256)) * 4000})
+    link = owner.do("publish", paths=[str(film)], title="Films")["link"]
+    id = reader.do("mirror", link=link, to=str(reader.folder / "mirror"), disk=1_500_000)["id"]
+    put(film, {"added": b"later"})
+    owner.do("publish", paths=[str(film)], title="Films")
+    reader.sim.run(300)
+    assert "waiting for a seeder or for room" in reader.call("summary", id=id)["notice"]
+    reader.sim.run_until(lambda: sum(one["event"] == "mirrored" for one in reader.events) == 2, 1500, step=1)
+    assert [*reader.folder.glob("mirror/*/film/added")]

@@ -282,7 +282,7 @@ def update(common: CommonOptions, patience: float, limits: "Limits") -> None:
 
     if not (links := Database(common.home).read_snapshot().catalogues):
         raise Refused(NO_SUBSCRIPTIONS_MESSAGE)
-    fetch_newest_editions(common, [*map(CatalogueUri.parse, links)], patience, limits)
+    fetch_newest_editions(common, [*map(CatalogueUri.parse, links)], patience, limits, only_followed=True)
 
 
 @catalogue.command("list")
@@ -392,7 +392,12 @@ def mirror(
 
 
 def fetch_newest_editions(
-    common: CommonOptions, links: list["CatalogueUri"], patience: float | None, limits: "Limits"
+    common: CommonOptions,
+    links: list["CatalogueUri"],
+    patience: float | None,
+    limits: "Limits",
+    *,
+    only_followed: bool = False,
 ) -> None:
     from lanternfish.library.requests import UpdateCatalogues
 
@@ -406,10 +411,16 @@ def fetch_newest_editions(
         elif event["event"] == "waiting" and "link" not in event:
             print_event(event, now)
 
+    def run(only_followed: bool) -> bool:
+        request = UpdateCatalogues([*map(str, links)], patience, only_followed)
+        return run_one_shot_request(common, "catalogue", request, limits, show)
+
     try:
-        done = run_one_shot_request(
-            common, "catalogue", UpdateCatalogues([*map(str, links)], patience), limits, show
-        )
+        done = run(only_followed)
+    except Refused as refusal:
+        if "unknown field `only_followed`" not in str(refusal):
+            raise
+        done = run(only_followed=False)  # The daemon is of an earlier release.
     finally:
         for known in filter(None, map(_subscriptions(common).get, links)):
             _show_heading(common, known)

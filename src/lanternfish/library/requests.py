@@ -280,6 +280,7 @@ class UpdateCatalogues(Request, tag="update_catalogues", frozen=True):
 
     links: list[str]
     patience: Seconds | None = None
+    only_followed: bool = False  # Otherwise the request also subscribes.
 
 
 class CheckFixityNow(FixityCheckOptions, tag="inspect", frozen=True):

@@ -112,6 +112,20 @@ class MirrorCurator:
         }
         self._update_keeper()
 
+    @property
+    def is_empty_handed(self) -> bool:
+        """Whether it has chosen nothing that is listed, although a scarce collection is within its limit.
+
+        That collection has no seeder, or its room is taken by copies that may not be deleted yet.
+        """
+        if self._new_copies_that_fit() or not self._held.keys().isdisjoint(self._offered):
+            return False
+        return any(
+            size <= self._policy.disk and estimate.has_too_few_seeders(held=False)
+            for uri, size in self._offered.items()
+            if (estimate := self._policy.estimates.get(uri))
+        )
+
     def _update_room(self) -> None:
         self._policy.disk = max(0, self._disk - self._reserved - self._replaced)
 
@@ -263,6 +277,10 @@ class MirrorCurator:
         if unlisted:
             message += (
                 f" That includes the space used by {unlisted} more, which the catalogue no longer lists."
+            )
+        if self.is_empty_handed:
+            message += (
+                " The mirror is waiting for a seeder or for room, and will choose again in the next period."
             )
         if self._replaced:
             message += (

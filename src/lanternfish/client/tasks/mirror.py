@@ -204,6 +204,8 @@ class CatalogueMirror:
             return (self._edition() or [None])[0] != version
 
         def is_complete() -> bool:
+            if not self._wanted and self._curator and self._curator.is_empty_handed:
+                return False
             return len(self.saved) == len(self._wanted) and self.knows_what_it_wants
 
         def may_report() -> bool:

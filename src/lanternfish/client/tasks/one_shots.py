@@ -43,9 +43,8 @@ def coroutine_for_request(request: requests.OneShotRequest) -> OneShotCoroutineF
                 update_catalogues,  # Imported lazily, to keep listing files fast.
             )
 
-            return partial(
-                update_catalogues, [*map(normalise_catalogue_link, request.links)], request.patience
-            )
+            links = [*map(normalise_catalogue_link, request.links)]
+            return partial(update_catalogues, links, request.patience, only_followed=request.only_followed)
 
 
 async def list_files(uri: ShareUri, one_shot: OneShotTask) -> None:

@@ -61,10 +61,12 @@ class CatalogueSubscriber:
         disk: Disk = LOCAL_DISK,
         seed: bool = False,
         public: bool = False,
+        only_followed: bool = False,
     ) -> None:
         """Creates a subscriber that saves editions under `folder`.
 
         If `seed` is True, the subscriber also seeds the editions, starting with the one that it already has.
+        With `only_followed`, it never subscribes.
         """
         self.uri = uri
         # Its catalogue is cut down to what a mirror needs, since a whole one can take 100 MB.
@@ -86,7 +88,7 @@ class CatalogueSubscriber:
         self._first_pointer_at = math.inf
         self._has_asked_ring = False
         # An update must not bring back a catalogue from which the user has unsubscribed since it began.
-        self._was_followed = self.is_unsubscribed = False
+        self._was_followed, self.is_unsubscribed = only_followed, False
         self._storage_error: str | None = None
         self._requested: SignedEditionPointer | None = None
         self._seeded: SignedEditionPointer | None = None
@@ -285,7 +287,9 @@ class CatalogueSubscriber:
             await self._host.sleep(DISK_RETRY_INTERVAL_S)
 
 
-async def update_catalogues(links: Sequence[str], patience: float | None, one_shot: OneShotTask) -> None:
+async def update_catalogues(
+    links: Sequence[str], patience: float | None, one_shot: OneShotTask, *, only_followed: bool = False
+) -> None:
     """Downloads the newest edition of each catalogue, using a temporary folder inside the home folder."""
     host, user, library = one_shot.host, one_shot.client.user_node, one_shot.client.library
     scratch = (
@@ -294,7 +298,10 @@ async def update_catalogues(links: Sequence[str], patience: float | None, one_sh
     )
     subscriptions = SubscriptionTable(library.database)
     subscribers = [
-        CatalogueSubscriber(user, CatalogueUri.parse(link), subscriptions, scratch) for link in links
+        CatalogueSubscriber(
+            user, CatalogueUri.parse(link), subscriptions, scratch, only_followed=only_followed
+        )
+        for link in links
     ]
     deadline = host.now + (math.inf if patience is None else patience)
     explain_at = host.now + WAIT_REPORT_INTERVAL_S
