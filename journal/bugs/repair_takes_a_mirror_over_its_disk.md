@@ -11,10 +11,15 @@ At first, one such folder that it could not read kept it from serving anything. 
 and is not searched for interrupted updates either.
 
 **Still open.** It is over its limit from the repair until its next choice, and for as long as nobody else has the copies that it
-would give up. Making a repair wait for room has not been attempted.
+would give up.
 `test_a_repair_never_takes_a_mirror_over_its_disk` is an expected failure.
 
 **Test.** `test_a_file_that_a_repair_has_set_aside_counts_against_a_mirrors_disk`.
 
 **Cost.** Until somebody deletes the damaged files, the mirror holds fewer collections. It does not delete them itself, since it
 cannot prove that the damage was not an edit.
+
+**Failed attempts.** We made a repair wait for room, by refusing any draft that would take the folder over `--disk`. With a 1.02 MB
+file, a limit of 1.5 MB and the publisher online, the mirror stayed at 1.04 MB. But the file was still rotten after 300 s, and nothing would
+ever make room for its repair. Keeping a damaged copy is worse than exceeding the limit, so the change was not kept. A file of
+over half the limit cannot be both repaired and kept within it. Keeping only the damaged pieces has not been tried.

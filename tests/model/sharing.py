@@ -77,7 +77,7 @@ class Folder:
         return {path for path in visible if not matches(path, self.exclude)}
 
     def link_to_check(self) -> Link | None:
-        """Removing a share withdraws its links, so a check that has never seen them cannot compare with them."""
+        """Removing a share withdraws its links, so a first check cannot compare with them."""
         if self.unchecked_share and self.links.keys() == {PUBLICATION}:
             return self.links[PUBLICATION][-1]
         return self.latest if self.links else None
