@@ -232,3 +232,12 @@ def test_a_bag_says_that_it_is_partial_and_does_not_call_accepted_edits_damage(r
     reader.ask("verify", saved["path"], "--accept")
     refusal = reader.run("bag", saved["path"], "--to", "edited.bag").stderr
     assert "differs from its link" in refusal and "notes/index.txt" in refusal
+
+
+def test_a_repair_that_sigterm_stops_has_failed_and_was_not_interrupted(reader, archivist, link):
+    reader.ask("get", link, "--to", reader.folder)
+    archivist.close()
+    rot(reader.folder / "talks" / "serial")
+    verifying = reader.start("verify", reader.folder / "talks")
+    verifying.wait_for("waiting")
+    assert verifying.terminate() == 1

@@ -18,7 +18,7 @@ import click
 from lanternfish import system
 from lanternfish.cli.options import SECONDS_PARAM_TYPE, CommonOptions, common
 from lanternfish.cli.output import print_json, print_notice, print_result
-from lanternfish.cli.process import NodeProcess
+from lanternfish.cli.process import NodeProcess, error_for_early_stop
 from lanternfish.directory import RelayList, Side
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.host import no_op_callback
@@ -175,7 +175,7 @@ def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:
         process.run(user)
         buffers = check_udp_buffer_sizes(process.driver.udp)
     if process.signalled:
-        raise click.Abort
+        raise error_for_early_stop("Stopped before the network had been checked.")
     if not answered and not circuits:
         if probe.is_mtu_too_small:
             found = f"short packets get through, but those of {sizes.MTU:,} bytes do not"

@@ -20,6 +20,7 @@ from lanternfish.cli.output import (
     print_notice,
     print_result,
 )
+from lanternfish.cli.process import error_for_early_stop
 from lanternfish.cli.work import connect_to_running_daemon, run_on_in_process_node
 from lanternfish.daemon.remote import DaemonClient
 from lanternfish.host import Event
@@ -165,16 +166,18 @@ class _FixityCheckRunner:
         from lanternfish.library.library import Library
 
         inspection = FixityCheck(Library(self._common.home), path, self._options)
+        is_stopped = False
         try:
             self._print_entry(inspection.verify_and_log())
             one_shot = partial(repair, inspection)
-            if inspection.to_repair and not run_on_in_process_node(
+            is_stopped = bool(inspection.to_repair) and not run_on_in_process_node(
                 self._common, "verify", self._limits, self._show, one_shot=one_shot
-            ):
-                raise click.Abort
-            entry = inspection.log_unrepaired_files()
+            )
+            entry = None if is_stopped else inspection.log_unrepaired_files()
         except FIXITY_CHECK_EXCEPTIONS as error:
             entry = inspection.log_failure(error)
+        if is_stopped:
+            raise error_for_early_stop("Stopped before the files were repaired. Verify again.")
         if entry:
             self._print_entry(entry)
 
