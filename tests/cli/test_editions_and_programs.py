@@ -15,6 +15,7 @@ from unittest.mock import Mock
 import pytest
 
 from lanternfish.api import Lanternfish, Refused
+from lanternfish.client.client import Limits
 from lanternfish.library import links
 from lanternfish.manifest import PIECE_SIZE, ShareUri
 from tests.store.rig import contents, put, rot
@@ -177,6 +178,32 @@ def test_a_program_is_told_where_an_update_has_put_an_edited_file(archivist, rea
         put(node.get(first, reader.folder), {"index": b"corrected"})
         with pytest.warns(UserWarning, match="replaced"):
             node.get(second, reader.folder, replace="maps")
+
+
+def test_an_interrupted_update_says_where_it_has_put_an_edited_file(archivist, reader, network_file):
+    def interrupt_once_saved(progress):
+        if progress.verified_bytes == progress.total_bytes:
+            reader.wait_for(lambda: all(task.goal_reached for task in [*node._client.transfers.values()]))
+            raise InterruptedError
+
+    first, second = (archivist.offer(f"{n}/maps", {"edition": n.encode(), "index": b"same"}) for n in "12")
+    with Lanternfish(reader.home, network_file) as node:
+        put(node.get(first, reader.folder), {"index": b"corrected"})
+        with pytest.warns(UserWarning, match="replaced"), pytest.raises(InterruptedError):
+            node.get(second, reader.folder, replace="maps", progress=interrupt_once_saved)
+
+
+@pytest.mark.parametrize(("method", "size"), [("get", 2 * PIECE_SIZE), ("open", PIECE_SIZE)])
+def test_a_piece_that_takes_longer_than_the_patience_is_no_timeout(
+    archivist, reader, network_file, method, size
+):
+    link = archivist.offer("tapes", {"tape": (content := Random(method).randbytes(size))})
+    with Lanternfish(reader.home, network_file, patience=20, limits=Limits(download=10_000)) as node:
+        if method == "get":
+            assert (node.get(link, reader.folder) / "tape").read_bytes() == content
+        else:
+            with node.open(link, "tape") as file:
+                assert file.read() == content
 
 
 def test_reading_files_for_longer_than_the_patience_is_no_timeout(archivist, network_file, monkeypatch):

@@ -166,14 +166,17 @@ class Lanternfish:
         with self._as_caller_of(request) as callers:
             callers.task = task = self._bridge.run(self._client.add_transfer(request))
             last_reported = None
-            while isinstance(found := self._bridge.run(self._next_event(task, last_reported)), Progress):
-                last_reported = found
-                if progress:
-                    progress(found)
-            if seeder_visibility_of(request):
-                callers.seeded_task = task
-            if notice := self._bridge.run(_notice_of(task)):
-                warnings.warn(notice, stacklevel=3)
+            try:
+                while isinstance(found := self._bridge.run(self._next_event(task, last_reported)), Progress):
+                    last_reported = found
+                    if progress:
+                        progress(found)
+                if seeder_visibility_of(request):
+                    callers.seeded_task = task
+            finally:  # Files may have been set aside although the call is interrupted.
+                with contextlib.suppress(Refused):  # The node may have been closed.
+                    if notice := self._bridge.run(_notice_of(task)):
+                        warnings.warn(notice, stacklevel=3)
             return found
 
     @contextlib.contextmanager
@@ -210,9 +213,12 @@ class Lanternfish:
         client = self._client
         idle_s, step_s = 0.0, min(LOCAL_WORK_CHECK_INTERVAL_S, self._timeout_s / 4)
         while True:
+            received = task.received_chunks
             if found := await client.news.wait_until(news, step_s):
                 return found
-            if not task.is_working_locally and (idle_s := idle_s + step_s) >= self._timeout_s:
+            if task.received_chunks > received:  # On a slow line, a whole piece can take minutes.
+                idle_s = 0.0
+            elif not task.is_working_locally and (idle_s := idle_s + step_s) >= self._timeout_s:
                 break
         waits = (
             event.cause

@@ -1,6 +1,7 @@
 """One file of a collection, read from the network as if it were on disk."""
 
 import io
+from functools import partial
 from typing import TYPE_CHECKING
 
 from lanternfish.client.client import Client
@@ -37,7 +38,8 @@ class RemoteFile(io.RawIOBase):
         self._read_ahead = 0
         self._viewer = bridge.run(begin())
         try:
-            self._manifest = bridge.run(self._viewer.fetch_manifest(timeout_s))
+            attempt = partial(self._viewer.fetch_manifest, timeout_s)
+            self._manifest = bridge.run(self._viewer.while_data_arrives(attempt))
             self._file = _find(self._manifest, path)
         except BaseException:
             self.close()
@@ -90,7 +92,8 @@ class RemoteFile(io.RawIOBase):
         first = at // PIECE_SIZE
         count = min(MAX_READ_AHEAD_PIECES, max((stop - 1) // PIECE_SIZE - first, self._read_ahead)) + 1
         pieces = self._manifest.pieces_of_file(self._file)[first : first + count]
-        parcel = self._bridge.run(self._viewer.fetch_piece(pieces, self._timeout_s))
+        attempt = partial(self._viewer.fetch_piece, pieces, self._timeout_s)
+        parcel = self._bridge.run(self._viewer.while_data_arrives(attempt))
         for span, content in self._manifest.unpack_parcel(pieces[0], parcel):
             if span.file == self._file:
                 self._content, self._content_at = content, span.offset

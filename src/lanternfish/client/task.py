@@ -70,6 +70,11 @@ class Task(ABC):
         return bool(self._coroutine and self._coroutine.awaits_blocking_job)
 
     @property
+    def received_chunks(self) -> int:
+        """The number of chunks that the task's current download has received."""
+        return 0
+
+    @property
     def error(self) -> str | None:
         """The reason that the task is not doing its work, or None if nothing is wrong."""
         return self.failure

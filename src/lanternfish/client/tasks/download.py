@@ -502,6 +502,10 @@ class DownloadTask(TransferTask):
     def is_working_locally(self) -> bool:
         return super().is_working_locally or bool(self._download and self._download.is_using_disk)
 
+    @property
+    def received_chunks(self) -> int:
+        return fetch.table.received_chunks if self._download and (fetch := self._download.fetch) else 0
+
     def may_write_to_collection(self, link: str) -> bool:
         return link == self.request.link
 

@@ -4,6 +4,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from pathlib import Path
 from statistics import median_high
+from typing import TypeVar
 
 from lanternfish.client.client import Client
 from lanternfish.client.events import FileListReceived
@@ -28,6 +29,7 @@ from lanternfish.swarm.wait import WaitReason
 DESCRIPTOR_COUNT_PATIENCE_S = 10.0
 
 OneShotCoroutineFunction = Callable[[OneShotTask], Awaitable[object]]
+ResultT = TypeVar("ResultT")
 
 
 def coroutine_for_request(request: requests.OneShotRequest) -> OneShotCoroutineFunction:
@@ -157,6 +159,16 @@ class OnDemandPieceFetcher:
     def wait_reason(self) -> WaitReason | None:
         """The reason that no data is arriving, or None if nothing is known to be wrong."""
         return self._pieces.wait_reason(self._client.host.now) if self._pieces else None
+
+    async def while_data_arrives(self, attempt: Callable[[], Awaitable[ResultT]]) -> ResultT:
+        """Repeats an attempt that has timed out, unless nothing at all arrived during it."""
+        while True:
+            received = self._pieces.received_chunks if self._pieces else 0
+            try:
+                return await attempt()
+            except TimeoutError:
+                if not self._pieces or self._pieces.received_chunks == received:
+                    raise
 
     async def fetch_manifest(self, patience: float) -> Manifest:
         """Waits for the collection's manifest.

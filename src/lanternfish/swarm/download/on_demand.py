@@ -53,6 +53,10 @@ class OnDemandFetcher:
         if manifest is None:
             self._fetch.want_manifest()
 
+    @property
+    def received_chunks(self) -> int:
+        return self._fetch.table.received_chunks
+
     def want_pieces(self, pieces: Sequence[int], now: float) -> None:
         """Fetches the given pieces next, in order.
 
