@@ -12,5 +12,7 @@ A plain `verify` put it back, although only `--repair` may undo a removal.
 was written.
 
 **Test.** `test_what_a_stopped_repair_has_fetched_does_not_undo_a_later_removal`.
+`test_a_file_that_an_interrupted_repair_had_moved_aside_is_not_taken_for_a_removal` imitated the kill by deleting the file, which is
+this very case. It now interrupts a real swap between its renames.
 
 **Cost.** Somebody who empties `replaced` after such a kill must use `--repair` to get the file back.

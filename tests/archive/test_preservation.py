@@ -143,11 +143,22 @@ def test_a_change_to_ones_own_file_is_rot_only_if_its_date_is_known_to_be_the_sa
     assert files_possibly_edited_by_user(holding, [0, 3], archive.home / "hashes") == [0, 3]
 
 
-def test_a_file_that_an_interrupted_repair_had_moved_aside_is_not_taken_for_a_removal(archive):
-    path = archive.own_copy()
+def test_a_file_that_an_interrupted_repair_had_moved_aside_is_not_taken_for_a_removal(archive, monkeypatch):
+    def rename_unless_into_place(source, target):
+        if target == path / "z":
+            raise KeyboardInterrupt
+        rename(source, target)
+
+    path, rename = archive.own_copy(), LOCAL_DISK.rename
     holding = archive.expected(path)
-    archive.fetch(CollectionRepair(holding, [3], archive.home / "hashes").open_scratch_destination(), [3])
-    (path / "z").unlink()
+    rot(path / "z")
+    repair = CollectionRepair(holding, [3], archive.home / "hashes")
+    archive.fetch(repair.open_scratch_destination(), [3])
+    with monkeypatch.context() as patched, pytest.raises(KeyboardInterrupt):
+        patched.setattr(type(LOCAL_DISK), "exchange", lambda *_: False)
+        patched.setattr(type(LOCAL_DISK), "rename", staticmethod(rename_unless_into_place))
+        repair.swap_in_repaired_files("interrupted")
+    assert not (path / "z").exists()
     assert files_possibly_edited_by_user(holding, [3], archive.home / "hashes") == []
 
 
