@@ -15,6 +15,37 @@ from lanternfish.wire import sizes
 QUOTA = 10**9
 
 
+def start_relay(folder, request, quota):
+    udp = UdpSockets(("127.0.0.1", 0))
+    driver = EventLoopDriver(udp, Home(folder).open_saved_state("relay"))
+    request.addfinalizer(driver.close)
+    key, now = PrivateKey(bytes(range(32))), driver.now()
+    driver.host.unix_offset = calendar.timegm((2030, 12, 15, 0, 0, 0)) - now
+    node = RelayNode(driver.host, NETWORK, key, ("127.0.0.1", 7000), 40 * MBIT, None, now)
+    return driver, node, ManagedRelay(driver, Home(folder), node, quota)
+
+
+def test_a_relay_that_is_restarted_while_it_rests_is_silent_from_the_start(tmp_path, request):
+    driver, _, relay = start_relay(tmp_path, request, QUOTA)
+    driver.udp.received_bytes += QUOTA
+    relay.close()
+    driver, _, _ = start_relay(tmp_path, request, QUOTA)
+    driver.udp.send([(bytes(sizes.CELL_SIZE), ("127.0.0.1", 9))], driver.host.drops)
+    assert not driver.udp.sent_bytes
+
+
+def test_a_busy_relay_with_a_small_quota_leaves_room_for_what_is_on_its_way(tmp_path, request, monkeypatch):
+    driver, node, relay = start_relay(tmp_path, request, quota := 30 * 10**6)
+    monkeypatch.setattr(type(node.circuit_table), "circuit_count", 1)
+    now = driver.now()
+    while not driver.udp.is_muted:
+        driver.udp.sent_bytes += int(node.upload / 10)
+        driver.udp.received_bytes += int(node.upload / 10)
+        driver.host.timers.fire_due_timers(now := now + 0.1)
+    driver.udp.received_bytes += int(node.upload)  # Its neighbours take a second to notice.
+    assert relay.status(now)["month"]["used_bytes"] <= quota
+
+
 def test_a_resting_relay_sends_nothing_until_the_next_month(tmp_path, request):
     udp = UdpSockets(("127.0.0.1", 0))
     driver = EventLoopDriver(udp, Home(tmp_path).open_saved_state("relay"))

@@ -38,6 +38,7 @@ class ManagedRelay:
         self._meter = TrafficMeter(driver, home, "relay", _threshold(quota, node.upload), self._follow_quota)
         if self._meter.spent:
             self._follow_quota(driver.now())
+            self._udp.is_muted = True  # There are no circuits to drain.
 
     def status(self, now: float) -> dict[str, Any]:
         month = {
@@ -99,7 +100,9 @@ class ManagedRelay:
 
     def _mute_once_drained(self, now: float) -> None:
         """Takes a resting relay off the network, so that no kind of request can make it send anything."""
-        if self._node.circuit_table.circuit_count and self._meter.bytes_used_this_month < (self._quota or 0):
+        # Draining may use half of the reserve. The rest is for what the neighbours go on sending.
+        drain_limit = ((self._meter.limit or 0) + (self._quota or 0)) / 2
+        if self._node.circuit_table.circuit_count and self._meter.bytes_used_this_month < drain_limit:
             self._mute_timer.set(now + LEAVING_CHECK_INTERVAL_S)
         else:
             self._udp.is_muted = True
