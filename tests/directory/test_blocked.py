@@ -153,3 +153,17 @@ def test_a_newcomer_is_not_told_that_udp_is_blocked_before_anybody_could_have_an
     world = World(1, ROUGH)
     reader = world.downloader(TALK).machine
     assert "UDP" not in reader.node.directory_client.wait_reason
+
+
+@pytest.mark.parametrize("is_blocked", [False, True])
+def test_a_seeder_tells_a_block_of_udp_from_a_short_silence_of_its_guards(is_blocked):
+    world = World(1, ROUGH)
+    seeder = world.seeder(TALK).machine
+    world.settle()
+    for machine in [seeder] if is_blocked else world.relays:
+        machine.cut()
+    world.sim.run(15)
+    for relay in world.relays:
+        relay.heal()
+    world.sim.run(5 if is_blocked else 30)
+    assert any("blocks UDP" in wait["cause"] for wait in seeder.reported("waiting")) == is_blocked

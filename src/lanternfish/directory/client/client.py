@@ -64,7 +64,10 @@ UDP_BLOCKED_ADVICE = (
     "this network probably blocks UDP, which Lanternfish needs, or this machine is offline. Waiting will not"
     " lift a block, so try another network; `lanternfish doctor` also checks the network file and connection"
 )
-NO_RELAY_ANSWERS_MESSAGE = f"no circuit can be built, as no relay answers: {UDP_BLOCKED_ADVICE}"
+NO_RELAY_ANSWERS_MESSAGE = (
+    "no circuit can be built, as no relay answers: unless the few that this machine contacts are all down, "
+    + UDP_BLOCKED_ADVICE
+)
 
 # A node's network address, and the public key with which to open a link to it.
 AddressAndKey = tuple[Address, bytes]

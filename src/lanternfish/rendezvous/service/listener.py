@@ -7,7 +7,6 @@ from functools import partial
 from lanternfish.crypto import KEY_SIZE, derive_key
 from lanternfish.directory import Relay, Side
 from lanternfish.directory.client import DirectoryClient
-from lanternfish.directory.client.client import NO_RELAY_ANSWERS_MESSAGE
 from lanternfish.host import Host, evict_oldest_entries
 from lanternfish.manifest import ShareUri
 from lanternfish.onion import CircuitManager
@@ -39,10 +38,6 @@ MAX_PENDING_JOINS = 1024
 STALLED_LANE_AFTER_S, STALLED_LANE_PENALTY_CIRCUITS = 1.4, 1000
 
 AdmitCallback = Callable[[bytes, float], bytes | None]
-
-# When the introduction circuits are down and no relay has answered for this long, the user is told that no
-# relay answers. The threshold is shorter than usual, because the failed circuits already suggest an outage.
-OFFLINE_SILENCE_THRESHOLD_S = 3.0
 
 
 def _secret_for(secret: bytes, public: bool) -> bytes:
@@ -269,8 +264,6 @@ class OfferedCollection:
             circuits = self._listener._circuits
             if circuits.seed_guards and circuits.paths.are_all_guards_refused:
                 return circuits.seed_guards.seeding_wait_reason
-            if directory_client.unanswered_for_s >= OFFLINE_SILENCE_THRESHOLD_S:
-                return NO_RELAY_ANSWERS_MESSAGE
             return f"no circuit can be built through the {len(directory_client.current.relays)} listed relays"
         return None if self._published.is_stored else "too few relays have stored the announcement"
 

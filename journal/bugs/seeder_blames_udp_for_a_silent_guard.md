@@ -1,0 +1,18 @@
+# A seeder blamed its network for one silent guard
+
+**Found by.** The independent check of the promises.
+
+**How it showed.** In the storm of seed 41003, a seeder whose line was fine said that UDP was probably blocked, 14 s after an
+outage of all the relays had ended.
+
+**Cause.** The record shows that it was sending to only one guard by then, and that this guard had been paused for eight seconds. A seeder
+gave the advice after three seconds of silence, whereas everybody else waits for ten. The message also left out that cause.
+
+**Fix.** A seeder follows the same rule as a reader. The message now says "unless the few that this machine contacts are all
+down", because a user asks the directories only after its guards have been silent for longer, and cannot tell until then.
+
+**Test.** `test_a_seeder_tells_a_block_of_udp_from_a_short_silence_of_its_guards` in `tests/directory/test_blocked.py`.
+
+**Cost.** A seeder whose line is cut is told so after 18 s instead of 13 s, on six seeds in the simulator.
+
+**Failed attempts.** None.
