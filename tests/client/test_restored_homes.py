@@ -288,7 +288,9 @@ def still_open(case):
     "case",
     [
         "backup without a key",
+        "key file missing",
         "no hard links",
+        "key cannot be made",
         "used elsewhere",
         still_open("used as a copy elsewhere"),
         still_open("unattended"),
@@ -298,11 +300,15 @@ def test_no_restored_home_serves_what_it_had_excluded(owner, voices, monkeypatch
     if case == "no hard links":  # As on exFAT.
         monkeypatch.setattr(os, "link", Mock(side_effect=PermissionError(errno.EPERM, "not permitted")))
         without_a_key(owner.home)
+    if case == "key cannot be made":
+        monkeypatch.setattr(system, "rename_exclusively", Mock(side_effect=PermissionError))
     owner.do("share", path=voices)
     owner.kill()
     backup, home = back_up(owner), owner.home
     if case == "backup without a key":
         without_a_key(backup)
+    for path in backup.glob("exclusions.*") if case == "key file missing" else ():
+        path.unlink()
     if case == "used elsewhere":
         home = owner.home.rename(put(owner.folder / "laptop", {"other": b""}) / "home")
         owner.home.mkdir()

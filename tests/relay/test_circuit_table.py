@@ -524,6 +524,19 @@ def test_a_household_that_takes_its_sources_last_circuit_leaves_room_for_a_busy_
     assert isinstance(source.open(2), Hoarded)
 
 
+def test_so_does_one_that_took_it_long_after_the_neighbours_burst():
+    source = SharedSource()
+    source.hoard(1, admission.PER_USER_CIRCUIT_LIMITS.hops - 1)
+    source.now += 3600  # Its handshakes are forgotten, so the neighbour has made more of them.
+    for _ in range(32):
+        source.now -= 1  # They all come in one instant.
+        source.table.remove(source.open(2))
+    source.now += 60
+    assert isinstance(source.open(1), Hoarded)
+    source.now += 60
+    assert isinstance(source.open(2), Hoarded)
+
+
 def test_several_households_that_hoard_circuits_leave_room_and_a_whole_source_counts_at_most_twice():
     source = SharedSource()
     held = [source.hoard(household) for household in range(1, 16)]
