@@ -9,7 +9,7 @@ write the code, to check [the list of promises](../docs/promise-list.md) without
 
 Every run up to the last commit in the table is here, and a seed was run again only after its bug was fixed. The **first** form of the storm had
 only crashes, pauses, cuts, power cuts, old and empty homes and full disks, on 16 relays. The **full** form added hostile
-nodes, wrong clocks and rival commands, and the **harsher** one is in the repository now. "Minutes" is how long the faults lasted, and "saved" counts downloads. Each run had four cores of a
+nodes, wrong clocks and rival commands, and the **harsher** one is in the repository now. "Minutes" is how long the faults lasted, and "saved" counts downloads. Unless its row says otherwise, each run had four cores of a
 machine with 32, and "load" is that machine's load average over the run's last five minutes. The machine was busy with
 other work, so no time here is a measurement.
 
@@ -60,6 +60,17 @@ other work, so no time here is a measurement.
 | e99c03ef | 40006 | harsher | 5 | 33 | 252 | 124 | broke `strangers_delay_nobody`, by adding 79 ms |
 | e99c03ef | 40007 | harsher | 5 | 33 | 264 | 123 | broke `strangers_delay_nobody`, by adding 75 ms |
 | 93a26caf | 40012 | harsher, on twelve cores | 5 | 10 | 305 | 168 | held, adding 35 ms |
+| 373fba53 | 40013 | harsher, on ten cores | | | | | held. Its other figures were not kept |
+| 373fba53 | 40014 | harsher, on ten cores | | | | | held. Its other figures were not kept |
+| 373fba53 | 40015 | harsher, on ten cores | | | | | held. Its other figures were not kept |
+| 373fba53 | 40016 | harsher, on ten cores | 5 | 21 | 296 | 143 | held, adding 32 ms (53 ms at the 99th percentile). It shared its cores with 41003 for eight minutes |
+| 373fba53 | 41003 | first, on ten cores | 5 | 23 | 205 | 103 | held. `no_machine_between_both_ends` was not tried |
+| fa1122ad | 40017 | harsher, on ten cores | 5 | 21 | 274 | 140 | held, adding 28 ms (47 ms at the 99th percentile) |
+| fa1122ad | 40018 | harsher, on ten cores | 5 | 25 | 305 | 151 | held, adding 36 ms (64 ms at the 99th percentile) |
+| fa1122ad | 40019 | harsher, on ten cores | 5 | 27 | 292 | 154 | held, adding 30 ms (45 ms at the 99th percentile) |
+| 22946571 | 40020 | harsher, on ten cores | 5 | 28 | 296 | 181 | held, adding 33 ms (45 ms at the 99th percentile) |
+| c5633a64 | 40021 | harsher, on ten cores | 5 | 41 | 309 | 166 | held, adding 36 ms (72 ms at the 99th percentile) |
+| 16b3b791 | 40022 | harsher, on ten cores | 5 | 33 | 314 | 153 | held, adding 33 ms (56 ms at the 99th percentile) |
 
 At e2e0ed49 the first form showed three known bugs: `killed_update_hides_saved_copy`, `full_disk_makes_progress_fall`
 and `relay_changes_side_during_download`. It also showed a new one, in which `get` beside a daemon exited when the
@@ -75,6 +86,44 @@ The later runs found two bugs in the fixes:
 
 Seed 39004 showed [an old home reviving a replaced download](bugs/old_home_revives_a_replaced_download.md). The check was
 left as it was, and the daemon was fixed.
+
+## Other checks, from 373fba53 to 16b3b791
+
+The tester who ran seeds 40016 to 40022 and 41003 wrote none of the code. They also judged each record with 34 checks of their own, 22 of which
+were shown to catch a forgery, and tried other promises directly on real processes. Those scripts are not in the repository.
+
+| run | commit | result |
+|---|---|---|
+| the 104 scenes of known bugs that use real processes | fa1122ad | all held |
+| `everyday`, seed 40116 | bf5d55bd | **broke** `work_gets_done`: a stale mirror never said `mirrored` once nobody seeded the newest edition. 4a7494ef had caused that, and 2b3fb03c fixed it |
+| `everyday`, seed 40116 | c5633a64 | held |
+| `updating`, seed 40117 | c5633a64 | held |
+| `siege_on_sockets` | 16b3b791 | held, with 159 MiB |
+| direct checks of the commands, three runs | 373fba53 | **broke** P16, and P23, because the earlier release ran in an upgraded home (fixed in 71a85ced). Seven more failures were mistakes in the checks, or checks that were too strict: P24, P36, `catalogue`, P53 twice, P67 and `ping` |
+| the same again | c5633a64 | 132 checks held. The check of upgrades **timed out**, because it had forged a later home wrongly, twice. With the right stamp it held at 16b3b791 |
+| direct checks of IPv6, the wire and the directories | 373fba53 | held. IPv6 also held without the C module, at bf5d55bd |
+| direct checks of a relay's quota, two runs | 373fba53 | both **broke** P77 ([the bug](bugs/small_quota_is_exceeded.md)) |
+
+They found these bugs, which the storm's own checks had passed: P16 (exit statuses after Ctrl-C), P18 (a
+[newcomer](bugs/newcomer_is_told_udp_is_blocked.md) and a [seeder](bugs/seeder_blames_udp_for_a_silent_guard.md) who were told that UDP is blocked, and a
+paused directory that blamed its clock), P24 ([the month's count](bugs/monthly_limit_forgets_ten_seconds.md)), P67 ([a restored
+home's permissions](bugs/restored_home_stays_readable.md)) and P94 ([fixed circuits](bugs/fixed_circuits_are_exceeded.md)). Three observations remain:
+
+- **P69 does not hold as it is worded.** In every storm, a hidden seeder's last hop was often its own guard or middle. The downloader chooses
+  that hop. At e2e0ed49 the protocol's "Paths" said that a user must not *choose* two related hops, and that a seeder must not
+  behave differently when the last hop is one of its own. The threat model gave the reason: a downloader could otherwise find a
+  seeder's guard by naming each relay in turn. So the system does what those documents promised, and the list's summary of them claims more.
+  Keeping it to the letter would break the protocol and expose guards. Among the hops that a user chose, no relay was repeated.
+- **One update in 41003 received about 22 MB of cells for the 11 MB that it lacked.** It reused its unchanged files, and its progress never fell.
+  Its circuits had round trips of 1.3 to 2.1 s and lost up to a third of their cells, two of its guards failed, and its seeder was short
+  of processor time. A download moves requests from a slow circuit to another, and chunks that were already on their way then
+  arrive twice. That probably explains it, but the record cannot show it. Nine downloads of 11 MB in the simulator, on links of 200 to
+  300 ms and with restarting relays or a stuttering seeder in six of them, received only 12.8 to 13.9 MB.
+- **The 99th percentile of the siege's delay was above 50 ms on four of seven seeds.** The storm judges only the median. Its ten echoes a second
+  rank as busy and not as quiet, there are at most about 270 samples, and the machine was loaded, so this neither shows nor rules out a breach of P5.
+
+These runs did not check P5's large crowds, P15's 10 GB, P33, P72 to P75, P78's change of address, P81, P85, P88 on Windows or
+macOS, P90 or P91.
 
 ## The delay in the siege
 
