@@ -527,7 +527,9 @@ def test_a_household_that_takes_its_sources_last_circuit_leaves_room_for_a_busy_
 def test_so_does_one_that_took_it_long_after_the_neighbours_burst():
     source = SharedSource()
     source.hoard(1, admission.PER_USER_CIRCUIT_LIMITS.hops - 1)
-    source.now += 3600  # Its handshakes are forgotten, so the neighbour has made more of them.
+    for _ in range(60):  # Its handshakes are forgotten, so the neighbour will have made more of them.
+        source.now += 60
+        source.table.forget_idle_sources(source.now)
     for _ in range(32):
         source.now -= 1  # They all come in one instant.
         source.table.remove(source.open(2))
