@@ -33,3 +33,9 @@ home beside it. A removal now names what was seeded, and the home's folder.
 The second version deleted the entry of a transfer that was added again. A second removal then listed only the new id, which the
 backup did not have, as an independent tester showed. It also missed a publication whose paths had changed since the backup.
 `test_the_last_removal_of_a_publication_outlasts_a_restore` covers both.
+
+The same tester then found that a new record, as after a move to another folder, had no removals and yet vouched for every backup. The
+home now keeps an encrypted copy of them. A backup that was restored under another name also took them for another home's, so
+a home that seeds now lists the names that it has had. The tests are `test_a_new_record_takes_over_the_removals` and
+`test_a_restore_under_another_name_keeps_a_removal`. A restored home still cannot tell a trial copy's removal from that of its own
+successor. It applies both, and says so.

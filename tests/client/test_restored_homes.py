@@ -619,3 +619,33 @@ def test_an_unattended_publisher_in_a_copy_asks(owner, voices):
     copy = shutil.copytree(back_up(owner), owner.folder / "server" / "home")
     with pytest.raises(Refused, match=r"restored.*names\.csv"):
         Library(Home(copy)).add_transfers(PublishCatalogueRequest(paths=[voices]))
+
+
+@pytest.mark.parametrize("event", ["moved", "deleted"])
+def test_a_new_record_takes_over_the_removals(owner, voices, event):
+    id = owner.do("publish", paths=[voices], title="Harbour")["id"]
+    backup, home = back_up(owner), owner.home
+    owner.call("remove", id=id)
+    owner.kill()
+    if event == "moved":
+        home = home.rename(put(owner.folder / "larger", {"other": b""}) / "home")
+    else:
+        next(owner.folder.glob(".lanternfish-*")).unlink()
+    Library(Home(home), for_daemon=True)
+    shutil.rmtree(home)
+    assert not Library(Home(shutil.copytree(backup, home)), for_daemon=True).database.choices.transfers
+
+
+@pytest.mark.parametrize("has_shared", [False, True])
+def test_a_restore_under_another_name_keeps_a_removal(world, owner, voices, maps, has_shared):
+    partner = SimulatedDaemon(world, owner.folder.parent / "partner")
+    link = partner.do("publish", paths=[voices], title="All")["link"]
+    id = owner.do("mirror", link=link, to=str(owner.folder / "room"))["id"]
+    if has_shared:
+        owner.do("share", path=maps)
+    restored = Home(back_up(owner))
+    owner.call("remove", id=id)
+    owner.kill()
+    if has_shared:  # A command comes first, after which the home no longer looks like a copy.
+        offer(Path(maps), restored.path)
+    assert id not in Library(restored, for_daemon=True).database.choices.transfers

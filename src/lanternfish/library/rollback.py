@@ -65,12 +65,17 @@ IDENTITY_FILE = "exclusions.identity"
 # Only the daemon can pause its transfers, so a command that finds the home to be a copy leaves it this file.
 COPY_MARKER_FILE = "copied"
 FOLDER_FILE = "exclusions.folder"  # Names the folder in which the home last kept the file.
+# Lists the names that the home's own folder has had, by which a restore under a new name knows its removals.
+NAMES_FILE = "exclusions.names"
+# A record with only the removals, which the database does not have. A new record takes them over from it.
+REMOVALS_FILE = "exclusions.removals"
 # Exists once a process was not allowed to write the file, which then vouches for no later backup.
 UNKEPT_MARKER_FILE = "exclusions.unkept"
 RECORD_NAME = re.compile(r"\.lanternfish(-[0-9a-f]{16}){1,2}")  # Also matches a draft that a crash has left.
 NONCE_BYTES = 12
 MAX_RECORD_BYTES = 64 << 20  # A longer file, which another account may have planted, counts as missing.
 MAX_REMOVED_TRANSFERS = 1000  # Beyond this, the earliest removals are forgotten.
+MAX_NAMES = 16  # Likewise, the earliest names.
 
 
 class _Restrictions(StoredRecord, frozen=True):
@@ -122,6 +127,7 @@ class RollbackGuard:
         self._for_daemon = for_daemon
         self._is_age_unknown = False  # As `caught_up` last found it.
         self._key_id: str | None = None  # Likewise.
+        self._is_name_recorded = False
         self._key_file = home.path / f"{SECRET_NAME}.key"
         self._saved: LibrarySnapshot | None = None  # The choices that were last copied to the file.
         self._removed: dict[str, _Removal] = {}  # The removals that have yet to be copied to it.
@@ -164,7 +170,9 @@ class RollbackGuard:
                     choices.transfers[id] = replace(transfer, paused=True)
         for id in choices.transfers.keys() & record.removed:
             subject, home, is_undone = record.removed[id]
-            is_ours = home == self._home.path.resolve().name or self._is_home_a_copy()
+            is_ours = (
+                home in (self._home.path.resolve().name, *self._recorded_names()) or self._is_home_a_copy()
+            )
             if is_ours and not is_undone and subject == _subject(choices.transfers[id].request):
                 del choices.transfers[id]
                 choices.resume_data.pop(id, None)
@@ -211,6 +219,8 @@ class RollbackGuard:
         A failure is ignored, since nothing may block a withdrawal. The next commit tries again.
         """
         self._note_transfers(earlier, choices)
+        if self._for_daemon and not self._is_name_recorded:
+            self._record_name_if_seeding(choices)
         before = self._saved
         is_saved = before and (before.paths, before.withheld) == (choices.paths, choices.withheld)
         is_saved = is_saved and before and before.editions == choices.editions
@@ -230,6 +240,8 @@ class RollbackGuard:
                 for key, path in choices.paths.items()
                 if path.revision > old.paths.get(key, [0])[0]
             }
+            kept = self._load_removals(secret)
+            known = old.removed if is_original else old.removed | kept
             # A backup may have any of the ids that a subject has had, so its last removal applies to all.
             latest = {one.subject: one for one in self._removed.values()}
             removed = [
@@ -239,7 +251,7 @@ class RollbackGuard:
                     if one.subject in self._added
                     else latest.get(one.subject, one),
                 )
-                for id, one in (old.removed | self._removed).items()
+                for id, one in (known | self._removed).items()
             ]
             is_new_epoch = self._is_age_unknown and not (is_original and old.epoch)
             new = _Record(
@@ -268,6 +280,10 @@ class RollbackGuard:
                 raise
             if new.paths or new.has_excluded or new.removed:
                 self._mark_place(secret)
+            if new.removed != kept:
+                self._home.write_file_atomically(
+                    REMOVALS_FILE, _sealed(secret, _Record(removed=new.removed)).hex()
+                )
             self._saved, self._removed, self._added = choices, {}, set()
 
     def _note_transfers(self, before: LibrarySnapshot, after: LibrarySnapshot) -> None:
@@ -283,6 +299,23 @@ class RollbackGuard:
         new = after.transfers.keys() - before.transfers.keys() if self._for_daemon else ()
         added = {_subject(after.transfers[id].request) for id in new}
         self._added |= added & self._removed_subjects.union(one.subject for one in self._removed.values())
+
+    def _record_name_if_seeding(self, choices: LibrarySnapshot) -> None:
+        if any(seeder_visibility_of(one.request) for one in choices.transfers.values()):
+            with contextlib.suppress(OSError, Refused):
+                if (name := self._home.path.resolve().name) not in (names := self._recorded_names()):
+                    self._home.write_file_atomically(NAMES_FILE, json.dumps([*names, name][-MAX_NAMES:]))
+                self._is_name_recorded = True
+
+    def _recorded_names(self) -> list[str]:
+        with contextlib.suppress(OSError, ValueError):
+            return msgspec.convert(json.loads((self._home.path / NAMES_FILE).read_bytes()), list[str])
+        return []
+
+    def _load_removals(self, secret: bytes) -> dict[str, _Removal]:
+        with contextlib.suppress(OSError, InvalidTag, ValueError):
+            return _unsealed(secret, bytes.fromhex((self._home.path / REMOVALS_FILE).read_text())).removed
+        return {}
 
     def _is_place_marked(self) -> bool:
         """Whether this home, or another in its place, has withdrawn something."""
@@ -340,18 +373,14 @@ class RollbackGuard:
         with contextlib.suppress(OSError, Refused, InvalidTag, ValueError):
             if self._key_file.exists():
                 secret = self._home.load_or_create_secret(SECRET_NAME)
-                sealed = _read_file(place := self._place(secret))
-                text = _cipher(secret).decrypt(sealed[:NONCE_BYTES], sealed[NONCE_BYTES:], None)
-                record = msgspec.convert(json.loads(text), _Record)
+                record = _unsealed(secret, _read_file(place := self._place(secret)))
                 return record, record.inode == _identity(place)[0] and os.access(place, os.W_OK)
         return _Record(), False
 
     def _write(self, secret: bytes, record: _Record) -> None:
-        def sealed(draft: Path) -> bytes:
-            text = json.dumps(msgspec.to_builtins(replace(record, inode=_identity(draft)[0]))).encode()
-            return (nonce := os.urandom(NONCE_BYTES)) + _cipher(secret).encrypt(nonce, text, None)
-
-        _replace_file(self._place(secret), sealed)
+        _replace_file(
+            self._place(secret), lambda draft: _sealed(secret, replace(record, inode=_identity(draft)[0]))
+        )
 
     def _recorded_identity(self) -> _Identity | None:
         with contextlib.suppress(OSError, ValueError):
@@ -458,6 +487,16 @@ def _restricted(path: SharedPathRecord, later: _Restrictions) -> SharedPathRecor
         links=links,
         past_links=tuple(dict.fromkeys((*path.past_links, *later.ended_links))),
     )
+
+
+def _sealed(secret: bytes, record: _Record) -> bytes:
+    text = json.dumps(msgspec.to_builtins(record)).encode()
+    return (nonce := os.urandom(NONCE_BYTES)) + _cipher(secret).encrypt(nonce, text, None)
+
+
+def _unsealed(secret: bytes, sealed: bytes) -> _Record:
+    text = _cipher(secret).decrypt(sealed[:NONCE_BYTES], sealed[NONCE_BYTES:], None)
+    return msgspec.convert(json.loads(text), _Record)
 
 
 def _cipher(secret: bytes) -> ChaCha20Poly1305:

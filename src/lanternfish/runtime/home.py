@@ -56,7 +56,7 @@ _OWN_ENTRY = re.compile(
     r"""(
         (library|user|relay|directory)(-usage)?\.db(-journal|-reserve\d)?
         | (catalogue|catalogue-working|relay|directory|exclusions)\.key(\.sum)?
-        | exclusions\.(identity|folder) | fixity(\.log|\.order)? | disk-[0-9a-f]+
+        | exclusions\.(identity|folder|names|removals) | fixity(\.log|\.order)? | disk-[0-9a-f]+
         | hashes | edition | run | daemon\.log | bookmark\.html | network\.toml
     )(\.damaged-\d+)?""",
     re.VERBOSE,
