@@ -54,5 +54,16 @@ apart. Only the old link keeps the promises about a restarted seeder.
 
 We also asked wherever the contract does not forbid it: in `catalogue publish`, in the Python interface, and in any home that has
 excluded something. An independent tester then showed that one rotten file and a `chmod` took an unattended publisher's whole
-catalogue offline at its restart. That is worse than the old link with a warning, so the change was undone. For a catalogue,
-serving the last edition while the question is open has not been tried.
+catalogue offline at its restart. That is worse than the old link with a warning, so the change was undone.
+
+Last, an unattended `catalogue publish` printed the question and served its last edition. On real processes, a publisher of `a` and `b`
+was killed, and one byte of `a` was changed in place. It was started with the same paths, and then with `a` and `c`.
+
+| version | same paths | `a` and `c` |
+|---|---|---|
+| unchanged | `published`, with a warning | `published`; a reader sees `a` and `c`, and cannot fetch `b` |
+| asks, and reports the last edition | `published` | `published`, which is false: a reader sees `a` and `b`, and fetches `b` |
+| asks, and reports nothing | no `published` in 25 s | no `published`; a reader sees `a` and `b`, and fetches `b` |
+
+The last edition has the old link, so neither version keeps a reader from the old file. Both let one rotten file keep a dropped
+collection in service, with no exit status to say so. Neither was kept.
