@@ -180,3 +180,26 @@ def test_shared_random_values_and_onion_keys_are_renewed_after_a_list_from_the_f
     due = (consensus.serial + MIN_SHARED_RANDOM_LEAD_TIME_S) // DAY + 2
     assert due in dict(consensus.header.shared_random.values)
     assert listing(relay, federation.a).onion_key != onion_key
+
+
+@pytest.mark.parametrize("pause_s", [15, 16, 17])
+def test_an_authority_that_was_paused_blames_its_clock_only_if_that_is_wrong(pause_s):
+    federation = Federation().settled()
+    sim, a = federation.sim, federation.a
+
+    def complaints() -> list[str]:
+        return [event["cause"] for event in a.reported("waiting") if "clock" in event["cause"]]
+
+    a.pause()
+    sim.run(5)
+    for colleague in federation.b, federation.c:  # Their later messages overflow its socket.
+        colleague.cut()
+    sim.run(pause_s - 5)
+    a.resume()
+    sim.run(3)
+    for colleague in federation.b, federation.c:
+        colleague.heal()
+    sim.run(20)
+    assert not complaints()
+    a.host.unix_offset += 3600
+    sim.run_until(complaints, 20)

@@ -89,6 +89,8 @@ class Gossip:
         self._unix_offset = host.unix_offset  # The setting of our clock that those figures refer to.
         self._clock_reported_at = -CLOCK_WARNING_INTERVAL_S
         self._leapt_at = -math.inf  # When our clock last jumped forwards.
+        self._watched_at = now
+        self._stalled_at = -math.inf  # When this process was last found to have stood still.
         self._clock_timer = host.timer(self._watch_own_clock, now)
         register_message_handler(host, links, MessageType.GOSSIP, self._on_message)
 
@@ -153,8 +155,15 @@ class Gossip:
         return [lead for lead, then in self._clock_offsets.values() if now - then < lifetime]
 
     def _watch_own_clock(self, now: float) -> None:
+        if self._has_stalled(now):
+            self._stalled_at = now
         self._follow_own_clock(now)
+        self._watched_at = now
         self._clock_timer.set(now + self._directory_client.periods.retry)
+
+    def _has_stalled(self, now: float) -> bool:
+        """Whether the regular check of our clock is overdue, as it is after the process has been paused."""
+        return now > self._watched_at + self._directory_client.periods.retry + CLOCK_SLACK_S
 
     def _follow_own_clock(self, now: float) -> None:
         """Corrects the offsets for any change to our clock, and shows the others our time after a jump."""
@@ -167,6 +176,10 @@ class Gossip:
     def clock_skew_warning(self, now: float) -> str | None:
         """Returns a rate-limited warning if most other authorities' clocks disagree with ours."""
         periods = self._directory_client.periods
+        # Messages that waited during a pause make their senders' clocks seem slow, until they are forgotten.
+        forgotten_at = self._stalled_at + CLOCK_SLACK_S + CLOCK_MEMORY_PERIODS * periods.consensus
+        if self._has_stalled(now) or now < forgotten_at:
+            return None
         leads = self._recent_leads(now)
         lead = median([0, *leads]) if len(leads) >= self._directory_client.network.majority_size else 0
         if (
