@@ -194,3 +194,31 @@ def test_authorities_that_restart_while_a_colleague_is_down_soon_serve_their_lis
     newest = directory_client(federation.a).consensus.serial
     federation.sim.run(5)
     assert all(directory_client(relay).consensus.serial >= newest for relay in federation.relays)
+
+
+def test_a_restored_authority_that_hears_nobody_serves_no_list_until_a_relay_has_answered():
+    federation = Federation().settled()
+    sim, a, backup = federation.sim, federation.a, dict(federation.a.memory)
+    federation.periods(10)
+    newest = directory_client(federation.relays[0]).consensus.serial
+    for machine in a, federation.b, federation.c, *federation.relays:
+        machine.kill()
+    a.memory = backup
+    a.restart()
+    user = federation.user()
+    sim.run(60)
+    assert not directory_client(user).current
+    for relay in federation.relays:
+        relay.restart()
+    sim.run_until(lambda: directory_client(user).current, 150)
+    assert directory_client(user).current.serial >= newest
+
+
+def test_the_only_authority_that_restarts_serves_its_list_on_the_word_of_the_relays():
+    federation = Federation().settled()
+    federation.b.kill()
+    federation.c.kill()
+    federation.periods(5)
+    federation.a.restart()
+    user = federation.user()
+    federation.sim.run_until(lambda: directory_client(user).current, 30)

@@ -113,10 +113,7 @@ class CatchUp:
         # The authority's opinion of the relays starts from the list in use, which may still be an old one.
         if colleagues + 1 < client.network.majority_size or client.unsaved_lists:
             return False
-        if (
-            self._doubted_digest == client.consensus.header.digest
-            and now < self._doubted_since + self._lifetime
-        ):
+        if self._is_doubted(now):
             return False
         if not self._relays():
             return True
@@ -124,6 +121,10 @@ class CatchUp:
             return False
         # If every listed relay has gone, only the word of all the authorities can replace theirs.
         return now - self._relay_confirmed_at <= self._lifetime or colleagues == len(self._colleagues())
+
+    def _is_doubted(self, now: float) -> bool:
+        held = self._directory_client.consensus.header.digest
+        return self._doubted_digest == held and now < self._doubted_since + self._lifetime
 
     def _confirming_colleagues(self, now: float) -> int:
         return sum(
@@ -159,6 +160,8 @@ class CatchUp:
             self._confirmed_at[source[1]] = now
         else:
             self._relay_confirmed_at = now
+        if not part.count and not self._is_doubted(now):
+            self._directory_client.note_confirmed_elsewhere()
 
     def _on_unusable_document(self, document: bytes) -> None:
         if not self._directory_client.consensus.serial and not self._earlier_signer:

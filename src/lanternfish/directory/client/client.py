@@ -100,7 +100,9 @@ class DirectoryClient:
         self.on_consensus: list[Callable[[Consensus, float], None]] = []
         # Callbacks for every list that comes into use as `current`, even if no relay changed.
         self.on_list_in_use: list[Callable[[RelayList], None]] = []
-        self.caught_up = False  # Whether the sources have answered or timed out at least once since startup.
+        # Whether the sources have answered or timed out at least once since startup. An authority, which is
+        # a newcomer's only source, needs an answer from somebody.
+        self.caught_up = False
         # Callbacks for any answer from a source, which proves that this node's own connection works.
         self.on_answer: list[Callable[[Address, float], None]] = []
         # Callbacks for each PART that refers to the current consensus, whoever asked for it.
@@ -239,6 +241,16 @@ class DirectoryClient:
         ):
             self._sources_to_try.append(source)
         self._timer.set(now)
+
+    def fetch_history_from(self, source: AddressAndKey, now: float) -> None:
+        """Asks a source once for its whole document, because it claims to know other handovers."""
+        self._history_sources.add(source)
+        self.fetch_from(source, now)
+
+    def note_confirmed_elsewhere(self) -> None:
+        """Records that some node has nothing newer, which has to do once the usual sources are silent."""
+        if self._silent_rounds and not self.caught_up:
+            self._note_caught_up()
 
     def note_path_selection(self, now: float) -> None:
         """Records that the user is choosing a path, which restores the full rate of consensus polling."""
@@ -560,7 +572,8 @@ class DirectoryClient:
         may_rest = self._caches is not None and self.current is not None and self._answers > 0
         self._due_if_used = now + pause
         self._timer.set(now + pause * (IDLE_POLL_SLOWDOWN_FACTOR if may_rest else 1))
-        self._note_caught_up()
+        if self._answers or not (self._is_authority and self._source_count):
+            self._note_caught_up()
 
     def _pause(self) -> float:
         # The backoff is randomised, so that clients that were refused together do not all retry together.
