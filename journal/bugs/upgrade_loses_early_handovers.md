@@ -8,12 +8,14 @@ disk. A newcomer with the first network file waited for ever, although a was run
 **Cause.** In that release, a directory kept no handover from before its own network file. The three therefore vote for three different
 [digests of the history](sim_old_disk_undoes_a_handover.md), and no list names one. A node only fetches a history that its list names.
 
-**Fix.** Open. Start the restored directory once with the first network file, so that it follows the handovers from the relays. Networks
-that were founded with this release, or had only one replacement before it, are not affected.
+**Fix.** A directory that sees a colleague vote for another digest than its own fetches that colleague's whole document. A node also keeps
+a handover that no list names, if it leads to the earliest set that the node knows, and a majority of that set signed it. The directories
+then vote alike, and the list names the history.
 
-**Test.** `test_a_handover_from_before_an_upgrade_outlasts_the_disk_of_the_last_founder`. Its case without that start is a strict expected failure.
+**Test.** `test_a_handover_from_before_an_upgrade_outlasts_the_disk_of_the_last_founder`.
 
-**Cost.** None.
+**Cost.** One whole list from a colleague in each period in which their votes differ, which a hostile directory can cause. No format changed.
+The last founder must vote for a period or two under this release before it loses its disk, and the earlier release must have collected the
+signatures of a majority of the new set. Otherwise, start the restored directory once with the first network file.
 
-**Failed attempts.** None was built. A directory could verify a history backwards, where a majority of each new set signed its
-handover. It would need a way to ask for one that does not draw a full list at every poll while directories of the earlier release prevent a digest.
+**Failed attempts.** None.

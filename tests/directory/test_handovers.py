@@ -370,15 +370,7 @@ def test_returning_to_an_earlier_network_file_is_refused_aloud():
         assert "an earlier set" in warning["message"] and directory_client(authority).network == successors
 
 
-@pytest.mark.parametrize(
-    "starts_with_first_file",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, raises=TimeoutError, reason="no list names it")
-        ),
-    ],
-)
+@pytest.mark.parametrize("starts_with_first_file", [True, False])
 def test_a_handover_from_before_an_upgrade_outlasts_the_disk_of_the_last_founder(
     starts_with_first_file, monkeypatch
 ):

@@ -294,7 +294,11 @@ class Consensus:
         records = apply_records_diff(self.records if reader.uint(1) else (), reader)
         if digest_records(records) != signed.header.records_digest:
             raise Malformed("relay records do not match the digest in the signed header")
-        return self.build_successor(signed, records, tuple(handovers))._with_history(offered)
+        return (
+            self.build_successor(signed, records, tuple(handovers))
+            ._with_history(offered)
+            ._with_unnamed_history(offered)
+        )
 
     def _with_history(self, offered: list[SignedHeader]) -> "Consensus":
         """Adds the handovers that predate this node's network file, if the header vouches for them.
@@ -309,6 +313,20 @@ class Consensus:
         known = {signed.header.digest for signed in history}
         later = [signed for signed in self.handovers if signed.header.digest not in known]
         return Consensus(self.signed, self.records, (*history, *later)[-MAX_AUTHORITY_HANDOVERS:])
+
+    def _with_unnamed_history(self, offered: list[SignedHeader]) -> "Consensus":
+        """Adds still earlier handovers, each of which a majority of the set that took over has signed.
+
+        No header names those of earlier releases until a majority of the authorities hold them.
+        """
+        handovers = self.handovers
+        for signed in reversed(offered) if not self.lacks_handovers else ():
+            sets = [*(each.header.network for each in handovers), self.next_signers]
+            is_previous = signed.header.successor == sets[0] and signed.header.network not in sets
+            if is_previous and signed.is_signed_by_successor and len(handovers) < MAX_AUTHORITY_HANDOVERS:
+                signed.verify_signatures(signed.header.network)
+                handovers = (signed, *handovers)
+        return self if handovers is self.handovers else Consensus(self.signed, self.records, handovers)
 
 
 def is_later_document(document: bytes, other: bytes, unix_time: float) -> bool:

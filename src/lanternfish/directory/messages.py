@@ -78,9 +78,19 @@ class ConsensusRequest:
     lacks_handovers: bool = False
 
     @classmethod
-    def from_holder(cls, held: Consensus, name: bytes, parts: tuple[int, ...]) -> "ConsensusRequest":
+    def from_holder(
+        cls, held: Consensus, name: bytes, parts: tuple[int, ...], wants_history: bool = False
+    ) -> "ConsensusRequest":
         signers, header = held.next_signers.digest[:NETWORK_ID_SIZE], held.header
-        return cls(held.serial, header.digest, name, parts, signers, header.counter, held.lacks_handovers)
+        return cls(
+            held.serial,
+            header.digest,
+            name,
+            parts,
+            signers,
+            header.counter,
+            held.lacks_handovers or wants_history,
+        )
 
     def wants(self, consensus: Consensus) -> bool:
         """Whether the consensus may replace the requester's, or brings the handovers that it lacks."""

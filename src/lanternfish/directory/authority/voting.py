@@ -27,6 +27,7 @@ from lanternfish.directory.authority.votes import Vote, hash_commitment, limit_v
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.consensus import (
     DIGEST_SIZE,
+    HANDOVERS_EXTENSION_TYPE,
     RANDOM_COMMITMENT_SIZE,
     Consensus,
     ConsensusHeader,
@@ -275,6 +276,7 @@ class Voting:
                 votes[seat] = Vote.decode(signed_message.body, base)
             except Malformed:
                 self._host.drops["unusable vote"] += 1
+        self._compare_histories(base, votes, now)
         if len(votes) < base.next_signers.majority_size:
             return
         header, records = merge_votes(base, votes, voting_round.serial)
@@ -287,6 +289,14 @@ class Voting:
             is_leading = voting_round.leader is not None and not expected
             seats = bytes(votes.keys()) if is_leading else b""
             self._sign_and_broadcast(voting_round, SignatureSubject.LIST, header.digest, seats, now)
+
+    def _compare_histories(self, base: Consensus, votes: dict[int, Vote], now: float) -> None:
+        """Fetches the handovers of any authority that votes for others than ours, in case it knows more."""
+        ours = succession_extensions(base, base.serial).get(HANDOVERS_EXTENSION_TYPE)
+        for seat, vote in votes.items():
+            if vote.extensions.get(HANDOVERS_EXTENSION_TYPE) not in (None, ours):
+                member = base.next_signers.authorities[seat]
+                self._directory_client.fetch_history_from((member.address, member.key.link), now)
 
     def _stop_waiting_for_signatures(self, voting_round: VotingRound, now: float) -> None:
         """Settles for any majority, or fetches the consensus in case the others signed one without us.

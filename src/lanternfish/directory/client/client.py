@@ -112,6 +112,7 @@ class DirectoryClient:
         # Callbacks for a round in which nobody answered. They receive the keys of the guards that were asked.
         self.on_silence: list[Callable[[list[bytes], float], None]] = []
         self._guards_asked: list[bytes] = []
+        self._history_sources: set[AddressAndKey] = set()  # The next request to each asks for every handover.
         self.periods = timings_for_network(network)
         self.clock = NetworkClock(host)
         self._host = host
@@ -260,7 +261,8 @@ class DirectoryClient:
     def adopt_consensus(self, consensus: Consensus, now: float) -> None:
         """Adopts a consensus whose signatures have been verified, if it is newer than the current one."""
         adds_history = consensus.header == self.consensus.header and (
-            self.consensus.lacks_handovers and not consensus.lacks_handovers
+            not consensus.lacks_handovers
+            and (self.consensus.lacks_handovers or len(consensus.handovers) > len(self.consensus.handovers))
         )
         if not adds_history and not self._is_newer(consensus, now):
             return
@@ -380,6 +382,8 @@ class DirectoryClient:
                 key == member.key.link for member in self.network.authorities
             )
             self._requests.append(DirectoryRequest(self._links, address, key, self.consensus, low_retry))
+            self._requests[-1].wants_history = (address, key) in self._history_sources
+            self._history_sources.discard((address, key))
             if low_retry and self._caches is not None:
                 self._at_authorities.append(self._requests[-1])
             self._next_source_at = now + TRY_NEXT_SOURCE_AFTER_S

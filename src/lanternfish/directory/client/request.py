@@ -44,6 +44,9 @@ class DirectoryRequest:
         self.key = key
         self._low_retry = low_retry
         self.link: Link | None = None
+        self.wants_history = (
+            False  # Whether to ask for every handover, even if `held` names none that it lacks.
+        )
         self._silent_asks = 0
         self.restart(held)
 
@@ -90,7 +93,9 @@ class DirectoryRequest:
             # The request for the last missing parts is sent twice, because only a timeout could reveal its
             # loss.
             copies = 2
-        ask = ConsensusRequest.from_holder(self._held, self._name, tuple(missing)).encode()
+        ask = ConsensusRequest.from_holder(
+            self._held, self._name, tuple(missing), self.wants_history
+        ).encode()
         previous = self.link
         self.link = self._links.connect(self.address, self.key, now, low_retry=self._low_retry)
         # While the same link is still opening, the previous request is still queued on it, so no new request
