@@ -41,7 +41,7 @@ def random_faults(random: Random) -> dict:
     return faults
 
 
-def play(seed: int, hostile: HostileSeeders) -> tuple[float, float]:
+def play(seed: int, hostile: HostileSeeders, circuits: int | None = None) -> tuple[float, float]:
     """Returns how long after the honest seeder became findable it first delivered, and the download ended."""
     random, world = Random(seed), World(seed, Weather(rtt=(0.08, 0.2), loss=0.02))
     sim, wanted, keys_left = (
@@ -59,7 +59,7 @@ def play(seed: int, hostile: HostileSeeders) -> tuple[float, float]:
             seeding.remove_held_pieces(random.getrandbits(seeding.manifest.piece_count))
             seeding._offer.set_complete(False, sim.now)
     world.settle()
-    reader = world.downloader(wanted)
+    reader = world.downloader(wanted, circuits=circuits)
     reader.machine.node.set_rate_limits(None, random.choice([None, None, 0.25 * MBIT, 2 * MBIT]))
     sim.run(random.uniform(10, 90))
     honest = world.seeder(wanted, public=random.random() < 0.3)
@@ -78,6 +78,12 @@ def play(seed: int, hostile: HostileSeeders) -> tuple[float, float]:
 @pytest.mark.parametrize("seed", SEEDS)
 def test_a_download_soon_receives_from_the_honest_seeder_and_finishes(seed, hostile):
     play(seed, hostile)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", SEEDS)
+def test_so_does_a_download_with_a_fixed_number_of_circuits(seed, hostile):
+    play(seed, hostile, circuits=1 + seed % 3 // 2)
 
 
 @pytest.mark.parametrize("error_s", [0, 365 * 86400])

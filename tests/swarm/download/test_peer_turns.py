@@ -243,7 +243,6 @@ def test_a_seeder_that_has_rebooted_many_times_does_not_wait_behind_its_old_keys
     world.sim.run_until(lambda: is_receiving(reader, honest), 120, step=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a peer's turn adds a circuit")
 def test_turns_do_not_exceed_a_fixed_number_of_circuits(hostile):
     world, atlas = World(1, LOSSY), Original.make("atlas", [8_000_000])
     for _ in range(3):

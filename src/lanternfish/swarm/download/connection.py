@@ -115,6 +115,7 @@ class PeerState:
     connections: list["DownloadConnection"] = field(default_factory=list)
     invitations: int = 0
     invited_at: float = -math.inf
+    rests_until: float = -math.inf  # The peer gets no turn before this time.
     waiting_since: float = 0  # When the peer was found or last invited: its place in line for a turn.
     # The number of pending invitations to this peer that are too overdue to be relied on.
     late_invitations: int = 0

@@ -24,6 +24,7 @@ from lanternfish.swarm.download.connection import (
     PeerState,
 )
 from lanternfish.swarm.download.connection_state import ConnectionSignal, ConnectionState
+from lanternfish.swarm.download.fixed_size import FixedSizePlaces
 from lanternfish.swarm.download.multipath import MultipathController
 from lanternfish.swarm.download.peer_list import PeerList
 from lanternfish.swarm.download.peer_ranking import rank_peers
@@ -102,6 +103,7 @@ class ConnectionPool:
         # Called when the owner has finished with the pool. Code that replaces this callback must eventually
         # close the pool.
         self.on_released: Callable[[float], None] = self.close
+        self._places = FixedSizePlaces(size) if size else None
         self._host = host
         self._tuning = tuning
         self._trace = DownloadTraceWriter(host, now)
@@ -175,6 +177,8 @@ class ConnectionPool:
 
     def adjust_connections(self, chunks_left: int, now: float) -> None:
         self._observe(now)
+        for connection in self._places.end_probations(self.connections, now) if self._places else ():
+            self._signal(connection, ConnectionSignal.SURPLUS, now)
         backing_off = self._circuits.budget.is_backing_off(now)
         self.multipath.update_connection_target(self._established(now), chunks_left, backing_off, now)
         self._trace.log_controller_state(self.multipath, self.connections, chunks_left, backing_off, now)
@@ -190,10 +194,7 @@ class ConnectionPool:
         self._finder.flood_alarm_raised = self._stall_recovery.alarmed
         self._invite(now)
         if chunks_left:
-            known = self._peer_list.peers.values()
-            for turns in self._turns:
-                chosen = [each.next_peer for each in self._turns]
-                turns.give_turn_if_due((peer for peer in known if peer not in chosen), now)
+            self._give_turns(now)
 
     def on_verified(self) -> None:
         """Records that the chunks received lately were real progress."""
@@ -246,6 +247,25 @@ class ConnectionPool:
         peer = self._peer_list.add_from_descriptor(descriptor, now)
         for rendezvous in [rendezvous for rendezvous, invited in self._invited.items() if invited is peer]:
             rendezvous.update_descriptor(descriptor, now)
+
+    def _give_turns(self, now: float) -> None:
+        known = self._peer_list.peers.values()
+        for turns in list(self._turns):
+            if self._places and (now < self._places.next_turn_at or self._is_turn_under_way(now)):
+                return
+            chosen = [each.next_peer for each in self._turns]
+            turns.give_turn_if_due((peer for peer in known if peer not in chosen), now)
+            if self._places and turns.next_peer:  # The other lines go first next time.
+                self._turns.remove(turns)
+                self._turns.append(turns)
+
+    def _is_turn_under_way(self, now: float) -> bool:
+        sent_after = now - self._tuning.invitation_late_after_s
+        return (
+            any(turns.next_peer for turns in self._turns)
+            or any(each.invited_at > sent_after for each in self._invited_for_turn)
+            or any(now < each.probation_until for each in self.connections)
+        )
 
     def _in_state(self, state: ConnectionState) -> list[DownloadConnection]:
         return [connection for connection in self.connections if connection.state is state]
@@ -379,7 +399,8 @@ class ConnectionPool:
         Only active connections and invitations that are not overdue count towards the pool's size.
         """
         size = self.multipath.size
-        extra = sum(now < each.probation_until for each in self._in_state(ConnectionState.ACTIVE))
+        active = self._in_state(ConnectionState.ACTIVE)
+        extra = 0 if self._places else sum(now < each.probation_until for each in active)
         vacancies = size + extra + len(self._invited_for_turn) - len(self.connections) - len(self._invited)
         if self.multipath.fixed or self._circuits.budget.is_backing_off(now):
             return vacancies
@@ -397,7 +418,9 @@ class ConnectionPool:
 
     def _candidates(self, now: float) -> list[PeerState]:
         stranded = not self.connections and not self._circuits.budget.is_backing_off(now)
-        return rank_peers(self._peer_list.peers.values(), stranded, self.multipath, self._host.random, now)
+        ranked = rank_peers(self._peer_list.peers.values(), stranded, self.multipath, self._host.random, now)
+        owed_to = self._places.owed_to if self._places else None
+        return sorted(ranked, key=lambda peer: peer is not owed_to)
 
     def _invite(self, now: float) -> None:
         if self._directory_client.current is None:
@@ -454,6 +477,8 @@ class ConnectionPool:
         )
         via = partial(self._introduce, carrier) if carrier else None
         peer.on_invited(now)
+        if self._places and peer is self._places.owed_to:
+            self._places.owed_to = None
         self._stall_recovery.record_peer_trial(peer, now)
         self._invited[rendezvous] = peer
         on_open = partial(self._on_open, rendezvous)
@@ -514,6 +539,8 @@ class ConnectionPool:
             slow_start=is_turn or not self.multipath.has_measured,
         )
         connection.probation_until += PROBATION_S * is_turn
+        if self._places and (leaver := self._places.make_way(connection, self.connections, now)):
+            self._signal(leaver, ConnectionSignal.SURPLUS, now)
         peer.on_connected(connection, has, now)
         self.connections.append(connection)
         self._trace.log_connection_opened(connection, now)

@@ -130,4 +130,5 @@ class PeerTurns:
 
 def _is_waiting(peer: PeerState, now: float) -> bool:
     rest = min(PEER_REST_S, REST_PER_FAILURE_S * peer.failures or PEER_REST_S)
-    return not (peer.banned or peer.connections or peer.invitations) and now >= peer.invited_at + rest
+    is_rested = now >= max(peer.invited_at + rest, peer.rests_until)
+    return is_rested and not (peer.banned or peer.connections or peer.invitations)
