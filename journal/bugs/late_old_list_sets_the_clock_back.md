@@ -19,3 +19,8 @@ can see its wrong day for that long. A reader whose clock is ahead loses the cor
 as it would by a restart, and is told about its clock. No format changed.
 
 **Failed attempts.** None.
+
+**A gap in that fix.** Seeders of the earlier release announce only for their own clock's day, so a reader that was misled in the same way missed
+them. While a correction is provisional and seeders are wanted, every other visit of a lookup's moving circuit now goes to the local clock's day.
+A seeder that was found only there is invited under that day (`test_a_reader_that_a_late_list_has_misled_downloads_from_a_seeder_of_the_earlier_release`).
+A ring relay that has the link can thus see the wrong day of a reader whose clock really is ahead, for three hours after it starts.

@@ -6,6 +6,7 @@ from lab import Weather
 from lab.rigs.rendezvous import Downloader, Seeder
 from lab.world import Original, World
 from lanternfish.directory import Side
+from lanternfish.rendezvous.service import announcer, listener
 
 TALKS = [Original.make(f"talk{number}", [2000]) for number in range(6)]
 
@@ -77,3 +78,19 @@ def test_a_late_copy_of_an_old_list_does_not_hide_a_seeder_whose_clock_is_right(
     reader.circuits = reader.node.circuit_manager(Side.DOWNLOAD)
     reader.node.directory_client.clock.note_nothing_newer = lambda now: None  # It is not misled itself.
     reader.search().reach(offer.key, 60)
+
+
+def test_a_reader_that_a_late_list_has_misled_downloads_from_a_seeder_of_the_earlier_release(monkeypatch):
+    def by_own_clock(directory_client, now):
+        return [directory_client._host.unix_time(now)]
+
+    monkeypatch.setattr(announcer, "plausible_times", by_own_clock)
+    monkeypatch.setattr(listener, "plausible_times", by_own_clock)
+    world = World(1, relays=8, authorities=1)
+    world.seeder(TALKS[0], public=True)
+    world.settle()
+    reader = world.downloader(TALKS[0])
+    clock = reader.machine.node.directory_client.clock
+    monkeypatch.setattr(clock, "error_s", lambda now: 3 * 86_400)
+    monkeypatch.setattr(clock, "may_be_right_after_all", lambda now: True)
+    world.sim.run_until(lambda: reader.saved_at, 30)

@@ -108,6 +108,8 @@ class DescriptorLookup(Generic[DescriptorT]):
         self._versions: dict[bytes, int] = {}
         # Each descriptor that has been seen, with its signer's key.
         self._descriptors: dict[bytes, bytes] = {}
+        # The signers that have been seen only under the day of a local clock that has been put back.
+        self._found_by_local_clock: dict[bytes, None] = {}
         self._avoided_until: dict[bytes, float] = {}
         self._said_hot_until: dict[bytes, float] = {}  # The last few relays that called the topic hot.
         self._full_read_due_at = now + HOT_TOPIC_FULL_READ_INTERVAL_S
@@ -169,6 +171,12 @@ class DescriptorLookup(Generic[DescriptorT]):
         circuits = [reader._circuit for reader in self._readers if reader._circuit is not None]
         return [circuit.path for circuit in sorted(circuits, key=lambda circuit: not circuit.is_open)]
 
+    def clock_error_for_s(self, key: bytes, now: float) -> float:
+        """Returns how far the local clock is ahead of the one under which this signer was found."""
+        clock = self._directory_client.clock
+        is_right = key in self._found_by_local_clock and clock.may_be_right_after_all(now)
+        return 0 if is_right else clock.error_s(now)
+
     def forget_signer(self, key: bytes) -> None:
         """Forgets a signer's descriptors, so that the next one is reported even if its version is lower.
 
@@ -210,10 +218,12 @@ class DescriptorLookup(Generic[DescriptorT]):
         is_content = self._is_hot(now) and not self._wants_more_seeders
         return HOT_TOPIC_LONG_PAUSE_S if is_content else HOT_TOPIC_SHORT_PAUSE_S
 
-    def _topic(self, now: float) -> Topic:
-        return Topic.for_day(
-            self._uri, topic_day_number(self._uri, self._directory_client.clock.unix_time(now))
-        )
+    def _topic(self, now: float, by_local_clock: bool = False) -> Topic:
+        """Returns today's topic. `by_local_clock` disregards a correction that is only provisional."""
+        clock = self._directory_client.clock
+        is_right = by_local_clock and clock.may_be_right_after_all(now)
+        time = self._host.unix_time(now) if is_right else clock.unix_time(now)
+        return Topic.for_day(self._uri, topic_day_number(self._uri, time))
 
     def _ring(self, topic: Topic, count: int) -> list[Relay]:
         """Returns the topic's first `count` relays, and its unrelated replica if that lies beyond them."""
@@ -239,7 +249,9 @@ class DescriptorLookup(Generic[DescriptorT]):
         free = [relay for relay in first + rest if relay.id not in taken]
         return sorted(free, key=lambda relay: self._avoided_until.get(relay.id, 0))
 
-    def _accept_descriptor(self, topic: Topic, relay_id: bytes, sealed: bytes, now: float) -> bytes | None:
+    def _accept_descriptor(
+        self, topic: Topic, by_local_clock: bool, relay_id: bytes, sealed: bytes, now: float
+    ) -> bytes | None:
         """Decrypts and verifies one descriptor, and reports it if it is new.
 
         Returns the signer's key, or None if the relay has exceeded its rate limit. Raises `Malformed` if the
@@ -247,6 +259,8 @@ class DescriptorLookup(Generic[DescriptorT]):
         """
         descriptor = topic.decrypt_descriptor(sealed)
         if descriptor in self._descriptors:
+            if not by_local_clock:
+                self._found_by_local_clock.pop(self._descriptors[descriptor], None)
             return self._descriptors[descriptor]
         bucket = self._buckets.pop(relay_id, None) or TokenBucket(DESCRIPTOR_BURST_PER_RELAY)
         self._buckets[relay_id] = bucket
@@ -256,6 +270,11 @@ class DescriptorLookup(Generic[DescriptorT]):
         signed = self._decode(descriptor)
         self._descriptors[descriptor] = signed.key
         evict_oldest_entries(self._descriptors, MAX_REMEMBERED_PEERS)
+        if not by_local_clock:
+            self._found_by_local_clock.pop(signed.key, None)
+        elif signed.key not in self._versions:
+            self._found_by_local_clock[signed.key] = None
+            evict_oldest_entries(self._found_by_local_clock, MAX_REMEMBERED_PEERS)
         if signed.version > self._versions.get(signed.key, -1):
             self._versions.pop(signed.key, None)
             self._versions[signed.key] = signed.version
@@ -302,6 +321,7 @@ class _RingReader:
         self._rotates = rotates
         self._lookup = lookup
         self._topic = lookup._topic(now)
+        self._by_local_clock = False  # Whether `_topic` disregards a provisional correction of the clock.
         self._circuit: Circuit | None = None
         self._cursor = 0  # All of this relay's descriptors up to this serial number have been read.
         self._unanswered = 0
@@ -377,7 +397,7 @@ class _RingReader:
         return stands_in and now > self._built_at + AVOID_FAILED_RING_RELAY_S
 
     def _is_at_wrong_relay(self, now: float) -> bool:
-        topic = self._lookup._topic(now)
+        topic = self._lookup._topic(now, self._by_local_clock)
         ring = self._lookup._ring(
             topic,
             HOT_TOPIC_REPLICAS
@@ -402,7 +422,11 @@ class _RingReader:
             # While the network is congested, only the rotating reader builds circuits.
             self._timer.set(now + HOT_TOPIC_SHORT_PAUSE_S)
             return
-        self._topic = lookup._topic(now)
+        # The local clock may be right after all, and seeders of earlier releases announce for no other day.
+        # Every other visit of the rotating reader therefore goes to that day, while seeders are wanted.
+        tries_other_day = self._rotates and lookup.wants_more_seeders and not self._by_local_clock
+        self._topic = lookup._topic(now, tries_other_day)
+        self._by_local_clock = self._topic != lookup._topic(now)
         is_hot = now < self._hot_until and lookup._is_hot(now)
         is_due = self._rotates and lookup._needs_better_seeders() and now >= lookup._full_read_due_at
         self._is_full_read, self._at_overflow_replica = is_hot and is_due, is_hot and not is_due
@@ -501,7 +525,9 @@ class _RingReader:
             if self._lookup._closed:
                 return False
             try:
-                signer = self._lookup._accept_descriptor(self._topic, self.relay_id, sealed, now)
+                signer = self._lookup._accept_descriptor(
+                    self._topic, self._by_local_clock, self.relay_id, sealed, now
+                )
             except Malformed:
                 self._lookup._host.drops["malformed announcement"] += 1
                 continue

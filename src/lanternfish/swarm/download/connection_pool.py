@@ -489,7 +489,7 @@ class ConnectionPool:
             now,
             via=via,
             introducers=self._introducers,
-            clock_error_s=self._directory_client.clock.error_s(now),
+            clock_error_s=self._finder.clock_error_for_s(peer.descriptor.key, now),
             on_open=on_open,
         )
         if via and any(connection.state is ConnectionState.SUSPECT for connection in peer.connections):
