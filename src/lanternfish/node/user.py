@@ -3,7 +3,7 @@
 import math
 import os
 from collections.abc import Callable, Collection, Hashable
-from functools import partial
+from functools import cached_property, partial
 from typing import Any
 from weakref import WeakValueDictionary
 
@@ -38,6 +38,8 @@ SIDE_IN_USE_S = 60.0
 
 SAVED_SEEDER_SECRET_KEY = "seeder secret"
 SAVED_USER_SIDE_KEY = "side last used"
+# The name held by the one command of a home whose whole copies keep their ring slots across restarts.
+LASTING_SLOTS_CLAIM = "slots"
 COPY_LABEL_SIZE = 16
 
 
@@ -286,7 +288,21 @@ class UserNode:
         if pieces.bit_count() < source.manifest.piece_count:
             return self.host.random.randbytes(COPY_LABEL_SIZE)
         path = os.fsencode(source.path) if isinstance(source, SharedPath | PieceStore) else b""
-        return self.host.instance_id + path
+        return self._process_label + path
+
+    @cached_property
+    def _process_label(self) -> bytes:
+        """The part of a whole copy's label that differs if another command of this home is already seeding.
+
+        That command may have the same path. If it is a large archive, it would not replace our announcement
+        for an hour or more after we had left.
+        """
+        others = self.host.other_commands
+        others.hold([LASTING_SLOTS_CLAIM])
+        if not others.hold_any([LASTING_SLOTS_CLAIM]):
+            return self.host.instance_id
+        others.release([LASTING_SLOTS_CLAIM])
+        return self.host.random.randbytes(COPY_LABEL_SIZE)
 
     def _seed(
         self,
