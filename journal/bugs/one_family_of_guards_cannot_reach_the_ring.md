@@ -17,3 +17,10 @@ readers alike.
 of earlier releases find it if it is one of the four reserves. No format changed.
 
 **Failed attempts.** None.
+
+**A gap in that fix.** Such a reader's counts of seeders stayed unknown. They now ask the fifth replica if no path leads to the others. The same
+test covers that.
+
+**Introduction points.** A hidden seeder's three introduction points could all be in that family too, and such a reader then never reached it.
+A seeder now draws again if a new point is related to all its others (`test_a_reader_whose_guards_are_one_family_reaches_every_hidden_seeder`).
+Points that declare a family only after they were chosen are not replaced.

@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 
@@ -11,6 +12,7 @@ from lab.world import World
 from lanternfish.directory import Side
 from lanternfish.rendezvous import SeederDescriptor
 from lanternfish.rendezvous.client import introducer
+from lanternfish.rendezvous.client.tally_query import SwarmSizeQuery
 from lanternfish.rendezvous.introduction import Invitation, collection_label, initiate_handshake
 from lanternfish.rendezvous.messages import DescriptorPage, ServiceRequest
 from lanternfish.rendezvous.relay import descriptor_store
@@ -323,3 +325,24 @@ def test_a_reader_whose_guards_are_one_family_finds_collections_whose_replicas_a
         offer = seeder.offer(reader.uri)
         reader.search()
         world.sim.run_until(lambda key=offer.key: key in reader.peers, 30)
+        counts = Mock()
+        client = reader.node.directory_client
+        SwarmSizeQuery(reader.host, reader.circuits, client, [reader.uri], world.sim.now, counts)
+        world.sim.run(10)
+        assert [tally.seeders for tally in counts.call_args.args[0][reader.uri]] == [1]
+
+
+def test_a_reader_whose_guards_are_one_family_reaches_every_hidden_seeder():
+    world = World(1, relays=0)
+    family = [world.relay(side=Side.DOWNLOAD) for _ in range(16)]
+    for _ in range(5):
+        world.relay(side=Side.SEED)
+    for machine in family:
+        machine.node.publisher._family = "one volunteer"
+        machine.node.publisher._set_own_record(machine.node.publisher._relay)
+    world.sim.run(60)
+    seeder, reader = Seeder(world), Downloader(world)
+    offers = {uri: seeder.offer(uri) for uri in map(uri_for, range(4))}
+    world.sim.run(20)
+    for reader.uri, offer in offers.items():
+        reader.search().reach(offer.key)

@@ -65,7 +65,13 @@ class SwarmSizeQuery:
         latest: dict[bytes, RingPositions] = {}
         for uri in self._tallies:
             topic = Topic.for_day(uri, topic_day_number(uri, directory_client.clock.unix_time(now)))
-            for relay in relays.ring_successors(topic.day, topic.position, DESCRIPTOR_REPLICAS):
+            replicas = relays.ring_successors(topic.day, topic.position, DESCRIPTOR_REPLICAS)
+            # The further replica is a last resort, because earlier releases do not announce there.
+            paths = self._circuits.paths
+            further = topic.unrelated_replica(relays, paths.is_related)
+            if further and not any(paths.choose_path(now, last=relay) for relay in replicas):
+                replicas = further
+            for relay in replicas:
                 if relay.id not in latest or len(latest[relay.id]) == MAX_TALLIES_PER_REQUEST:
                     latest[relay.id] = {}
                     requests.append((relay, latest[relay.id]))

@@ -27,6 +27,8 @@ INTRO_CIRCUIT_PING_INTERVAL_S = 5.0
 MAX_ATTEMPTS_PER_INTRO_POINT = 3
 # The number of attempts to choose a relay that is not already one of our introduction points.
 MAX_INTRO_POINT_DRAWS = 8
+# Each of those attempts draws up to this many relays, to find one outside the others' family or subnet.
+MAX_UNRELATED_POINT_DRAWS = 32
 # Path selection treats each relay on an existing introduction circuit as carrying this many extra circuits,
 # which keeps the introduction circuits on separate relays.
 SHARED_HOP_PENALTY_CIRCUITS = 1000
@@ -100,19 +102,33 @@ class IntroCircuitSet:
             return (relay,)
         return self._circuits.paths.choose_path(now, last=relay, busy=self._selection_counts())
 
-    def _path_to_new_point(self, now: float) -> tuple[Relay, ...] | None:
+    def _path_to_new_point(self, old: Relay | None, now: float) -> tuple[Relay, ...] | None:
         taken = [member.relay for member in self._members if member.relay is not None]
         if self._public:
             relay = self._circuits.paths.pick_relay(now, side=Side.SEED, avoid=taken)
             return None if relay is None else (relay,)
         usable = None
         for _ in range(MAX_INTRO_POINT_DRAWS):
-            path = self._circuits.paths.choose_path(now, busy=self._selection_counts())
+            path = self._draw_path([relay for relay in taken if relay is not old], now)
             if path is not None and all(path[-1].id != relay.id for relay in taken):
                 usable = path
                 if path[-1].id not in self._relays_in_use():
                     break
         return usable
+
+    def _draw_path(self, others: list[Relay], now: float) -> tuple[Relay, ...] | None:
+        """Draws a path, if possible to a point that does not share a family or subnet with all the others.
+
+        A downloader whose guards share it too would have no path to any of them.
+        """
+        paths, path = self._circuits.paths, None
+        for _ in range(MAX_UNRELATED_POINT_DRAWS):
+            if (path := paths.choose_path(now, busy=self._selection_counts())) is None:
+                break
+            is_kin = [path[-1].id != other.id and paths.is_related(path[-1], [other]) for other in others]
+            if not (others and all(is_kin)):
+                break
+        return path
 
     def _relays_in_use(self) -> list[bytes]:
         return [relay.id for member in self._members if member.circuit for relay in member.circuit.path]
@@ -172,7 +188,7 @@ class _OwnIntroCircuit:
         if self.relay is not None and self._failures < MAX_ATTEMPTS_PER_INTRO_POINT:
             path = owner._path_to(self.relay, now)
         if path is None:
-            path = owner._path_to_new_point(now)
+            path = owner._path_to_new_point(self.relay, now)
             if path is None:
                 # No other relay is available, so the old introduction point will be tried again.
                 self._failures = 0
