@@ -23,5 +23,10 @@ renewals to hide a collection.
 
 **A gap in that fix.** If the seeder had restarted while all four replicas were away, they restored a dead descriptor. A reader then
 alternated between them for minutes, and never tried the reserves, where the live one was. A stalled download now avoids a relay that
-listed few seeders for 30 s, and so reaches a reserve after two replicas. That takes about 45 s, where empty replicas took 16
-(`test_replicas_that_restore_a_dead_descriptor_do_not_keep_a_reader_from_the_reserves`).
+listed few seeders for 30 s, and so reaches a reserve after two replicas
+(`test_replicas_that_restore_a_dead_descriptor_do_not_keep_a_reader_from_the_reserves`). Once those seeders have been tried in vain, it also leaves
+such a relay as soon as an empty one. The download then takes under 30 s, where empty replicas took 16
+(`test_a_download_leaves_replicas_that_restored_a_dead_descriptor_nearly_as_soon_as_empty_ones`).
+
+**A second gap.** An idle relay that was stopped cleanly left before it had saved its last ten seconds. It now saves as soon as it begins to stop
+(`test_ring_relays_that_are_stopped_at_once_save_their_latest_slots`).

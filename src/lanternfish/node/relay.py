@@ -12,6 +12,7 @@ from lanternfish.host import Host, budget
 from lanternfish.link import CELL_WIRE_BYTES, Links
 from lanternfish.relay import CircuitTable
 from lanternfish.rendezvous.relay import create_last_hop_services
+from lanternfish.rendezvous.relay.descriptor_store import DescriptorStore
 from lanternfish.wire import Address
 
 # Outgoing links are limited because any user can make a relay open a link to every other listed relay.
@@ -48,7 +49,8 @@ class RelayNode:
         self.publisher = RelayPublisher(
             host, self.links, self.directory_client, identity, address, side, upload, family, now, address6
         )
-        served = create_last_hop_services(host, timings_for_network(network).demand, now)
+        self._descriptors = DescriptorStore(host, timings_for_network(network).demand, now)
+        served = create_last_hop_services(host, self._descriptors)
         self.circuit_table = CircuitTable(
             host, self.links, self.publisher.onion_keys, self.directory_client, served
         )
@@ -57,6 +59,7 @@ class RelayNode:
         """Begins a shutdown: asks to be delisted, refuses new circuits, and gradually closes the rest."""
         self.publisher.request_delisting(now)
         self.circuit_table.drain(now)
+        self._descriptors.save(now)
 
     def cancel_shutdown(self, now: float) -> None:
         self.publisher.request_relisting(now)

@@ -205,3 +205,49 @@ def test_replicas_that_restore_a_dead_descriptor_do_not_keep_a_reader_from_the_r
     reader.search()
     world.sim.run_until(lambda: offer.key in reader.peers, 70, step=1)
     assert len(reader.peers) == 2
+
+
+def test_a_finished_download_that_seeds_says_when_it_cannot_renew(monkeypatch):
+    world, talk = World(1, relays=4, authorities=1), Original.make("talk", [3_000_000])
+    world.seeder(talk, public=True)
+    world.settle()
+    reader = world.downloader(talk, seed=True)
+    world.sim.run_until(lambda: reader.saved_at and reader.download.seeding.findable, 60)
+    monkeypatch.setattr(announcer, "MAX_CONCURRENT_ANNOUNCEMENTS", 0)
+    world.sim.run(120)
+    status = reader.download.seeding.status(world.sim.now)
+    assert not status["findable"] and "too few relays" in status["waiting"]["cause"]
+
+
+def test_ring_relays_that_are_stopped_at_once_save_their_latest_slots(monkeypatch):
+    monkeypatch.setattr(announcer.Announcer, "reannounce_interval_s", 4800)
+    world = World(1, relays=4, authorities=1)
+    seeder = Seeder(world, public=True)
+    seeder.offer(URI)
+    world.sim.run_until(lambda: seeder.findable, 30)
+    seeder.machine.kill()
+    for relay in world.relays:
+        relay.node.begin_graceful_shutdown(world.sim.now)
+    world.sim.run(1)
+    for relay in world.relays:
+        relay.restart()
+    world.sim.run(30)
+    assert is_found(world, URI)
+
+
+def test_a_download_leaves_replicas_that_restored_a_dead_descriptor_nearly_as_soon_as_empty_ones(monkeypatch):
+    monkeypatch.setattr(announcer.Announcer, "reannounce_interval_s", 4800)
+    world, talk = World(1, relays=12, authorities=1), Original.make("talk", [1000])
+    seeder, reader = world.seeder(talk, public=True), world.downloader(talk)
+    reader.download.close(world.sim.now)
+    world.sim.run(30)
+    replicas = ring_of(world, uri=talk.uri)
+    for machine in *world.authorities, *replicas:
+        machine.kill()
+    seeder.machine.restart()
+    world.sim.run(60)
+    for machine in replicas:
+        machine.restart()
+    world.sim.run(30)
+    reader.machine.restart()
+    world.sim.run_until(lambda: reader.saved_at, 30, step=1)

@@ -380,7 +380,9 @@ class _RingReader:
             self._timer.set(now + self._circuit.rtt + RING_POLL_TIMEOUT_S)
 
     def _should_move(self, now: float) -> bool:
-        is_worth_reading = self._found or self._is_full_read
+        # A few seeders of which none works are no better than none.
+        is_useless = self._lookup.flood_alarm_raised and len(self._signers) < SEEDERS_IN_A_CROWD
+        is_worth_reading = (self._found and not is_useless) or self._is_full_read
         stay = RING_RELAY_ROTATION_INTERVAL_S if is_worth_reading else EMPTY_RING_RELAY_ROTATION_INTERVAL_S
         if self._rotates and self._lookup.wants_more_seeders and now > self._built_at + stay:
             return True

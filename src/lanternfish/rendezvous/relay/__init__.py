@@ -10,10 +10,10 @@ from lanternfish.rendezvous.relay.rendezvous_point import RendezvousPoint
 
 
 def create_last_hop_services(
-    host: Host, demand_period: float = PRODUCTION_TIMINGS.demand, now: float = 0.0
+    host: Host, store: DescriptorStore | None = None, now: float = 0.0
 ) -> dict[int, LastHopService]:
     """Creates the services that a relay offers as a circuit's last hop, keyed by request type."""
-    store = DescriptorStore(host, demand_period, now)
+    store = store or DescriptorStore(host, PRODUCTION_TIMINGS.demand, now)
     introductions, rendezvous = IntroductionPoint(host), RendezvousPoint(host)
     return {
         ServiceRequest.ANNOUNCE: handler_as_service(host, store.handle_announcement),

@@ -187,6 +187,10 @@ class DescriptorStore:
     def _capacity(self) -> float:
         return max(1, MAX_STORED_DESCRIPTORS * self._host.room)
 
+    def save(self, now: float) -> None:
+        """Saves the latest slots without the usual delay, because the relay is about to stop."""
+        self._saved.save(now)
+
     def handle_announcement(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes | None:
         announcement = Announcement.read(request)
         position, claim, proof = announcement.position, announcement.claim, announcement.proof

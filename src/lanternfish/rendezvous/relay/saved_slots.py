@@ -39,7 +39,7 @@ class SavedSlots:
         self._pages = range(-(-places // SLOTS_PER_PAGE))
         self._read = read
         self._changed_pages: set[int] = set()
-        self._timer = host.timer(self._save)
+        self._timer = host.timer(self.save)
 
     def load(self, now: float) -> Iterator[SavedSlot]:
         for page in self._pages:
@@ -52,7 +52,7 @@ class SavedSlots:
             self._changed_pages.add(page)
             self._timer.set_no_later_than(now + SLOTS_SAVE_DELAY_S)
 
-    def _save(self, now: float) -> None:
+    def save(self, now: float) -> None:
         for page in sorted(self._changed_pages):
             slots = self._read(slice(page * SLOTS_PER_PAGE, (page + 1) * SLOTS_PER_PAGE), now)
             key, rows = SAVED_SLOTS_PAGE_KEY.format(page), b"".join(_ROW.pack(*slot) for slot in slots)

@@ -237,7 +237,7 @@ class Seeding:
         # Problems with announcing are reported only for a complete collection, because an unfinished download
         # reports its own status.
         self._watch_timer = self._host.timer(self._watch, now + ANNOUNCE_CHECK_INTERVAL_S)
-        self._began_complete = self.is_complete
+        self._has_been_complete = self.is_complete
         self._offer = listener.offer(
             self.manifest.uri,
             self.is_complete,
@@ -307,7 +307,11 @@ class Seeding:
     def _watch(self, now: float) -> None:
         self._watch_timer.set(now + ANNOUNCE_CHECK_INTERVAL_S)
         before, self._trouble = self._trouble, self._offer.wait_reason
-        if not self._began_complete and self._trouble not in (SEEDING_WAITS_MESSAGE, UNWRITABLE_HOME_MESSAGE):
+        self._has_been_complete |= self.is_complete
+        if not self._has_been_complete and self._trouble not in (
+            SEEDING_WAITS_MESSAGE,
+            UNWRITABLE_HOME_MESSAGE,
+        ):
             self._trouble = None  # The download reports whatever trouble it shares with its seeding.
         waiting = WaitReason("announcing", self._trouble) if before and self._trouble else None
         if waiting and waiting != self._waiting:
