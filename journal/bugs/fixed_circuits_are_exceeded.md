@@ -8,16 +8,18 @@ seeder it was always one, as it was in e2e0ed49 with any number.
 **Cause.** [Every known peer gets a turn](sim_two_slow_seeders_keep_a_download.md), and its connection is extra for ten seconds, until
 it can be compared with the others.
 
-**Fix.** With `--circuits`, a new connection takes the place of the slowest, which only finishes the requests that it has. Turns come one
+**Fix.** With `--circuits`, a turn's connection takes the place of the slowest, which is closed. Turns come one
 at a time and last five seconds. A peer that reaches less than half of its predecessor's rate gives the place back, and rests for 90 s.
+One case is open, and is as it was in e2e0ed49: a download that has stalled tries several peers at once, and closes the surplus once data flows.
 
 **Test.** `test_turns_do_not_exceed_a_fixed_number_of_circuits`, and `test_so_does_a_download_with_a_fixed_number_of_circuits` for the
-bound of 120 s. In 38 random scenes with up to eight hostile keys and one or two circuits, the honest seeder was reached within 97 s, and
+bound of 120 s. The former's stalled case is a strict expected failure. In 79 random scenes with up to eight hostile keys and one or two circuits, the honest seeder was reached within 27 s, and
 every download finished.
 
 **Cost.** Speed, with `--circuits` only, and most with one circuit, which is idle while a slow peer has its turn. From a seeder of 2 Mbit/s,
-12 MB took 123 and 159 s instead of 67 s beside three slow keys, and 310 s instead of 65 s beside eight. Anybody who has the link can cause
+12 MB took 92 s instead of 67 s beside three slow keys, on two seeds, and 159 s instead of 65 s beside eight. Anybody who has the link can cause
 that. Many more keys than eight also delay a good seeder's turn for longer than they do without the option.
 
 **Failed attempts.** The first let turns overlap, last ten seconds and keep the place. The same downloads took 231, 196 and 374 s, and 24
-keys kept an honest seeder waiting for 185 s. Leaving out the turns would let a slow seeder hold such a download again.
+keys kept an honest seeder waiting for 185 s. The second kept the number during a stall too. The peers that were tried then cut each other off, and
+the bound of 120 s was missed in one scene of 39 (seed 10). Leaving out the turns would let a slow seeder hold such a download again.

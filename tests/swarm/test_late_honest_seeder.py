@@ -81,7 +81,7 @@ def test_a_download_soon_receives_from_the_honest_seeder_and_finishes(seed, host
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("seed", sorted({*SEEDS, 10}))
 def test_so_does_a_download_with_a_fixed_number_of_circuits(seed, hostile):
     play(seed, hostile, circuits=1 + seed % 3 // 2)
 

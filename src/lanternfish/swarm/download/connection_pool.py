@@ -4,6 +4,7 @@
 `connection_state` defines their states.
 """
 
+import math
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
@@ -104,6 +105,7 @@ class ConnectionPool:
         # close the pool.
         self.on_released: Callable[[float], None] = self.close
         self._places = FixedSizePlaces(size) if size else None
+        self._searched_at = -math.inf  # When the last search during a stall ended, or infinity during one.
         self._host = host
         self._tuning = tuning
         self._trace = DownloadTraceWriter(host, now)
@@ -178,7 +180,7 @@ class ConnectionPool:
     def adjust_connections(self, chunks_left: int, now: float) -> None:
         self._observe(now)
         for connection in self._places.end_probations(self.connections, now) if self._places else ():
-            self._signal(connection, ConnectionSignal.SURPLUS, now)
+            self.drop_connection(connection, now)
         backing_off = self._circuits.budget.is_backing_off(now)
         self.multipath.update_connection_target(self._established(now), chunks_left, backing_off, now)
         self._trace.log_controller_state(self.multipath, self.connections, chunks_left, backing_off, now)
@@ -191,6 +193,10 @@ class ConnectionPool:
             peer.set_overdue_invitations(late.count(peer))
         self._refresh_holdings(now)
         self._stall_recovery.check_for_stall(self._peer_list.peers.values(), self.connections, now)
+        if self._stall_recovery.searching:
+            self._searched_at = math.inf
+        else:
+            self._searched_at = min(self._searched_at, now)
         self._finder.flood_alarm_raised = self._stall_recovery.alarmed
         self._invite(now)
         if chunks_left:
@@ -251,7 +257,7 @@ class ConnectionPool:
     def _give_turns(self, now: float) -> None:
         known = self._peer_list.peers.values()
         for turns in list(self._turns):
-            if self._places and (now < self._places.next_turn_at or self._is_turn_under_way(now)):
+            if self._places and (not self._places.allows_turn(now) or self._is_inviting_for_turn(now)):
                 return
             chosen = [each.next_peer for each in self._turns]
             turns.give_turn_if_due((peer for peer in known if peer not in chosen), now)
@@ -259,12 +265,10 @@ class ConnectionPool:
                 self._turns.remove(turns)
                 self._turns.append(turns)
 
-    def _is_turn_under_way(self, now: float) -> bool:
+    def _is_inviting_for_turn(self, now: float) -> bool:
         sent_after = now - self._tuning.invitation_late_after_s
-        return (
-            any(turns.next_peer for turns in self._turns)
-            or any(each.invited_at > sent_after for each in self._invited_for_turn)
-            or any(now < each.probation_until for each in self.connections)
+        return any(turns.next_peer for turns in self._turns) or any(
+            each.invited_at > sent_after for each in self._invited_for_turn
         )
 
     def _in_state(self, state: ConnectionState) -> list[DownloadConnection]:
@@ -539,8 +543,10 @@ class ConnectionPool:
             slow_start=is_turn or not self.multipath.has_measured,
         )
         connection.probation_until += PROBATION_S * is_turn
-        if self._places and (leaver := self._places.make_way(connection, self.connections, now)):
-            self._signal(leaver, ConnectionSignal.SURPLUS, now)
+        # A stalled download tries many peers at once, which must not cut each other off.
+        places = None if rendezvous.invited_at <= self._searched_at else self._places
+        if places and (leaver := places.make_way(connection, self.connections, now)):
+            self.drop_connection(leaver, now)
         peer.on_connected(connection, has, now)
         self.connections.append(connection)
         self._trace.log_connection_opened(connection, now)

@@ -22,10 +22,13 @@ class FixedSizePlaces:
 
     def __init__(self, size: int) -> None:
         self.owed_to: PeerState | None = None  # The peer to invite before any other.
-        self.next_turn_at = -math.inf
+        self._next_turn_at = -math.inf
         self._size = size
         # Each connection on probation, with the peer whose place it took, and that peer's rate.
         self._borrowers: dict[DownloadConnection, tuple[PeerState, float]] = {}
+
+    def allows_turn(self, now: float) -> bool:
+        return not self._borrowers and now >= self._next_turn_at
 
     def make_way(
         self, new: DownloadConnection, others: Sequence[DownloadConnection], now: float
@@ -46,10 +49,10 @@ class FixedSizePlaces:
         """Returns the connections that must give their places back."""
         slow = []
         for borrower, (lender, rate) in list(self._borrowers.items()):
-            if now >= borrower.probation_until or borrower not in connections:
+            if now >= borrower.opened_at + BORROWED_PLACE_PROBATION_S or borrower not in connections:
                 del self._borrowers[borrower]
                 if borrower not in connections or borrower.rate < MIN_RATE_FRACTION_TO_STAY * rate:
-                    self.owed_to, self.next_turn_at = lender, now + PAUSE_AFTER_SLOW_TURN_S
+                    self.owed_to, self._next_turn_at = lender, now + PAUSE_AFTER_SLOW_TURN_S
                     borrower.peer.rests_until = now + REST_AFTER_SLOW_TURN_S * bool(borrower.delivered)
                     slow.append(borrower)
         return [each for each in slow if each in connections]
