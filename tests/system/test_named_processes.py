@@ -1,5 +1,6 @@
 """Finding a process by a name that takes no room on any disk."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -56,3 +57,38 @@ def test_a_program_that_locks_the_whole_root_folder_has_no_name(monkeypatch, tmp
             patch.setattr(os, "open", lambda _, flags, open=os.open: open(tmp_path, flags))
             assert system.find_named_process(b"anything") is None
         process.kill()
+
+
+STRANGER = 65534
+needs_root = pytest.mark.skipif(sys.platform != "linux" or os.getuid() != 0, reason="needs a second account")
+
+
+@contextlib.contextmanager
+def named_process(name, user):
+    program = PROGRAM.replace("drop =", f"os.setuid({user}); drop =")
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", program, name], **pipes) as process:
+        try:
+            yield int(process.stdout.readline())
+        finally:
+            process.kill()
+
+
+@needs_root
+def test_another_account_is_found_only_for_a_folder_that_it_owns(tmp_path):
+    name = os.urandom(8).hex()
+    with named_process(name, STRANGER) as pid:
+        assert system.find_named_process(name.encode()) is None
+        assert system.find_named_process(name.encode(), tmp_path) is None
+        os.chown(tmp_path, STRANGER, -1)
+        assert system.find_named_process(name.encode(), tmp_path) == pid
+        assert system.find_named_process(name.encode(), tmp_path / "not" / "made") == pid
+        (tmp_path / "mine").mkdir()
+        assert system.find_named_process(name.encode(), tmp_path / "mine") is None
+
+
+@needs_root
+def test_another_account_cannot_hide_a_process_by_taking_its_name():
+    name = os.urandom(8).hex()
+    with named_process(name, STRANGER), named_process(name, 0) as pid, named_process(name, STRANGER):
+        assert system.find_named_process(name.encode()) == pid

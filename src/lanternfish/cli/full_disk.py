@@ -74,7 +74,7 @@ def find_waiting_daemon(home: Home) -> int | None:
 
     Ask this before asking the control socket, or a daemon that starts in between would be missed.
     """
-    return system.find_named_process(_name_while_waiting(home))
+    return system.find_named_process(_name_while_waiting(home), home.path)
 
 
 def _name_while_waiting(home: Home) -> bytes:

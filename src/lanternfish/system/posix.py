@@ -10,6 +10,7 @@ import resource
 import signal
 import stat
 import struct
+import subprocess
 import sys
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -194,19 +195,54 @@ def name_this_process(name: bytes) -> Callable[[], None]:
         return held.pop_all().close
 
 
-def find_named_process(name: bytes) -> int | None:
-    """Returns the id of another process that has taken this name, and that this user may signal."""
-    layout, fields = _FLOCK_LAYOUT
-    asked = {"type": fcntl.F_WRLCK, "whence": os.SEEK_SET, "start": _offset_for(name), "length": 1, "pid": 0}
-    with contextlib.suppress(OSError), contextlib.ExitStack() as opened:
-        opened.callback(os.close, root := os.open("/", os.O_RDONLY))
-        answer = fcntl.fcntl(root, fcntl.F_GETLK, struct.pack(layout, *(asked[field] for field in fields)))
-        lock = dict(zip(fields, struct.unpack(layout, answer), strict=True))
-        # A lock on a wider range is some other program's.
-        if lock["pid"] > 0 and (lock["start"], lock["length"]) == (asked["start"], 1):
-            os.kill(lock["pid"], 0)
-            return int(lock["pid"])
+def find_named_process(name: bytes, folder: Path | None = None) -> int | None:
+    """Returns the id of another process that has taken this name, and that this user may signal.
+
+    Any account can take any name, so a process counts only if it belongs to this user or to the owner of
+    `folder`. A folder that has yet to be made has the owner of the nearest one above it.
+    """
+    users = {os.getuid()}
+    for path in (folder, *folder.parents) if folder else ():
+        with contextlib.suppress(OSError):
+            users.add(path.stat().st_uid)
+            break
+    for pid in _holders_of_root_byte(_offset_for(name)):
+        with contextlib.suppress(OSError, ValueError):
+            if pid > 0 and _real_user_of(pid) in users:
+                os.kill(pid, 0)
+                return pid
     return None
+
+
+def _holders_of_root_byte(offset: int) -> Iterator[int]:
+    """Yields the processes that lock just this byte. A lock on a wider range is some other program's."""
+    layout, fields = _FLOCK_LAYOUT
+    asked = {"type": fcntl.F_WRLCK, "whence": os.SEEK_SET, "start": offset, "length": 1, "pid": 0}
+    with contextlib.suppress(OSError):
+        root = os.open("/", os.O_RDONLY)
+        try:
+            answer = fcntl.fcntl(root, fcntl.F_GETLK, struct.pack(layout, *(asked[one] for one in fields)))
+        finally:
+            os.close(root)
+        lock = dict(zip(fields, struct.unpack(layout, answer), strict=True))
+        if lock["type"] == fcntl.F_UNLCK:
+            return
+        if (lock["start"], lock["length"]) == (offset, 1):
+            yield lock["pid"]
+        # That call reports only one lock, which may hide others. Linux lists them all.
+        for line in Path("/proc/locks").read_text().splitlines():
+            *_, pid, _file, first, last = line.split()
+            if first == last == str(offset):
+                yield int(pid)
+
+
+def _real_user_of(pid: int) -> int:
+    if sys.platform == "linux":
+        # The owner of the folder in /proc would not do, since a process can make that root.
+        return int(Path(f"/proc/{pid}/status").read_bytes().partition(b"\nUid:\t")[2].partition(b"\t")[0])
+    return int(
+        subprocess.run(["/bin/ps", "-o", "ruid=", "-p", str(pid)], capture_output=True, check=False).stdout
+    )
 
 
 def _offset_for(name: bytes) -> int:

@@ -222,7 +222,7 @@ def name_this_process(name: bytes) -> Callable[[], None]:
     return memory.close
 
 
-def find_named_process(name: bytes) -> int | None:
+def find_named_process(name: bytes, folder: Path | None = None) -> int | None:
     with contextlib.suppress(OSError), _memory_named(name) as memory:
         return int.from_bytes(memory[:]) or None
     return None
