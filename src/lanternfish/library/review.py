@@ -210,7 +210,7 @@ def review_files_to_share(
                 file for file in found.new_files if file.remark in _NEVER_WAIVED or not request.all_new_files
             ]
     # A refusal may commit a first exclusion. Its code must still fit the stricter review of the repetition.
-    if is_strict or (unconfirmed and has_excluded):
+    if is_strict or (unconfirmed and withdrawn):
         unconfirmed = unwaived
     question = _question(warning, unconfirmed) if unconfirmed else None
     supersedes = newer.version if newer else before.outdating_version
