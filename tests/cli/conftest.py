@@ -138,11 +138,17 @@ def free_addresses(count):
     host = (
         f"127.{random.randint(1, 254)}.{random.randint(1, 254)}.1" if sys.platform == "linux" else "127.0.0.1"
     )
-    with contextlib.ExitStack() as stack:
-        sockets = [stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in range(count)]
-        for sock in sockets:
-            sock.bind((host, 0))
-        return [f"{host}:{sock.getsockname()[1]}" for sock in sockets]
+    # The ports are below the ephemeral range. Otherwise any client, which binds to all addresses, could be
+    # given one of them before the test uses it.
+    free = (port for port in random.sample(range(20_000, 32_000), 1000) if _is_free(port))
+    return [f"{host}:{next(free)}" for _ in range(count)]
+
+
+def _is_free(port):
+    with socket.socket(type=socket.SOCK_DGRAM) as sock, contextlib.suppress(OSError):
+        sock.bind(("", port))
+        return True
+    return False
 
 
 @pytest.fixture(scope="session")

@@ -75,14 +75,10 @@ def test_the_guide_founds_a_network_and_replaces_an_authority(tmp_path):
 
 
 def test_the_same_works_on_ipv6_alone(tmp_path):
-    with contextlib.ExitStack() as stack:
-        try:
-            sockets = [
-                stack.enter_context(socket.socket(socket.AF_INET6, socket.SOCK_DGRAM)) for _ in range(7)
-            ]
-            for sock in sockets:
-                sock.bind(("::1", 0))
-        except OSError:
-            pytest.skip("this machine has no IPv6")
-        addresses = [f"[::1]:{sock.getsockname()[1]}" for sock in sockets]
+    try:
+        with socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as sock:
+            sock.bind(("::1", 0))
+    except OSError:
+        pytest.skip("this machine has no IPv6")
+    addresses = [f"[::1]:{address.partition(':')[2]}" for address in free_addresses(7)]
     found_a_network(tmp_path, addresses, "--testing")
