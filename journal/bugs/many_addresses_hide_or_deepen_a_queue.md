@@ -27,21 +27,25 @@ returned at later probes. It now does so once, for 1 to 4 s. When users still co
 With fewer relays, other neighbours cannot deny a queue that three relays report and none denies, and those three decide
 how deep the cut is and when a probe turns back. If only one or two report it, more are asked. Three relays that all see a
 full downlink cannot be outvoted either. Before that, 40 addresses cut a relay that heard three or four to 4.8 of 18 Mbit/s.
+An independent tester found that two of those three relays could then claim heavy loss, and take it down to 2.0. With three
+witnesses, the least loss that any of them reports now counts.
 
 The test of a hidden queue also showed a relay's own probe queueing for 26 ms, and for 43 ms in another seed. The relay
 measured the noise in the delays while reports of its previous queue were still arriving, and so turned back late. It now
 measures 0.6 s later. The deepest queue in 24 runs is 17 ms, at the same throughput.
 
-Two cases are open. While fewer than three relays report often, a few addresses can hide a real queue for seconds at a
+Three cases are open. Two relays of three can still deepen a real cut by exaggerating the queue: the relay then
+sent 15.2 of 18 Mbit/s. While fewer than three relays report often, a few addresses can hide a real queue for seconds at a
 time, or for good if there are only two. They can then also deepen a cut or hide a full downlink. And a party that runs over three quarters of the reporting relays can invent a queue, while one that
 runs a quarter can hide one. Ten such relays cut a relay with three honest neighbours to 3% of its rate.
 
-No vote can remove the second case. A relay that hears ten neighbours report a queue and three deny it hears the same
+No vote can remove the last case. A relay that hears ten neighbours report a queue and three deny it hears the same
 whether the ten lie or the three do, since either group can choose its reports, and can delay its echoes to match them.
 A rule can only choose which lie is the dearer. Weighing the votes by the relays' listed weights has not been tried.
 
-**Test.** In `tests/link/test_false_reports.py`: `test_a_liar_with_many_addresses_cannot_hide_a_queue` and
-`test_a_liar_that_runs_listed_relays_cannot_outvote_three_honest_ones`, each with one expected failure,
+**Test.** In `tests/link/test_false_reports.py`: `test_a_liar_with_many_addresses_cannot_hide_a_queue`,
+`test_a_liar_that_runs_listed_relays_cannot_outvote_three_honest_ones` and
+`test_two_relays_of_three_cannot_deepen_a_real_cut`, each with one expected failure,
 `test_five_relays_that_seldom_report_do_not_silence_the_users`,
 `test_a_liar_with_many_addresses_cannot_deepen_a_real_cut` and
 `test_a_liar_with_many_addresses_cannot_keep_a_relay_from_regaining_its_line`. In `tests/link/test_relay_lines.py`:

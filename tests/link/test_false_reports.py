@@ -295,3 +295,20 @@ def test_users_that_report_a_queue_in_the_name_of_relays_that_do_not_cannot_cras
         sample = DelaySample(now - 0.2, tick, 0 if is_relay else 0.15, f"netblock {tick % 3}", 0.1, is_relay)
         estimator.on_delay_sample(sample, now)
     assert estimator.cuts
+
+
+@pytest.mark.parametrize(
+    "lie", ["loss", pytest.param("depth", marks=pytest.mark.xfail(strict=True, reason="they set the median"))]
+)
+def test_two_relays_of_three_cannot_deepen_a_real_cut(lie):
+    rig, relay, _ = busy_relay_with_strangers(12, relays=3)
+    for link in list(relay.node.links._outgoing.values())[:2]:
+        if lie == "loss":
+            link._losses = SimpleNamespace(
+                delivery_fraction=0.1, inward=0, update_inbound_loss=lambda *_: None
+            )
+        else:
+            make_report(link, lambda queue_s: queue_s + 10 * max(0, queue_s - 0.035))
+    relay.up.rate = 18 * MBIT
+    rig.run(5)
+    assert rig.mbit_sent(relay, 10) > 0.9 * 18
