@@ -1,7 +1,8 @@
-"""A node does not go back to an older relay list after a full disk or a power cut."""
+"""A node does not go back to an older relay list, or forget a CREATE, after a full disk or a power cut."""
 
 import contextlib
 import sqlite3
+from random import Random
 
 import pytest
 
@@ -9,8 +10,9 @@ from lab.rigs.directory import NETWORK, OfflineDirectoryClient, consensus_of, fa
 from lanternfish.cli.doctor import check_clock
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.client.unsaved_lists import MAX_SAVE_WAIT_S, UNSAVED_LIST_MESSAGE
-from lanternfish.host import SAVED_CONSENSUS_KEY
+from lanternfish.host import SAVED_CONSENSUS_KEY, UNSYNCED_VALUE_KEY, Host
 from lanternfish.link import Links
+from lanternfish.relay.replays import REPLAY_CACHE_ENTRIES_PER_GENERATION, ReplayLog
 from lanternfish.runtime import EventLoopDriver, UdpSockets
 from lanternfish.runtime.driver import SAVE_RETRY_AFTER_S
 from lanternfish.runtime.saved_state import SavedState
@@ -235,3 +237,39 @@ def test_a_list_that_a_hung_disk_never_took_survives_a_crash(node, tmp_path):
     node.receive_list(2)
     node.turn(MAX_SAVE_WAIT_S)
     assert node.serial_in_use <= restored_serial(tmp_path / "relay.db")
+
+
+@pytest.mark.parametrize(
+    ("count", "has_reserve"),
+    [
+        (700, True),
+        (3 * REPLAY_CACHE_ENTRIES_PER_GENERATION, True),
+        pytest.param(700, False, marks=pytest.mark.xfail(strict=True, reason="nothing can be written")),
+    ],
+)
+def test_creates_that_arrive_while_the_disk_is_full_are_remembered_after_restarts(
+    tmp_path, count, has_reserve
+):
+    path, creates = tmp_path / "relay.db", []
+
+    def restart_and_accept(new):
+        state = SavedState(path)
+        log = ReplayLog(host := Host(Random(1), 0, state.load()))
+        seen = log.restore_cache()
+        assert all(create in seen for create in creates[-REPLAY_CACHE_ENTRIES_PER_GENERATION:])
+        for _ in range(new):
+            creates.append(b"\0" + len(creates).to_bytes(8))
+            log.append(creates[-1], 0)
+        log.save(0)
+        host.unsaved.pop(UNSYNCED_VALUE_KEY, None)
+        state.queue_for_saving(host.unsaved)
+        return state.save()
+
+    assert restart_and_accept(1)
+    for reserve in () if has_reserve else tmp_path.glob("*-reserve?"):
+        reserve.unlink()
+    with full_disk(tmp_path):
+        assert not restart_and_accept(count)
+        assert not restart_and_accept(300)
+    for new in 300, count, 0:  # The reserve's pages are by now older than the database's.
+        assert restart_and_accept(new)

@@ -8,6 +8,8 @@ their requests for I/O on their `Host`. A driver performs those requests: `runti
 from lanternfish.host.bounds import TokenBucket, evict_oldest_entries
 from lanternfish.host.coroutines import ConditionVariable, Semaphore, Task, TaskGroup
 from lanternfish.host.host import (
+    MAX_REPLAY_PAGES_BYTES,
+    REPLAY_PAGE_KEY_PREFIX,
     RESERVE_CONSENSUS_KEY,
     SAVED_CONSENSUS_KEY,
     UNSYNCED_VALUE_KEY,
@@ -22,6 +24,8 @@ from lanternfish.host.other_commands import OtherCommands
 from lanternfish.host.timers import Timer, TimerQueue
 
 __all__ = [
+    "MAX_REPLAY_PAGES_BYTES",
+    "REPLAY_PAGE_KEY_PREFIX",
     "RESERVE_CONSENSUS_KEY",
     "SAVED_CONSENSUS_KEY",
     "UNSYNCED_VALUE_KEY",

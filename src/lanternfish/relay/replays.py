@@ -6,7 +6,7 @@ repeat the same extension or request many times, in a pattern that an accomplice
 
 from collections.abc import Iterator
 
-from lanternfish.host import UNSYNCED_VALUE_KEY, Host, budget
+from lanternfish.host import REPLAY_PAGE_KEY_PREFIX, UNSYNCED_VALUE_KEY, Host, budget
 
 # The replay cache keeps two generations of this many entries. When the newer is full, the older is discarded.
 REPLAY_CACHE_ENTRIES_PER_GENERATION = budget.REPLAY_MARKS.max_entries // 2
@@ -15,7 +15,7 @@ REPLAY_CACHE_ENTRIES_PER_GENERATION = budget.REPLAY_MARKS.max_entries // 2
 _FINGERPRINT_BYTES = 8
 
 # The fingerprints are saved in a ring of pages, so that each save writes little.
-SAVED_REPLAY_PAGE_KEY = "replays-{}"
+SAVED_REPLAY_PAGE_KEY = REPLAY_PAGE_KEY_PREFIX + "{}"
 FINGERPRINTS_PER_PAGE = 256
 SAVED_PAGES = 2 * REPLAY_CACHE_ENTRIES_PER_GENERATION // FINGERPRINTS_PER_PAGE
 REPLAY_SAVE_DELAY_S = 5.0  # A power cut forgets the CREATE cells of at most this many seconds.

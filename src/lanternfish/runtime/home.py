@@ -54,7 +54,7 @@ FILES_TRIED_FOR_ROOM = 8
 # Lanternfish's own entries in a home, which may be a folder that its owner also uses for other things.
 _OWN_ENTRY = re.compile(
     r"""(
-        (library|user|relay|directory)(-usage)?\.db(-journal|-reserve\d)?
+        (library|user|relay|directory)(-usage)?\.db(-journal|-unsynced|(-replays)?-reserve\d)?
         | (catalogue|catalogue-working|relay|directory|exclusions)\.key(\.sum)?
         | exclusions\.(identity|folder|names|removals) | fixity(\.log|\.order)? | disk-[0-9a-f]+
         | hashes | edition | run | daemon\.log | bookmark\.html | network\.toml

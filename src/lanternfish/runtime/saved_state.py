@@ -12,10 +12,17 @@ from pathlib import Path
 
 from lanternfish import system
 from lanternfish.directory.consensus import is_later_document
-from lanternfish.host import RESERVE_CONSENSUS_KEY, SAVED_CONSENSUS_KEY, UNSYNCED_VALUE_KEY
+from lanternfish.host import (
+    MAX_REPLAY_PAGES_BYTES,
+    REPLAY_PAGE_KEY_PREFIX,
+    RESERVE_CONSENSUS_KEY,
+    SAVED_CONSENSUS_KEY,
+    UNSYNCED_VALUE_KEY,
+)
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption, quarantine_damaged_file
 from lanternfish.runtime.reserve import DiskReserve
 from lanternfish.runtime.unsynced import UnsyncedFile
+from lanternfish.wire.reader import Reader, length_prefixed
 
 log = logging.getLogger(__name__)
 
@@ -47,6 +54,7 @@ class SavedState:
         self._saving = threading.Lock()
         self._failing = False
         self._reserve = DiskReserve(path)
+        self._replay_reserve = DiskReserve(path.with_name(f"{path.name}-replays"))
 
     def load(self) -> dict[str, bytes]:
         """Loads every intact value, even from a damaged file.
@@ -55,7 +63,7 @@ class SavedState:
         belong to an attacker.
         """
         if not self._path.exists():
-            return {}
+            return self._newer_replay_pages({})
         values: dict[str, bytes] = {}
         try:
             intact = self._read(values)
@@ -71,10 +79,21 @@ class SavedState:
             self.save()
         if reserved := self._reserve.load():
             values[RESERVE_CONSENSUS_KEY] = reserved
+        values |= self._newer_replay_pages(values)
         if unsynced := self.unsynced.load():
             values[UNSYNCED_VALUE_KEY] = unsynced
         self._seen = {key: _crc(key.encode(), value) for key, value in values.items()}
         return values
+
+    def _newer_replay_pages(self, saved: dict[str, bytes]) -> dict[str, bytes]:
+        """Returns the pages that only the reserve holds, and queues them for the database."""
+        reader, newer = Reader(self._replay_reserve.load()), {}
+        while reader.remaining:
+            key, page = reader.read_length_prefixed().decode(), reader.read_length_prefixed()
+            if page > saved.get(key, b""):
+                newer[key] = page
+        self.queue_for_saving(newer)
+        return newer
 
     def _read(self, values: dict[str, bytes]) -> bool:
         """Adds each intact row to `values`. Returns False if any part of the file was damaged."""
@@ -150,6 +169,12 @@ class SavedState:
                     self._reserve.make_room(len(consensus))
                 is_saved = not self._failing or self._save_in_reserve(consensus)
                 self.holds_outdated_consensus = not is_saved and self._may_hold_consensus()
+            if pages := [each for each in values.items() if each[0].startswith(REPLAY_PAGE_KEY_PREFIX)]:
+                if self._failing:
+                    fields = (length_prefixed(key.encode()) + length_prefixed(page) for key, page in pages)
+                    self._replay_reserve.save(b"".join(fields))
+                else:
+                    self._replay_reserve.make_room(MAX_REPLAY_PAGES_BYTES)
             return not self._failing
 
     def _save_in_reserve(self, ours: bytes) -> bool:
