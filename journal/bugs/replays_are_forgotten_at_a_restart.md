@@ -32,5 +32,13 @@ for as long as its onion key.
 
 With this CREATE cell, no fix for a power cut can avoid the wait for the disk. A relay that acts before its disk knows of
 a CREATE restarts in the same state whether the CREATE came or not, so it must treat a replay as it treats a new cell. It
-could only refuse all of them, by erasing its onion key, and would be useless until every user had the next list. A date
-inside CREATE has not been built. It would change the protocol, and would not protect the users of earlier releases.
+can only refuse all of them, by erasing its onion key. That was built, and run in the simulator with a real network's
+periods between lists. Six relays lost power a moment after a CREATE. The replay was refused in all three seeds, but a download
+through them stood still for 872 to 913 s instead of 6, until its users had the next list. Every power cut would take a relay
+from its users for that long, to deny an attacker one more answer to a request of a moment that the attacker does not choose.
+It was not kept.
+
+A date inside CREATE was weighed, and not built. A relay would refuse dates from before its restart. To refuse only seconds of
+honest cells, the date must be exact to seconds, and every hop would then see the error of the user's clock, which links that user's
+circuits. A date that all users share, such as that of their list, changes only with the next list, and so costs what erasing
+the key costs. Either would change the protocol, and relays would have to go on accepting the undated cells of earlier releases.
