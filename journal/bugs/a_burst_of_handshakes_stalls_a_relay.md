@@ -18,7 +18,7 @@ not been measured on real processes. It does not help a relay that its machine d
 `tests/relay/test_handshake_bursts.py`.
 
 **Cost.** During a burst, a circuit may take 0.2 s longer at each hop. The uplink's queue gave up the memory, and holds 16,000
-cells instead of 16,384. When 384 CREATE cells wait, the relay handles the oldest at once, as it did before, so that a flood cannot crowd others out. Neither formats
+cells instead of 16,384. When 384 CREATE cells wait, the relay handles the next at once, as it did before, so that a flood cannot crowd others out. Neither formats
 nor the protocol changed.
 
 **Failed attempts.** None.

@@ -5,6 +5,7 @@ import pytest
 from lab import MBIT, Weather
 from lab.rigs.onion import SAY, CircuitTestbed
 from lanternfish.link import CellKind
+from lanternfish.link.cell import CELL_KIND_SHIFT
 from lanternfish.relay import waiting_creates
 
 HANDSHAKE_S = 0.00025
@@ -98,3 +99,20 @@ def test_no_create_is_lost_when_too_many_wait(monkeypatch):
     attempts = [bed.begin(path=(0,), user=user) for _ in range(100)]
     bed.sim.run(2)
     assert sum(attempt.circuit.is_open for attempt in attempts) == 100 - 5
+
+
+@pytest.mark.parametrize(
+    "sender",
+    ["user", pytest.param("relay", marks=pytest.mark.xfail(strict=True, reason="relays share one queue"))],
+)
+def test_one_senders_burst_of_creates_does_not_delay_another_users_circuit(sender):
+    bed, (flooder, other) = relay_with_users(2)
+    link = bed.build(path=(0,), user=flooder).circuit._link
+    if sender == "relay":
+        links = bed.machines[0].node.links
+        links.is_relay = {next(iter(links._incoming)).address}.__contains__
+    for circuit_id in range(1000, 1250):
+        link.transmit(CellKind.CREATE << CELL_KIND_SHIFT | circuit_id, circuit_id.to_bytes(9), bed.sim.now)
+    flooder.host.timer(lambda now: None, bed.sim.now)  # This flushes the outbox.
+    bed.sim.run(0.005)
+    assert bed.build(path=(0,), user=other).took < 0.1 + 0.005

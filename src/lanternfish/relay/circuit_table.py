@@ -114,7 +114,7 @@ class CircuitTable:
         self, link: Link, kind: CellKind, circuit_id: int, body: bytes, now: float
     ) -> None:
         if kind is CellKind.CREATE and (link.standing or not link.outgoing) and body not in self._replays:
-            self._waiting_creates.add(link, circuit_id, body, now)
+            self._waiting_creates.add(link, self.links.source_of(link), circuit_id, body, now)
         else:
             if kind is CellKind.DESTROY:
                 self._waiting_creates.cancel(link, circuit_id)
