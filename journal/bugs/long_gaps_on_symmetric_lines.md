@@ -29,3 +29,5 @@ would change every download.
 | Senders drain a queue at 0.8 of their rate, not at half | 4.11, 3.00, 3.58 | 68, 35, 44 |
 | Senders keep four extra cells queued, not two | 3.02, 3.11, 3.02 | 50, 58, 29 |
 | Senders keep six | 6.84, 3.45, 4.10 | 435, 42, 111 |
+
+[Further changes and combinations](an_arriving_crowd_outruns_the_downlink_limit.md) failed too. That file also traces the added delay.

@@ -9,7 +9,8 @@ from itertools import pairwise
 import pytest
 
 from lab import MBIT, Weather
-from lab.world import Original, World
+from lab.world import OUT, Original, World
+from lanternfish.store import DownloadDestination
 from lanternfish.transport import Receiver
 from tests.promises.bugs import around
 from tests.promises.record import percentile
@@ -107,6 +108,36 @@ def test_two_thousand_circuits_that_start_at_once():
     scene = Scene(50, 100)
     scene.add_crowd(over_s=0)
     assert scene.added_ms(20) <= BOUND_MS
+
+
+@pytest.mark.xfail(strict=True, reason="the connections' first round trips fill the relays' downlinks")
+def test_a_crowd_that_starts_at_once_on_slow_relays():
+    scene = Scene(10, 20)
+    scene.add_crowd(over_s=0)
+    assert scene.added_ms(15) <= BOUND_MS
+
+
+@pytest.mark.xfail(strict=True, reason="the connections' first round trips fill the relays' downlinks")
+def test_established_users_who_start_downloads_at_once_on_slow_relays():
+    scene = Scene(10, 40)
+    sim, uri = scene.sim, scene.bulk.uri
+    users = [scene.world.seeder(**AMPLE) for _ in range(40)]
+    sim.run(10)
+    for user in users:
+        user.machine.node.ping(scene.note.uri, 10, sim.now)
+    sim.run(35)
+    for user in users:
+        destination = DownloadDestination(uri, OUT, disk=user.disk)
+        user.machine.node.start_download(uri, destination, sim.now, circuits=scene.mbit)
+    assert scene.added_ms(15) <= BOUND_MS
+
+
+@pytest.mark.xfail(strict=True, reason="the senders' bursts fill the downlinks despite the relays' limit")
+def test_a_crowd_that_keeps_arriving_on_symmetric_lines():
+    scene = Scene(5, 5, loss=0.05)
+    scene.add_crowd(over_s=30)
+    scene.sim.run(15)  # By now the relays have measured their downlinks.
+    assert scene.added_ms(30) <= BOUND_MS
 
 
 def test_one_download_on_symmetric_lines():
