@@ -27,15 +27,16 @@ returned at later probes. It now does so once, for 1 to 4 s. When users still co
 With fewer relays, other neighbours cannot deny a queue that three relays report and none denies, and those three decide
 how deep the cut is and when a probe turns back. If only one or two report it, more are asked. Three relays that all see a
 full downlink cannot be outvoted either. Before that, 40 addresses cut a relay that heard three or four to 4.8 of 18 Mbit/s.
-An independent tester found that two of those three relays could then claim heavy loss, and take it down to 2.0. With three
-witnesses, the least loss that any of them reports now counts.
 
 The test of a hidden queue also showed a relay's own probe queueing for 26 ms, and for 43 ms in another seed. The relay
 measured the noise in the delays while reports of its previous queue were still arriving, and so turned back late. It now
 measures 0.6 s later. The deepest queue in 24 runs is 17 ms, at the same throughput.
 
-Three cases are open. Two relays of three can still deepen a real cut by exaggerating the queue: the relay then
-sent 15.2 of 18 Mbit/s. While fewer than three relays report often, a few addresses can hide a real queue for seconds at a
+Three cases are open. Since three relays decide alone, two of the three can deepen a real cut, as an independent tester found. The
+relay sent 2.0 of 18 Mbit/s when they claimed heavy loss, and 15.2 when they exaggerated the queue. That rule was kept,
+because without it the same takes only addresses.
+
+While fewer than three relays report often, a few addresses can hide a real queue for seconds at a
 time, or for good if there are only two. They can then also deepen a cut or hide a full downlink. And a party that runs over three quarters of the reporting relays can invent a queue, while one that
 runs a quarter can hide one. Ten such relays cut a relay with three honest neighbours to 3% of its rate.
 
@@ -45,7 +46,7 @@ A rule can only choose which lie is the dearer. Weighing the votes by the relays
 
 **Test.** In `tests/link/test_false_reports.py`: `test_a_liar_with_many_addresses_cannot_hide_a_queue`,
 `test_a_liar_that_runs_listed_relays_cannot_outvote_three_honest_ones` and
-`test_two_relays_of_three_cannot_deepen_a_real_cut`, each with one expected failure,
+`test_two_relays_of_three_cannot_deepen_a_real_cut`, each with expected failures,
 `test_five_relays_that_seldom_report_do_not_silence_the_users`,
 `test_a_liar_with_many_addresses_cannot_deepen_a_real_cut` and
 `test_a_liar_with_many_addresses_cannot_keep_a_relay_from_regaining_its_line`. In `tests/link/test_relay_lines.py`:
@@ -64,3 +65,8 @@ Letting two relays overrule the other neighbours brought the hidden queue down f
 six honest users and two relays then fell from 16.9 Mbit/s to 10.2-12.8 when those two merely had slow downlinks, and to
 6.8-12.9 when they lied (three seeds each). In a network of three relays, the first needs no attacker. The reports cannot tell
 the cases apart: in each of them, two relays report a queue and every other neighbour denies it.
+
+Taking the least loss that any of three witnesses reports restored the rate when two relays claimed heavy loss. But if they also reported a
+shallow queue, the honest relay's samples were discarded as not credible, and the relay sent 2.0 to 4.4 of 12 Mbit/s. And when a line
+fell from 20 to 2 Mbit/s, a relay with three honest neighbours stayed above it for 3.1 to 3.7 s instead of 1.4 to 3.4, or for up
+to 6.9 s if one denied the loss. It was undone.

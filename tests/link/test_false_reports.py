@@ -297,9 +297,8 @@ def test_users_that_report_a_queue_in_the_name_of_relays_that_do_not_cannot_cras
     assert estimator.cuts
 
 
-@pytest.mark.parametrize(
-    "lie", ["loss", pytest.param("depth", marks=pytest.mark.xfail(strict=True, reason="they set the median"))]
-)
+@pytest.mark.xfail(strict=True, reason="they set the median")
+@pytest.mark.parametrize("lie", ["loss", "depth"])
 def test_two_relays_of_three_cannot_deepen_a_real_cut(lie):
     rig, relay, _ = busy_relay_with_strangers(12, relays=3)
     for link in list(relay.node.links._outgoing.values())[:2]:

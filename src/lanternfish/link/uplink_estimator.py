@@ -402,11 +402,7 @@ class UplinkEstimator:
         # everything that is sent. The capacity is therefore also capped by the fraction of cells that arrive,
         # unless the queue shrank during the last drain. The losses then date from before that drain.
         if not (outlived and queued and queued[0].queued_s - queued[-1].queued_s > DEEP_QUEUE_DELAY_S):
-            arriving = _arriving(evidence)
-            # Three relays may have overruled all other neighbours, which two of them must not be able to do.
-            if self._at_relay and len(neighbours) == MIN_RELAYS_TO_OVERRULE_DENIALS:
-                arriving = max({sample.neighbour: sample.arriving for sample in evidence}.values())
-            capacity = min(capacity, self.rate * arriving)
+            capacity = min(capacity, self.rate * _arriving(evidence))
         if self._pressure < 0.5:
             # A saved rate may have been measured on a different uplink, so it does not limit the depth of the
             # first cut.
