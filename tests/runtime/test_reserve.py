@@ -3,6 +3,7 @@
 import contextlib
 import sqlite3
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
@@ -12,7 +13,7 @@ from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.client.unsaved_lists import MAX_SAVE_WAIT_S, UNSAVED_LIST_MESSAGE
 from lanternfish.host import SAVED_CONSENSUS_KEY, UNSYNCED_VALUE_KEY, Host
 from lanternfish.link import Links
-from lanternfish.relay.replays import REPLAY_CACHE_ENTRIES_PER_GENERATION, ReplayLog
+from lanternfish.relay.replays import REPLAY_CACHE_ENTRIES_PER_GENERATION, SAVED_REPLAY_PAGE_KEY, ReplayLog
 from lanternfish.runtime import EventLoopDriver, UdpSockets
 from lanternfish.runtime.driver import SAVE_RETRY_AFTER_S
 from lanternfish.runtime.saved_state import SavedState
@@ -273,3 +274,11 @@ def test_creates_that_arrive_while_the_disk_is_full_are_remembered_after_restart
         assert not restart_and_accept(300)
     for new in 300, count, 0:  # The reserve's pages are by now older than the database's.
         assert restart_and_accept(new)
+
+
+def test_the_reserve_for_creates_does_not_take_the_last_of_a_disk(tmp_path, monkeypatch):
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=2_500_000))
+    state = SavedState(tmp_path / "relay.db")
+    state.queue_for_saving({SAVED_REPLAY_PAGE_KEY.format(0): bytes(16)})
+    assert state.save()
+    assert sum(file.stat().st_size for file in tmp_path.iterdir()) < 100_000

@@ -4,6 +4,7 @@ import contextlib
 import logging
 import math
 import os
+import shutil
 import sqlite3
 import threading
 import zlib
@@ -27,6 +28,8 @@ from lanternfish.wire.reader import Reader, length_prefixed
 log = logging.getLogger(__name__)
 
 SQLITE_BUSY_TIMEOUT_S = 10
+# The reserve for replay pages takes about half of this. It must not be what fills the disk.
+MIN_FREE_BYTES_FOR_REPLAY_RESERVE = 8 * MAX_REPLAY_PAGES_BYTES
 
 # The table as the first release created it. The checksum column is added at the next save.
 _FIRST_TABLE = "memory (key TEXT PRIMARY KEY, value BLOB NOT NULL)"
@@ -174,7 +177,9 @@ class SavedState:
                     fields = (length_prefixed(key.encode()) + length_prefixed(page) for key, page in pages)
                     self._replay_reserve.save(b"".join(fields))
                 else:
-                    self._replay_reserve.make_room(MAX_REPLAY_PAGES_BYTES)
+                    with contextlib.suppress(OSError):
+                        if shutil.disk_usage(self.folder).free >= MIN_FREE_BYTES_FOR_REPLAY_RESERVE:
+                            self._replay_reserve.make_room(MAX_REPLAY_PAGES_BYTES)
             return not self._failing
 
     def _save_in_reserve(self, ours: bytes) -> bool:
