@@ -16,7 +16,14 @@ for both a relay and a user. When three such users reported a queue, the estimat
 outbound-only. That holds for all its links, in either direction and either address family, and no user has that name.
 The estimator also sets the users' samples aside only if three relays' own samples show the queue.
 
-**Test.** In `tests/link/test_false_reports.py`: `test_one_listed_relay_with_many_links_cannot_outvote_three_honest_ones`,
+A second tester found that every link that a node had opened counted as a relay's, although a directory opens one to
+everybody who applies. On real processes, 24 unlisted addresses so cut a directory to an eighth of its rate. At a directory, only a
+listed address or key now counts. One part is open, and was found by reading: a link that a relay has opened keeps its vote
+after its address has left the list, so a relay that moves can collect votes for as long as its old links stay open. No fix
+for that has been tried.
+
+**Test.** In `tests/link/test_false_reports.py`: `test_a_link_to_an_unlisted_address_has_no_relays_vote`, whose case of a
+relay is a strict expected failure, `test_one_listed_relay_with_many_links_cannot_outvote_three_honest_ones`,
 `test_a_relay_has_one_name_in_votes_wherever_its_links_were_opened` and
 `test_users_that_report_a_queue_in_the_name_of_relays_that_do_not_cannot_crash_a_relay`.
 

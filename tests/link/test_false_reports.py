@@ -311,3 +311,19 @@ def test_two_relays_of_three_cannot_deepen_a_real_cut(lie):
     relay.up.rate = 18 * MBIT
     rig.run(5)
     assert rig.mbit_sent(relay, 10) > 0.9 * 18
+
+
+@pytest.mark.parametrize(
+    "role",
+    [
+        "authorities",
+        pytest.param("relays", marks=pytest.mark.xfail(strict=True, reason="it was once listed")),
+    ],
+)
+def test_a_link_to_an_unlisted_address_has_no_relays_vote(role):
+    world = World(1, Weather(rtt=0.1), relays=3)
+    node, now = getattr(world, role)[0].node, world.sim.now
+    listed = world.relays[1].node.directory_client.current.relays
+    other = next(each for each in listed if each.address == world.relays[1].address)
+    assert node.links.connect(other.address, other.key, now).reporter[1]
+    assert not node.links.connect(("10.99.0.1", 7400), other.key, now).reporter[1]
