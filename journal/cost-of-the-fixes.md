@@ -37,3 +37,8 @@ was slower on every seed. Relays used 1-13% more processor time there. Nothing w
 
 No run had a violation. **When the relays are full, the fixes are expensive:** the median download took 31%, 45% and 61%
 longer, and relays sent 8-11% more for each byte. The host disturbed the third run of 373fba53 most. Nothing was tuned to win that back.
+
+## Other workloads
+
+At ea7c35d4, seed 1 of `smoke`, `mangled`, `worst-links`, `overload` and `rekeyed` had no violation and no unfinished download.
+They ran on seven cores of an overloaded machine, so their times are not measurements.
