@@ -23,4 +23,5 @@ test covers that.
 
 **Introduction points.** A hidden seeder's three introduction points could all be in that family too, and such a reader then never reached it.
 A seeder now draws again if a new point is related to all its others (`test_a_reader_whose_guards_are_one_family_reaches_every_hidden_seeder`).
-Points that declare a family only after they were chosen are not replaced.
+If a new list makes all three related, the seeder replaces one, at the cost of a new announcement
+(`test_a_hidden_seeder_replaces_one_point_when_all_three_declare_the_family_of_a_readers_guards`).

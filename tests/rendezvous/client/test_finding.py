@@ -346,3 +346,21 @@ def test_a_reader_whose_guards_are_one_family_reaches_every_hidden_seeder():
     world.sim.run(20)
     for reader.uri, offer in offers.items():
         reader.search().reach(offer.key)
+
+
+def test_a_hidden_seeder_replaces_one_point_when_all_three_declare_the_family_of_a_readers_guards():
+    world = World(1, relays=0)
+    family = [world.relay(side=Side.DOWNLOAD) for _ in range(16)]
+    for _ in range(5):
+        world.relay(side=Side.SEED)
+    world.sim.run(60)
+    seeder = Seeder(world)
+    offers = {uri: seeder.offer(uri) for uri in map(uri_for, range(4))}
+    world.sim.run(20)
+    for machine in family:
+        machine.node.publisher._family = "one volunteer"
+        machine.node.publisher._set_own_record(machine.node.publisher._relay)
+    world.sim.run(120)
+    reader = Downloader(world)
+    for reader.uri, offer in offers.items():
+        reader.search().reach(offer.key)

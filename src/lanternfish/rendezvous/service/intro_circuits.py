@@ -61,6 +61,7 @@ class IntroCircuitSet:
         self._on_change = on_change  # Called when an introduction circuit is being rebuilt or has opened.
         # How many times an introduction circuit has opened while none of the others was open.
         self.times_became_reachable = 0
+        self._listed_points: dict[bytes, Relay] = {}  # The points' records in the latest list, by relay id.
         self._members = [_OwnIntroCircuit(self, now) for _ in range(INTRO_CIRCUITS_PER_DESCRIPTOR)]
 
     @property
@@ -92,6 +93,22 @@ class IntroCircuitSet:
                 guard, middle = (relays.get_reachable(hop.id) or hop for hop in member.circuit.path[:2])
                 if self._circuits.paths.is_related(guard, [middle]):
                     member.rebuild(now)
+        were_related = self._are_all_points_related()
+        listed = (relays.get_reachable(member.relay.id) for member in self._members if member.relay)
+        self._listed_points = {relay.id: relay for relay in listed if relay}
+        # Only a change causes a new draw, because a small network may have no unrelated relay.
+        if self._are_all_points_related() and not were_related:
+            self._members[-1].move_to_another_relay(now)
+
+    def _as_listed(self, point: Relay) -> Relay:
+        return self._listed_points.get(point.id, point)
+
+    def _are_all_points_related(self) -> bool:
+        """Whether the last point shares a family or a subnet with each of the others."""
+        points = [self._as_listed(member.relay) for member in self._members if member.relay]
+        return len(points) == len(self._members) and all(
+            self._circuits.paths.is_related(points[-1], [other]) for other in points[:-1]
+        )
 
     def close(self, now: float) -> None:
         for member in self._members:
@@ -105,11 +122,13 @@ class IntroCircuitSet:
     def _path_to_new_point(self, old: Relay | None, now: float) -> tuple[Relay, ...] | None:
         taken = [member.relay for member in self._members if member.relay is not None]
         if self._public:
-            relay = self._circuits.paths.pick_relay(now, side=Side.SEED, avoid=taken)
+            relay = self._circuits.paths.pick_relay(
+                now, side=Side.SEED, avoid=list(map(self._as_listed, taken))
+            )
             return None if relay is None else (relay,)
         usable = None
         for _ in range(MAX_INTRO_POINT_DRAWS):
-            path = self._draw_path([relay for relay in taken if relay is not old], now)
+            path = self._draw_path([self._as_listed(relay) for relay in taken if relay is not old], now)
             if path is not None and all(path[-1].id != relay.id for relay in taken):
                 usable = path
                 if path[-1].id not in self._relays_in_use():
