@@ -15,3 +15,5 @@
 One relay's word is enough, as is a silent round at a relay, because the network must go on working without its directories.
 
 **Failed attempts.** None.
+
+**A gap in that fix.** A colleague that had lost its list counted too, as [another file](damaged_colleague_confirms_a_restored_directory.md) records.

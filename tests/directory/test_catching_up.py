@@ -222,3 +222,49 @@ def test_the_only_authority_that_restarts_serves_its_list_on_the_word_of_the_rel
     federation.a.restart()
     user = federation.user()
     federation.sim.run_until(lambda: directory_client(user).current, 30)
+
+
+def restored_beside_a_damaged_colleague(is_wiped: bool) -> tuple[Federation, int]:
+    """Stops everything, and starts `a` from a backup and `b` damaged too. Also returns the relays' serial."""
+    federation = Federation().settled()
+    a, b = federation.a, federation.b
+    backups = dict(a.memory), dict(b.memory)
+    federation.periods(10)
+    newest = min(directory_client(relay).consensus.serial for relay in federation.relays)
+    for machine in a, b, federation.c, *federation.relays:
+        machine.kill()
+    a.memory, b.memory = backups
+    if is_wiped:
+        b.wipe()
+    federation.start("a", federation.network)
+    federation.start("b", federation.network)
+    return federation, newest
+
+
+@pytest.mark.parametrize(
+    "is_wiped",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="they confirm each other"),
+        ),
+    ],
+)
+def test_a_restored_authority_does_not_serve_on_the_word_of_a_damaged_colleague(is_wiped):
+    federation, newest = restored_beside_a_damaged_colleague(is_wiped)
+    user = federation.user()
+    federation.sim.run(60)
+    assert not directory_client(user).current
+    for relay in federation.relays:
+        relay.restart()
+    federation.sim.run_until(lambda: directory_client(user).current, 150)
+    assert directory_client(user).current.serial >= newest
+
+
+def test_a_restored_authority_serves_its_list_once_every_colleague_has_none():
+    federation, _ = restored_beside_a_damaged_colleague(is_wiped=True)
+    federation.sim.run(60)
+    federation.c.wipe()
+    federation.start("c", federation.network)
+    federation.sim.run_until(lambda: directory_client(federation.b).current, 60)

@@ -370,15 +370,17 @@ def test_returning_to_an_earlier_network_file_is_refused_aloud():
         assert "an earlier set" in warning["message"] and directory_client(authority).network == successors
 
 
+@pytest.mark.parametrize("periods_since_upgrade", [0, 5])
 @pytest.mark.parametrize("starts_with_first_file", [True, False])
 def test_a_handover_from_before_an_upgrade_outlasts_the_disk_of_the_last_founder(
-    starts_with_first_file, monkeypatch
+    starts_with_first_file, periods_since_upgrade, monkeypatch
 ):
     federation = Federation().settled()
     sim, first, a = federation.sim, federation.network, federation.a
     federation.machines["e"] = sim.machine("e", up=100 * MBIT, down=100 * MBIT)
     with monkeypatch.context() as earlier_release:  # Its lists name no handovers, and newcomers keep none.
         earlier_release.setattr(succession, "HANDOVERS_EXTENSION_TYPE", 100)
+        earlier_release.setattr(Consensus, "_with_unnamed_history", lambda consensus, offered: consensus)
         for names, retired in ("abd", federation.c), ("ade", federation.b):
             retired.kill()
             for name in names:
@@ -386,7 +388,7 @@ def test_a_handover_from_before_an_upgrade_outlasts_the_disk_of_the_last_founder
             federation.periods(10)
             newcomer = directory_client(federation.machines[names[-1]])
             newcomer.consensus = replace(newcomer.consensus, handovers=())
-    federation.periods(5)
+    federation.periods(periods_since_upgrade)
     a.wipe()
     federation.start("a", first if starts_with_first_file else last)
     sim.run_until(lambda: directory_client(a).current, 120)

@@ -19,6 +19,8 @@ from lanternfish.wire import Reader
 
 # The number of relays that one poll asks while the authority is catching up, and afterwards.
 RELAYS_ASKED_TO_CATCH_UP, RELAYS_ASKED_ROUTINELY = 8, 2
+# After a start, an authority asks this many relays for handovers that its colleagues may never have held.
+RELAYS_ASKED_FOR_HISTORY = 3
 # An answer counts for this many probe intervals. An authority that gets none for so long was cut off.
 ANSWER_LIFETIME_PROBES = 3
 # The relays are given this many retry intervals to answer, so that the fastest of them does not decide alone.
@@ -55,6 +57,7 @@ class CatchUp:
         self._found_without_all_at = now + FOUNDING_TIMEOUT_PERIODS * self._periods.consensus
         # One of this network's authorities that has signed a list as a member of another set.
         self._earlier_signer: AuthorityInfo | None = None
+        self._history_requests_left = RELAYS_ASKED_FOR_HISTORY
         self._start_again(now)
         self._timer = host.timer(self._poll, now)
         directory_client.on_part.append(self._on_part)
@@ -160,7 +163,16 @@ class CatchUp:
             self._confirmed_at[source[1]] = now
         else:
             self._relay_confirmed_at = now
-        if not part.count and not self._is_doubted(now):
+            if self._history_requests_left and self._directory_client.consensus.handovers:
+                self._history_requests_left -= 1
+                self._directory_client.fetch_history_from(source, now)
+        # A colleague that has lost its list cannot vouch for ours, unless no colleague has a newer one.
+        may_vouch = (
+            part.serial
+            or source not in self._colleagues()
+            or self._confirming_colleagues(now) == len(self._colleagues())
+        )
+        if may_vouch and not part.count and not self._is_doubted(now):
             self._directory_client.note_confirmed_elsewhere()
 
     def _on_unusable_document(self, document: bytes) -> None:

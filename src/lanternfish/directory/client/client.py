@@ -146,6 +146,8 @@ class DirectoryClient:
         self._due_if_used = math.inf
         self._authorities_at = -math.inf  # A user who has guards does not ask an authority before this time.
         self._answers = self._source_count = self._silent_rounds = 0
+        # How many of this round's answers came from nodes without any list, to an authority that has one.
+        self._empty_answers = 0
         # Whether an authority has refused a request as too busy since the last successful answer.
         self._was_refused_as_busy = False
         self._busy_rounds = 0
@@ -249,8 +251,8 @@ class DirectoryClient:
         self.fetch_from(source, now)
 
     def note_confirmed_elsewhere(self) -> None:
-        """Records that some node has nothing newer, which has to do once the usual sources are silent."""
-        if self._silent_rounds and not self.caught_up:
+        """Records that some node has nothing newer, which has to do if the usual sources cannot tell."""
+        if (self._silent_rounds or (self._empty_answers and not self._in_round)) and not self.caught_up:
             self._note_caught_up()
 
     def note_path_selection(self, now: float) -> None:
@@ -427,7 +429,7 @@ class DirectoryClient:
         is_returning, self._has_rested = self._has_rested or not (self.caught_up and self.current), False
         self._asks_all_sources = is_returning or self._tries_both_families or bool(self._last_resorts)
         self._other_relays_asked, self._queue_length = False, math.inf
-        self._answers, self._source_count = 0, len(self._sources_to_try)
+        self._answers, self._empty_answers, self._source_count = 0, 0, len(self._sources_to_try)
 
     def _sources(self, now: float) -> list[AddressAndKey]:
         if self._caches is None:
@@ -489,6 +491,8 @@ class DirectoryClient:
         if not part.count:
             if part.serial and part.serial == self.consensus.serial:
                 self._note_confirmation(request, now)
+            elif not part.serial and self.consensus.serial and self._is_authority:
+                self._empty_answers += 1
             self._finish(request, answered=True)
         elif (document := request.receive(part, now)) is not None:
             self._on_document(request, document, now)
@@ -576,7 +580,7 @@ class DirectoryClient:
         may_rest = self._caches is not None and self.current is not None and self._answers > 0
         self._due_if_used = now + pause
         self._timer.set(now + pause * (IDLE_POLL_SLOWDOWN_FACTOR if may_rest else 1))
-        if self._answers or not (self._is_authority and self._source_count):
+        if self._answers > self._empty_answers or not (self._is_authority and self._source_count):
             self._note_caught_up()
 
     def _pause(self) -> float:
