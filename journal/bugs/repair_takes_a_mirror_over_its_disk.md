@@ -13,6 +13,10 @@ and is not searched for interrupted updates either.
 **Still open.** It is over its limit from the repair until its next choice, and for as long as nobody else has the copies that it
 would give up.
 `test_a_repair_never_takes_a_mirror_over_its_disk` is an expected failure.
+To get back within its limit, it gives up sound copies at once, as if the operator had lowered the limit, and so may delete more
+than 6% of its space in a day. Another seeder must still serve every piece first. No fix has been tried for that: a slower pace
+would keep the mirror over its limit for longer. `test_repairs_do_not_make_a_mirror_delete_faster_than_its_daily_share` is an
+expected failure.
 
 **Test.** `test_a_file_that_a_repair_has_set_aside_counts_against_a_mirrors_disk`.
 

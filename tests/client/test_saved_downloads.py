@@ -239,6 +239,23 @@ def test_a_file_that_a_repair_has_set_aside_counts_against_a_mirrors_disk(owner,
     assert ".lanternfish/replaced" in reader.call("summary", id=id)["notice"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Damaged files count as a lowered limit.")
+def test_repairs_do_not_make_a_mirror_delete_faster_than_its_daily_share(owner, reader):
+    films = [put(owner.folder / f"film{n}", {"reel": bytes([n]) * 200_000}) for n in range(4)]
+    catalogue = owner.do("publish", paths=[*map(str, films)], title="Films")["link"]
+    reader.do("mirror", link=catalogue, to=str(mirror := reader.folder / "mirror"), disk=1_200_000)
+    reader.kill()
+    if len(reels := [*mirror.glob("*/film?/reel")]) != len(films):
+        pytest.fail("the mirror does not hold every film")
+    for reel in reels:
+        rot(reel)
+    reader.start()
+    for _ in range(720):
+        reader.sim.run(5)
+        # A collection is deleted whole, so the first may exceed the day's share.
+        assert sum(event["event"] == "released" for event in reader.events) <= 1
+
+
 def test_a_later_request_does_not_carry_out_one_that_was_refused(owner, voices, reader, get, folder):
     reader.do("get", **get)
     put(owner.folder / "holdings" / "voices", {"tape": b"recorded again"})
