@@ -104,7 +104,7 @@ class ConnectionPool:
         # Called when the owner has finished with the pool. Code that replaces this callback must eventually
         # close the pool.
         self.on_released: Callable[[float], None] = self.close
-        self._places = FixedSizePlaces(size) if size else None
+        self._places = FixedSizePlaces() if size else None
         self._searched_at = -math.inf  # When the last search during a stall ended, or infinity during one.
         self._host = host
         self._tuning = tuning
@@ -545,7 +545,7 @@ class ConnectionPool:
         connection.probation_until += PROBATION_S * is_turn
         # A stalled download tries many peers at once, which must not cut each other off.
         places = None if rendezvous.invited_at <= self._searched_at else self._places
-        if places and (leaver := places.make_way(connection, self.connections, now)):
+        if places and (leaver := places.make_way(connection, self.connections, self.multipath.size, now)):
             self.drop_connection(leaver, now)
         peer.on_connected(connection, has, now)
         self.connections.append(connection)

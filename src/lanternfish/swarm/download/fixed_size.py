@@ -20,10 +20,9 @@ REST_AFTER_SLOW_TURN_S = 90.0  # And the slow peer's own next turn waits this lo
 class FixedSizePlaces:
     """Decides which connection makes way for a new one, and whether it is brought back."""
 
-    def __init__(self, size: int) -> None:
+    def __init__(self) -> None:
         self.owed_to: PeerState | None = None  # The peer to invite before any other.
         self._next_turn_at = -math.inf
-        self._size = size
         # Each connection on probation, with the peer whose place it took, and that peer's rate.
         self._borrowers: dict[DownloadConnection, tuple[PeerState, float]] = {}
 
@@ -31,11 +30,11 @@ class FixedSizePlaces:
         return not self._borrowers and now >= self._next_turn_at
 
     def make_way(
-        self, new: DownloadConnection, others: Sequence[DownloadConnection], now: float
+        self, new: DownloadConnection, others: Sequence[DownloadConnection], size: int, now: float
     ) -> DownloadConnection | None:
         """Returns the connection that must be given up for a new one, if every place is taken."""
         placed = [each for each in others if each.takes_requests]
-        if len(placed) < self._size:
+        if len(placed) < size:
             return None
         leaver = min(placed, key=lambda each: (now < each.probation_until, each.rate))
         rate = leaver.rate if leaver.has_measured_rate else leaver.peer.last_rate or 0
