@@ -90,3 +90,26 @@ def test_an_edition_that_drops_a_collection_fails_instead_of_waiting(owner, voic
     assert not waits(owner)
     with pytest.raises(Refused, match="space"):
         owner.follow(id)
+
+
+def test_a_wait_for_room_does_not_read_unchanged_files_again(owner, voices, monkeypatch):
+    with monkeypatch.context() as patch:
+        fill_up_before_an_edition(patch)
+        id = owner.call("publish", paths=[voices], title="Voices")["id"]
+        owner.sim.run(100)
+        assert waits(owner)
+        put(Path(voices), {"later": b"not approved"})
+    owner.follow(id)
+    assert served(owner) == {"tape", "notes", "names.csv"}
+    assert len([event for event in owner.events if event["event"] == "reading"]) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="dropping_edition_waits_on_a_full_disk")
+def test_a_dropped_collection_is_not_served_while_its_edition_waits_for_room(owner, voices):
+    maps = str(put(owner.folder / "maps", {"sheet": b"sheet"}))
+    owner.do("publish", paths=[voices, maps], title="Voices")
+    owner.machine.job_seconds = 1
+    owner.call("publish", keep=True, without=[maps])
+    owner.full, owner.machine.job_seconds = True, 0.001
+    owner.sim.run(100)
+    assert not (waits(owner) and "sheet" in served(owner))

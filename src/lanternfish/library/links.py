@@ -88,6 +88,10 @@ class ScannedPath:
     download: str | None  # The link of the download that is saved at the path, if any.
     notice: str | None
 
+    def is_current(self) -> bool:
+        """Whether none of the files that were hashed has gone or changed since. This blocks."""
+        return _is_whole(self.shared_path)
+
 
 def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> ScannedPath:
     """Hashes one of a transfer's paths. Raises StoreError or Refused if it cannot be shared."""

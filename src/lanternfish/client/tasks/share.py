@@ -78,8 +78,8 @@ class SeedingTask(TransferTask):
         self._warnings = _joined(warnings)
 
     async def _read_and_issue(self) -> None:
-        # The files are read again after each wait, since their owner may have deleted some to make room.
-        attempt = partial(self._try_to_read_and_issue, self.transfer)
+        readings: dict[str, links.ScannedPath] = {}
+        attempt = partial(self._try_to_read_and_issue, self.transfer, readings)
         await (self.client.wait_out_full_disk(attempt, self) if self._may_wait_for_room else attempt())
 
     @property
@@ -87,9 +87,15 @@ class SeedingTask(TransferTask):
         """Whether all that the request withdraws is recorded already, so that a wait misleads nobody."""
         return True
 
-    async def _try_to_read_and_issue(self, transfer: Transfer) -> None:
-        host, readings = self.host, {}
+    async def _try_to_read_and_issue(
+        self, transfer: Transfer, readings: dict[str, links.ScannedPath]
+    ) -> None:
+        """Makes one attempt. `readings` keeps what has been hashed, for the attempt after a wait for room."""
+        host = self.host
         for path in transfer.roots:
+            # The owner may have deleted or changed some of the files to make room.
+            if path in readings and await host.await_blocking_job("file checks", readings[path].is_current):
+                continue
             self.emit_event(HashingStarted(f"Reading {path}"))
             reading = partial(links.scan_path, self.client.library, self.id, transfer, path)
             # All hashing shares one job queue, because a disk is fastest when it is read sequentially.
