@@ -9,8 +9,9 @@ from lanternfish.client.tasks.verify import FixityCheck
 from lanternfish.library.library import Library
 from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.runtime import Home
-from lanternfish.store import StoreError
+from lanternfish.store import FileSelectionRules, StoreError
 from tests.archive.test_every_disk_operation import NEW, NOTES, ONE, TWO, get, verify
+from tests.library.rig import offer
 from tests.store.rig import contents, edit, link, put, rot
 
 
@@ -98,3 +99,22 @@ def test_a_check_records_new_dates_although_its_repair_never_ends(tmp_path, libr
     FixityCheck(library, folder, FixityCheckOptions()).verify_and_log()
     rot(folder / "edition")
     assert verify(library, folder) and contents(folder) == TWO.files
+
+
+def test_rot_in_a_download_that_was_moved_and_linked_is_not_accepted_and_is_repaired(tmp_path, library):
+    completed(tmp_path / "room", library)
+    link(folder := tmp_path / "room/maps", moved := folder.rename(tmp_path / "larger"))
+    rot(moved / "edition")
+    with pytest.raises(StoreError, match="edition changed although"):
+        accept(library, folder)
+    assert verify(library, folder) and contents(moved) == TWO.files | NOTES
+
+
+def test_rot_in_a_download_that_a_share_leaves_out_does_not_block_an_acceptance(tmp_path, library):
+    get((own := put(tmp_path / "own", {"mine": b"mine"})) / "incoming", TWO)
+    offer(own, library.home.path, rules=FileSelectionRules(exclude=("incoming",)), all_new_files=True)
+    accept(library := Library(library.home), own)
+    rot(own / "incoming/maps/edition")
+    assert accept(library, put(own, {"mine": b"edited"})) == ["mine"]
+    with pytest.raises(StoreError, match="edition changed although"):
+        accept(library, own / "incoming/maps")

@@ -317,7 +317,10 @@ def _expected_before_accepting(
     that the cache does not cover, and raises StoreError if one is corrupted.
     """
     baseline, old = LOCAL_DISK.stat(record), None
-    suspects = [*_unedited_downloads_at(LOCAL_DISK.resolve(path))]
+    # The record of a download that was moved, and replaced with a symbolic link, stays beside that link.
+    roots = dict.fromkeys([path, LOCAL_DISK.resolve(path)])
+    downloads = [(root, one) for root in roots for one in _unedited_downloads_at(root)]
+    suspects: list[LocalCollection] = []
     # Ignore a damaged record, because `--accept` is how the user replaces one.
     with contextlib.suppress(StoreError):
         old = _download_since_baseline(path, record)
@@ -333,6 +336,17 @@ def _expected_before_accepting(
                     key: one for key, one in known.items() if not rules.omits_path(tuple(key.split("/")))
                 }
             suspects.append(replace(old, files=[*_unchanged_but_unknown(old, known, baseline.modified)]))
+    covered = {file.path for file in old.manifest.files} if old else set()
+    for root, download in downloads:
+        # An excluded file that the baseline lacks is not about to be recorded, so its damage is no obstacle.
+        paths = {
+            one: tuple(to_manifest_names(download.path_of(one).relative_to(root).parts))
+            for one in download.files
+        }
+        wanted = [
+            one for one, at in paths.items() if at in covered or not (at and rules and rules.omits_path(at))
+        ]
+        suspects.append(replace(download, files=wanted))
     corrupted = {
         shown("/".join(one.manifest.files[file].path))
         for one in suspects
@@ -350,7 +364,7 @@ def _expected_before_accepting(
 
 
 def _unedited_downloads_at(root: Path) -> Iterator[LocalCollection]:
-    """Yields the downloaded files at or below a real path that look unedited, whatever a baseline says."""
+    """Yields the downloaded files at or below a path that look unedited, whatever a baseline says."""
     places = [one for one in (root, *root.parents) if one.name]
     for parts, entry in walk_folder_tree(
         LOCAL_DISK, root, STAGING_FOLDER, partial(LOCAL_DISK.permits, writing=False)

@@ -51,19 +51,19 @@ SALVAGE_BATCH_PIECES = 64
 
 
 def files_possibly_edited_by_user(
-    collection: LocalCollection, unsound: Sequence[int], cache: Path
+    collection: LocalCollection, unsound: Sequence[int], cache: Path, saved: LocalCollection | None = None
 ) -> list[int]:
     """Returns the damaged or missing files that the user may have edited or deleted on purpose.
 
     A repair must not undo such changes without being asked. Corruption leaves a file's size and modification
     time unchanged. If the hash `cache` has lost the times of the user's own files, every change is treated as
-    deliberate.
+    deliberate. `saved` is the download at the collection's place, which a symbolic link may have replaced.
     """
     manifest = collection.manifest
     known = {} if collection.downloaded else load_cached_hashes(LOCAL_DISK, cache, collection.path)
     dates = ModificationTimes(LOCAL_DISK, _record_of(collection), manifest)
     # A download that has a baseline still knows the dates of the files that it saved.
-    saved = None if collection.downloaded else download_saved_at_path(collection.path)
+    saved = None if collection.downloaded else saved or download_saved_at_path(collection.path)
     unedited = (
         {saved.manifest.files[file] for file in files_with_saved_size_and_mtime(saved)} if saved else ()
     )

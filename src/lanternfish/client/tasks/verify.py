@@ -316,7 +316,7 @@ class FixityCheck:
         holding, files, rules = self.holding, self.holding.manifest.files, self._rules
         latest = {file: index for index, file in enumerate(shared.files)} if shared else {}
         self._as_checked = {files[file].path: LOCAL_DISK.stat(holding.path_of(file)) for file in damaged}
-        self._left_alone = files_possibly_edited_by_user(holding, damaged, self._cache)
+        self._left_alone = files_possibly_edited_by_user(holding, damaged, self._cache, saved)
         # Even when the user insists on a repair, a change that the user has since shared is not undone.
         if self.options.insist:
             self._refuse_unseen_changes(self._names(self._left_alone))
