@@ -169,3 +169,25 @@ def test_replaced_files_that_cannot_be_read_are_not_counted_and_stop_nothing(mon
     monkeypatch.setattr(disk, "permits", lambda folder, writing: folder.name != "replaced")
     assert copies.measure_replaced_files() == 0
     save(copies.open_copy(MAPS.uri))
+
+
+def dropped_after_a_repair():
+    disk, copies = mirrored()
+    disk.make_folder(replaced := PLACE / ".lanternfish" / "replaced")
+    disk.write(replaced / "damaged", 0, b"rotten", 6)
+    drop(copies)
+    return disk, copies
+
+
+def test_the_damaged_files_of_a_deleted_copy_count_only_against_its_own_mirror():
+    disk, copies = dropped_after_a_repair()
+    assert copies.measure_replaced_files() == 6
+    assert MirrorFolder(disk, FOLDER, OTHER_CATALOGUE).measure_replaced_files() == 0
+
+
+def test_a_copy_that_is_fetched_again_after_a_repair_can_be_deleted_again():
+    disk, copies = dropped_after_a_repair()
+    save(copies.open_copy(MAPS.uri))
+    assert copies.list_copies({MAPS.uri: 1})[MAPS.uri].ours
+    drop(copies)
+    assert [*disk.contents(PLACE).values()] == [b"rotten"] and copies.measure_replaced_files() == 6

@@ -5,6 +5,7 @@
     DIR/.mirror/CATALOGUE-ID           this mirror made DIR/ID, and may delete it
     DIR/.mirror/CATALOGUE-ID.keep      this mirror serves DIR/ID and may not delete it, so no other may either
     DIR/.mirror/CATALOGUE-ID.leaving   another seeder has served every piece, and deletion has begun
+    DIR/.mirror/CATALOGUE-ID-repaired  this mirror has deleted the copy, whose damaged files outlast it
 
 A marker file is created before its collection's folder and removed after it, so a crash never leaves a copy
 unaccounted for.
@@ -52,6 +53,7 @@ _COPY_NAME = re.compile(rf"[0-9a-f]{{12}}({re.escape(PENDING_DELETION_SUFFIX)})?
 _MARKS = ".mirror"
 _KEEP = ".keep"
 _LEAVING = ".leaving"
+_REPAIRED = "-repaired"  # Not a suffix, so that it does not count among the markers of the copy.
 _APART = Path(STAGING_FOLDER, "apart")
 
 FILE_OVERHEAD_BYTES = 4096  # The allowance in bytes for the file system's overhead on each file or folder.
@@ -130,12 +132,20 @@ class MirrorFolder:
             for folder in [*reversed(self._marks.parents), self._marks]:
                 if not disk.stat(disk.resolve(folder)):
                     disk.make_folder(folder)
-            mark = self._mark(place, _KEEP if keep or disk.stat(place) else "")
+            mark = self._mark(place, _KEEP if keep or self._is_occupied(place) else "")
             if not disk.stat(mark):
                 disk.write(mark, 0, b"", 0)
             for path in mark, self._marks, disk.resolve(self._folder):
                 disk.sync(path)
         return DownloadDestination(uri, place, disk=disk, earlier=earlier, admit=self._admit)
+
+    def _is_occupied(self, place: Path) -> bool:
+        """Whether a copy's folder exists, and is more than what a deleted copy leaves after a repair."""
+        disk = self._disk
+        with contextlib.suppress(OSError):
+            if disk.list_folder(place) == [STAGING_FOLDER]:
+                return not {*disk.list_folder(place / STAGING_FOLDER)} <= {REPLACED_FILES_FOLDER}
+        return bool(disk.stat(place))
 
     def _admit(self, manifest: Manifest) -> None:
         if not self._quota.reserve(manifest.uri, _measure(manifest)):
@@ -180,11 +190,12 @@ class MirrorFolder:
     def measure_replaced_files(self) -> int:
         """Returns the bytes of the damaged files that repairs have set aside. Only a user may delete those.
 
-        They outlast their copy, so they count unless the copy is only another mirror's.
+        They outlast their copy, so they count unless the copy is, or was, only another mirror's.
         """
         disk, marks, size = self._disk, self._marks_by_place(), 0
         for name in disk.list_folder(self._folder) if disk.stat(self._folder) else []:
-            marked = marks.get(name.removesuffix(PENDING_DELETION_SUFFIX))
+            copy = name.removesuffix(PENDING_DELETION_SUFFIX)
+            marked = marks.get(copy) or marks.get(copy + _REPAIRED)
             if _COPY_NAME.fullmatch(name) and (
                 not marked or any(one.name.startswith(self.name) for one in marked)
             ):
@@ -289,7 +300,11 @@ class MirrorFolder:
             disk.sync(disk.resolve(self._folder))
         if disk.stat(leaving):
             disk.sync(disk.resolve(self._folder))
-            delete_working_files(disk, leaving, within=_MARKS)
+            repaired = self._mark(place, _REPAIRED)
+            if disk.stat(place / STAGING_FOLDER / REPLACED_FILES_FOLDER) and not disk.stat(repaired):
+                disk.rename(leaving, repaired)
+            else:
+                delete_working_files(disk, leaving, within=_MARKS)
             disk.sync(self._marks)
 
     def _remove_files(self, collection: LocalCollection) -> None:
