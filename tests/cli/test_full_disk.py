@@ -187,3 +187,14 @@ def test_leaving_out_a_collection_is_refused_too(archivist):
     )
     archivist.wait_for(lambda: publish.process.poll() or waited_for_room(publish))
     assert not waited_for_room(publish)
+
+
+@pytest.mark.slow
+@pytest.mark.skipif(sys.platform != "linux", reason="needs /dev/full")
+def test_a_daemon_waits_and_runs_although_its_output_is_on_the_full_disk(reader):
+    redirect = "import os; os.dup2(os.open('/dev/full', os.O_WRONLY), 1)"
+    command, reader.command = reader.command, [sys.executable, "-c", redirect + WITHOUT_ROOM_FOR_A_SOCKET]
+    daemon = reader.start("daemon")
+    reader.command = command
+    reader.wait_for(lambda: daemon.process.poll() is not None or reader.run("list").returncode == 0)
+    assert daemon.process.poll() is None and reader.ask("list")["transfers"] == []

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 import click
 
 from lanternfish import system
-from lanternfish.cli.full_disk import waits_for_room
+from lanternfish.cli.full_disk import show_if_there_is_room, waits_for_room
 from lanternfish.cli.options import CommonOptions, common, configurable_option, limits
 from lanternfish.cli.output import (
     describe_partial_copy,
@@ -86,7 +86,9 @@ def daemon(
         process.host.report("ready", **({"page": server.start_page_and_get_url()} if page else {}))
         process.show = no_op_callback
         show = print_event_json if common.json else _log
-        client.listeners.append(lambda event, _: show(event_to_json(event), driver.now()))
+        client.listeners.append(
+            lambda event, _: show_if_there_is_room(show, event_to_json(event), driver.now())
+        )
         process.run(client, on_signal=stop, answer=server.handle_call)
 
 

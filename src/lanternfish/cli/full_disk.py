@@ -15,7 +15,7 @@ import click
 from lanternfish import system
 from lanternfish.cli.options import CommonOptions
 from lanternfish.cli.output import EventPrinter, print_event_json
-from lanternfish.host import no_op_callback
+from lanternfish.host import Event, no_op_callback
 from lanternfish.runtime import Home, Refused
 from lanternfish.runtime.errors import HOME_DISK_FULL_CAUSE, is_due_to_full_disk
 
@@ -56,10 +56,19 @@ def waits_for_room(command: Command[Arguments, ResultT]) -> Command[Arguments, R
                 with contextlib.suppress(OSError):
                     context.meta[_END_WAIT] = system.name_this_process(_name_while_waiting(common.home))
             gc.collect()  # The collector is off until a node runs, and attempts may go on for days.
-            show(WAITING, time.monotonic())
+            show_if_there_is_room(show, WAITING, time.monotonic())
             time.sleep(RETRY_S)
 
     return repeat
+
+
+def show_if_there_is_room(show: Callable[[Event, float], object], event: Event, now: float) -> None:
+    """Shows an event that is no command's result, and so may be late or lost if stdout is on a full disk."""
+    try:
+        show(event, now)
+    except OSError as error:
+        if not is_due_to_full_disk(error):
+            raise
 
 
 def note_that_node_has_started() -> None:
