@@ -11,8 +11,14 @@ beside its database. Without them, the database passed for one of an earlier rel
 **Fix.** A home is of unknown age, and its links are held, if its database names another key than the home's, or has links
 of this release but no identity file. The guide now says to back up the whole home.
 
-**Test.** `test_a_database_that_is_restored_alone_is_held` in `tests/client/test_restored_homes.py`.
+An earlier release's database names no key, and so was still trusted in a new home that had shared. It is now held if the record is only of other
+paths, or if the record has none and another home has withdrawn something in that place. Otherwise, as on another computer, it
+[passes for an upgraded home's](restored_home_serves_excluded_file_of_a_share.md).
 
-**Cost.** Deleting `exclusions.identity` holds the home's links until they are confirmed.
+**Test.** `test_a_database_that_is_restored_alone_is_held` and
+`test_an_earlier_releases_database_is_held_in_a_new_home_that_has_shared` in `tests/client/test_restored_homes.py`.
 
-**Failed attempts.** None.
+**Cost.** Deleting `exclusions.identity` holds the home's links until they are confirmed. So may restoring an earlier
+release's database into its own home, if the only exclusions since are of paths that it does not have.
+
+**Failed attempts.** Comparing only the record's paths missed a new home that had excluded nothing, whose record has none.

@@ -36,6 +36,9 @@ backup did not have, as an independent tester showed. It also missed a publicati
 
 The same tester then found that a new record, as after a move to another folder, had no removals and yet vouched for every backup. The
 home now keeps an encrypted copy of them. A backup that was restored under another name also took them for another home's, so
-a home that seeds now lists the names that it has had. The tests are `test_a_new_record_takes_over_the_removals` and
-`test_a_restore_under_another_name_keeps_a_removal`. A restored home still cannot tell a trial copy's removal from that of its own
+a home that seeds now records its name. The tests are `test_a_new_record_takes_over_the_removals` and
+`test_a_restore_under_another_name_keeps_a_removal`. A restored home still cannot tell [a trial copy's removal](trial_copy_affects_the_real_home.md) from that of its own
 successor. It applies both, and says so.
+
+A home that only mirrored still wrote no record after a move, as another tester found. It now does so when it is opened
+(`test_a_home_that_only_mirrors_takes_its_removals_along`). It cannot tell a move from a restore, so that record vouches only for later backups.

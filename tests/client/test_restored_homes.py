@@ -649,3 +649,88 @@ def test_a_restore_under_another_name_keeps_a_removal(world, owner, voices, maps
     if has_shared:  # A command comes first, after which the home no longer looks like a copy.
         offer(Path(maps), restored.path)
     assert id not in Library(restored, for_daemon=True).database.choices.transfers
+
+
+@pytest.mark.parametrize("excludes", [False, True])
+def test_an_earlier_releases_database_is_held_in_a_new_home_that_has_shared(owner, voices, maps, excludes):
+    owner.do("share", path=voices)
+    backup = without_a_key(back_up(owner))
+    owner.do("share", path=voices, exclude=["*.csv"])
+    owner.kill()
+    shutil.rmtree(owner.home)
+    owner.start()
+    put(Path(maps), {"draft": b"draft"})
+    owner.do("share", path=maps, exclude=["draft"] if excludes else None)
+    owner.kill()
+    shutil.copy(backup / "library.db", owner.home)
+    for _ in range(2):
+        owner.start()
+        assert not settle(owner)
+    confirm(owner, "share", path=voices, exclude=["*.csv"])
+    owner.start()
+    assert settle(owner) == {"tape", "notes"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The copy may have been the home's successor.")
+def test_a_removal_in_a_trial_copy_is_not_applied_to_a_later_restore(owner, voices):
+    id = owner.do("publish", paths=[voices], title="Harbour")["id"]
+    backup = back_up(owner)
+    trial = shutil.copytree(backup, owner.folder / "trial")
+    Library(Home(trial), for_daemon=True).change_transfer(RemoveTransfer(id))
+    restore(owner, backup)
+    assert "tape" in settle(owner)
+
+
+def test_a_removal_in_a_retired_home_leaves_its_successor_alone(owner, voices):
+    id = owner.do("publish", paths=[voices], title="Harbour")["id"]
+    successor = Home(back_up(owner))
+    Library(successor, for_daemon=True)
+    owner.call("remove", id=id)
+    assert id in Library(successor, for_daemon=True).database.choices.transfers
+
+
+def remove_a_mirror_after_a_backup(world, owner, voices):
+    partner = SimulatedDaemon(world, owner.folder.parent / "partner")
+    link = partner.do("publish", paths=[voices], title="All")["link"]
+    id = owner.do("mirror", link=link, to=str(owner.folder / "room"))["id"]
+    backup = back_up(owner)
+    owner.call("remove", id=id)
+    return backup
+
+
+def test_a_home_that_only_mirrors_takes_its_removals_along(world, owner, voices):
+    backup = remove_a_mirror_after_a_backup(world, owner, voices)
+    owner.kill()
+    home = owner.home.rename(put(owner.folder / "larger", {"other": b""}) / "home")
+    Library(Home(home), for_daemon=True)
+    shutil.rmtree(home)
+    assert not Library(Home(shutil.copytree(backup, home)), for_daemon=True).database.choices.transfers
+
+
+def test_the_record_that_such_a_home_writes_elsewhere_vouches_for_no_share(world, owner, voices, maps):
+    remove_a_mirror_after_a_backup(world, owner, voices)
+    home = shutil.copytree(owner.home, owner.folder / "server" / "home", ignore=shutil.ignore_patterns("run"))
+    Library(Home(home), for_daemon=True)
+    owner.do("share", path=maps)
+    owner.start()
+    assert settle(owner) == {"sheet"}
+    shutil.rmtree(home)
+    assert is_held(shutil.copytree(owner.home, home, ignore=shutil.ignore_patterns("run")))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It passes for an earlier release's backup.")
+def test_a_trial_copy_does_not_stop_an_upgraded_home_in_a_sandbox(owner, voices, monkeypatch):
+    owner.do("share", path=voices)
+    owner.kill()
+    for path in without_a_key(owner.home).parent.glob(".lanternfish*"):
+        path.unlink()
+    with monkeypatch.context() as sandbox:
+        confine_to_its_home(owner, sandbox)
+        owner.start()
+        if "tape" not in settle(owner):
+            pytest.fail("the upgrade alone has stopped the share")
+    Library(Home(back_up(owner)), for_daemon=True)
+    confine_to_its_home(owner, monkeypatch)
+    for _ in range(2):
+        owner.start()
+        assert "tape" in settle(owner)

@@ -127,7 +127,7 @@ class Database:
 
     def update_rollback_guard(self) -> None:
         """Stores what a restored home has caught up with, and guards an upgraded one, if the disk allows."""
-        if self.choices.paths:
+        if self.choices.paths or self._rollback_guard.has_stranded_removals:
             with contextlib.suppress(OSError), self.transaction():
                 pass
 

@@ -65,7 +65,7 @@ IDENTITY_FILE = "exclusions.identity"
 # Only the daemon can pause its transfers, so a command that finds the home to be a copy leaves it this file.
 COPY_MARKER_FILE = "copied"
 FOLDER_FILE = "exclusions.folder"  # Names the folder in which the home last kept the file.
-# Lists the names that the home's own folder has had, by which a restore under a new name knows its removals.
+# Has the name under which the home last seeded, by which a restore under a new name knows its removals.
 NAMES_FILE = "exclusions.names"
 # A record with only the removals, which the database does not have. A new record takes them over from it.
 REMOVALS_FILE = "exclusions.removals"
@@ -75,7 +75,6 @@ RECORD_NAME = re.compile(r"\.lanternfish(-[0-9a-f]{16}){1,2}")  # Also matches a
 NONCE_BYTES = 12
 MAX_RECORD_BYTES = 64 << 20  # A longer file, which another account may have planted, counts as missing.
 MAX_REMOVED_TRANSFERS = 1000  # Beyond this, the earliest removals are forgotten.
-MAX_NAMES = 16  # Likewise, the earliest names.
 
 
 class _Restrictions(StoredRecord, frozen=True):
@@ -128,6 +127,7 @@ class RollbackGuard:
         self._is_age_unknown = False  # As `caught_up` last found it.
         self._key_id: str | None = None  # Likewise.
         self._is_name_recorded = False
+        self.has_stranded_removals = False  # Whether the home has removals, but no file of its own beside it.
         self._key_file = home.path / f"{SECRET_NAME}.key"
         self._saved: LibrarySnapshot | None = None  # The choices that were last copied to the file.
         self._removed: dict[str, _Removal] = {}  # The removals that have yet to be copied to it.
@@ -137,6 +137,7 @@ class RollbackGuard:
     def caught_up(self, stored: LibrarySnapshot, *, were_exclusions_lost: bool) -> LibrarySnapshot:
         """Returns the choices with what they have missed. This writes nothing, so it works on a full disk."""
         record, is_original = self._load()
+        self.has_stranded_removals = not is_original and os.path.lexists(self._home.path / REMOVALS_FILE)
         choices = stored.copy()
         if record.has_excluded and not choices.has_excluded:
             choices.mark_as_having_excluded()
@@ -184,6 +185,8 @@ class RollbackGuard:
         paths, identity = stored.paths.values(), self._recorded_identity()
         if record.key_id and any(path.guarded_by not in (None, record.key_id) for path in paths):
             return True  # The database came from another home.
+        if self._is_earlier_database_of_another_home(stored, record):
+            return True
         if record.epoch and any(one.links and not (one.given_out or one.copy_hold) for one in paths):
             return True  # An epoch begins with every link held, so an earlier release's backup has come back.
         if not os.path.lexists(self._home.path / IDENTITY_FILE):
@@ -192,6 +195,20 @@ class RollbackGuard:
         is_before_epoch = record.epoch and identity and identity.epoch != record.epoch
         vouches = is_original and not (is_before_epoch or (self._home.path / UNKEPT_MARKER_FILE).exists())
         return not vouches and self._is_home_a_copy()
+
+    def _is_earlier_database_of_another_home(self, stored: LibrarySnapshot, record: _Record) -> bool:
+        """Whether an earlier release's database, which names no key, has been put into a home that shares."""
+        paths = stored.paths.values()
+        if any(one.guarded_by or one.given_out or one.copy_hold for one in paths):
+            return False
+        if not (record.key_id and any(one.links for one in paths)):
+            return False
+        if record.paths:
+            return record.paths.keys().isdisjoint(stored.paths)
+        with contextlib.suppress(OSError, Refused):
+            own = self._place(self._home.load_or_create_secret(SECRET_NAME)).name.encode()
+            return system.read_file_at_offset(self._place_marker(), 0, len(own)) != own
+        return False
 
     def _is_keyless_backup(self, stored: LibrarySnapshot) -> bool:
         """Whether an earlier release's backup lies where something has been withdrawn since.
@@ -224,7 +241,9 @@ class RollbackGuard:
         before = self._saved
         is_saved = before and (before.paths, before.withheld) == (choices.paths, choices.withheld)
         is_saved = is_saved and before and before.editions == choices.editions
-        if (is_saved or not choices.paths) and not (self._is_age_unknown or self._removed or self._added):
+        # A home that only mirrors cannot tell a move from a restore, so its new file begins an epoch.
+        needs_epoch = self._is_age_unknown or (self.has_stranded_removals and not choices.paths)
+        if (is_saved or not choices.paths) and not (needs_epoch or self._removed or self._added):
             return
         with contextlib.suppress(OSError, Refused):
             if self._is_age_unknown and self._for_daemon:
@@ -253,7 +272,7 @@ class RollbackGuard:
                 )
                 for id, one in (known | self._removed).items()
             ]
-            is_new_epoch = self._is_age_unknown and not (is_original and old.epoch)
+            is_new_epoch = needs_epoch and not (is_original and old.epoch)
             new = _Record(
                 old.inode,
                 derive_key(secret, b"rollback key id", 8).hex(),
@@ -303,8 +322,9 @@ class RollbackGuard:
     def _record_name_if_seeding(self, choices: LibrarySnapshot) -> None:
         if any(seeder_visibility_of(one.request) for one in choices.transfers.values()):
             with contextlib.suppress(OSError, Refused):
-                if (name := self._home.path.resolve().name) not in (names := self._recorded_names()):
-                    self._home.write_file_atomically(NAMES_FILE, json.dumps([*names, name][-MAX_NAMES:]))
+                # The home has caught up, so later removals under its earlier name are another home's.
+                if (names := [self._home.path.resolve().name]) != self._recorded_names():
+                    self._home.write_file_atomically(NAMES_FILE, json.dumps(names))
                 self._is_name_recorded = True
 
     def _recorded_names(self) -> list[str]:
