@@ -71,3 +71,11 @@ def test_commands_in_one_home_do_not_mix_public_and_hidden_shares(archivist):
 
 def test_even_a_command_that_needs_no_network_warns_of_a_testing_one(reader):
     assert reader.run("status", "--json").stderr == TEST_NETWORK_WARNING + "\n"
+
+
+@pytest.mark.xfail(strict=True, reason="Only the daemon's mirrors are recorded in the home.")
+def test_an_unsubscription_is_refused_while_a_command_mirrors_the_catalogue(archivist, reader):
+    (tape := archivist.folder / "tape").write_bytes(b"tape")
+    link = archivist.start("catalogue", "publish", tape, "--title", "Harbour").wait_for("published")["link"]
+    reader.start("catalogue", "mirror", link, "--to", reader.folder / "mirror").wait_for("mirrored")
+    assert reader.run("catalogue", "unsubscribe", link).returncode == 1

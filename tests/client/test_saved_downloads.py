@@ -10,7 +10,7 @@ from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.archive.repair import CollectionRepair
 from lanternfish.library.library import Library
 from lanternfish.runtime import Home, Refused
-from lanternfish.store import STAGING_FOLDER, FileSelectionRules, StoreError
+from lanternfish.store import STAGING_FOLDER, FileSelectionRules, LocalDisk, StoreError
 from tests.client.test_reconciling import VOICES, served, settle, voices  # noqa: F401
 from tests.library.rig import share
 from tests.store.rig import contents, edit, link, put, rot
@@ -296,3 +296,21 @@ def test_an_acceptance_is_not_shown_as_a_pass_of_the_next_edition(owner, voices,
     assert reader.call("summary", id=id)["fixity"]["state"] == "intact"
     id = reader.do("get", replace="voices", **later_edition(owner, voices, get))["id"]
     assert reader.call("summary", id=id)["fixity"]["state"] == "unchecked"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The daemon retries every failed download.")
+def test_an_update_that_was_refused_for_permissions_does_not_go_ahead_later(owner, reader, monkeypatch):
+    first, second = (
+        owner.do("share", path=str(put(owner.folder / n / "maps", {"edition": n.encode()})))["link"]
+        for n in "12"
+    )
+    reader.do("get", link=first, to=str(room := reader.folder / "room"))
+    with monkeypatch.context() as patch:
+        patch.setattr(LocalDisk, "permits", lambda _, path, **how: path != room / "maps")
+        id = reader.call("get", link=second, to=str(room), replace="maps")["id"]
+        reader.sim.run(60)
+        if "permissions of" not in (reader.call("summary", id=id)["error"] or ""):
+            pytest.fail("the update was not refused")
+    reader.start()
+    reader.sim.run(60)
+    assert contents(room / "maps") == {"edition": b"1"}

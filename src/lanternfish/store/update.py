@@ -137,7 +137,8 @@ class EditionUpdate:
         if earlier and (folder := self._first_protected_folder(earlier.manifest)):
             raise StoreError(
                 f"the permissions of {shown(folder)} keep its files from being moved to a new edition, so"
-                " nothing was changed; make that folder readable and writable, and use --update again"
+                " nothing was changed; make that folder readable and writable, and use --update again;"
+                " a daemon tries again by itself, until you `remove` this download"
             )
 
     def _first_protected_folder(self, earlier: Manifest) -> Path | None:
