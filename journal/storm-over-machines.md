@@ -71,6 +71,8 @@ other work, so no time here is a measurement.
 | 22946571 | 40020 | harsher, on ten cores | 5 | 28 | 296 | 181 | held, adding 33 ms (45 ms at the 99th percentile) |
 | c5633a64 | 40021 | harsher, on ten cores | 5 | 41 | 309 | 166 | held, adding 36 ms (72 ms at the 99th percentile) |
 | 16b3b791 | 40022 | harsher, on ten cores | 5 | 33 | 314 | 153 | held, adding 33 ms (56 ms at the 99th percentile) |
+| 74fa73ee | 40023 | harsher, on ten cores | 5 | 53 | 302 | 164 | held, adding 38 ms (100 ms at the 99th percentile) |
+| d351b81e | 40024 | harsher, on ten cores | 5 | 79 | 257 | 130 | held, adding 40 ms (63 ms at the 99th percentile) |
 
 At e2e0ed49 the first form showed three known bugs: `killed_update_hides_saved_copy`, `full_disk_makes_progress_fall`
 and `relay_changes_side_during_download`. It also showed a new one, in which `get` beside a daemon exited when the
@@ -119,6 +121,8 @@ home's permissions](bugs/restored_home_stays_readable.md)) and P94 ([fixed circu
   of processor time. A download moves requests from a slow circuit to another, and chunks that were already on their way then
   arrive twice. That probably explains it, but the record cannot show it. Nine downloads of 11 MB in the simulator, on links of 200 to
   300 ms and with restarting relays or a stuttering seeder in six of them, received only 12.8 to 13.9 MB.
+  A later tester reproduced it on real processes by pausing the seeder: 15 to 19 MB for 11 MB. After 8 s, every idle circuit asks for the
+  same missing chunks. In 16 such updates nothing that was already held was requested, so it wastes traffic but breaks no promise.
 - **The 99th percentile of the siege's delay was above 50 ms on four of seven seeds.** The storm judges only the median. Its ten echoes a second
   rank as busy and not as quiet, there are at most about 270 samples, and the machine was loaded, so this neither shows nor rules out a breach of P5.
 
