@@ -32,11 +32,12 @@ def restored_serial(path):
     return OfflineDirectoryClient([], memory=SavedState(path).load()).directory_client.consensus.serial
 
 
+def refuse(state):
+    raise sqlite3.OperationalError("database or disk is full")
+
+
 @contextlib.contextmanager
 def full_disk(folder):
-    def refuse(state):
-        raise sqlite3.OperationalError("database or disk is full")
-
     sizes = {file: file.stat().st_size for file in folder.iterdir()}
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(SavedState, "_connect", refuse)
@@ -282,3 +283,19 @@ def test_the_reserve_for_creates_does_not_take_the_last_of_a_disk(tmp_path, monk
     state.queue_for_saving({SAVED_REPLAY_PAGE_KEY.format(0): bytes(16)})
     assert state.save()
     assert sum(file.stat().st_size for file in tmp_path.iterdir()) < 100_000
+
+
+def test_a_database_that_is_damaged_while_the_disk_is_full_does_not_cost_the_reserves_creates(tmp_path):
+    path, keys = tmp_path / "relay.db", [SAVED_REPLAY_PAGE_KEY.format(number) for number in range(3)]
+    pages = dict(zip(keys, [b"first", b"second, and more", b"third"], strict=True))
+    state = SavedState(path)
+    state.queue_for_saving({keys[0]: b"first", keys[1]: b"second", "other": b"intact"})
+    assert state.save()
+    with full_disk(tmp_path):
+        state.queue_for_saving({key: pages[key] for key in keys[1:]})
+        assert not state.save()
+    path.write_bytes(path.read_bytes().replace(b"intact", b"broken"))
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(SavedState, "_connect", refuse)
+        for _ in range(2):
+            assert SavedState(path).load().items() >= pages.items()

@@ -74,6 +74,8 @@ class SavedState:
             if not is_database_corruption(error):
                 raise OSError(None, str(error), str(self._path)) from None
             intact = False
+        # This comes before any save, which on a full disk would replace the reserve's pages.
+        values |= self._newer_replay_pages(values)
         if not intact:
             quarantine_damaged_file(
                 self._path, "Its intact entries were kept, and the rest will be fetched or chosen again."
@@ -82,7 +84,6 @@ class SavedState:
             self.save()
         if reserved := self._reserve.load():
             values[RESERVE_CONSENSUS_KEY] = reserved
-        values |= self._newer_replay_pages(values)
         if unsynced := self.unsynced.load():
             values[UNSYNCED_VALUE_KEY] = unsynced
         self._seen = {key: _crc(key.encode(), value) for key, value in values.items()}
