@@ -18,15 +18,16 @@ The estimator also sets the users' samples aside only if three relays' own sampl
 
 A second tester found that every link that a node had opened counted as a relay's, although a directory opens one to
 everybody who applies. On real processes, 24 unlisted addresses so cut a directory to an eighth of its rate. At a directory, only a
-listed address or key now counts. One part is open, and was found by reading: a link that a relay has opened keeps its vote
-after its address has left the list, so a relay that moves can collect votes for as long as its old links stay open. No fix
-for that has been tried.
+listed address or key now counts. A link that a relay had opened likewise kept its vote after its address had left the list, so
+a relay that kept moving could collect votes. At a relay, such a link now counts only while its address is listed, or is a directory's.
 
-**Test.** In `tests/link/test_false_reports.py`: `test_a_link_to_an_unlisted_address_has_no_relays_vote`, whose case of a
-relay is a strict expected failure, `test_one_listed_relay_with_many_links_cannot_outvote_three_honest_ones`,
+**Test.** In `tests/link/test_false_reports.py`: `test_a_link_to_an_unlisted_address_has_no_relays_vote`,
+`test_a_link_that_a_relay_opened_loses_its_vote_with_its_listing_unless_it_leads_to_a_directory`,
+`test_one_listed_relay_with_many_links_cannot_outvote_three_honest_ones`,
 `test_a_relay_has_one_name_in_votes_wherever_its_links_were_opened` and
 `test_users_that_report_a_queue_in_the_name_of_relays_that_do_not_cannot_crash_a_relay`.
 
-**Cost.** Outbound-only relays behind one address now have a vote each. Neither formats nor the protocol changed.
+**Cost.** Outbound-only relays behind one address now have a vote each. An honest relay that has left the list counts as a
+user. Neither formats nor the protocol changed.
 
 **Failed attempts.** None.

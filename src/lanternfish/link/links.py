@@ -86,8 +86,8 @@ class Links:
         self.is_busy: Callable[[], bool] = lambda: False
         # A callback that receives each outgoing link as it opens, with the neighbour's public key.
         self.on_opened: Callable[[Link, bytes, float], None] = no_op_callback
-        # Whether anybody can have this node open a link. Otherwise it opens links only to listed nodes.
-        self.dials_strangers = False
+        # Whether a link that this node opened has a relay's vote, although its address is not listed.
+        self.trusts_dialled: Callable[[Address], bool] = lambda address: True
         self.is_user = identity is None
         self.behind_nat = self.is_user
         # The links that outbound-only relays keep open to this node, by the relay's public key.

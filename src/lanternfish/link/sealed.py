@@ -83,7 +83,7 @@ class LinkTable(LinkDispatcher, Protocol):
     uplink: Uplink
     downlink: DownlinkMeter
     is_user: bool
-    dials_strangers: bool
+    trusts_dialled: Callable[[Address], bool]
     is_relay: Callable[[Address], bool]
     is_outbound_relay: Callable[[bytes], bool]
     main_address_of: Callable[[Address | bytes], Address | bytes]
@@ -260,7 +260,7 @@ class SealedLink(Link):
         All the links of a relay have one name, wherever they were opened, and no other neighbour has it.
         """
         table, key = self._table, self.neighbour_key
-        if (self.outgoing and not table.dials_strangers) or table.is_relay(self.address):
+        if table.is_relay(self.address) or (self.outgoing and table.trusts_dialled(self.address)):
             relay = table.main_address_of(self.address)
         elif key and table.is_outbound_relay(key):
             relay = table.main_address_of(key)

@@ -34,7 +34,7 @@ class AuthorityNode:
             host, identity=PrivateKey(keys.link_secret), ceiling=bandwidth, testing=network.testing
         )
         self.links.is_relay = self._is_listed
-        self.links.dials_strangers = True  # It probes everybody who applies to be listed.
+        self.links.trusts_dialled = lambda address: False  # It probes everybody who applies to be listed.
         self.authority = Authority(host, self.links, network, keys, bandwidth, now, advice)
         directory_client = self.authority.directory_client
         history = self.authority.reachability.history

@@ -40,6 +40,7 @@ class RelayNode:
             host, identity=identity, ceiling=upload, testing=network.testing, max_outgoing=MAX_OUTGOING_LINKS
         )
         self.links.is_relay = self._is_listed
+        self.links.trusts_dialled = self._is_authority
         self.receive = self.links.receive
         self.directory_client = DirectoryClient(host, self.links, network, now, caches=None)
         self.links.is_outbound_relay = self.directory_client.lists_key
@@ -88,3 +89,6 @@ class RelayNode:
 
     def _is_listed(self, address: Address) -> bool:
         return self.directory_client.lists_address(address)
+
+    def _is_authority(self, address: Address) -> bool:
+        return any(address == member.address for member in self.directory_client.network.authorities)
