@@ -32,9 +32,21 @@ The test of a hidden queue also showed a relay's own probe queueing for 26 ms, a
 measured the noise in the delays while reports of its previous queue were still arriving, and so turned back late. It now
 measures 0.6 s later. The deepest queue in 24 runs is 17 ms, at the same throughput.
 
-Three cases are open. Since three relays decide alone, two of the three can deepen a real cut, as an independent tester found. The
-relay sent 2.0 of 18 Mbit/s when they claimed heavy loss, and 15.2 when they exaggerated the queue. That rule was kept,
-because without it the same takes only addresses.
+While three relays decided alone, two of the three could deepen a real cut, as an independent tester found. The
+relay sent 2.0 of 18 Mbit/s when they claimed heavy loss, and 15.2 when they exaggerated the queue. All the neighbours together may
+now make a cut shallower, if one relay's own reports agree with them and the queue has not just come back. The table gives the
+Mbit/s that were sent after a line of 20 had slowed, beside twelve honest users, in eight seeds. Without liars, all 40 runs gave
+the same figures as before.
+
+| the line | claimed loss, before | now | exaggerated queue, before | now |
+|---|---|---|---|---|
+| 18 | 2.0-4.8 | 17.8 | 15.2-17.8 | 17.8-17.9 |
+| 16 | 4.1-4.4 | 15.8 | 15.1-15.9 | 15.8-15.9 |
+| 12 | 2.0-3.8 | 11.9 | 11.8-11.9 | the same |
+| 8 | 2.0-3.2 | 7.9, and once 3.5 | 3.7-8.0 | the same |
+
+Three cases are open. Two relays of three still deepen a cut if no users contradict them, or if the line has slowed by much more
+than half: at 4 Mbit/s, the relay sends 2.3.
 
 While fewer than three relays report often, a few addresses can hide a real queue for seconds at a
 time, or for good if there are only two. They can then also deepen a cut or hide a full downlink. And a party that runs over three quarters of the reporting relays can invent a queue, while one that
@@ -47,6 +59,7 @@ A rule can only choose which lie is the dearer. Weighing the votes by the relays
 **Test.** In `tests/link/test_false_reports.py`: `test_a_liar_with_many_addresses_cannot_hide_a_queue`,
 `test_a_liar_that_runs_listed_relays_cannot_outvote_three_honest_ones` and
 `test_two_relays_of_three_cannot_deepen_a_real_cut`, each with expected failures,
+`test_one_relay_of_three_with_many_addresses_cannot_keep_the_cuts_too_shallow`,
 `test_five_relays_that_seldom_report_do_not_silence_the_users`,
 `test_a_liar_with_many_addresses_cannot_deepen_a_real_cut` and
 `test_a_liar_with_many_addresses_cannot_keep_a_relay_from_regaining_its_line`. In `tests/link/test_relay_lines.py`:
@@ -55,7 +68,8 @@ expected failure with two relays.
 
 **Cost.** Honest users no longer help to outvote lying relays. A relay whose queue only two to four relays report may
 wait a second longer before it cuts. Three lying relays can cut a relay that hears from no honest one, whatever its users
-say, or hold it to 60% by feigning a full downlink. Neither formats nor the protocol changed.
+say, or hold it to 60% by feigning a full downlink. Where three relays report, one of them with 40 addresses can now make a real
+queue last up to 2.4 s longer by understating it, although it could already hide it. The addresses alone added 0.6 s in one run of 32. Neither formats nor the protocol changed.
 
 **Failed attempts.** Letting any two relays veto a cut stopped the ten liars. But two liars among twelve then kept a
 relay's modem full after its line had slowed, which is a far cheaper attack.
@@ -70,3 +84,7 @@ Taking the least loss that any of three witnesses reports restored the rate when
 shallow queue, the honest relay's samples were discarded as not credible, and the relay sent 2.0 to 4.4 of 12 Mbit/s. And when a line
 fell from 20 to 2 Mbit/s, a relay with three honest neighbours stayed above it for 3.1 to 3.7 s instead of 1.4 to 3.4, or for up
 to 6.9 s if one denied the loss. It was undone.
+
+Always taking the shallower of the relays' cut and everybody's cut stopped the two liars too. But 40 addresses then made a real queue
+last 2.4 to 2.8 s instead of 1.0, and without any liar, a line that fell to 4 Mbit/s mostly queued a second or two longer. Allowing the
+shallower cut only while some relay reported under 80 ms left the relay at 2.3 to 4.6 of 12 Mbit/s.

@@ -297,10 +297,20 @@ def test_users_that_report_a_queue_in_the_name_of_relays_that_do_not_cannot_cras
     assert estimator.cuts
 
 
-@pytest.mark.xfail(strict=True, reason="they set the median")
-@pytest.mark.parametrize("lie", ["loss", "depth"])
-def test_two_relays_of_three_cannot_deepen_a_real_cut(lie):
-    rig, relay, _ = busy_relay_with_strangers(12, relays=3)
+@pytest.mark.parametrize(
+    ("lie", "users", "mbit"),
+    [
+        ("loss", 12, 18),
+        ("depth", 12, 18),
+        ("loss", 12, 8),
+        pytest.param("loss", 0, 18, marks=pytest.mark.xfail(strict=True, reason="they are the majority")),
+        pytest.param(
+            "loss", 12, 4, marks=pytest.mark.xfail(strict=True, reason="the line has slowed too much")
+        ),
+    ],
+)
+def test_two_relays_of_three_cannot_deepen_a_real_cut(lie, users, mbit):
+    rig, relay, _ = busy_relay_with_strangers(users, relays=3)
     for link in list(relay.node.links._outgoing.values())[:2]:
         if lie == "loss":
             link._losses = SimpleNamespace(
@@ -308,18 +318,24 @@ def test_two_relays_of_three_cannot_deepen_a_real_cut(lie):
             )
         else:
             make_report(link, lambda queue_s: queue_s + 10 * max(0, queue_s - 0.035))
-    relay.up.rate = 18 * MBIT
+    relay.up.rate = mbit * MBIT
     rig.run(5)
-    assert rig.mbit_sent(relay, 10) > 0.9 * 18
+    assert rig.mbit_sent(relay, 10) > 0.9 * mbit
 
 
-@pytest.mark.parametrize(
-    "role",
-    [
-        "authorities",
-        pytest.param("relays", marks=pytest.mark.xfail(strict=True, reason="it was once listed")),
-    ],
-)
+def test_one_relay_of_three_with_many_addresses_cannot_keep_the_cuts_too_shallow():
+    rig, relay, links = busy_relay_with_strangers(40, relays=3)
+    for link in next(iter(relay.node.links._outgoing.values())), *links:
+        link._losses = SimpleNamespace(delivery_fraction=1.0, inward=0, update_inbound_loss=lambda *_: None)
+        make_report(link, lambda queue_s: min(queue_s, 0.04))
+    relay.up.rate = 4 * MBIT
+    rig.run(5)
+    for _ in range(50):
+        rig.run(0.1)
+        assert relay.up.delay(rig.now) < 0.05
+
+
+@pytest.mark.parametrize("role", ["authorities", "relays"])
 def test_a_link_to_an_unlisted_address_has_no_relays_vote(role):
     world = World(1, Weather(rtt=0.1), relays=3)
     node, now = getattr(world, role)[0].node, world.sim.now
@@ -327,3 +343,16 @@ def test_a_link_to_an_unlisted_address_has_no_relays_vote(role):
     other = next(each for each in listed if each.address == world.relays[1].address)
     assert node.links.connect(other.address, other.key, now).reporter[1]
     assert not node.links.connect(("10.99.0.1", 7400), other.key, now).reporter[1]
+
+
+def test_a_link_that_a_relay_opened_loses_its_vote_with_its_listing_unless_it_leads_to_a_directory():
+    world = World(1, Weather(rtt=0.1), relays=3)
+    world.settle()
+    node, now = world.relays[0].node, world.sim.now
+    client, authority = node.directory_client, node.directory_client.network.authorities[0]
+    other = client.current.at_address(world.relays[1].address)
+    to_relay = node.links.connect(other.address, other.key, now)
+    to_directory = node.links.connect(authority.address, authority.key.link, now)
+    assert to_relay.reporter[1] and to_directory.reporter[1]
+    client.current = RelayList(client.current.serial, [replace(other, address=("10.99.0.1", 7400))])
+    assert not to_relay.reporter[1] and to_directory.reporter[1]

@@ -71,8 +71,11 @@ MIN_RELAYS_FOR_STRONG_EVIDENCE = REPORTS_OUTVOTED_BY_A_DENIAL + 2
 # They do so only if they have all reported within this many seconds. Rarer reports show a queue too late.
 FREQUENT_REPORTS_S = 0.4
 # If this many listed relays report a queue and none denies it, other neighbours cannot deny it either.
-# So many also decide alone how deep a cut is, and when a probe turns back.
+# So many also decide when a probe turns back, and how deep a cut is.
 MIN_RELAYS_TO_OVERRULE_DENIALS = 3
+# The other neighbours can make that cut shallower, if one relay reports this fraction of the capacity that
+# they do, and no drain has ended within this many seconds.
+MIN_AGREEING_CAPACITY_FRACTION, REPEATED_CUT_WITHIN_S = 0.97, 2.0
 # A neighbour is expected to report again if it has reported within this many seconds.
 REPORTER_LIFETIME_S = 2.0
 MAX_REPORTERS = 512  # Beyond this many, the neighbour that has been silent for longest is forgotten.
@@ -350,9 +353,31 @@ class UplinkEstimator:
         ]
         from_relays = [each for each in evidence if each.is_relay]
         overrule = MIN_RELAYS_TO_OVERRULE_DENIALS
-        if len({each.neighbour for each in from_relays}) >= overrule and self._relays_report(overrule, now):
+        if (
+            len({each.neighbour for each in from_relays}) >= overrule
+            and self._relays_report(overrule, now)
+            and not self._overrules_relays(_credible(evidence), from_relays, now)
+        ):
             evidence = from_relays
         return _credible(evidence)
+
+    def _overrules_relays(self, evidence: list[DelaySample], relayed: list[DelaySample], now: float) -> bool:
+        """Whether all the neighbours together call for a shallower cut than the relays, and one relay agrees.
+
+        Two relays of three could otherwise deepen a cut. The others may be lying instead, so they have no say
+        if the queue comes back.
+        """
+        if now < self._drained_at + REPEATED_CUT_WITHIN_S:
+            return False
+        by_relay: dict[str, list[DelaySample]] = {}
+        for sample in relayed:
+            by_relay.setdefault(sample.neighbour, []).append(sample)
+        highest = max(map(self._capacity_shown_by, by_relay.values()))
+        agreed = highest / MIN_AGREEING_CAPACITY_FRACTION
+        return self._capacity_shown_by(_credible(relayed)) < self._capacity_shown_by(evidence) <= agreed
+
+    def _capacity_shown_by(self, samples: list[DelaySample]) -> float:
+        return min(self.rate, _delivery_rate(samples), self.rate * _arriving(samples))
 
     def _is_agreed(
         self, onsets: dict[str, float], calm: dict[str, float], relays: set[str], onset: float, now: float
