@@ -9,17 +9,22 @@
 **Cause.** [The queue that spreads a burst of handshakes](a_burst_of_handshakes_stalls_a_relay.md) was first in, first out
 for all sources together. Before that queue, the same burst stopped the whole relay for about 60 ms.
 
-**Fix.** A user may have four CREATE cells in the queue. Further ones wait in a second queue, and the two take turns. One
-address now adds under 5 ms.
+**Fix.** A user may have four CREATE cells in the queue. Further ones wait in a second queue, the cells from listed relays wait in a
+third, and the three take turns. One address now adds under 5 ms. Relays cannot delay a guard's users, and users cannot delay the
+circuits that come from relays, except by sending through relays.
 
-One part is open. The cells from all listed relays stay in the first queue, because delays would otherwise show which
-circuits come from the same relay. A hostile relay can therefore still cause the delay. By reasoning, so can
-dozens of addresses, and a user's own fifth simultaneous CREATE still waits behind a flood.
+Two parts are open. A hostile relay still delays the cells of the other relays, and 62 addresses those of other users, each by
+0.1 s. A user's own fifth simultaneous CREATE also waits behind a flood. Many addresses look like as many honest users who start
+together, so no order can spare the one that is honest.
 
-**Test.** `test_one_senders_burst_of_creates_does_not_delay_another_users_circuit` in `tests/relay/test_handshake_bursts.py`.
-Its case of a listed relay is a strict expected failure.
+**Test.** `test_a_burst_of_creates_does_not_delay_another_users_circuit` in `tests/relay/test_handshake_bursts.py`, where the two
+open parts are strict expected failures.
 
-**Cost.** While both queues are in use, a cell in the longer one may wait up to 0.4 s instead of 0.2. Neither formats nor
-the protocol changed.
+**Cost.** While all the queues are in use, a cell may by calculation wait up to 0.6 s instead of 0.2. Neither formats nor the protocol changed.
 
-**Failed attempts.** None.
+**Failed attempts.** Two other orders were built, and run against 400 junk cells from one relay, which otherwise add 180 ms.
+
+- With a queue for each relay, a circuit gained 1 ms if it came through another relay, and 180 ms if it came through the same one.
+  Whoever sends junk through a candidate would so learn whether it is a seeder's guard, which is worse than the bug.
+- Serving the newest cell first removed the delay after a burst. But when the same cells were spread over 0.1 s, 17 of 20 circuits that
+  arrived meanwhile gained 10 to 153 ms, where the present order adds at most 80.

@@ -101,18 +101,34 @@ def test_no_create_is_lost_when_too_many_wait(monkeypatch):
     assert sum(attempt.circuit.is_open for attempt in attempts) == 100 - 5
 
 
-@pytest.mark.parametrize(
-    "sender",
-    ["user", pytest.param("relay", marks=pytest.mark.xfail(strict=True, reason="relays share one queue"))],
-)
-def test_one_senders_burst_of_creates_does_not_delay_another_users_circuit(sender):
-    bed, (flooder, other) = relay_with_users(2)
-    link = bed.build(path=(0,), user=flooder).circuit._link
-    if sender == "relay":
-        links = bed.machines[0].node.links
-        links.is_relay = {next(iter(links._incoming)).address}.__contains__
-    for circuit_id in range(1000, 1250):
+def send_junk_creates(bed, flooder, link, count):
+    for circuit_id in range(1000, 1000 + count):
         link.transmit(CellKind.CREATE << CELL_KIND_SHIFT | circuit_id, circuit_id.to_bytes(9), bed.sim.now)
     flooder.host.timer(lambda now: None, bed.sim.now)  # This flushes the outbox.
+
+
+ONE_QUEUE = pytest.mark.xfail(strict=True, reason="they share one queue")
+
+
+@pytest.mark.parametrize(
+    ("senders", "sender_kind", "other_kind"),
+    [
+        (1, "user", "user"),
+        (1, "user", "relay"),
+        (1, "relay", "user"),
+        (62, "user", "relay"),
+        pytest.param(1, "relay", "relay", marks=ONE_QUEUE),
+        pytest.param(62, "user", "user", marks=ONE_QUEUE),
+    ],
+)
+def test_a_burst_of_creates_does_not_delay_another_users_circuit(senders, sender_kind, other_kind):
+    bed, (*flooders, other) = relay_with_users(senders + 1)
+    links = [bed.build(path=(0,), user=flooder).circuit._link for flooder in flooders]
+    table = bed.machines[0].node.links
+    addresses = [link.address for link in table._incoming]
+    kinds = dict(zip(addresses, [sender_kind] * senders + [other_kind], strict=True))
+    table.is_relay = lambda address: kinds.get(address) == "relay"
+    for flooder, link in zip(flooders, links, strict=True):
+        send_junk_creates(bed, flooder, link, 250 // senders)
     bed.sim.run(0.005)
     assert bed.build(path=(0,), user=other).took < 0.1 + 0.005
