@@ -13,12 +13,15 @@ return.
 
 If the process stays large even so, then a minute after it last shed load, the relay restores its limits and reuses the
 memory that it has. If it grows by another MiB it sheds at once, and waits twice as long. For as long as it is measured
-above 224 MiB the limits stay low, because the bound on memory comes first. That is still open on macOS, where only the
-peak size is measured, and where we have no machine on which to test another measure.
+above 224 MiB the limits stay low, because the bound on memory comes first. That case is open.
+
+On macOS only the peak size was measured, so the limits could never return. The relay now asks `proc_pid_rusage` for its present
+footprint, and uses the peak only if that call fails or reports more. This has run against an imitation of the call, and not on
+a Mac, so we do not know how much memory the allocator there gives back.
 
 **Test.** `test_a_process_that_has_outgrown_its_largest_size_shrinks_and_gets_its_limits_back`, with a real heap, and
 `test_limits_return_to_normal_although_the_process_stays_large`, in `tests/relay/test_budget.py`. The siege also checks
-that a newcomer is served after the load.
+that a newcomer is served after the load. See also `test_on_macos_the_present_size_is_measured_and_otherwise_the_peak`.
 `test_limits_return_to_normal_after_the_process_has_outgrown_its_largest_size`, whose measured size never falls, is a
 strict expected failure.
 

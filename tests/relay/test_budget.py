@@ -2,14 +2,17 @@
 
 import gc
 import inspect
+import os
 import platform
 import re
+import struct
 import subprocess
 import sys
 import tracemalloc
 from collections import Counter
 from pathlib import Path
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
@@ -278,6 +281,23 @@ def test_the_scales_notice_growth():
     assert memory_usage.resident_memory_bytes() - before > len(ballast) / 2
 
 
+@pytest.mark.skipif(sys.platform == "win32", reason="it imitates macOS on POSIX")
+@pytest.mark.parametrize(("result", "footprint"), [(0, 5 * MIB), (-1, 5 * MIB), (0, 0), (0, 1 << 60)])
+def test_on_macos_the_present_size_is_measured_and_otherwise_the_peak(monkeypatch, result, footprint):
+    def proc_pid_rusage(pid, flavour, info):
+        assert (pid, flavour) == (os.getpid(), 0)
+        info.raw = struct.pack("=16s10Q", b"a UUID", *range(1, 8), footprint, 9, 10)
+        return result
+
+    monkeypatch.setattr("lanternfish.system.posix.Path", lambda _: Path("/no/such/file"))
+    monkeypatch.setattr("lanternfish.system.posix._LIBC", SimpleNamespace(proc_pid_rusage=proc_pid_rusage))
+    monkeypatch.setattr("resource.getrusage", lambda _: SimpleNamespace(ru_maxrss=230 * MIB))
+    with monkeypatch.context() as patch:
+        patch.setattr(sys, "platform", "darwin")
+        size = memory_usage.resident_memory_bytes()
+    assert size == (5 if (result, footprint) == (0, 5 * MIB) else 230) * MIB
+
+
 OUTGROWN_RELAY = """
 from lab.world import World
 from lanternfish.host import budget
@@ -302,7 +322,7 @@ def test_a_process_that_has_outgrown_its_largest_size_shrinks_and_gets_its_limit
     assert list(map(float, rooms)) == [1 / budget.TABLE_SHRINK_STEPS, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="on macOS only the peak size is known")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bound on memory comes first")
 def test_limits_return_to_normal_after_the_process_has_outgrown_its_largest_size(thresholds, monkeypatch):
     monkeypatch.setattr(gc, "collect", lambda *_: 0)
     world = World(1, relays=1)

@@ -29,6 +29,8 @@ _SYNC_FILE_RANGE_WRITE = 2
 _FS_IOC_GETVERSION = 0x80007601 | ctypes.sizeof(ctypes.c_long) << 16
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
+_RUSAGE_INFO_V0 = 0
+_RUSAGE_INFO_V0_FOOTPRINT = struct.Struct("=72xQ16x")  # `ri_phys_footprint` in `struct rusage_info_v0`.
 # The format and the fields of `struct flock`.
 _FLOCK_LAYOUT = (
     ("hhqqi0q", ("type", "whence", "start", "length", "pid"))
@@ -315,7 +317,16 @@ def resident_memory_bytes() -> int:
     try:
         return int(Path("/proc/self/statm").read_bytes().split()[1]) * resource.getpagesize()
     except OSError:
-        return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * (1 if sys.platform == "darwin" else 1024)
+        peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * (1 if sys.platform == "darwin" else 1024)
+        return min(_macos_footprint_bytes() or peak, peak)
+
+
+def _macos_footprint_bytes() -> int:
+    """Returns the memory that macOS charges to the process now, or zero if that is unknown."""
+    info = ctypes.create_string_buffer(_RUSAGE_INFO_V0_FOOTPRINT.size)
+    if not hasattr(_LIBC, "proc_pid_rusage") or _LIBC.proc_pid_rusage(os.getpid(), _RUSAGE_INFO_V0, info):
+        return 0
+    return int(_RUSAGE_INFO_V0_FOOTPRINT.unpack(info.raw)[0])
 
 
 def release_free_memory() -> None:
