@@ -144,3 +144,21 @@ def test_a_delisted_key_keeps_its_side_in_a_new_subnet_after_the_authorities_are
 def test_a_delisted_family_keeps_its_side_after_the_authorities_are_wiped():
     member = fake_relay(0, Side.SEED, family=bytes(range(FAMILY_ID_SIZE)))
     assert not register_after_wipe([member]).allows(fake_relay(1, Side.DOWNLOAD, family=member.family))
+
+
+def test_a_relay_that_never_moved_is_told_to_check_its_side_option():
+    """Its port was closed at first, so it has served on the wrong side as an outbound-only relay."""
+    federation = Federation().settled()
+    sim, relay = federation.sim, federation.relays[0]
+    wrong_side = opposite(listing(relay, federation.a).side)
+    relay.kill()
+    sim.run_until(lambda: not listing(relay, federation.a), 60)
+    relay.wipe()
+    relay.hide("firewall")
+    federation.run_relay(relay, wrong_side)
+    sim.run_until(lambda: relay.reported("reach"), 120)
+    federation.periods(4)
+    relay.hide("")
+    relay.restart()
+    sim.run_until(lambda: "other side" in relay.reported("reach")[-1]["message"], 120)
+    assert "--side" in relay.reported("reach")[-1]["message"]

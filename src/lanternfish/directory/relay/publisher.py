@@ -81,9 +81,10 @@ OUTBOUND_ONLY_MESSAGE = (
     " itself. If you forward UDP port {port} to it, it can also be an entry relay, carry seeders' traffic,"
     " and help people to find collections."
 )
-MOVED_TO_OTHER_SIDE_MESSAGE = (
-    "This relay has moved to a subnet of the other side, so it carries downloads over links that it opens"
-    " itself. To make it an entry relay again, give it a new home folder, which resets its uptime history."
+OTHER_SIDE_MESSAGE = (
+    "This relay's subnet or family is on the other side, so it carries downloads only over links that it"
+    " opens itself. Either the relay has moved, or its --side is wrong. To make it an entry relay, correct"
+    " or omit --side, and give it a new home folder, which resets its uptime history."
 )
 REACHABLE_MESSAGE = (
     "The directories can reach this relay now, so it can serve in every position of a circuit."
@@ -308,8 +309,7 @@ class RelayPublisher:
         """Whether a majority refuse the relay's own address, for a reason other than misconfiguration."""
         reasons = {ListingRuling.UNREACHABLE, *WRONG_ADDRESS_RULINGS}
         if self._host.load_saved_value(SAVED_SERVED_SIDE_KEY) == self._relay.side.value.encode():
-            # The relay has served on its side before, so a conflict of sides means that it has moved to
-            # another subnet.
+            # The relay has served on its side, so it cannot change sides. Usually it has moved since.
             reasons.add(ListingRuling.OTHER_SIDE)
         believed = sum(
             contact.knocks >= KNOCKS_BEFORE_TRUSTING_REFUSAL for contact in self._refusals(reasons)
@@ -388,7 +388,7 @@ class RelayPublisher:
         if not listed.outbound_only:
             message = REACHABLE_MESSAGE
         elif any(contact.ruling is ListingRuling.OTHER_SIDE for contact in self._all_contacts()):
-            message = MOVED_TO_OTHER_SIDE_MESSAGE
+            message = OTHER_SIDE_MESSAGE
         else:
             message = OUTBOUND_ONLY_MESSAGE.format(port=self._relay.address[1])
         self._host.report("reach", outbound_only=listed.outbound_only, message=message)
