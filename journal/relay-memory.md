@@ -66,3 +66,6 @@ ciphers of each hop were 14 MiB of that. A hop now makes one for each cell, whic
 0.97 microseconds to 1.62 (the best of 15 loops, in two runs on a shared machine). Links still keep theirs. With the whole
 queue of introductions full as well, the siege comes to 189.5 MiB, with 7,704 links and 5,392 circuits. It came to 187 while
 its strangers shared 21 subnets and evicted each other's links, so each now has its own.
+
+The hops' share was not reduced. What the ciphers left of it also covers the records of IPv6 households, which came later. There is
+at most one for each hop that the table can hold, and with the table full, each weighs 262 bytes by `tracemalloc`, or 1.6 MB in all.

@@ -39,7 +39,7 @@ TABLE_MEMORY_SHARES = (
     # A half-open link's size includes its REPLY datagram and the token buckets of two addresses.
     HALF_OPEN_LINKS := TableMemoryShare(5376 * KIB, 2688),
     # A hop's size covers its possible role in an introduction, a descriptor lookup or a rendezvous, and two
-    # source records in admission control.
+    # source records and one IPv6 household's record in admission control.
     HOPS := TableMemoryShare(36 * MIB, 6 * KIB),
     QUEUED_CELLS := TableMemoryShare(
         22_000 * KIB, 1408
