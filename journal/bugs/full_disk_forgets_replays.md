@@ -10,15 +10,24 @@ new space for every write. Only the latest 512 were also kept in a file that is 
 
 **Fix.** The pages that the database refuses go to two preallocated files, `relay.db-replays-reserve0` and `1`, as a
 relay list does. At a start, the later version of each page counts. The files are made when a page is saved while 4.3 MB
-are free. A disk that never had that much, or that refuses even writes in place, still loses the record at a restart. That case is
-open.
+are free. They are read before anything is saved, because the repair of a damaged `relay.db` on a full disk used to overwrite them.
+
+Without those files, the record is lost, but the file of the latest 512 shows that: none of them is in a saved page. A relay that
+finds this at its start erases its onion keys, so that it cannot read any earlier CREATE.
+
+The case of a disk that refuses even writes in place is open. Its relay restarts in the same state whether a CREATE came or not. It
+could only refuse every circuit while its disk fails, or erase its keys after every unclean exit, which [was
+tried](replays_are_forgotten_at_a_restart.md).
 
 **Test.** `test_creates_that_arrive_while_the_disk_is_full_are_remembered_after_restarts` in
-`tests/runtime/test_reserve.py`. Its case without a reserve is a strict expected failure. See also
-`test_the_reserve_for_creates_does_not_take_the_last_of_a_disk`.
+`tests/runtime/test_reserve.py`. Its case in which nothing can be written is a strict expected failure. See also
+`test_the_reserve_for_creates_does_not_take_the_last_of_a_disk`,
+`test_a_database_that_is_damaged_while_the_disk_is_full_does_not_cost_the_reserves_creates`, and
+`test_a_relay_whose_full_disk_has_lost_creates_replaces_its_onion_key` in `tests/directory/test_onion_keys.py`.
 
 **Cost.** A relay's home takes 2.2 MB more, in files that earlier releases ignore. While the disk is full, each save
-writes up to 0.5 MB.
+writes up to 0.5 MB. A relay that has erased its keys carries no circuits until its users have the next list, which takes about a
+quarter of an hour. That also follows if it is killed while a slow disk is 512 cells behind, or if a power cut fills that file with garbage.
 
 **Failed attempts.** At first the files were made whatever was free. A tester showed that they then filled a disk with 0.9 MB
 left, and held nothing.

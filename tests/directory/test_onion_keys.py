@@ -24,6 +24,8 @@ from lanternfish.directory.relay.onion_keys import (
     SAVED_ONION_KEYS_KEY,
 )
 from lanternfish.directory.relays import ONION_KEY_EXTENSION_TYPE
+from lanternfish.host import UNSYNCED_VALUE_KEY
+from lanternfish.link import CellKind
 from lanternfish.onion import CloseReason
 from lanternfish.onion.handshake import HopHandshake
 from lanternfish.runtime.saved_state import SavedState
@@ -191,3 +193,28 @@ def test_a_keys_term_begins_with_the_first_list_that_names_it_although_the_disk_
     adopt(first := client.consensus.serial + 600)
     adopt(first + ONION_KEY_LIFETIME_RANGE_S[1])
     assert keys.newest != relay.onion_key
+
+
+@pytest.mark.parametrize(("later_creates", "keeps_key"), [(300, True), (700, False)])
+def test_a_relay_whose_full_disk_has_lost_creates_replaces_its_onion_key(later_creates, keeps_key):
+    scene = Scene()
+    sim, relay, listed = scene.sim, scene.relays[0], scene.path[0]
+    before_full = dict(relay.memory)
+    recorded = scene.begin(scene.path).circuit._handshake.create
+    sim.run(2)
+    for number in range(later_creates):
+        relay.node.circuit_table._replay_log.append(b"\0" + number.to_bytes(8), sim.now)
+    sim.run(6)
+    for _ in range(2):  # The disk stays full, and takes only the value that is overwritten in place.
+        relay.kill()
+        relay.memory = before_full | {UNSYNCED_VALUE_KEY: relay.memory[UNSYNCED_VALUE_KEY]}
+        relay.restart()
+        link = scene.federation.user().node.links.connect(relay.address, listed.key, sim.now)
+        link.create_flow_queue(77).push(CellKind.CREATE, recorded, sim.now)
+        sim.run(2)
+        assert link.is_open and relay.node.circuit_table.status()["circuits_admitted"] == 0
+    scene.federation.periods(6)
+    assert (scene.path[0].onion_key == listed.onion_key) is keeps_key and scene.builds(scene.path)
+    newest = relay.node.publisher.onion_keys.newest
+    relay.restart()
+    assert relay.node.publisher.onion_keys.newest == newest

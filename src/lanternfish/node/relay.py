@@ -55,6 +55,8 @@ class RelayNode:
         self.circuit_table = CircuitTable(
             host, self.links, self.publisher.onion_keys, self.directory_client, served
         )
+        if self.circuit_table.has_forgotten_creates:
+            self.publisher.onion_keys.replace_all()
 
     def begin_graceful_shutdown(self, now: float) -> None:
         """Begins a shutdown: asks to be delisted, refuses new circuits, and gradually closes the rest."""

@@ -72,6 +72,11 @@ class CircuitTable:
     def circuit_count(self) -> int:
         return len(self._admission.hops)
 
+    @property
+    def has_forgotten_creates(self) -> bool:
+        """Whether an earlier run accepted CREATE cells that it could not save, and that could be replayed."""
+        return self._replay_log.has_gap
+
     def drain(self, now: float) -> None:
         """Stops admitting circuits, and closes the existing circuits within `SHUTDOWN_DRAIN_TIME_S`."""
         if not self._admission.leaving:

@@ -60,6 +60,8 @@ class ReplayLog:
             for fingerprint in rescued:
                 self._add_to_page(fingerprint)
             self._save_page()
+        # If the pages hold none of the latest fingerprints, the disk may have refused earlier ones too.
+        self.has_gap = len(set(rescued)) >= MAX_UNSYNCED_FINGERPRINTS
 
     def restore_cache(self) -> ReplayCache:
         cache = ReplayCache()

@@ -58,6 +58,11 @@ class OnionKeys:
         if listed == self._identity.public:
             yield self._identity
 
+    def replace_all(self) -> None:
+        """Erases the keys at once, so that the relay accepts no circuits until its new key is listed."""
+        self._keys.clear()
+        self._rotate()
+
     def _listed_key(self) -> bytes:
         relays = self._directory_client.current
         relay = relays.get_reachable_or_outbound(self._id) if relays else None
