@@ -8,8 +8,12 @@ the code, it was refused again, with a longer list. Nothing was given out.
 **Cause.** The refusal committed the exclusion. The repetition was therefore made in a home that had excluded something, where
 every new file is asked about.
 
-**Fix.** If a first exclusion withdraws a file, and raises a question at all, that question already lists every new file.
+**Fix.** The code of such a refusal also covers the new files that a first exclusion gives out unasked, so it fits the
+repetition. If any of them is added or changed in between, the code lapses, and the next question lists them all.
 
-**Test.** `test_the_code_of_a_refusal_that_made_the_first_exclusion_is_accepted`. The model's owner now agrees to that longer list.
+**Test.** `test_the_code_of_a_refusal_that_made_the_first_exclusion_is_accepted`, and the two tests that follow it.
 
 **Cost.** None.
+
+**Failed attempts.** At first, that question listed every new file. That broke the promise that a first exclusion asks nothing,
+and needed an exception in the guide and in the model. Both have been removed again.

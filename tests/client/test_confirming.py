@@ -207,6 +207,23 @@ def test_the_code_of_a_refusal_that_made_the_first_exclusion_is_accepted(owner, 
     assert settle(owner) == {"tape", "notes", "added"}
 
 
+def test_a_first_exclusion_adds_nothing_to_a_question_about_an_overwritten_file(owner, voices):
+    owner.do("share", path=voices)
+    overwrite_keeping_the_date(put(Path(voices), {"added": b"later"}) / "tape")
+    assert asked_about(owner, "share", path=voices, exclude=["*.csv"]) == {"voices/tape"}
+
+
+@pytest.mark.parametrize("name", ["added", "renamed"])
+def test_that_code_gives_out_nothing_that_has_changed_since_the_first_exclusion(owner, voices, name):
+    owner.do("share", path=voices)
+    overwrite_keeping_the_date(put(Path(voices), {"added": b"later"}) / "tape")
+    with pytest.raises(Refused, match="no longer served") as refusal:
+        owner.call("share", path=voices, exclude=["*.csv"])
+    put(Path(voices), {name: b"an edited copy of the names"})
+    code = str(refusal.value).split()[-1]
+    assert f"voices/{name}" in asked_about(owner, "share", path=voices, exclude=["*.csv"], confirm=code)
+
+
 def test_a_file_whose_permissions_changed_is_not_asked_about(owner, maps):
     before = owner.do("share", path=maps)["link"]
     Path(maps, "sheet").chmod(0o600)

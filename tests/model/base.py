@@ -207,13 +207,12 @@ class Scene(RuleBasedStateMachine):
             return self.owner.call(method, **params)
         except Refused as refusal:
             question, _, code = str(refusal).rpartition(" --confirm ")
-            has_withdrawn = question.startswith("What you excluded is no longer served")
-            if not (question and self.would_confirm(files_in_question(question), has_withdrawn)):
+            if not (question and self.would_confirm(files_in_question(question))):
                 raise
             tally["questions confirmed"] += 1
             return self.owner.call(method, confirm=code, **params)
 
-    def would_confirm(self, listed_files: list[str], has_withdrawn: bool) -> bool:
+    def would_confirm(self, listed_files: list[str]) -> bool:
         """Whether the owner agrees to give out the files that the daemon has asked about."""
         return False
 

@@ -57,7 +57,7 @@ class Nesting(Scene):
                     path.rename(path.with_name(new))
                 return
 
-    def would_confirm(self, listed_files: list[str], has_withdrawn: bool) -> bool:
+    def would_confirm(self, listed_files: list[str]) -> bool:
         """This owner reads the list, so a private file goes out only if the list fails to name it."""
         private = (path for path, content in self._contents().items() if content in self.kept_out)
         return not any(str(path) in listed_files for path in private)

@@ -235,14 +235,13 @@ class Sharing(Scene):
         signed = {one.links[PUBLICATION][-1].uri for one in self.folders.values() if PUBLICATION in one.links}
         require(listed == signed, "a link is dead: readers are offered another edition than was published")
 
-    def would_confirm(self, listed_files: list[str], has_withdrawn: bool) -> bool:
+    def would_confirm(self, listed_files: list[str]) -> bool:
         """This owner moves no files. But one who has never excluded anything is asked only about rot.
 
-        The model's rot is a write that keeps the date, and so cannot be told from a redaction. If that
-        question comes with the withdrawal of a file, the home has by then excluded something.
+        The model's rot is a write that keeps the date, and so cannot be told from a redaction.
         """
         lineages = (self.files.lineage(Path(path).read_bytes()) for path in listed_files)
-        return self.has_excluded or (any if has_withdrawn else all)(len(lineage) > 1 for lineage in lineages)
+        return self.has_excluded or all(len(lineage) > 1 for lineage in lineages)
 
     # The invariants.
 

@@ -209,10 +209,12 @@ def review_files_to_share(
             unwaived += [
                 file for file in found.new_files if file.remark in _NEVER_WAIVED or not request.all_new_files
             ]
-    # A refusal may commit a first exclusion. Its code must still fit the stricter review of the repetition.
-    if is_strict or (unconfirmed and withdrawn):
-        unconfirmed = unwaived
-    question = _question(warning, unconfirmed) if unconfirmed else None
+    unconfirmed = unwaived if is_strict else unconfirmed
+    # A refusal commits a first exclusion that withdraws a file, so the repetition is reviewed strictly. The
+    # code therefore also covers the new files that needed no confirmation, for as long as they are unchanged.
+    question = (
+        _question(warning, unconfirmed, unwaived if withdrawn else unconfirmed) if unconfirmed else None
+    )
     supersedes = newer.version if newer else before.outdating_version
     return SharingReview(selections, question, comparisons, withdrawn, has_excluded, supersedes, is_strict)
 
@@ -375,8 +377,8 @@ def _digest(purpose: str, files: Sequence[_NewFile]) -> str:
     return hashlib.sha256(ascii(subject).encode()).hexdigest()
 
 
-def _question(warning: str, files: Sequence[_NewFile]) -> ConfirmationRequest:
-    """Names every file, however many there are, because the code confirms them all."""
+def _question(warning: str, files: Sequence[_NewFile], covered: Sequence[_NewFile]) -> ConfirmationRequest:
+    """Names all the `files`, however many there are. The code lapses if any of the `covered` ones changes."""
     by_folder: dict[Path, dict[str, None]] = defaultdict(dict)
     for file in files:
         by_folder[file.path.parent][shown(file.path.name) + (f" ({file.remark})" if file.remark else "")] = (
@@ -385,5 +387,5 @@ def _question(warning: str, files: Sequence[_NewFile]) -> ConfirmationRequest:
     groups = (f"in {shown(folder)}: {', '.join(names)}" for folder, names in sorted(by_folder.items()))
     return ConfirmationRequest(
         f"{warning}These files would go out, and may be private: {'; '.join(groups)}.",
-        _digest(warning, files)[:CONFIRMATION_CODE_CHARACTERS],
+        _digest(warning, covered)[:CONFIRMATION_CODE_CHARACTERS],
     )
