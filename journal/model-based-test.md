@@ -73,8 +73,7 @@ After those were fixed, 28,117 steps at 5656115 (`--steps 25000 --seed 701`) rep
 
 17,697 steps in all seven scenes at 373fba53 (`--seed 770000 --keep-going`) reported nothing.
 8,965 steps at 2b3fb03c (`--seed 780000`) reported two violations. One was [a bug](bugs/first_exclusion_voids_its_own_code.md). The other
-(`--scene everything --seed 780006`) was the model's error. It expected a folder's first check to compare with the link of a share that
-had already been removed, whereas the guide promises the link that the folder has at that check. The model now expects the catalogue's link there.
+(`--scene everything --seed 780006`) was at first taken for the model's error, but was [a bug too](bugs/verify_misses_rot_after_a_removal.md).
 
 ## Does it find old defects?
 

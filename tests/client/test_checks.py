@@ -47,6 +47,21 @@ def test_a_file_that_is_excluded_later_goes_on_being_checked(world, owner, voice
     assert Path(voices, "more").read_bytes() == b"public"
 
 
+@pytest.mark.parametrize("was_checked", [False, True])
+def test_rot_is_found_in_a_file_that_only_a_removed_share_had(owner, voices, was_checked):
+    owner.do("publish", paths=[voices], title="Harbour")
+    if was_checked:
+        checked(owner, voices)
+    put(Path(voices), {"rotten": b"rotten", "edited": b"edited", "sound": b"sound"})
+    owner.call("remove", id=owner.do("share", path=voices)["id"])
+    rot(Path(voices, "rotten"))
+    put(Path(voices), {"edited": b"edited later"})
+    entry, failure = (event["entry"] for event in owner.stream("inspect", path=voices) if "entry" in event)
+    assert (entry["intact"], entry["damaged"]) == (False, ["rotten"]) and "backup" in failure["message"]
+    os.utime(Path(voices, "rotten"), (1, 1))
+    assert checked(owner, voices)["intact"]
+
+
 def test_a_check_counts_the_files_that_it_leaves_out(owner, voices):
     owner.do("share", path=voices, exclude=["*.csv"])
     assert checked(owner, voices)["left_out"] == 1

@@ -447,6 +447,7 @@ def verify_ignores_later_files():
     return [
         around(verify, "load_expected_collection", expected_at),
         patch.object(verify, "damaged_files_outside_baseline", lambda *_: []),
+        patch.object(verify, "corrupted_added_files", lambda *_: []),
     ]
 
 

@@ -70,17 +70,10 @@ class Folder:
     links: dict[tuple[str, str], list[Link]] = field(default_factory=dict)  # by transfer, the latest last
     latest: Link | None = None  # of any transfer
     first_checked: Link | None = None
-    unchecked_share: Link | None = None  # the latest link, if a share gave it out and no check has seen it
 
     def wanted(self) -> set[str]:
         visible = (path for path in self.files if self.hidden or not path.startswith("."))
         return {path for path in visible if not matches(path, self.exclude)}
-
-    def link_to_check(self) -> Link | None:
-        """Removing a share withdraws its links, so a first check cannot compare with them."""
-        if self.unchecked_share and self.links.keys() == {PUBLICATION}:
-            return self.links[PUBLICATION][-1]
-        return self.latest if self.links else None
 
     def changed_since(self, link: Link) -> list[str]:
         return [path for path in link.files if identity(self.files.get(path, b"")) != link.files[path]]
@@ -158,8 +151,6 @@ class Sharing(Scene):
             if folder.changed_since(link):
                 self._let_a_friend_seed(name, link)
         entries = self.inspect(folder.path, fault, **terms)
-        if entries and "intact" in entries[0] and ("share", str(folder.path)) in folder.links:
-            folder.unchecked_share = None
         before, folder.files = folder.files, read_tree(folder.path)
         self.check_repair(folder.path, before, entries)
         for path in before.keys() | folder.files.keys():
@@ -167,7 +158,7 @@ class Sharing(Scene):
                 had_rotted = path in before and folder.files.get(path) in self.files.lineage(before[path])
                 require(had_rotted and not terms, f"verify undid a change to {path} without asking")
         is_called_intact = entries and entries[-1].get("intact") and not terms.get("accept")
-        if is_called_intact and (latest := folder.link_to_check()) and not self.database_is_damaged:
+        if is_called_intact and folder.links and (latest := folder.latest) and not self.database_is_damaged:
             rotten = [path for path in folder.changed_since(latest) if self._rotted(folder, latest, path)]
             require(not rotten, f"verify called {name} intact, although {rotten} has rotted")
 
@@ -350,7 +341,7 @@ class Sharing(Scene):
             one for one in folder.links.get(key, []) if self._is_intact(folder, one) and one.uri != uri
         ]
         folder.links[key] = [*earlier, link]
-        folder.latest, folder.unchecked_share = link, None if key == PUBLICATION else link
+        folder.latest = link
 
     def _let_a_friend_seed(self, name: str, link: Link) -> None:
         """Gives a repair somebody to fetch from."""

@@ -39,6 +39,7 @@ from lanternfish.store import (
     StoreError,
     download_saved_at_path,
     downloads_saved_in_folder,
+    join_manifest_path,
     staging_folder_name,
     to_manifest_names,
     walk_folder_tree,
@@ -298,6 +299,21 @@ def damaged_files_outside_baseline(expected: LocalCollection, shared: Manifest) 
     ]
     damaged = check_fixity(replace(linked, files=others)).damaged if others else []
     return ["/".join(shared.files[index].path) for index in damaged]
+
+
+def corrupted_added_files(root: Path, added: Iterable[str], cache: Path) -> list[str]:
+    """Checks those files outside the baseline that have the size and date with which they were once hashed.
+
+    Removing a share forgets its links, so only the hash cache knows the files that no check saw in them.
+    """
+    known = load_cached_hashes(LOCAL_DISK, cache, root)
+    return [
+        name
+        for name in added
+        if (old := known.get(name))
+        and is_unmodified_since_hashing(LOCAL_DISK, path := join_manifest_path(root, *name.split("/")), old)
+        and _root(path, old.size) != MerkleTree(old.piece_hashes).root
+    ]
 
 
 def _left_out_as_they_are(old: LocalCollection, rules: FileSelectionRules) -> Iterator[ManifestFile]:

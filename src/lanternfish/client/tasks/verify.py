@@ -16,6 +16,7 @@ from lanternfish.archive.downloads import as_spelled_on_disk
 from lanternfish.archive.fixity import (
     baseline_version,
     check_fixity,
+    corrupted_added_files,
     damaged_files_outside_baseline,
     files_differing_from_latest_link,
     has_fixity_record,
@@ -210,6 +211,7 @@ class FixityCheck:
         self._unlinked: list[int] = []
         self._superseded: list[int] = []  # Files that match the baseline, but not the latest link.
         self._uncovered: list[str] = []  # Damaged files of the latest link that the baseline cannot hold.
+        self._forgotten: list[str] = []  # Damaged files that are in neither the baseline nor any link.
         # The links that have some of the files to repair, in the order in which they are tried.
         self._sources: list[LocalCollection] = []
         self._attempts: list[CollectionRepair] = []
@@ -256,6 +258,8 @@ class FixityCheck:
         findings = check_fixity(self.holding)
         if shared and is_current and not self.holding.downloaded:
             self._uncovered = damaged_files_outside_baseline(self.holding, shared)
+        own = [name for name in findings.added if not (rules and rules.omits_path(tuple(name.split("/"))))]
+        self._forgotten = corrupted_added_files(root, sorted({*own}.difference(self._uncovered)), self._cache)
         if _link_of(self._saved_download()) != _link_of(saved):
             raise StoreError("the collection was updated or removed during the check; verify again")
         if not is_current and issued[0].download is not None:
@@ -268,11 +272,12 @@ class FixityCheck:
             self._plan_repair(findings.damaged_or_missing_files, shared, saved)
             if self.to_repair:  # The repair may fail, and the check then goes no further.
                 self._refresh_dates()
-        own = [name for name in findings.added if not (rules and rules.omits_path(tuple(name.split("/"))))]
         # The first check of files that were never shared has no earlier hashes to compare with, so it cannot
         # call them intact.
         compared = not first or shared is not None
-        is_damaged = findings.damaged_or_missing_files or self._superseded or self._uncovered
+        is_damaged = (
+            findings.damaged_or_missing_files or self._superseded or self._uncovered or self._forgotten
+        )
         manifest, files = self.holding.manifest, self.holding.files
         return self._record(
             "checked",
@@ -280,7 +285,7 @@ class FixityCheck:
             first=first,
             file_count=len(files),
             bytes=sum(manifest.files[file].size for file in files),
-            damaged=self._names(findings.damaged + self._superseded) + self._uncovered,
+            damaged=self._names(findings.damaged + self._superseded) + self._uncovered + self._forgotten,
             missing=self._names(findings.missing),
             added=own,
             **({"accepted": self._accepted} if options.accept else {}),
@@ -411,7 +416,7 @@ class FixityCheck:
                 " while its name conflicts with an earlier file's; restore it from a backup"
             )
             return self._record("failed", message=message, changed=self._uncovered)
-        if names := self._names(self._unlinked):
+        if names := self._names(self._unlinked) + self._forgotten:
             listed = join_truncated(names, 3)
             message = f"{listed} is not part of its latest link, so it must be restored from a backup"
             return self._record("failed", message=message, changed=names + self._names(self._left_alone))
