@@ -40,5 +40,5 @@ An independent tester found two faults in the wait for a link. It kept the files
 room stayed in the link. Reading every folder again at each attempt was worse in two ways: a file that was added during the wait
 failed the request, and three waits read 3.2 GB for a collection of 800 MB, since no hashes could be cached. A folder is now read
 again only if one of the files that were hashed has gone or changed. If a file has been added as well, the request still fails.
-An edition that dropped a collection waited too, while that collection was still served. It now fails, [if that can be
-recorded](dropping_edition_waits_on_a_full_disk.md). A command with `--without` is also refused at its start, as was intended.
+An edition that dropped a collection waited too, while that collection was still served. It now [fails
+instead](dropping_edition_waits_on_a_full_disk.md). A command with `--without` is also refused at its start, as was intended.

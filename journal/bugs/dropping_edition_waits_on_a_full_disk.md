@@ -1,4 +1,4 @@
-# An edition that drops a collection waits for room, while the collection is still served
+# An edition that drops a collection waited for room, while the collection was still served
 
 **Found by.** An independent tester of sharing and publishing.
 
@@ -7,14 +7,18 @@ its folders. The command reported `waiting` at the stage `disk` every 30 s, and 
 the edition was signed. The command never claimed success before that, but it did not say that x was still served.
 
 **Cause.** A dropped collection is served until the new edition has been stored, so such a request should fail instead of
-waiting. But the refusal has to be recorded on the same full disk. Until it is, the request stays pending and is tried again.
+waiting. But the refusal had to be recorded on the same full disk. Until it was, the request stayed pending and was tried again.
 
-**Fix.** Open. Either the daemon would have to hold a refusal in memory, which a restart would forget, or a pending request
-would have to withdraw what it drops. Neither has been tried.
+**Fix.** A refusal may now use the home's reserve, as a pause or a removal does. If even that fails, the daemon holds the refusal in
+memory, and tries only to record it. The command fails at once, and both it and `list` say that the last edition is still served, and that
+a restart before there is room would repeat the request.
 
-**Test.** `test_a_dropped_collection_is_not_served_while_its_edition_waits_for_room`, a strict expected failure.
+A pending request does not withdraw what it drops, since P48 promises that the last edition is served whole until the next is signed.
 
-**Cost.** None. Each of those attempts reads the folders again.
+**Test.** `test_a_dropped_collection_is_not_served_while_its_edition_waits_for_room` in `tests/client/test_full_home.py`, and the two
+tests that follow it.
 
-**Failed attempts.** Exempting such an edition from [the wait for a link](a_full_disk_refuses_a_first_start.md) helps only
-if there is room for the refusal.
+**Cost.** The owner has to publish again once there is room. Each refusal rewrites the reserve of 128 KiB.
+
+**Failed attempts.** Exempting such an edition from [the wait for a link](a_full_disk_refuses_a_first_start.md) helped only
+if there was room for the refusal.

@@ -7,6 +7,7 @@ import pytest
 
 from lanternfish import system
 from lanternfish.library import editions
+from lanternfish.library.library import DISK_RESERVE_FILE
 from lanternfish.runtime import Refused
 from tests.client.test_reconciling import voices  # noqa: F401
 from tests.client.test_restored_homes import served
@@ -104,12 +105,40 @@ def test_a_wait_for_room_does_not_read_unchanged_files_again(owner, voices, monk
     assert len([event for event in owner.events if event["event"] == "reading"]) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="dropping_edition_waits_on_a_full_disk")
-def test_a_dropped_collection_is_not_served_while_its_edition_waits_for_room(owner, voices):
+def drop_a_collection_on_a_full_disk(owner, voices):
     maps = str(put(owner.folder / "maps", {"sheet": b"sheet"}))
     owner.do("publish", paths=[voices, maps], title="Voices")
     owner.machine.job_seconds = 1
-    owner.call("publish", keep=True, without=[maps])
+    id = owner.call("publish", keep=True, without=[maps])["id"]
     owner.full, owner.machine.job_seconds = True, 0.001
     owner.sim.run(100)
+    return id
+
+
+def test_a_dropped_collection_is_not_served_while_its_edition_waits_for_room(owner, voices):
+    drop_a_collection_on_a_full_disk(owner, voices)
     assert not (waits(owner) and "sheet" in served(owner))
+
+
+def test_a_refusal_that_cannot_be_recorded_is_reported_and_then_stands(owner, voices):
+    id = drop_a_collection_on_a_full_disk(owner, voices)
+    with pytest.raises(Refused, match="still served"):
+        owner.follow(id)
+    assert "still served" in owner.call("summary", id=id)["notice"]
+    owner.full = False
+    owner.sim.run(100)
+    owner.start()
+    owner.sim.run(100)
+    assert "last request failed" in owner.call("summary", id=id)["notice"] and "sheet" in served(owner)
+    owner.do("publish", keep=True, without=[str(owner.folder / "maps")])
+    assert "sheet" not in served(owner)
+
+
+def test_the_reserve_makes_room_for_a_refusal(owner, voices, monkeypatch):
+    def is_full(daemon):
+        return daemon.__dict__["full"] and (daemon.home / DISK_RESERVE_FILE).exists()
+
+    full = property(is_full, lambda daemon, value: daemon.__dict__.update(full=value))
+    monkeypatch.setattr(type(owner), "full", full, raising=False)
+    id = drop_a_collection_on_a_full_disk(owner, voices)
+    assert "last request failed" in owner.call("summary", id=id)["notice"]

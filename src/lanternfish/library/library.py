@@ -86,7 +86,7 @@ NO_SUCH_TRANSFER_MESSAGE = "There is no such collection. Give an id or name that
 MAX_EXCLUSION_OVERRIDES = 64
 
 # A file that reserves disk space for the database. If a download fills the home's disk, this file is deleted
-# to make room for the request that pauses or discards the download.
+# to make room for the request that pauses or discards the download. It also makes room to record a refusal.
 DISK_RESERVE_FILE = "library.reserve"
 DISK_RESERVE_BYTES = 128 << 10
 
@@ -250,7 +250,7 @@ class Library:
         staged = not isinstance(get, DownloadRequest) or has_staging_folder(get)
         with (
             errors_as_refusals(),
-            self._using_reserve(),
+            self.using_reserve(),
             self.database.transaction(transfers_only=True) as draft,
         ):
             if (transfer := draft.transfers.get(request.id)) is None:
@@ -581,7 +581,7 @@ class Library:
                 )
 
     @contextlib.contextmanager
-    def _using_reserve(self) -> Iterator[None]:
+    def using_reserve(self) -> Iterator[None]:
         if self.database.for_daemon:
             (self.home.path / DISK_RESERVE_FILE).unlink(missing_ok=True)
         try:

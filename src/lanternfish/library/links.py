@@ -264,7 +264,7 @@ def commit_share(library: Library, id: str, transfer: Transfer, reading: Scanned
 
 def record_request_refusal(library: Library, id: str, transfer: Transfer, refusal: str) -> None:
     """Completes a request with a refusal. The transfer keeps serving the links that it already had."""
-    with request_completion_transaction(library, id, transfer) as draft:
+    with library.using_reserve(), request_completion_transaction(library, id, transfer) as draft:
         draft.transfers[id] = replace(draft.transfers[id], refusal=refusal)
         draft.drop_pending_rules(id)
 

@@ -5,7 +5,7 @@ The `seeds` module does the actual seeding, which continues while a path is bein
 
 import contextlib
 from abc import abstractmethod
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from functools import partial
 from pathlib import PurePath
 from typing import TYPE_CHECKING, Any
@@ -30,6 +30,11 @@ from lanternfish.store.selection import join_truncated
 if TYPE_CHECKING:
     from lanternfish.client.client import Client
 
+UNRECORDED_REFUSAL_NOTICE = (
+    "The last edition is still served, with all its collections. Make room in the home and publish again."
+    " Until there is room, restarting the daemon also repeats the request."
+)
+
 
 class SeedingTask(TransferTask):
     """The base class for tasks that issue links for the user's own files: shares and publications."""
@@ -39,6 +44,7 @@ class SeedingTask(TransferTask):
         # Warnings about the shared paths, as they were when the task started.
         self._warnings: str | None = None
         self._outcome: Event | None = None
+        self._unrecorded_refusal: str | None = None  # Why a request that is still stored as pending failed.
         # The task's links, with the choices and the transfer from which they were last worked out.
         self._own_links: tuple[LibrarySnapshot | None, Transfer, frozenset[str]] = None, transfer, frozenset()
 
@@ -109,18 +115,32 @@ class SeedingTask(TransferTask):
     async def _record_refusal(self, refusal: str) -> None:
         """Records that the latest request failed, so that the task continues with its existing links.
 
-        If the failure cannot be recorded, the request stays pending and is tried again.
+        If the failure cannot be recorded, the request stays pending and is tried again. One that may not wait
+        is reported as failed instead, and only the recording is tried again.
         """
         library = self.client.library
+        record = partial(links.record_request_refusal, library, self.id, self.transfer, refusal)
         try:
-            await self.client.run_library_transaction(
-                partial(links.record_request_refusal, library, self.id, self.transfer, refusal)
-            )
+            while error := await self._try_to_record(record):
+                if self._may_wait_for_room:
+                    self.emit_event(WaitingEvent("disk", error, DISK_RETRY_S, self.link))
+                    await self.host.sleep(DISK_RETRY_S)
+                    return
+                self._unrecorded_refusal = f"{refusal.rstrip('.')}. {UNRECORDED_REFUSAL_NOTICE}"
+                self.client.news.notify()
+                await self.host.sleep(DISK_RETRY_S)
         except links.ScanSupersededError:
             await self.client.run_library_transaction(library.database.read_snapshot)
+        finally:
+            self._unrecorded_refusal = None
+
+    async def _try_to_record(self, transaction: Callable[[], None]) -> str | None:
+        """Runs a transaction, and returns the message of any disk error."""
+        try:
+            await self.client.run_library_transaction(transaction)
         except OSError as error:
-            self.emit_event(WaitingEvent("disk", user_message_for_error(error), DISK_RETRY_S, self.link))
-            await self.host.sleep(DISK_RETRY_S)
+            return user_message_for_error(error)
+        return None
 
     async def _report_seed_changes(self) -> None:
         """Reports an event for each change in the state of the task's seeds, until the task is stopped."""
@@ -192,7 +212,7 @@ class SeedingTask(TransferTask):
         return f"An earlier link to {names} is not served, since {refused[0].refusal}."
 
     def _notice(self) -> str | None:
-        refused = (
+        refused = self._unrecorded_refusal or (
             self.transfer.refusal and f"The last request failed, and issued no link: {self.transfer.refusal}."
         )
         file_warnings = _joined([seed.file_warning for seed in self._seeds()])
@@ -206,7 +226,7 @@ class SeedingTask(TransferTask):
 
     @property
     def refusal_reason(self) -> str | None:
-        return self.error or self.transfer.refusal
+        return self.error or self._unrecorded_refusal or self.transfer.refusal
 
     @property
     def needs_download_guards(self) -> bool:
