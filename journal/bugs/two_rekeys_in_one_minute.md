@@ -7,16 +7,18 @@ still have accepted editions from the first key.
 
 **Cause.** A key's generation is the time in minutes, unless the home knows of a later one. Readers compare only versions.
 
-**Fix.** A key signs nothing after an edition that another key of its own generation has signed. `publish` says to run `rekey`
-again, which then knows of that edition, and draws a higher generation.
+**Fix.** `rekey` waits for the next full minute before it makes the key, which therefore outranks every key that existed when the command
+began. Two commands that run at once can still tie. So a key also signs nothing after an edition that another key of its own generation has
+signed. `publish` then says to run `rekey` again.
 
-Open: if the new computer can find no edition from the first key, it cannot know of that key. The same holds if its clock is so slow
-that it draws a lower generation. Once the first key is used, the next `publish` reports a newer edition, and `rekey` then
-revokes it. `rekey` could wait for its minute to end, which would not help a slow clock. That has not been tried.
+Open: if the new computer's clock is behind the time at which the first key was dated, and it can find no edition from that key, it draws
+a generation that is too low. No fix is possible. It has only the master key and its clock, which is all that the first computer had
+at that time, so it cannot be sure of drawing a higher number. A time from the network would not help against a first clock that was fast. Once the
+first key is used, the next `publish` reports a newer edition, and `rekey` then revokes it.
 
-**Test.** `test_a_key_that_does_not_outrank_the_last_editions_signs_nothing` in `tests/library/test_keys.py`.
-`test_a_new_key_outranks_an_unused_one_from_the_same_minute` there is the strict expected failure.
+**Test.** `test_a_new_key_outranks_an_unused_one_from_the_same_minute` and `test_a_key_that_does_not_outrank_the_last_editions_signs_nothing` in
+`tests/library/test_keys.py`. `test_a_new_key_outranks_an_unused_one_from_a_faster_clock` there is the strict expected failure.
 
-**Cost.** A second `rekey` in that case.
+**Cost.** Every `rekey` takes up to a minute. After a tie, it has to be run again.
 
 **Failed attempts.** None.

@@ -2,8 +2,10 @@ import errno
 from pathlib import Path
 
 import pytest
+from click.testing import CliRunner
 
 from lanternfish.archive.publisher import sign_edition
+from lanternfish.cli.catalogue import catalogue
 from lanternfish.library.database import Database
 from lanternfish.library.keys import (
     WORKING_KEY_FILE,
@@ -200,7 +202,37 @@ def test_a_key_that_does_not_outrank_the_last_editions_signs_nothing(tmp_path, d
         sign_edition(new, document, last, 6040)
 
 
+class Clock:
+    def __init__(self, unix_time):
+        self.unix_time = unix_time
+
+    def time(self):
+        return self.unix_time
+
+    def sleep(self, seconds):
+        self.unix_time += seconds
+
+
+def rekeyed_in_turn(tmp_path, monkeypatch, seconds_between):
+    """Runs the command in two homes, and moves the clock on between the end of one and the other's start."""
+    homes = Home(tmp_path / "robbed"), Home(tmp_path / "new")
+    load_or_create_signer(homes[0])
+    monkeypatch.setattr("lanternfish.cli.catalogue.time", clock := Clock(6000))
+    for home in homes:
+        done = CliRunner().invoke(catalogue, ["rekey", str(tmp_path / "safe"), "--home", str(home.path)])
+        if done.exit_code:
+            pytest.fail(done.output)
+        clock.sleep(seconds_between)
+    return map(load_or_create_signer, homes)
+
+
+@pytest.mark.parametrize("seconds_between", [0, 30])
+def test_a_new_key_outranks_an_unused_one_from_the_same_minute(tmp_path, monkeypatch, seconds_between):
+    stolen, new = rekeyed_in_turn(tmp_path, monkeypatch, seconds_between)
+    assert new.generation > stolen.generation
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Neither computer knows of the other's key.")
-def test_a_new_key_outranks_an_unused_one_from_the_same_minute(tmp_path):
-    stolen, new = rekeyed_within_a_minute(tmp_path)
+def test_a_new_key_outranks_an_unused_one_from_a_faster_clock(tmp_path, monkeypatch):
+    stolen, new = rekeyed_in_turn(tmp_path, monkeypatch, -3600)
     assert new.generation > stolen.generation

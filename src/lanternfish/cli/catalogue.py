@@ -1,6 +1,7 @@
 """The `catalogue` commands, which publish, subscribe to, browse, search and mirror catalogues."""
 
 import os
+import time
 from collections.abc import Sequence
 from dataclasses import asdict
 from datetime import UTC, datetime
@@ -244,12 +245,21 @@ def rekey(common: CommonOptions, lasting: Path) -> None:
     """Replace the key that signs editions, and keep the catalogue's link.
 
     FILE holds the catalogue's master key, and belongs on a disk that you can lock away. The first time, the
-    master key is moved there from the home.
+    master key is moved there from the home. The command takes up to a minute.
     """
     from lanternfish.library.keys import rotate_working_key
 
+    # Keys are ranked by the minute in which they were made, and another computer may have made one in this.
+    next_minute = (time.time() // 60 + 1) * 60
+
+    def wait() -> None:
+        seconds = min(60, max(0, next_minute - time.time()))
+        if not common.json:
+            print_notice(f"Waiting {seconds:.0f} s, so that the new key outranks any made in this minute.")
+        time.sleep(seconds)
+
     with common.home.lock_role("catalogue"):
-        link = rotate_working_key(common.home, lasting, _subscriptions(common), datetime.now(UTC).timestamp())
+        link = rotate_working_key(common.home, lasting, _subscriptions(common), next_minute, wait)
     if common.json:
         print_json({"event": "rekeyed", "link": str(link), "signer": link.fingerprint})
     else:

@@ -6,6 +6,7 @@ The master key is deleted from the home only after it has been durably written s
 import contextlib
 import os
 import re
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -167,11 +168,16 @@ def _backup_name(uri: CatalogueUri) -> str:
 
 
 def rotate_working_key(
-    home: Home, path: Path, subscriptions: SubscriptionTable, unix_time: float
+    home: Home,
+    path: Path,
+    subscriptions: SubscriptionTable,
+    unix_time: float,
+    before_certifying: Callable[[], object] = lambda: None,
 ) -> CatalogueUri:
     """Replaces the working key, using the master key in the file at `path`.
 
     The first time, the master key is moved from the home to that file. An interrupted call can be repeated.
+    `before_certifying` is called once the master key has been checked, and may wait for `unix_time`.
     """
     real, choices = Path(os.path.realpath(path)), Database(home).read_snapshot()
     # Folders are compared by identity, because a bind mount or a disk that ignores case gives them two paths.
@@ -205,6 +211,7 @@ def rotate_working_key(
             " your catalogue's link to `lanternfish catalogue subscribe` first. If you have, this copy is"
             " damaged, so use another."
         )
+    before_certifying()
     known = subscriptions.get(CatalogueUri.from_secret_key(master_key))
     last = max(
         current.generation if current else 0, key_generation_of_version(known.newest.version) if known else 0
