@@ -718,7 +718,6 @@ def test_the_record_that_such_a_home_writes_elsewhere_vouches_for_no_share(world
     assert is_held(shutil.copytree(owner.home, home, ignore=shutil.ignore_patterns("run")))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It passes for an earlier release's backup.")
 def test_a_trial_copy_does_not_stop_an_upgraded_home_in_a_sandbox(owner, voices, monkeypatch):
     owner.do("share", path=voices)
     owner.kill()

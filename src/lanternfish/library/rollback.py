@@ -187,7 +187,8 @@ class RollbackGuard:
             return True  # The database came from another home.
         if self._is_earlier_database_of_another_home(stored, record):
             return True
-        if record.epoch and any(one.links and not (one.given_out or one.copy_hold) for one in paths):
+        has_epoch = record.epoch and (identity is None or identity.epoch)
+        if has_epoch and any(one.links and not (one.given_out or one.copy_hold) for one in paths):
             return True  # An epoch begins with every link held, so an earlier release's backup has come back.
         if not os.path.lexists(self._home.path / IDENTITY_FILE):
             # Only an earlier release gave out links without that file, and it did not record `given_out`.
@@ -283,8 +284,10 @@ class RollbackGuard:
                 dict(removed[-MAX_REMOVED_TRANSFERS:]),
             )
             # A home that has never shared has nothing to confirm, and so may be moved freely.
-            identity = _Identity(*_identity(self._key_file), new.epoch)
-            if choices.paths and self._recorded_identity() != identity:
+            identity, recorded = _Identity(*_identity(self._key_file), new.epoch), self._recorded_identity()
+            if recorded and not needs_epoch and (self._home.path / UNKEPT_MARKER_FILE).exists():
+                identity = identity._replace(epoch=recorded.epoch)  # Any other epoch is that of a copy.
+            if choices.paths and recorded != identity:
                 self._home.write_file_atomically(IDENTITY_FILE, json.dumps(identity))
             try:
                 if new != old or not is_original:
