@@ -681,6 +681,17 @@ def test_a_removal_in_a_trial_copy_is_not_applied_to_a_later_restore(owner, voic
     assert "tape" in settle(owner)
 
 
+def test_a_removal_in_a_successor_under_another_name_is_applied_to_a_later_restore(owner, voices):
+    """The disk is as in the test above, but here the copy is the home that its owner went on using."""
+    id = owner.do("publish", paths=[voices], title="Harbour")["id"]
+    backup = back_up(owner)
+    owner.kill()
+    successor = shutil.copytree(backup, owner.folder / "successor")
+    Library(Home(successor), for_daemon=True).change_transfer(RemoveTransfer(id))
+    restore(owner, backup)
+    assert not settle(owner)
+
+
 def test_a_removal_in_a_retired_home_leaves_its_successor_alone(owner, voices):
     id = owner.do("publish", paths=[voices], title="Harbour")["id"]
     successor = Home(back_up(owner))
