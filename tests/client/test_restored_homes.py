@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish import system
+from lanternfish.library.contents import size_of
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
 from lanternfish.library.requests import ExcludeFiles, PublishCatalogueRequest, RemoveTransfer
@@ -471,7 +472,6 @@ def test_a_new_transfer_may_draw_the_id_of_a_removed_one(owner, voices, maps, mo
     assert settle(owner) == {"sheet"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The home looks as if it had been restored.")
 def test_an_exclusion_that_an_earlier_releases_daemon_has_lifted_stays_lifted(tmp_path, monkeypatch):
     folder, home = put(tmp_path / "voices", {"a": b"a", "b": b"b"}), Home(tmp_path / "home")
     offer(folder, home.path, rules=FileSelectionRules(exclude=("a",)))
@@ -481,6 +481,25 @@ def test_an_exclusion_that_an_earlier_releases_daemon_has_lifted_stays_lifted(tm
             for key, path in [*draft.paths.items()]:
                 draft.paths[key] = replace(path, rules=FileSelectionRules(), revision=0)
     assert not Database(home).read_snapshot().own_exclusion_patterns(str(folder))
+
+
+@pytest.mark.parametrize("kept", [("a", "b"), ("b",)])
+def test_only_the_content_that_such_a_daemon_has_let_out_again_is_released(tmp_path, monkeypatch, kept):
+    folder, home = put(tmp_path / "voices", {"a": b"a", "b": b"bb", "c": b"c"}), Home(tmp_path / "home")
+    offer(folder, home.path)
+    backup = shutil.copytree(home.path, tmp_path / "backup")
+    Library(home).exclude_files(ExcludeFiles(str(folder), ["a", "b"]))
+    with monkeypatch.context() as earlier:
+        earlier.setattr("lanternfish.library.database.raise_revisions", lambda *_: None)
+        with Database(home).transaction() as draft:
+            for key, path in [*draft.paths.items()]:
+                rules = FileSelectionRules(exclude=kept)
+                draft.paths[key] = replace(path, rules=rules, revision=0, withdrawn=b"")
+    for _ in range(2):
+        choices = Library(home, for_daemon=True).database.choices
+        assert choices.own_exclusion_patterns(str(folder)) == {*kept}
+        assert sorted(map(size_of, choices.withdrawn_contents)) == [1, 2][-len(kept) :]
+    assert Database(Home(backup)).read_snapshot().own_exclusion_patterns(str(folder)) >= {*kept}
 
 
 def test_a_home_that_only_mirrors_may_be_moved(world, owner, voices):

@@ -195,10 +195,15 @@ class PublishedEdition(StoredRecord, frozen=True):
 
 
 class ExcludedFilesRecord(StoredRecord, frozen=True):
-    """Marks a home in which something has been excluded or left out. It is never removed."""
+    """Marks a home in which something has been excluded or left out. It is never removed.
+
+    A row under any other key than `SINGLE_ROW_KEY` only repeats the `revision` of the path with that key.
+    Earlier releases drop the path's own, but leave such a row alone.
+    """
 
     # Earlier releases kept a list of the excluded files here. They take a missing one for damage, and ask.
     document: str
+    revision: int = 0
 
 
 class SubscriptionRecord(StoredRecord, frozen=True):
@@ -351,13 +356,20 @@ class LibrarySnapshot:
     @property
     def has_excluded(self) -> bool:
         """Whether anything has ever been excluded or left out in this home, or may have been."""
-        return bool(self.withheld) or any(
+        return SINGLE_ROW_KEY in self.withheld or any(
             path.doubted or not path.rules or any(path.rules.exclude or ()) for path in self.paths.values()
         )
 
     def mark_as_having_excluded(self) -> None:
         """Makes `has_excluded` permanent. Call this inside a transaction."""
         self.withheld[SINGLE_ROW_KEY] = ExcludedFilesRecord("none")
+
+    def release_withdrawn(self, contents: Collection[ContentId]) -> None:
+        """Ends the withdrawal of content that its owner has decided to give out again, in a transaction."""
+        for key, path in self.paths.items() if contents else ():
+            rest = b"".join(one for one in split_ids(path.withdrawn) if one not in contents)
+            if rest != path.withdrawn:
+                self.paths[key] = replace(path, withdrawn=rest)
 
     def document_of_listing(self, listing: PublishedCollection) -> str | None:
         """Returns the digest of the document with the hashes of a listed link's files, if it is known."""

@@ -74,7 +74,7 @@ class Database:
         )  # The choices as last read or committed. Any thread may read this attribute.
         self.warning: str | None = None  # A message for the user, if the database was damaged or copied.
         self._lock = threading.RLock()
-        self._rollback_guard = RollbackGuard(home, for_daemon=for_daemon)
+        self._rollback_guard = RollbackGuard(home, self.load_document, for_daemon=for_daemon)
         # The choices as the file has them. In a restored home, they lack what `choices` has caught up with.
         self._stored = self.choices
         # The checksum of each loaded row, by table and key. None forces a full integrity check at the next

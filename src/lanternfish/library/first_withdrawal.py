@@ -11,7 +11,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from lanternfish.library.choices import LibrarySnapshot, hashed_record_key
+from lanternfish.library.choices import SINGLE_ROW_KEY, LibrarySnapshot, hashed_record_key
 from lanternfish.library.contents import content_of_hashed, size_of, split_ids
 from lanternfish.library.library import Library
 from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest
@@ -39,7 +39,7 @@ def withdraw_before_reading(
         # An earlier request withdrew files and never reached its review, so this is no first exclusion.
         own = {request.confirm for request in requests if request.confirm}
         earlier = (path.unreviewed and path.unreviewed_code not in own for path in choices.paths.values())
-        if not choices.withheld and any(earlier):
+        if SINGLE_ROW_KEY not in choices.withheld and any(earlier):
             with library.database.transaction() as draft:
                 draft.mark_as_having_excluded()
         stated = [entry for request in requests for entry in _stated_patterns(choices, request, cwd)]

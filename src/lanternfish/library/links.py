@@ -233,7 +233,7 @@ def request_completion_transaction(
                     f"{shown(reading.root)} has the same content as a file that you have withdrawn, so it was"
                     f" not given out: {_some(late)}. Share or publish it again"
                 )
-        withdrawals.release(draft, released if readings else ())
+        draft.release_withdrawn(released if readings else ())
         draft.transfers[id] = replace(latest, answered=latest.round, approvals={}, released=b"", supersedes=0)
         yield draft
     if readings:

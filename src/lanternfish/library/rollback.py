@@ -39,6 +39,7 @@ from lanternfish import system
 from lanternfish.archive.pointer import EDITION_VERSION_BYTES
 from lanternfish.crypto import derive_key
 from lanternfish.library.choices import (
+    ExcludedFilesRecord,
     ExclusionOverride,
     LibrarySnapshot,
     SharedPathRecord,
@@ -46,7 +47,7 @@ from lanternfish.library.choices import (
     combine_rules_strictly,
     hashed_record_key,
 )
-from lanternfish.library.contents import split_ids
+from lanternfish.library.contents import ContentId, content_of_hashed, split_ids
 from lanternfish.library.requests import (
     MirrorCatalogueRequest,
     PublishCatalogueRequest,
@@ -57,6 +58,7 @@ from lanternfish.library.requests import (
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 from lanternfish.store import KEEP_STORED_RULES, LOCAL_DISK, FileSelectionRules
+from lanternfish.store.hashes import HashesByPath
 
 SECRET_NAME = "exclusions"
 # Has the inode number and change time that the key's file had when this home was last known to be current,
@@ -121,8 +123,9 @@ class _Record(msgspec.Struct, frozen=True):
 class RollbackGuard:
     """Keeps the file beside one home, and compares the home's choices with it."""
 
-    def __init__(self, home: Home, *, for_daemon: bool) -> None:
+    def __init__(self, home: Home, load_document: Callable[[str], bytes | None], *, for_daemon: bool) -> None:
         self._home = home
+        self._load_document = load_document
         self._for_daemon = for_daemon
         self._is_age_unknown = False  # As `caught_up` last found it.
         self._key_id: str | None = None  # Likewise.
@@ -141,14 +144,21 @@ class RollbackGuard:
         choices = stored.copy()
         if record.has_excluded and not choices.has_excluded:
             choices.mark_as_having_excluded()
+        lifted: set[ContentId] = set()
         for key, (revision, later) in record.paths.items():
             path = choices.paths.get(key) or SharedPathRecord(later.root, doubted=were_exclusions_lost)
-            if path.revision < revision:
+            had = stored.withheld.get(key)
+            if path.revision < revision and had and had.revision == revision and path.rules and path.links:
+                # This is no backup. An earlier release has rewritten the record, without the newer fields.
+                choices.paths[key] = replace(path, revision=revision, withdrawn=later.withdrawn)
+                lifted |= self._lifted_contents(path.links[0].document, later.rules, path.rules)
+            elif path.revision < revision:
                 new = replace(_restricted(path, later), revision=revision)
                 # A request that is pending here may be the one whose link has since been issued and ended.
                 if key in stored.paths and not new.links and {*later.ended_links} - {*path.past_links}:
                     new = replace(new, copy_hold="found")
                 choices.paths[key] = new
+        choices.release_withdrawn(lifted)
         if (
             record.edition
             and choices.published_edition
@@ -179,6 +189,21 @@ class RollbackGuard:
                 choices.resume_data.pop(id, None)
                 choices.drop_pending_rules(id)
         return stored if choices == stored else choices
+
+    def _lifted_contents(
+        self, document: str, before: FileSelectionRules | None, now: FileSelectionRules
+    ) -> set[ContentId]:
+        """Returns the content of those files in a link that were excluded `before`, but are not `now`."""
+        content = self._load_document(document)
+        files = msgspec.msgpack.decode(content, type=tuple[str, HashesByPath])[1] if content else {}
+        return {
+            content_of_hashed(file)
+            for name, file in files.items()
+            if name
+            and before
+            and before.excludes(parts := tuple(name.split("/")))
+            and not now.excludes(parts)
+        }
 
     def _is_of_unknown_age(self, stored: LibrarySnapshot, record: _Record, *, is_original: bool) -> bool:
         """Whether the home, or its database alone, has been restored, and the record cannot vouch for it."""
@@ -427,6 +452,8 @@ def raise_revisions(before: LibrarySnapshot, draft: LibrarySnapshot) -> None:
             old = old or SharedPathRecord(path.root)
             if _restrictions_of(old) != _restrictions_of(path):
                 draft.paths[key] = replace(path, revision=max(path.revision, old.revision) + 1)
+            if revision := draft.paths[key].revision:
+                draft.withheld[key] = ExcludedFilesRecord("none", revision)
 
 
 def hold_published_paths(choices: LibrarySnapshot) -> None:

@@ -169,15 +169,6 @@ def record_withdrawals(
             )
 
 
-def release(draft: LibrarySnapshot, contents: Collection[ContentId]) -> None:
-    """Ends the withdrawal of content that its owner has decided to give out again, in a transaction."""
-    for key, path in draft.paths.items() if contents else ():
-        if (
-            rest := b"".join(one for one in split_ids(path.withdrawn) if one not in contents)
-        ) != path.withdrawn:
-            draft.paths[key] = replace(path, withdrawn=rest)
-
-
 def with_files_given_out(library: Library, path: SharedPathRecord, files: HashesByPath) -> SharedPathRecord:
     """Returns a path's record with these files added to what it has given out, in a transaction."""
     return replace(
