@@ -690,6 +690,23 @@ def test_an_earlier_releases_database_is_held_in_a_new_home_that_has_shared(owne
     assert settle(owner) == {"tape", "notes"}
 
 
+def test_so_it_is_if_the_new_home_has_shared_one_of_its_folders_again(owner, voices, maps):
+    put(Path(maps), {"draft": b"draft"})
+    owner.do("share", path=voices)
+    owner.do("share", path=maps)
+    backup = without_a_key(back_up(owner))
+    owner.do("share", path=voices, exclude=["*.csv"])
+    owner.kill()
+    shutil.rmtree(owner.home)
+    owner.start()
+    owner.do("share", path=maps, exclude=["draft"])
+    owner.kill()
+    shutil.copy(backup / "library.db", owner.home)
+    for _ in range(2):
+        owner.start()
+        assert not settle(owner)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The copy may have been the home's successor.")
 def test_a_removal_in_a_trial_copy_is_not_applied_to_a_later_restore(owner, voices):
     id = owner.do("publish", paths=[voices], title="Harbour")["id"]

@@ -71,6 +71,7 @@ FOLDER_FILE = "exclusions.folder"  # Names the folder in which the home last kep
 NAMES_FILE = "exclusions.names"
 # A record with only the removals, which the database does not have. A new record takes them over from it.
 REMOVALS_FILE = "exclusions.removals"
+NEW_HOME_MARKER_FILE = "exclusions.new"  # Exists in a home that no earlier release has ever used.
 # Exists once a process was not allowed to write the file, which then vouches for no later backup.
 UNKEPT_MARKER_FILE = "exclusions.unkept"
 RECORD_NAME = re.compile(r"\.lanternfish(-[0-9a-f]{16}){1,2}")  # Also matches a draft that a crash has left.
@@ -212,9 +213,12 @@ class RollbackGuard:
             return True  # The database came from another home.
         if self._is_earlier_database_of_another_home(stored, record):
             return True
-        has_epoch = record.epoch and (identity is None or identity.epoch)
-        if has_epoch and any(one.links and not (one.given_out or one.copy_hold) for one in paths):
-            return True  # An epoch begins with every link held, so an earlier release's backup has come back.
+        # An epoch begins with every link held, and a new home has none from an earlier release.
+        if any(one.links and not (one.given_out or one.copy_hold) for one in paths) and (
+            (record.epoch and (identity is None or identity.epoch))
+            or os.path.lexists(self._home.path / NEW_HOME_MARKER_FILE)
+        ):
+            return True  # That release's backup has come back.
         if not os.path.lexists(self._home.path / IDENTITY_FILE):
             # Only an earlier release gave out links without that file, and it did not record `given_out`.
             return any(path.given_out for path in paths)
@@ -255,6 +259,7 @@ class RollbackGuard:
         """Gives a new home its key, so that even its earliest backup can read the file."""
         with contextlib.suppress(OSError, Refused):
             self._home.load_or_create_secret(SECRET_NAME)
+            self._home.write_file_atomically(NEW_HOME_MARKER_FILE, "")
 
     def save(self, earlier: LibrarySnapshot, choices: LibrarySnapshot) -> None:
         """Copies committed choices to the file. Call this as the database's only writer.
