@@ -736,13 +736,40 @@ def test_a_removal_in_a_retired_home_leaves_its_successor_alone(owner, voices):
     assert id in Library(successor, for_daemon=True).database.choices.transfers
 
 
-def remove_a_mirror_after_a_backup(world, owner, voices):
+def back_up_a_mirror(world, owner, voices):
     partner = SimulatedDaemon(world, owner.folder.parent / "partner")
     link = partner.do("publish", paths=[voices], title="All")["link"]
     id = owner.do("mirror", link=link, to=str(owner.folder / "room"))["id"]
-    backup = back_up(owner)
+    return id, back_up(owner)
+
+
+def remove_a_mirror_after_a_backup(world, owner, voices):
+    id, backup = back_up_a_mirror(world, owner, voices)
     owner.call("remove", id=id)
     return backup
+
+
+def test_a_mirror_that_was_removed_after_its_home_was_renamed_stays_removed(world, owner, voices):
+    id, backup = back_up_a_mirror(world, owner, voices)
+    owner.kill()
+    renamed = owner.home.rename(owner.folder / "renamed")
+    Library(Home(renamed), for_daemon=True).change_transfer(RemoveTransfer(id))
+    shutil.copytree(backup, owner.home)
+    assert not Library(Home(owner.home), for_daemon=True).database.choices.transfers
+
+
+def test_a_mirror_that_is_removed_in_a_trial_copy_stays_in_the_real_home(world, owner, voices):
+    id, backup = back_up_a_mirror(world, owner, voices)
+    owner.kill()
+    Library(Home(backup), for_daemon=True).change_transfer(RemoveTransfer(id))
+    assert id in Library(Home(owner.home), for_daemon=True).database.choices.transfers
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a home that has been moved.")
+def test_a_removed_mirror_stays_removed_in_a_restore_elsewhere(world, owner, voices):
+    backup = remove_a_mirror_after_a_backup(world, owner, voices)
+    home = shutil.copytree(backup, owner.folder / "server" / "home")
+    assert all(one.paused for one in Library(Home(home), for_daemon=True).database.choices.transfers.values())
 
 
 def test_a_home_that_only_mirrors_takes_its_removals_along(world, owner, voices):

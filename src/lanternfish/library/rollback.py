@@ -69,6 +69,8 @@ COPY_MARKER_FILE = "copied"
 FOLDER_FILE = "exclusions.folder"  # Names the folder in which the home last kept the file.
 # Has the name under which the home last seeded, by which a restore under a new name knows its removals.
 NAMES_FILE = "exclusions.names"
+# Like `IDENTITY_FILE`, for the last time that the home seeded. A home that has never shared has only this one.
+SEEDING_IDENTITY_FILE = "exclusions.seeding"
 # A record with only the removals, which the database does not have. A new record takes them over from it.
 REMOVALS_FILE = "exclusions.removals"
 NEW_HOME_MARKER_FILE = "exclusions.new"  # Exists in a home that no earlier release has ever used.
@@ -182,9 +184,8 @@ class RollbackGuard:
                     choices.transfers[id] = replace(transfer, paused=True)
         for id in choices.transfers.keys() & record.removed:
             subject, home, is_undone = record.removed[id]
-            is_ours = (
-                home in (self._home.path.resolve().name, *self._recorded_names()) or self._is_home_a_copy()
-            )
+            is_copy = self._is_home_a_copy() or self._is_home_a_copy(SEEDING_IDENTITY_FILE)
+            is_ours = home in (self._home.path.resolve().name, *self._recorded_names()) or is_copy
             if is_ours and not is_undone and subject == _subject(choices.transfers[id].request):
                 del choices.transfers[id]
                 choices.resume_data.pop(id, None)
@@ -358,6 +359,9 @@ class RollbackGuard:
                 # The home has caught up, so later removals under its earlier name are another home's.
                 if (names := [self._home.path.resolve().name]) != self._recorded_names():
                     self._home.write_file_atomically(NAMES_FILE, json.dumps(names))
+                identity = _Identity(*_identity(self._key_file))
+                if identity != self._recorded_identity(SEEDING_IDENTITY_FILE):
+                    self._home.write_file_atomically(SEEDING_IDENTITY_FILE, json.dumps(identity))
                 self._is_name_recorded = True
 
     def _recorded_names(self) -> list[str]:
@@ -435,15 +439,15 @@ class RollbackGuard:
             self._place(secret), lambda draft: _sealed(secret, replace(record, inode=_identity(draft)[0]))
         )
 
-    def _recorded_identity(self) -> _Identity | None:
+    def _recorded_identity(self, name: str = IDENTITY_FILE) -> _Identity | None:
         with contextlib.suppress(OSError, ValueError):
-            return msgspec.json.decode((self._home.path / IDENTITY_FILE).read_bytes(), type=_Identity)
+            return msgspec.json.decode((self._home.path / name).read_bytes(), type=_Identity)
         return None
 
-    def _is_home_a_copy(self) -> bool:
+    def _is_home_a_copy(self, since: str = IDENTITY_FILE) -> bool:
         """Both numbers must differ, since `chown` alters the change time, and some disks renumber inodes."""
         with contextlib.suppress(OSError):
-            if recorded := self._recorded_identity():
+            if recorded := self._recorded_identity(since):
                 inode, changed = _identity(self._key_file)
                 return inode != recorded[0] and changed != recorded[1]
         return False
