@@ -23,7 +23,7 @@ from lanternfish.archive.covers import (
 )
 from lanternfish.archive.dublin_core import MAX_METADATA_ELEMENT_CHARACTERS, MAX_SUBJECT_KEYWORDS, DublinCore
 from lanternfish.archive.search import MAX_FACET_VALUES, MAX_INDEXED_FACET_VALUES, SearchIndex, count_facets
-from lanternfish.cli.catalogue import catalogue
+from lanternfish.cli.catalogue import _descriptions, catalogue
 from lanternfish.library.keys import rotate_working_key
 from lanternfish.library.library import Library
 from lanternfish.library.requests import PublishCatalogueRequest
@@ -439,6 +439,11 @@ def test_a_bag_is_not_shared_without_a_file_that_its_tag_manifest_lists(owner):
     bag.save()
     with pytest.raises(Refused, match="not be valid without metadata"):
         owner.call("share", path=owner.voices, exclude=["metadata"])
+
+
+def test_a_typed_description_keeps_its_line_breaks_and_tabs():
+    [typed] = _descriptions([("maps", "description", "One.\n\n\tTwo.\x1b\udcff")]).values()
+    assert typed.description == "One.\n\n\tTwo.\ufffd\ufffd"
 
 
 def test_a_command_does_not_undo_the_request_that_a_stopped_daemon_has_yet_to_sign(owner):

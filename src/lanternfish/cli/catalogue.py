@@ -1,6 +1,7 @@
 """The `catalogue` commands, which publish, subscribe to, browse, search and mirror catalogues."""
 
 import os
+import re
 import time
 from collections.abc import Sequence
 from dataclasses import asdict
@@ -202,7 +203,7 @@ def _descriptions(elements: Sequence[tuple[str, str, str]]) -> "dict[str, str | 
                 *filter(None, map(str.strip, replace_control_characters(text).split(";"))),
             )
         else:
-            fields[name] = replace_control_characters(text)
+            fields[name] = re.sub(r"[^\r\n\t]+", lambda run: replace_control_characters(run[0]), text)
     return {path: CollectionDescription(**fields) for path, fields in stated.items()}
 
 
