@@ -18,9 +18,10 @@ now has the last signed pointer too, so the home knows of [that edition](restore
 Open: a home that has never shared, and never removed a mirror, keeps no such file, so a removed `get --seed` returns with its
 backup. The machine is then as it would be without the removal. The only remedy is to leave a trace outside the home of every
 reader who seeds, and [the threat model](../../docs/threat-model.md) promises them that there is none.
+A home that only mirrors also takes a restore in another folder for a move, and does not pause its mirrors there.
 
 **Test.** `test_a_transfer_that_was_removed_after_the_backup_stays_removed` in `tests/client/test_restored_homes.py`. Its case
-`reader` is the strict expected failure.
+`reader` is a strict expected failure, and so is `test_a_removed_mirror_stays_removed_in_a_restore_elsewhere`.
 
 **Cost.** A home that has removed a mirror now leaves those files beside it too. A transfer that was only paused after the
 backup still runs again.
@@ -42,3 +43,6 @@ successor. It applies both, and says so.
 
 A home that only mirrored still wrote no record after a move, as another tester found. It now does so when it is opened
 (`test_a_home_that_only_mirrors_takes_its_removals_along`). It cannot tell a move from a restore, so that record vouches only for later backups.
+
+Nor could such a home tell that it had been restored, so it took a removal under a later name for another home's, as an independent tester found.
+It now records its key's identity along with its name (`test_a_mirror_that_was_removed_after_its_home_was_renamed_stays_removed`).

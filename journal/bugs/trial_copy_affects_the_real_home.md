@@ -13,10 +13,19 @@
 its earlier names for its own. A restored home cannot tell a trial copy from its own successor. A copy of unknown age begins an
 epoch in that file, after which an earlier release's links pass for a backup's.
 
-**Fix.** A home that has caught up keeps only its present name, which fixes the first scene. The other two are open, and no fix
-for them has been tried. Both err towards serving less, and say so. Try a backup out in another folder.
+**Fix.** A home that has caught up keeps only its present name, which fixes the first scene. A home that cannot write the file no
+longer takes a copy's epoch from it, and only a home that has had an epoch takes an earlier release's links for a backup's. That fixes the third.
 
-**Test.** `test_a_removal_in_a_retired_home_leaves_its_successor_alone`. The strict expected failures are
-`test_a_removal_in_a_trial_copy_is_not_applied_to_a_later_restore` and `test_a_trial_copy_does_not_stop_an_upgraded_home_in_a_sandbox`.
+The second is open, and no fix is possible without a leak. A copy under another name in which a transfer is removed may be a trial, or may be the
+home that its owner went on using. The disk is the same in both cases, and in the second P12 requires that a later restore drops the
+transfer. So it is dropped, with a warning. Try a backup out in another folder.
 
-**Cost.** None.
+**Test.** `test_a_removal_in_a_retired_home_leaves_its_successor_alone` and `test_a_trial_copy_does_not_stop_an_upgraded_home_in_a_sandbox`.
+The strict expected failure is `test_a_removal_in_a_trial_copy_is_not_applied_to_a_later_restore`.
+
+**Cost.** If an earlier release's backup is unpacked over such a sandboxed home, the copy's epoch no longer happens to hold it. It is
+treated as if there had been no copy.
+
+**Failed attempts.** Applying only the removals that were made under the restored home's own names makes the expected failure pass.
+But `test_a_removal_in_a_successor_under_another_name_is_applied_to_a_later_restore` then fails, with all three files of a removed
+catalogue served again.

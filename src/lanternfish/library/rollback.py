@@ -69,7 +69,7 @@ COPY_MARKER_FILE = "copied"
 FOLDER_FILE = "exclusions.folder"  # Names the folder in which the home last kept the file.
 # Has the name under which the home last seeded, by which a restore under a new name knows its removals.
 NAMES_FILE = "exclusions.names"
-# Like `IDENTITY_FILE`, for the last time that the home seeded. A home that has never shared has only this one.
+# Like `IDENTITY_FILE`, for the last time that the home seeded. A home that only mirrors has no other.
 SEEDING_IDENTITY_FILE = "exclusions.seeding"
 # A record with only the removals, which the database does not have. A new record takes them over from it.
 REMOVALS_FILE = "exclusions.removals"
