@@ -7,16 +7,14 @@ had been restored, the daemon fetched the earlier text from another seeder, put 
 
 **Cause.** The baseline, the links and the permission to undo edits all went back with the home.
 
-**Fix.** A stored permission to undo edits lapses if the change time of the home's key is no longer what it was when the permission was given, or
-if the home's age is unknown. The schedule goes on checking, and on repairing corruption, and `list` has a warning.
+**Fix.** The working folder beside a collection already counted its acceptances. It now counts new links too, and each home notes the count that it
+knows. While the two differ, the daemon's schedule repairs corruption, but only reports edits and removals. An explicit `--accept` or `--repair`, or a
+new link, brings the home up to date. A command that is given `--repair` after a restore therefore still does as it is told.
 
-Open: a snapshot, or another rollback in place that leaves the key's file alone, [cannot be noticed](restored_home_serves_excluded_file_of_a_share.md)
-in the home. A command that is given `--repair` after a restore also does as it is told.
+**Test.** `test_a_restored_schedule_undoes_no_edit_that_was_kept_since` in `tests/client/test_restored_homes.py`.
 
-**Test.** `test_a_restored_schedule_undoes_no_edit_that_has_been_shared_since` in `tests/client/test_restored_homes.py`. Its case `rolled back` is
-the strict expected failure.
+**Cost.** A schedule with `--repair` makes the working folder at once, and a new link adds a byte to a file in that folder, if it exists. After another
+home has shared or accepted the folder, or the working folder has been deleted, `--repair` may have to be given again.
 
-**Cost.** After a restore, a move to another disk or a change of the home's owner, `verify --every` must be given `--repair` again.
-A schedule's record has one more optional field.
-
-**Failed attempts.** None.
+**Failed attempts.** At first the permission lapsed whenever the home's key file had a new change time. That missed a rollback in place,
+and took the permission away after every restore.

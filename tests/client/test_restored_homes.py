@@ -62,6 +62,31 @@ def test_a_restored_home_catches_up_on_a_full_disk(owner, voices):
     assert not settle(owner)
 
 
+@pytest.mark.parametrize("come_back", [restore, roll_back])
+@pytest.mark.parametrize("decision", ["shared", "accepted", None])
+def test_a_restored_schedule_undoes_no_edit_that_was_kept_since(world, owner, voices, decision, come_back):
+    friend = SimulatedDaemon(world, owner.folder.parent / "friend")
+    friend.do("share", path=str(shutil.copytree(voices, friend.folder / "voices")))
+    owner.do("share", path=voices)
+    owner.stream("inspect", path=voices)
+    owner.call("verify", paths=[voices], every=100, insist=True)
+    owner.stream("inspect", path=voices, accept=True)  # The home knows of this one, so it stops nothing.
+    world.sim.run(5)
+    backup = back_up(owner)
+    put(Path(voices), {"tape": b"redacted"})
+    if decision == "shared":
+        owner.do("share", path=voices)
+    elif decision == "accepted":
+        owner.stream("inspect", path=voices, accept=True)
+    assert Path(voices, "tape").read_bytes() == b"redacted"
+    come_back(owner, backup)
+    world.sim.run(150)
+    assert (Path(voices, "tape").read_bytes() == b"redacted") == bool(decision)
+    owner.call("verify", paths=[voices], every=100, insist=True)
+    world.sim.run(150)
+    assert Path(voices, "tape").read_bytes() != b"redacted"
+
+
 def test_an_exclusion_that_is_lifted_after_a_restore_stays_lifted(owner, voices):
     owner.do("share", path=voices)
     backup = back_up(owner)

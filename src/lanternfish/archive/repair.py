@@ -7,6 +7,7 @@ been edited is replaced only on request. Every function here blocks.
 
 import contextlib
 import errno
+import hashlib
 import shutil
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
@@ -279,7 +280,7 @@ def place_of(path: Path) -> Place:
 
 
 def tell_repairs_of_acceptance(path: Path) -> None:
-    """Stops any repair that is waiting, even another home's. It is called within `locked_for_change`."""
+    """Stops any repair that is waiting, even another home's, and tells restored homes of the decision."""
     try:
         if LOCAL_DISK.stat(_working_folder_of(path)):
             place_of(path).record_acceptance()
@@ -293,6 +294,33 @@ def listen_for_acceptances(path: Path) -> None:
     """Makes the working folder, in which `tell_repairs_of_acceptance` leaves its word."""
     with contextlib.suppress(OSError):
         LOCAL_DISK.make_folder(_working_folder_of(path))
+
+
+def tell_repairs_of_new_link(path: Path, records: Path) -> None:
+    """Counts a new link as an acceptance, since no repair may undo what it has. A share never fails here."""
+    with contextlib.suppress(OSError):
+        tell_repairs_of_acceptance(path)
+        note_acceptances(path, records)
+
+
+def note_acceptances(path: Path, records: Path) -> None:
+    """Stores how many acceptances a path has had, in a home's folder of `records`."""
+    with contextlib.suppress(OSError):
+        if has_unknown_acceptances(path, records):
+            LOCAL_DISK.make_folder(records)
+            count = b"%d" % place_of(path).count_acceptances()
+            LOCAL_DISK.write(_known_acceptances_file(path, records), 0, count, len(count))
+
+
+def has_unknown_acceptances(path: Path, records: Path) -> bool:
+    """Whether changes were accepted or shared by another home, or after this home's backup was made."""
+    record = _known_acceptances_file(path, records)
+    known = LOCAL_DISK.read(record, 0, entry.size) if (entry := LOCAL_DISK.stat(record)) else b"0"
+    return known != b"%d" % place_of(path).count_acceptances()
+
+
+def _known_acceptances_file(path: Path, records: Path) -> Path:
+    return records / f"{hashlib.sha256(bytes(LOCAL_DISK.resolve(path))).hexdigest()[:32]}.accepted"
 
 
 def _replace_file(path: Path, new: Path, aside: Path) -> None:

@@ -15,6 +15,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from lanternfish.archive.fixity_log import UNREADABLE_EVENT, FixityLog
+from lanternfish.archive.repair import has_unknown_acceptances, listen_for_acceptances, note_acceptances
 from lanternfish.client.client import Client
 from lanternfish.client.events import Event, FixityCheckLogged
 from lanternfish.client.task import OneShotTask, TransferTask
@@ -71,6 +72,10 @@ class FixityScheduler:
         commit = partial(
             self._client.library.schedule_fixity_checks, stored if is_single else request, holders
         )
+        for path in request.paths if request.every and request.insist else ():
+            await self._host.await_blocking_job(
+                f"validating {path}", partial(self._permit_undoing, Path(path))
+            )
         await self._host.await_blocking_job("library", commit)
         for path in request.paths:
             self._permitted.pop(path, None)
@@ -78,6 +83,16 @@ class FixityScheduler:
                 seen = self._results.get(path, {}).get("unsound") or request.seen
                 self._permitted[path] = replace(request.to_fixity_options, seen=seen)
         self._client.reconcile_tasks(self._host.now)
+
+    def _permit_undoing(self, path: Path) -> None:
+        listen_for_acceptances(path)
+        note_acceptances(path, self._client.library.home.path / "fixity")
+
+    def _may_undo_edits(self, path: Path) -> bool:
+        """A schedule undoes no edit while its owner has made a decision of which this home does not know."""
+        with contextlib.suppress(OSError):
+            return not has_unknown_acceptances(path, self._client.library.home.path / "fixity")
+        return False
 
     async def _scheduled_names_of(self, request: ScheduleFixityChecks) -> list[str]:
         """Returns a request's paths, and every other spelling of them that has a scheduled fixity check.
@@ -179,6 +194,9 @@ class FixityScheduler:
 
     async def _check(self, path: str, schedule: FixityCheckSchedule) -> None:
         options = self._permitted.pop(path, schedule.at_once) if schedule.at_once else schedule.options
+        if options.insist and not schedule.at_once:
+            may_undo = partial(self._may_undo_edits, Path(path))
+            options = replace(options, insist=await self._host.await_blocking_job(FIXITY_JOB_QUEUE, may_undo))
         client, one_shot = self._client, self.start_check(path, options)
         await client.news.wait_until(lambda: one_shot.is_finished or one_shot.error)
         client.release_one_shot(one_shot, self._host.now)

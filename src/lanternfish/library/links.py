@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from lanternfish.archive.bags import open_shared_path_validating_bag
 from lanternfish.archive.downloads import refuse_to_share_corrupt_download
+from lanternfish.archive.repair import tell_repairs_of_new_link
 from lanternfish.library import withdrawals
 from lanternfish.library.choices import (
     COPIED_HOME_REASON,
@@ -149,6 +150,8 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
         )
     if any(not set(earlier[link].manifest.files) <= set(manifest.files) for link in served):
         remarks.append("An earlier link still gives out hidden files. To end it, add --exclude '.*'.")
+    if not links or links[0].link != str(manifest.uri):
+        tell_repairs_of_new_link(Path(root), library.home.path / "fixity")
     saved = str(download.manifest.uri) if download else None
     return ScannedPath(root, shared_path, rules, whole, excluded, saved, " ".join(remarks) or None)
 

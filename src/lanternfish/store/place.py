@@ -101,7 +101,7 @@ class Place:
         return entry.size if entry else 0
 
     def record_acceptance(self) -> None:
-        """Tells any home's waiting repair that edits have been accepted. The lock must be held."""
+        """Tells any home's waiting repair that edits have been accepted or shared."""
         count = self.count_acceptances()
         self._disk.write(self._acceptances, count, b"\0", count + 1)
 

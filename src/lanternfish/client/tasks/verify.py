@@ -28,6 +28,7 @@ from lanternfish.archive.repair import (
     files_possibly_edited_by_user,
     listen_for_acceptances,
     locked_for_change,
+    note_acceptances,
     place_of,
     refresh_saved_mtimes,
     tell_repairs_of_acceptance,
@@ -250,6 +251,8 @@ class FixityCheck:
                 rules=rules,
                 before_accepting=self._before_accepting,
             )
+        if options.accept or options.insist:
+            note_acceptances(path, baselines)
         self._premise = self._acceptance_version(), shared and shared.uri, _link_of(saved)
         # Record which download was checked, so that the result is not shown for another edition at the same
         # path.
