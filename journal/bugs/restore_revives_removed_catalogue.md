@@ -46,3 +46,6 @@ A home that only mirrored still wrote no record after a move, as another tester 
 
 Nor could such a home tell that it had been restored, so it took a removal under a later name for another home's, as an independent tester found.
 It now records its key's identity along with its name (`test_a_mirror_that_was_removed_after_its_home_was_renamed_stays_removed`).
+
+Treating every such copy without a record as a home of unknown age did pause the removed mirror in another folder. But a home that has removed nothing
+has no record, so that also paused the mirrors after each ordinary restore in the old place, and after each move, which breaks P9 and P51. It was not kept.

@@ -25,4 +25,6 @@ a strict expected failure.
 **Cost.** All savings together add at most 118 parts a second, or 12% of a 10 Mbit/s uplink, and their table under 1 MiB. The
 sum still grows with the number of an attacker's subnets, by at most one part a second for each.
 
-**Failed attempts.** None.
+**Failed attempts.** A source was given four saved parts at its first poll. One provider's sources then took 47% of the uplink instead of
+under 11.5%, and a first poll still showed once strangers had filled the table. When a full table also gave up its oldest entry, the first poll
+was hidden, but those sources took 40% of the uplink for as long as they went on, where 22% is allowed. Neither was kept.

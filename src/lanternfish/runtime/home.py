@@ -7,10 +7,12 @@ settings.toml               optional; written by hand
 network.toml                a copy of the network file; once a user has run here, only `join` replaces it
 ROLE.db                     what a directory, relay or user remembers: lists, guards
 library.db                  every choice: transfers, exclusions, links, catalogues, checks, settings
-library.reserve             room that the daemon keeps, to record a pause or a removal on a full disk
+library.reserve             room for the daemon to record a pause, a removal or a refusal on a full disk
 exclusions-lost             exists after damage to library.db that may have cost exclusions
 exclusions.key              encrypts the copy of the exclusions that is kept beside the home (`rollback.py`)
 exclusions.identity         tells whether the home's files have been copied
+exclusions.seeding          the same, for a home that seeds
+exclusions.new              exists if no earlier release has ever used the home
 exclusions.folder           the folder in which that copy was last kept
 exclusions.unkept           exists once a process was not allowed to write that copy
 copied                      exists from when a command finds that they have, until the daemon starts
