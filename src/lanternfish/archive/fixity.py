@@ -443,6 +443,19 @@ def baseline_version(path: Path, baselines: Path) -> object:
     return LOCAL_DISK.stat(record), read_or_empty_if_damaged(LOCAL_DISK, record, 0, HASH_SIZE)
 
 
+def load_known_acceptances(path: Path, baselines: Path) -> int:
+    """Returns how many acceptances of a path this home has made or been told to overrule."""
+    return read_checksummed_cache(LOCAL_DISK, _acceptances_record(path, baselines), int) or 0
+
+
+def save_known_acceptances(path: Path, baselines: Path, count: int) -> None:
+    write_checksummed_cache(LOCAL_DISK, _acceptances_record(path, baselines), count)
+
+
+def _acceptances_record(path: Path, baselines: Path) -> Path:
+    return _key(LOCAL_DISK.resolve(path), baselines).with_suffix(".accepted")
+
+
 def _baseline(path: Path, baselines: Path) -> Path:
     """Returns the file that stores a path's baseline manifest.
 

@@ -7,7 +7,6 @@ been edited is replaced only on request. Every function here blocks.
 
 import contextlib
 import errno
-import hashlib
 import shutil
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
@@ -15,6 +14,7 @@ from pathlib import Path
 
 from lanternfish import system
 from lanternfish.archive.downloads import files_with_saved_size_and_mtime, find_download_at_path
+from lanternfish.archive.fixity import load_known_acceptances, save_known_acceptances
 from lanternfish.manifest import MerkleTree, ShareUri, shown
 from lanternfish.store import (
     LOCAL_DISK,
@@ -296,31 +296,22 @@ def listen_for_acceptances(path: Path) -> None:
         LOCAL_DISK.make_folder(_working_folder_of(path))
 
 
-def tell_repairs_of_new_link(path: Path, records: Path) -> None:
-    """Counts a new link as an acceptance, since no repair may undo what it has. A share never fails here."""
+def tell_repairs_of_new_link(path: Path, baselines: Path) -> None:
+    """Counts a new link as an acceptance, since no repair may undo what it has."""
+    tell_repairs_of_acceptance(path)
+    note_acceptances(path, baselines)
+
+
+def note_acceptances(path: Path, baselines: Path) -> None:
+    """Stores beside a home's baselines how many acceptances a path has had."""
     with contextlib.suppress(OSError):
-        tell_repairs_of_acceptance(path)
-        note_acceptances(path, records)
+        if has_unknown_acceptances(path, baselines):
+            save_known_acceptances(path, baselines, place_of(path).count_acceptances())
 
 
-def note_acceptances(path: Path, records: Path) -> None:
-    """Stores how many acceptances a path has had, in a home's folder of `records`."""
-    with contextlib.suppress(OSError):
-        if has_unknown_acceptances(path, records):
-            LOCAL_DISK.make_folder(records)
-            count = b"%d" % place_of(path).count_acceptances()
-            LOCAL_DISK.write(_known_acceptances_file(path, records), 0, count, len(count))
-
-
-def has_unknown_acceptances(path: Path, records: Path) -> bool:
+def has_unknown_acceptances(path: Path, baselines: Path) -> bool:
     """Whether changes were accepted or shared by another home, or after this home's backup was made."""
-    record = _known_acceptances_file(path, records)
-    known = LOCAL_DISK.read(record, 0, entry.size) if (entry := LOCAL_DISK.stat(record)) else b"0"
-    return known != b"%d" % place_of(path).count_acceptances()
-
-
-def _known_acceptances_file(path: Path, records: Path) -> Path:
-    return records / f"{hashlib.sha256(bytes(LOCAL_DISK.resolve(path))).hexdigest()[:32]}.accepted"
+    return load_known_acceptances(path, baselines) != place_of(path).count_acceptances()
 
 
 def _replace_file(path: Path, new: Path, aside: Path) -> None:

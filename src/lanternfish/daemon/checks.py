@@ -86,7 +86,8 @@ class FixityScheduler:
 
     def _permit_undoing(self, path: Path) -> None:
         listen_for_acceptances(path)
-        note_acceptances(path, self._client.library.home.path / "fixity")
+        with contextlib.suppress(OSError):
+            note_acceptances(path, self._client.library.home.ensure_folder("fixity"))
 
     def _may_undo_edits(self, path: Path) -> bool:
         """A schedule undoes no edit while its owner has made a decision of which this home does not know."""

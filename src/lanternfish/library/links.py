@@ -151,7 +151,8 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
     if any(not set(earlier[link].manifest.files) <= set(manifest.files) for link in served):
         remarks.append("An earlier link still gives out hidden files. To end it, add --exclude '.*'.")
     if not links or links[0].link != str(manifest.uri):
-        tell_repairs_of_new_link(Path(root), library.home.path / "fixity")
+        with contextlib.suppress(OSError):  # This must never hold up a share.
+            tell_repairs_of_new_link(Path(root), library.home.ensure_folder("fixity"))
     saved = str(download.manifest.uri) if download else None
     return ScannedPath(root, shared_path, rules, whole, excluded, saved, " ".join(remarks) or None)
 
