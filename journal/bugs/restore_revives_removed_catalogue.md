@@ -45,7 +45,8 @@ A home that only mirrored still wrote no record after a move, as another tester 
 (`test_a_home_that_only_mirrors_takes_its_removals_along`). It cannot tell a move from a restore, so that record vouches only for later backups.
 
 Nor could such a home tell that it had been restored, so it took a removal under a later name for another home's, as an independent tester found.
-It now records its key's identity along with its name (`test_a_mirror_that_was_removed_after_its_home_was_renamed_stays_removed`).
+It now records its key's identity along with its name (`test_a_mirror_that_was_removed_after_its_home_was_renamed_stays_removed`). A trial copy of it in another folder
+therefore no longer passes for a move, which had stopped the real home's record from vouching for its backups.
 
 Treating every such copy without a record as a home of unknown age did pause the removed mirror in another folder. But a home that has removed nothing
 has no record, so that also paused the mirrors after each ordinary restore in the old place, and after each move, which breaks P9 and P51. It was not kept.

@@ -56,6 +56,8 @@ Later attacks and the list of open cases led to these additions:
   independent tester found this. A file that a home of unknown age writes now vouches only for backups that are made afterwards.
   At first a new file in the home told those apart, but it survived when an older backup was unpacked over the home. The identity file now does.
   A backup from an earlier release has no identity file to overwrite it with, so there the database tells, by having links that were never held.
+- **A backup from before the first share** did not know that it was a copy, so the file that it wrote at a new place vouched for later
+  backups, as an independent tester found. A new home now records its key's identity at once, and such a copy begins an epoch.
 - **`catalogue publish` and the Python interface** asked nothing under rule 2, unless they had a daemon or a terminal. Both
   now do. An independent tester found that 69a7cc6f had undone this along with an unrelated question.
 - [A database restored alone](library_db_restored_alone.md), and [removed catalogues and

@@ -783,6 +783,27 @@ def test_a_mirror_that_was_removed_after_its_home_was_renamed_stays_removed(worl
     assert not Library(Home(owner.home), for_daemon=True).database.choices.transfers
 
 
+def test_a_trial_elsewhere_leaves_the_record_of_a_former_mirror_alone(world, owner, voices, maps):
+    remove_a_mirror_after_a_backup(world, owner, voices)
+    trial = shutil.copytree(owner.home, owner.folder / "try" / "home", ignore=shutil.ignore_patterns("run"))
+    owner.do("share", path=maps)
+    shutil.rmtree(owner.folder / "backup")
+    backup = back_up(owner)
+    Library(Home(trial), for_daemon=True)
+    restore(owner, backup)
+    assert settle(owner) == {"sheet"}
+
+
+def test_a_backup_from_before_the_first_share_vouches_for_no_later_one_elsewhere(owner, voices, maps):
+    home = shutil.copytree(owner.home, owner.folder / "new" / "home", ignore=shutil.ignore_patterns("run"))
+    owner.do("share", path=voices)
+    backup = back_up(owner)
+    offer(Path(maps), home)
+    assert not is_held(home)
+    shutil.rmtree(home)
+    assert is_held(shutil.copytree(backup, home))
+
+
 def test_a_mirror_that_is_removed_in_a_trial_copy_stays_in_the_real_home(world, owner, voices):
     id, backup = back_up_a_mirror(world, owner, voices)
     owner.kill()

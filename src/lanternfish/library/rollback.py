@@ -73,7 +73,8 @@ NAMES_FILE = "exclusions.names"
 SEEDING_IDENTITY_FILE = "exclusions.seeding"
 # A record with only the removals, which the database does not have. A new record takes them over from it.
 REMOVALS_FILE = "exclusions.removals"
-NEW_HOME_MARKER_FILE = "exclusions.new"  # Exists in a home that no earlier release has ever used.
+# Exists in a home that no earlier release has ever used, and has the identity with which its key was made.
+NEW_HOME_MARKER_FILE = "exclusions.new"
 # Exists once a process was not allowed to write the file, which then vouches for no later backup.
 UNKEPT_MARKER_FILE = "exclusions.unkept"
 RECORD_NAME = re.compile(r"\.lanternfish(-[0-9a-f]{16}){1,2}")  # Also matches a draft that a crash has left.
@@ -260,7 +261,9 @@ class RollbackGuard:
         """Gives a new home its key, so that even its earliest backup can read the file."""
         with contextlib.suppress(OSError, Refused):
             self._home.load_or_create_secret(SECRET_NAME)
-            self._home.write_file_atomically(NEW_HOME_MARKER_FILE, "")
+            self._home.write_file_atomically(
+                NEW_HOME_MARKER_FILE, json.dumps(_Identity(*_identity(self._key_file)))
+            )
 
     def save(self, earlier: LibrarySnapshot, choices: LibrarySnapshot) -> None:
         """Copies committed choices to the file. Call this as the database's only writer.
@@ -268,6 +271,9 @@ class RollbackGuard:
         A failure is ignored, since nothing may block a withdrawal. The next commit tries again.
         """
         self._note_transfers(earlier, choices)
+        was_copied = self._is_home_a_copy(
+            IDENTITY_FILE if self._recorded_identity() else SEEDING_IDENTITY_FILE
+        )
         if self._for_daemon and not self._is_name_recorded:
             self._record_name_if_seeding(choices)
         before = self._saved
@@ -284,7 +290,7 @@ class RollbackGuard:
                 self._home.write_file_atomically(COPY_MARKER_FILE, "")
             secret = self._load_or_replace_secret()
             with contextlib.suppress(OSError):
-                self._leave_earlier_folder(secret)
+                self._leave_earlier_folder(secret, was_copied=was_copied)
             old, is_original = self._load()
             revised = {
                 key: (path.revision, _restrictions_of(path))
@@ -305,6 +311,9 @@ class RollbackGuard:
                 for id, one in (known | self._removed).items()
             ]
             is_new_epoch = needs_epoch and not (is_original and old.epoch)
+            # A copy without an identity file may be a backup from before the first share.
+            if not (is_original or self._recorded_identity()):
+                is_new_epoch = is_new_epoch or self._is_home_a_copy(NEW_HOME_MARKER_FILE)
             new = _Record(
                 old.inode,
                 derive_key(secret, b"rollback key id", 8).hex(),
@@ -390,14 +399,14 @@ class RollbackGuard:
                 _replace_with_copy(place.with_name(earlier))
             _replace_file(marker, lambda _: place.name.encode())
 
-    def _leave_earlier_folder(self, secret: bytes) -> None:
+    def _leave_earlier_folder(self, secret: bytes, *, was_copied: bool) -> None:
         """Stops the file in the folder from which the home was moved from vouching for a backup."""
         place, earlier = self._place(secret), None
         with contextlib.suppress(OSError, ValueError):
             earlier = str(json.loads((self._home.path / FOLDER_FILE).read_bytes()))
         if earlier != str(place.parent):
             # A copy's earlier folder may be on a disk that hangs, and its original may still be in use there.
-            if earlier and not self._is_home_a_copy():
+            if earlier and not was_copied:
                 _replace_with_copy(Path(earlier, place.name))
             self._home.write_file_atomically(FOLDER_FILE, json.dumps(str(place.parent)))
 
