@@ -59,3 +59,8 @@ Misses are bold. The link layer changed between caa98c39 and dc9b1fd3.
 - **Two more missed while the crowd started.** In `plain` 9 a relay's loop spent 62 ms on one batch of datagrams. [A burst
   of handshakes](bugs/a_burst_of_handshakes_stalls_a_relay.md) does that in the simulator, and has since been spread out. In
   `sudden` 7 a relay was descheduled for 49 ms, as forty Pythons started on its ten cores. These runs have not been repeated.
+
+**The scenes have not been timed since the scheduler last changed (c212257d).** One run of `plain`, with seed 21 at 89b0d1f8, had only
+four cores, at a load of up to 110 on the machine. Those cores were over 90% busy once the crowd ran, and idle processes recorded
+up to 1,062 pauses in a phase, of up to 124 ms. It had no violation and no cut, and its gaps were 2,689 ms (p99). But it missed the bound
+on delay in every phase, with **746**, **494**, **568** and **357** ms, and its pauses do not excuse that. The run needs its ten cores.
