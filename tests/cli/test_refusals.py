@@ -96,6 +96,11 @@ def test_a_flag_beats_the_environment_which_beats_the_file(refusal, tmp_path, mo
     assert "'--upload-limit': 'flag'" in refusal("daemon --upload-limit flag")
 
 
+def test_an_upload_limit_that_leaves_nothing_for_transfers_is_refused(refusal):
+    assert "at least 80kbit" in refusal("share absent --upload-limit 50kbit")
+    assert "at least 80kbit" not in refusal("share absent --upload-limit 80kbit")
+
+
 @pytest.mark.parametrize(
     ("text", "advice"),
     [("uplaod = 1", "The settings are"), ("upload = ", "not valid TOML"), ("upload = [1]", "as one value")],

@@ -4,6 +4,7 @@ from lab import MBIT, Weather
 from lab.world import OUT, Original, World
 from lanternfish.directory import Side
 from lanternfish.directory.client.lanes import MAX_SECRET_DELAY_S
+from lanternfish.runtime.units import MIN_RATE_LIMIT_BYTES_PER_S
 from lanternfish.store import DownloadDestination
 
 LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
@@ -17,6 +18,14 @@ def seeded():
     seeder = world.seeder(ATLAS, DIARY)
     world.settle()
     return world, seeder.machine
+
+
+def test_a_hidden_seeder_still_delivers_at_the_lowest_upload_limit():
+    world, note = World(1, LOSSY), Original.make("note", [300_000])
+    world.seeder(note).machine.node.set_rate_limits(upload=MIN_RATE_LIMIT_BYTES_PER_S, download=None)
+    world.settle()
+    reader = world.downloader(note)
+    world.sim.run_until(lambda: reader.saved_at, 240, step=1)
 
 
 def test_the_upload_limit_holds_in_every_second_for_all_downloaders_together():

@@ -81,6 +81,7 @@ RATE_PARAM_TYPE = ParsedParamType("rate", units.parse_rate)
 RELEASE_PARAM_TYPE = ParsedParamType("release", ReleaseVersion.parse)
 SECONDS_PARAM_TYPE = ParsedParamType("seconds", _parse_seconds)
 SIZE_PARAM_TYPE = ParsedParamType("size", units.parse_size)
+UPLOAD_LIMIT_PARAM_TYPE = ParsedParamType("rate", units.parse_upload_limit)
 
 
 class _Setting(click.Option):
@@ -164,7 +165,9 @@ def common(function: CommandFunction) -> CommandFunction:
 def limits(function: CommandFunction) -> CommandFunction:
     """Adds the settings that limit a user's traffic, and passes them as `limits`."""
 
-    @configurable_option("--upload-limit", type=RATE_PARAM_TYPE, help="The most to send, such as 2Mbit.")
+    @configurable_option(
+        "--upload-limit", type=UPLOAD_LIMIT_PARAM_TYPE, help="The most to send, such as 2Mbit."
+    )
     @configurable_option(
         "--download-limit", type=RATE_PARAM_TYPE, help="The most to download, such as 20Mbit."
     )

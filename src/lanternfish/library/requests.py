@@ -10,14 +10,14 @@ import msgspec
 
 from lanternfish.archive.dublin_core import DublinCore
 from lanternfish.runtime.control_socket import MAX_FIXED_CIRCUITS
-from lanternfish.runtime.units import MAX_PARSED_DURATION_S, MAX_PARSED_SIZE_BYTES
+from lanternfish.runtime.units import MAX_PARSED_DURATION_S, MAX_PARSED_SIZE_BYTES, MIN_RATE_LIMIT_BYTES_PER_S
 from lanternfish.store import KEEP_STORED_RULES, FileSelectionRules
 
 NonNegativeCount = Annotated[int, msgspec.Meta(ge=0, le=1 << 32)]
 FileIndexes = Annotated[list[NonNegativeCount], msgspec.Meta(min_length=1)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_PARSED_DURATION_S)]
 # A rate limit in bytes per second. A value below the minimum is probably a mistake in the unit.
-BytesPerSecond = Annotated[float, msgspec.Meta(ge=10_000, le=MAX_PARSED_SIZE_BYTES)]
+BytesPerSecond = Annotated[float, msgspec.Meta(ge=MIN_RATE_LIMIT_BYTES_PER_S, le=MAX_PARSED_SIZE_BYTES)]
 BytesPerMonth = Annotated[int, msgspec.Meta(ge=1_000_000, le=MAX_PARSED_SIZE_BYTES)]
 SeederVisibility = Literal["public", "hidden"]
 

@@ -6,6 +6,8 @@ import re
 # arithmetic cannot overflow.
 MAX_PARSED_SIZE_BYTES = 1 << 53  # In bytes for a size, or bytes per second for a rate.
 MAX_PARSED_DURATION_S = 100 * 365 * 86400
+# A hidden seeder needs about half of this upload limit just to keep its links, circuits and announcements.
+MIN_RATE_LIMIT_BYTES_PER_S = 10_000
 
 _SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86400}
 _QUANTITY = re.compile(r"(\d{1,15}(?:\.\d*)?|\.\d+) ?(?:([kKMGTmgt])(i?))?(bit|bps|B)(/s)?")
@@ -16,6 +18,15 @@ def parse_rate(text: str) -> float:
     found = _QUANTITY.fullmatch(text.strip())
     if not found or not 0 < (rate := _bytes(found)) <= MAX_PARSED_SIZE_BYTES:
         raise ValueError(f"{text!r} is not a rate. Write one such as 20Mbit or 2.5MB/s.")
+    return rate
+
+
+def parse_upload_limit(text: str) -> float:
+    if (rate := parse_rate(text)) < MIN_RATE_LIMIT_BYTES_PER_S:
+        raise ValueError(
+            f"{text!r} leaves too little for transfers, because staying connected can take 40kbit."
+            f" Give at least {MIN_RATE_LIMIT_BYTES_PER_S * 8 // 1000}kbit."
+        )
     return rate
 
 
