@@ -13,6 +13,9 @@ a handover that no list names, if it leads to the earliest set that the node kno
 then vote alike, and the list names the history. A directory whose set has taken over from another also asks three relays for their
 handovers after each start, in case the last founder lost its disk before a colleague could fetch them.
 
+An independent tester of the network's core found that relays of e2e0ed49 answered those requests with "nothing newer", so they were wasted
+if the directories were upgraded first. A request for handovers now gives serial 0, which every release answers with all that it holds.
+
 **Test.** `test_a_handover_from_before_an_upgrade_outlasts_the_disk_of_the_last_founder`.
 
 **Cost.** One whole list from a colleague in each period in which their votes differ, which a hostile directory can cause. No format changed.

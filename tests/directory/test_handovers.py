@@ -21,9 +21,9 @@ from lab.rigs.directory import (
 )
 from lanternfish.directory.authority import succession
 from lanternfish.directory.consensus import Consensus, SignatureSubject, SignedHeader
-from lanternfish.directory.messages import ConsensusPart, document_id
+from lanternfish.directory.messages import ConsensusPart, ConsensusRequest, MessageType, document_id
 from lanternfish.directory.periods import HOUR, MINUTE
-from lanternfish.wire import Malformed
+from lanternfish.wire import Malformed, Reader
 from tests.directory.test_attackers import serve
 
 RELAYS = [fake_relay(number) for number in range(3)]
@@ -370,10 +370,22 @@ def test_returning_to_an_earlier_network_file_is_refused_aloud():
         assert "an earlier set" in warning["message"] and directory_client(authority).network == successors
 
 
-@pytest.mark.parametrize("periods_since_upgrade", [0, 5])
+def ignore_requests_for_handovers(relay):
+    """Makes a relay go by the asker's serial, as those of the earlier release do."""
+    handlers = relay.node.links.message_handlers
+    on_ask = handlers[MessageType.ASK]
+
+    def on_earlier_ask(link, body, now):
+        ask = ConsensusRequest.read(Reader(body))
+        on_ask(link, replace(ask, lacks_handovers=not ask.serial).encode(), now)
+
+    handlers[MessageType.ASK] = on_earlier_ask
+
+
+@pytest.mark.parametrize(("periods_since_upgrade", "are_relays_upgraded"), [(0, True), (5, True), (0, False)])
 @pytest.mark.parametrize("starts_with_first_file", [True, False])
 def test_a_handover_from_before_an_upgrade_outlasts_the_disk_of_the_last_founder(
-    starts_with_first_file, periods_since_upgrade, monkeypatch
+    starts_with_first_file, periods_since_upgrade, are_relays_upgraded, monkeypatch
 ):
     federation = Federation().settled()
     sim, first, a = federation.sim, federation.network, federation.a
@@ -389,6 +401,8 @@ def test_a_handover_from_before_an_upgrade_outlasts_the_disk_of_the_last_founder
             newcomer = directory_client(federation.machines[names[-1]])
             newcomer.consensus = replace(newcomer.consensus, handovers=())
     federation.periods(periods_since_upgrade)
+    for relay in [] if are_relays_upgraded else federation.relays:
+        ignore_requests_for_handovers(relay)
     a.wipe()
     federation.start("a", first if starts_with_first_file else last)
     sim.run_until(lambda: directory_client(a).current, 120)

@@ -83,7 +83,8 @@ class ConsensusRequest:
     ) -> "ConsensusRequest":
         signers, header = held.next_signers.digest[:NETWORK_ID_SIZE], held.header
         return cls(
-            held.serial,
+            # Earlier releases ignore the flag, and send the handovers that are later than this serial.
+            0 if wants_history else held.serial,
             header.digest,
             name,
             parts,
