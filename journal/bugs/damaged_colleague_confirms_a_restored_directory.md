@@ -5,18 +5,25 @@
 **How it showed.** After a full outage, one of three directories returned from a backup, and another with only its key. The third and the
 relays were still down. The first gave a newcomer list 3, although the network had reached list 10. The newcomer had the newest list
 within 25 s of the relays' return.
+The same happened with two backups, with three empty colleagues in a network of five, and for a moment when restored nodes answered before the others.
 
-**Cause.** A node without a list has nothing newer either, and that answer counted as a confirmation.
+**Cause.** A damaged colleague has nothing newer either. A directory began to serve on such answers, although it needed better ones to vote.
 
-**Fix.** A colleague without a list no longer counts, unless every colleague has answered. The directory otherwise waits for a relay.
+**Fix.** Serving takes the same evidence from the relays as voting does (`directory/authority/catching_up.py`). After a start, a directory gives the
+relays two retry intervals to answer, and then waits until a relay or all its colleagues have nothing newer. If it knows of no reachable relay,
+a majority of the directories that hold a list is enough.
 
-Open for a colleague that was restored from a backup too, and for a first relay that is old or empty. Two such directories look just like
-two that restarted with their disks intact. Neither votes until a relay or the third directory has answered.
+**Open.** If every node that answers is as old or is empty, and a relay or all the colleagues are among them, the old list is served until an up-to-date
+node is back. No complete fix is possible. Compare a network that stopped when the backup was made, and whose other nodes have gone for good. The
+directory has the same disk there and gets the same answers, and its list is the newest. Unless it serves that list, no newcomer and no
+new relay can ever join. A longer wait would only change the length of outage that shows the bug.
 
-**Test.** `test_a_restored_authority_does_not_serve_on_the_word_of_a_damaged_colleague`, whose case with two backups is a strict expected
-failure, and `test_a_restored_authority_serves_its_list_once_every_colleague_has_none`.
+**Test.** `test_a_restored_authority_does_not_serve_on_the_word_of_a_damaged_colleague`,
+`test_restored_authorities_do_not_serve_on_the_word_of_the_nodes_that_answer_first` and
+`test_a_restored_authority_serves_its_list_once_every_colleague_has_none`.
+`test_a_restored_authority_does_not_serve_on_the_word_of_a_restored_relay` is the strict expected failure.
 
-**Cost.** A directory that restarts while one colleague is empty and another is down serves a few seconds later, and not at all until some
-relay answers. No format changed.
+**Cost.** A directory serves nothing for about ten seconds after each start, or one second on a testing network. While a colleague is down, it serves nothing
+until some relay answers. A node that falsely claims a newer list can prolong the wait once, by three minutes. No format changed.
 
-**Failed attempts.** None.
+**Failed attempts.** The first fix only stopped counting colleagues without a list. It missed restored colleagues, and a second count of the answers.

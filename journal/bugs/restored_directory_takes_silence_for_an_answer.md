@@ -16,4 +16,4 @@ One relay's word is enough, as is a silent round at a relay, because the network
 
 **Failed attempts.** None.
 
-**A gap in that fix.** A colleague that had lost its list counted too, as [another file](damaged_colleague_confirms_a_restored_directory.md) records.
+**A gap in that fix.** A colleague that had lost its list or was restored counted too. [Another file](damaged_colleague_confirms_a_restored_directory.md) has the stricter rule that now holds.

@@ -241,16 +241,7 @@ def restored_beside_a_damaged_colleague(is_wiped: bool) -> tuple[Federation, int
     return federation, newest
 
 
-@pytest.mark.parametrize(
-    "is_wiped",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="they confirm each other"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_wiped", [True, False])
 def test_a_restored_authority_does_not_serve_on_the_word_of_a_damaged_colleague(is_wiped):
     federation, newest = restored_beside_a_damaged_colleague(is_wiped)
     user = federation.user()
@@ -268,3 +259,41 @@ def test_a_restored_authority_serves_its_list_once_every_colleague_has_none():
     federation.c.wipe()
     federation.start("c", federation.network)
     federation.sim.run_until(lambda: directory_client(federation.b).current, 60)
+
+
+def restore_all_authorities_and_one_relay(federation: Federation) -> int:
+    """Stops those nodes, and gives them disks that are five periods old. Returns the other relays' serial."""
+    restored = federation.a, federation.b, federation.c, federation.relays[0]
+    backups = [dict(machine.memory) for machine in restored]
+    federation.periods(5)
+    for machine, backup in zip(restored, backups, strict=True):
+        machine.kill()
+        machine.memory = backup
+    return min(directory_client(relay).consensus.serial for relay in federation.relays[1:])
+
+
+def test_restored_authorities_do_not_serve_on_the_word_of_the_nodes_that_answer_first():
+    federation = production_federation(relays=4)
+    newest, sim = restore_all_authorities_and_one_relay(federation), federation.sim
+    for relay in federation.relays[1:]:
+        relay.pause()
+        sim.after(4, relay.resume)
+    for machine in federation.a, federation.b, federation.c, federation.relays[0]:
+        machine.restart()
+    sim.run(1)
+    user = federation.user()
+    sim.run_until(lambda: directory_client(user).current, 60)
+    assert directory_client(user).current.serial >= newest
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the others might have gone for good")
+def test_a_restored_authority_does_not_serve_on_the_word_of_a_restored_relay():
+    federation = Federation().settled()
+    restore_all_authorities_and_one_relay(federation)
+    for relay in federation.relays[1:]:
+        relay.kill()
+    federation.a.restart()
+    federation.relays[0].restart()
+    user = federation.user()
+    federation.sim.run(60)
+    assert not directory_client(user).current

@@ -1,9 +1,12 @@
-"""Decides whether an authority knows enough to vote, by asking others whether they hold a newer consensus.
+"""Decides whether an authority knows enough to vote and to serve, by asking others for a newer consensus.
 
 An authority cannot tell from its own disk that the disk is old or was wiped, and silence tells it nothing. So
 it keeps asking the other authorities and a few relays, and fetches whatever they have that is newer. After a
 start, or after a time without any answer, it votes only once enough of them have said that they have nothing
 newer. Relays are asked too, because a majority of the authorities may have been restored together.
+
+Serving a consensus after a start takes the same evidence from the relays. It does not take a majority of the
+authorities, because newcomers must be able to join while most of them are down.
 """
 
 import math
@@ -60,6 +63,7 @@ class CatchUp:
         self._history_requests_left = RELAYS_ASKED_FOR_HISTORY
         self._start_again(now)
         self._timer = host.timer(self._poll, now)
+        directory_client.catches_up_in_one_round = False
         directory_client.on_part.append(self._on_part)
         directory_client.on_unusable_document.append(self._on_unusable_document)
 
@@ -68,6 +72,7 @@ class CatchUp:
         self._answered_at = now
         # When each other authority, by link key, and any relay last said that it has nothing newer.
         self._confirmed_at: dict[bytes, float] = {}
+        self._empty_colleagues: set[bytes] = set()  # Those that had no list at all when they said so.
         self._relay_confirmed_at = -math.inf
         self._relays_asked_since = math.inf
         # The digest of our consensus when a source last claimed to have a newer one, and the time of the
@@ -107,34 +112,51 @@ class CatchUp:
     def _may_found(self, now: float) -> bool:
         if now < self._found_at or self._earlier_signer or not self._is_confirmed(now):
             return False
-        return (
-            self._confirming_colleagues(now) == len(self._colleagues()) or now >= self._found_without_all_at
-        )
+        return self._all_confirm(now) or now >= self._found_without_all_at
 
     def _is_confirmed(self, now: float) -> bool:
-        client, colleagues = self._directory_client, self._confirming_colleagues(now)
         # The authority's opinion of the relays starts from the list in use, which may still be an old one.
-        if colleagues + 1 < client.network.majority_size or client.unsaved_lists:
-            return False
+        is_list_in_use = not self._directory_client.unsaved_lists
+        return self._has_majority(now) and is_list_in_use and self._is_vouched_for(now)
+
+    def _has_majority(self, now: float) -> bool:
+        client, confirming = self._directory_client, self._confirming_colleagues(now)
+        # A colleague that has lost its list cannot vouch for ours, unless no colleague has a newer one.
+        if client.consensus.serial and not self._all_confirm(now):
+            confirming -= self._empty_colleagues
+        return len(confirming) + 1 >= client.network.majority_size
+
+    def _all_confirm(self, now: float) -> bool:
+        return len(self._confirming_colleagues(now)) == len(self._colleagues())
+
+    def _is_vouched_for(self, now: float) -> bool:
+        """Whether the relays, or failing them the other authorities, have no newer consensus."""
         if self._is_doubted(now):
             return False
         if not self._relays():
-            return True
+            return self._has_majority(now)
         if now < self._relays_asked_since + RELAY_ANSWER_WAIT_RETRIES * self._periods.retry:
             return False
         # If every listed relay has gone, only the word of all the authorities can replace theirs.
-        return now - self._relay_confirmed_at <= self._lifetime or colleagues == len(self._colleagues())
+        return now - self._relay_confirmed_at <= self._lifetime or self._all_confirm(now)
+
+    def _serve_if_caught_up(self, now: float) -> None:
+        client = self._directory_client
+        if not client.caught_up and (
+            self.may_vote(now) or (client.consensus.serial and self._is_vouched_for(now))
+        ):
+            client.note_caught_up()
 
     def _is_doubted(self, now: float) -> bool:
         held = self._directory_client.consensus.header.digest
         return self._doubted_digest == held and now < self._doubted_since + self._lifetime
 
-    def _confirming_colleagues(self, now: float) -> int:
-        return sum(
-            now - self._confirmed_at.get(key, -math.inf) <= self._lifetime for _, key in self._colleagues()
-        )
+    def _confirming_colleagues(self, now: float) -> set[bytes]:
+        keys = (key for _, key in self._colleagues())
+        return {key for key in keys if now - self._confirmed_at.get(key, -math.inf) <= self._lifetime}
 
     def _poll(self, now: float) -> None:
+        self._serve_if_caught_up(now)
         held, relays = self._directory_client.consensus, self._relays()
         is_routine = self.may_vote(now) and bool(held.serial)
         count = RELAYS_ASKED_ROUTINELY if is_routine else RELAYS_ASKED_TO_CATCH_UP
@@ -161,19 +183,16 @@ class CatchUp:
             self._directory_client.fetch_from(source, now)
         elif source in self._colleagues():
             self._confirmed_at[source[1]] = now
+            if part.serial:
+                self._empty_colleagues.discard(source[1])
+            else:
+                self._empty_colleagues.add(source[1])
         else:
             self._relay_confirmed_at = now
             if self._history_requests_left and self._directory_client.consensus.handovers:
                 self._history_requests_left -= 1
                 self._directory_client.fetch_history_from(source, now)
-        # A colleague that has lost its list cannot vouch for ours, unless no colleague has a newer one.
-        may_vouch = (
-            part.serial
-            or source not in self._colleagues()
-            or self._confirming_colleagues(now) == len(self._colleagues())
-        )
-        if may_vouch and not part.count and not self._is_doubted(now):
-            self._directory_client.note_confirmed_elsewhere()
+        self._serve_if_caught_up(now)
 
     def _on_unusable_document(self, document: bytes) -> None:
         if not self._directory_client.consensus.serial and not self._earlier_signer:

@@ -100,9 +100,10 @@ class DirectoryClient:
         self.on_consensus: list[Callable[[Consensus, float], None]] = []
         # Callbacks for every list that comes into use as `current`, even if no relay changed.
         self.on_list_in_use: list[Callable[[RelayList], None]] = []
-        # Whether the sources have answered or timed out at least once since startup. An authority, which is
-        # a newcomer's only source, needs an answer from somebody.
+        # Whether the sources have answered or timed out at least once since startup.
         self.caught_up = False
+        # An authority, which is a newcomer's only source, clears this and applies its own, stricter rule.
+        self.catches_up_in_one_round = True
         # Callbacks for any answer from a source, which proves that this node's own connection works.
         self.on_answer: list[Callable[[Address, float], None]] = []
         # Callbacks for each PART that refers to the current consensus, whoever asked for it.
@@ -146,8 +147,6 @@ class DirectoryClient:
         self._due_if_used = math.inf
         self._authorities_at = -math.inf  # A user who has guards does not ask an authority before this time.
         self._answers = self._source_count = self._silent_rounds = 0
-        # How many of this round's answers came from nodes without any list, to an authority that has one.
-        self._empty_answers = 0
         # Whether an authority has refused a request as too busy since the last successful answer.
         self._was_refused_as_busy = False
         self._busy_rounds = 0
@@ -250,10 +249,9 @@ class DirectoryClient:
         self._history_sources.add(source)
         self.fetch_from(source, now)
 
-    def note_confirmed_elsewhere(self) -> None:
-        """Records that some node has nothing newer, which has to do if the usual sources cannot tell."""
-        if (self._silent_rounds or (self._empty_answers and not self._in_round)) and not self.caught_up:
-            self._note_caught_up()
+    def note_caught_up(self) -> None:
+        """Lets the node serve its consensus, as soon as the lists that it has fetched are in use."""
+        self.unsaved_lists.follow_with(lambda: setattr(self, "caught_up", True))
 
     def note_path_selection(self, now: float) -> None:
         """Records that the user is choosing a path, which restores the full rate of consensus polling."""
@@ -346,9 +344,6 @@ class DirectoryClient:
             for listener in list(self.listeners):
                 listener(now)
 
-    def _note_caught_up(self) -> None:
-        self.unsaved_lists.follow_with(lambda: setattr(self, "caught_up", True))
-
     def _age(self, now: float) -> float:
         return self._host.unix_time(now) - self.consensus.serial
 
@@ -429,7 +424,7 @@ class DirectoryClient:
         is_returning, self._has_rested = self._has_rested or not (self.caught_up and self.current), False
         self._asks_all_sources = is_returning or self._tries_both_families or bool(self._last_resorts)
         self._other_relays_asked, self._queue_length = False, math.inf
-        self._answers, self._empty_answers, self._source_count = 0, 0, len(self._sources_to_try)
+        self._answers, self._source_count = 0, len(self._sources_to_try)
 
     def _sources(self, now: float) -> list[AddressAndKey]:
         if self._caches is None:
@@ -491,8 +486,6 @@ class DirectoryClient:
         if not part.count:
             if part.serial and part.serial == self.consensus.serial:
                 self._note_confirmation(request, now)
-            elif not part.serial and self.consensus.serial and self._is_authority:
-                self._empty_answers += 1
             self._finish(request, answered=True)
         elif (document := request.receive(part, now)) is not None:
             self._on_document(request, document, now)
@@ -501,8 +494,8 @@ class DirectoryClient:
         if self._answers and not self._asks_all_sources:
             self._sources_to_try.clear()
             self._requests = [request for request in self._requests if request.has_received_parts]
-        if 2 * self._answers > self._source_count:
-            self._note_caught_up()
+        if 2 * self._answers > self._source_count and self.catches_up_in_one_round:
+            self.note_caught_up()
 
     def _on_busy(self, link: Link, reader: Reader, now: float) -> None:
         request = next((request for request in self._requests if request.link is link), None)
@@ -580,8 +573,8 @@ class DirectoryClient:
         may_rest = self._caches is not None and self.current is not None and self._answers > 0
         self._due_if_used = now + pause
         self._timer.set(now + pause * (IDLE_POLL_SLOWDOWN_FACTOR if may_rest else 1))
-        if self._answers > self._empty_answers or not (self._is_authority and self._source_count):
-            self._note_caught_up()
+        if self.catches_up_in_one_round:
+            self.note_caught_up()
 
     def _pause(self) -> float:
         # The backoff is randomised, so that clients that were refused together do not all retry together.
