@@ -1,5 +1,7 @@
 """Readers on networks that drop UDP, over IPv4 or altogether."""
 
+from contextlib import suppress
+
 import pytest
 
 from lab import MBIT
@@ -16,6 +18,14 @@ TALK = Original.make("talk", [3_000_000])
 
 def blocked_waits(machine):
     return [wait for wait in machine.reported("waiting") if wait["stage"] == "blocked"]
+
+
+def is_told_of_a_block(sim, user, within_s):
+    client = directory_client(user)
+    with suppress(TimeoutError):
+        sim.run_until(lambda: client.is_offline or "UDP" in (client.wait_reason or ""), within_s, 0.1)
+        return True
+    return False
 
 
 class DualStack(Federation):
@@ -91,6 +101,29 @@ def test_a_reader_who_turned_to_ipv6_goes_on_trying_ipv4(relays_have_ipv6):
     network.blocked = None
     sim.run(20)
     assert user.host.has_ipv4 and network.builds_a_circuit(user)
+
+
+@pytest.mark.parametrize("is_newcomer", [True, False])
+@pytest.mark.parametrize("has_ipv6", [True, False])
+def test_a_reader_is_told_that_udp_is_blocked_only_once_ipv6_has_failed_too(has_ipv6, is_newcomer):
+    network = DualStack()
+    user, sim = network.user(), network.sim
+    if not is_newcomer:
+        sim.run(30)
+        user.restart()
+    if not has_ipv6:
+        user.cut()
+    assert is_told_of_a_block(sim, user, 18) != has_ipv6  # That leaves two seconds for reporting it.
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="there is no time to try IPv6 first")
+def test_a_reader_who_loses_only_ipv4_while_running_is_not_told_that_udp_is_blocked():
+    network = DualStack()
+    network.blocked = None
+    user = network.user()
+    network.sim.run(12)
+    network.blocked = "IPv4"
+    assert not is_told_of_a_block(network.sim, user, 30)
 
 
 def test_a_reader_whose_ipv4_works_never_uses_ipv6():

@@ -59,6 +59,8 @@ STALE_CONSENSUS_AGE_S = 3 * HOUR
 # The node reports that it is offline after requesting a consensus for this long without receiving any cell.
 ASSUME_OFFLINE_AFTER_S = 10.0
 SUSPECT_BLOCK_AFTER_S = 5.0  # A newcomer, who has never had an answer, is given the advice sooner.
+# After a start, both times are longer if the authorities have IPv6 addresses, which have yet to be tried.
+ASSUME_OFFLINE_WITH_IPV6_AFTER_S, SUSPECT_BLOCK_WITH_IPV6_AFTER_S = 16.5, 9.0
 
 UDP_BLOCKED_ADVICE = (
     "this network probably blocks UDP, which Lanternfish needs, or this machine is offline. Waiting will not"
@@ -174,7 +176,13 @@ class DirectoryClient:
     @property
     def is_offline(self) -> bool:
         """Whether no node has answered for some time, as happens on a network that blocks UDP."""
-        return self.unanswered_for_s >= ASSUME_OFFLINE_AFTER_S
+        patience = ASSUME_OFFLINE_WITH_IPV6_AFTER_S if self._may_turn_to_ipv6 else ASSUME_OFFLINE_AFTER_S
+        return self.unanswered_for_s >= patience
+
+    @property
+    def _may_turn_to_ipv6(self) -> bool:
+        members = self.network.authorities
+        return not self._ever_answered and any(len(member.addresses) > 1 for member in members)
 
     @property
     def wait_reason(self) -> str | None:
@@ -184,7 +192,8 @@ class DirectoryClient:
                 NO_RELAY_ANSWERS_MESSAGE if self.is_offline else self.upgrade_advice.mandatory_upgrade_message
             )
         if self.is_offline or not (self._ever_answered or self._busy_rounds):
-            if self._silent_for < SUSPECT_BLOCK_AFTER_S:
+            patience = SUSPECT_BLOCK_WITH_IPV6_AFTER_S if self._may_turn_to_ipv6 else SUSPECT_BLOCK_AFTER_S
+            if self._silent_for < patience:
                 return "no directory has answered yet"
             return f"no directory has answered: {UDP_BLOCKED_ADVICE}"
         if self._busy_rounds:
