@@ -22,4 +22,19 @@ finish in 5 to 6 s. A reader of a collection whose link the stranger has still c
 for 15 s after each invitation, the reader took 21 s against fresh tokens, and 112 to 122 s against a stranger that
 repeated 120 tokens. But a download that has slow seeders asks only every 40 s, so it would never have advanced. With
 positions kept for 75 s, the stranger kept 700 tokens in the line, and the reader waited over 400 s
-in all three runs. Tokens cost nothing, so a real fix needs a proof of work that the seeder itself can check, which is a change to the protocol.
+in all three runs. Tokens cost nothing.
+
+An auction was therefore tried in the test's scene, with one seed. The crowded seeder held invitations for 2 s, and admitted the one with the best proof of work. A reader
+spent 8,192 hashes on each invitation after an unanswered one. The hashing was modelled, at 10,000 a second on each core. The table gives the seconds that the four readers took.
+
+| | seconds, up to 120 |
+|---|---|
+| No auction | 66, 77, and two unfinished |
+| The stranger does no work | 5, 20, 31, 33 |
+| The stranger uses one core | 20, 54, 78, and one unfinished |
+| The stranger uses ten cores | all unfinished |
+| The stranger does no work, and the readers are of an earlier release | 5, and three unfinished |
+
+Places are so rare that one desktop computer restores the attack. Readers also cannot tell a crowded seeder from one that has left, so they would hash for every dead peer,
+and those of earlier releases would lose to any bidder. It was not kept. Without identities, a seeder cannot tell the stranger from a crowd of new readers, so any rule
+can only share the places in proportion to something that the stranger spends.
