@@ -40,8 +40,12 @@ the IPv4 sample (`tests/runtime/test_other_commands.py`), and a share on IPv6 us
 The sample is read from the disk for each claim that cannot be shown, because a command that went by its own copy missed the
 guards that another had saved since it started.
 
-**Open.** An unshown claim is tried again every two seconds. For that long after the disk recovers, another command can miss it, which
-is likely only in a network with at most six `seed` relays. That is an expected failure in the same file.
+**After the disk recovers.** An unshown claim is tried again every two seconds, and for that long another command could miss it. On Linux, such a
+claim is now also a lock on one byte of the home's folder, which needs no file. That costs a descriptor for each name while the disk is
+failing, and a test of the lock whenever a claim is looked for.
+
+**Open.** On Windows and macOS the gap remains, and is likely to matter only in a network with at most six `seed` relays. The lock is of a kind
+that Linux provides, and no equivalent has been built for them. An ordinary POSIX lock would end at each sync of the folder. That is an expected failure in the same file.
 
 **Failed attempts.** The division was applied at all times, so that no claim needed to be seen. That closed the gap, but failed six tests of
 healthy homes. With one `seed` relay, for example, a home could never seed.

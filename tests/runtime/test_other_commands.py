@@ -1,12 +1,14 @@
 """The commands of one home agree on their guards, and notice when the saved ones are lost."""
 
 import contextlib
+import sys
 from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
 
 from lab.rigs.directory import OfflineDirectoryClient, fake_relay
+from lanternfish import system
 from lanternfish.directory import Side
 from lanternfish.directory.client import PathSelector
 from lanternfish.directory.periods import DAY
@@ -120,11 +122,38 @@ def test_a_command_on_ipv6_avoids_the_guards_that_another_saved_after_it_started
     assert guards and not any(may_meet_at(get, guard) for guard in guards)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unshown claim is retried every two seconds")
-def test_a_claim_that_could_not_be_shown_holds_from_the_moment_that_the_disk_recovers(tmp_path):
+def retried_late(condition):
+    return pytest.mark.xfail(condition, strict=True, raises=AssertionError, reason="it waits for a retry")
+
+
+@pytest.mark.parametrize(
+    "has_marks",
+    [
+        pytest.param(True, marks=retried_late(sys.platform != "linux")),
+        pytest.param(False, marks=retried_late(True)),
+    ],
+)
+def test_a_claim_that_could_not_be_shown_holds_from_the_moment_that_the_disk_recovers(
+    has_marks, tmp_path, monkeypatch
+):
+    if not has_marks:
+        monkeypatch.setattr(system, "has_folder_mark", lambda *_: False)
     (tmp_path / "run").touch()
-    guard = seed_guards_of(command(tmp_path, Side.SEED, 1)[0]).paths.refresh_guards(0)[0]
+    share, _ = command(tmp_path, Side.SEED, 1)
+    guard = seed_guards_of(share).paths.refresh_guards(0)[0]
     (tmp_path / "run").unlink()
     node, _ = command(tmp_path, Side.SEED, 2)
-    with contextlib.closing(node.host.other_commands):
+    with contextlib.closing(share.host.other_commands), contextlib.closing(node.host.other_commands):
         assert not may_meet_at(seed_guards_of(node), guard)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux can mark a folder")
+def test_a_name_without_a_file_is_held_until_it_is_released_or_its_command_ends(tmp_path):
+    (tmp_path / "run").touch()
+    one, other = (OtherCommandsInHome(SavedState(tmp_path / "user.db")) for _ in range(2))
+    with contextlib.closing(one):
+        assert not one.hold(["a", "b"])
+        assert other.hold_any(["a"]) and not one.hold_any(["a"]) and not other.hold_any(["c"])
+        one.release(["a"])
+        assert not other.hold_any(["a"]) and other.hold_any(["a", "b"])
+    assert not other.hold_any(["b"])

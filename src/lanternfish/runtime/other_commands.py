@@ -3,6 +3,8 @@
 A command that holds any name keeps the file `OWNER.lock` locked, and has an empty file `OWNER.NAME` for each
 name. Empty files need no room on a full disk, and are never synced. The operating system releases the lock
 however the command ends, and the files of a command whose lock is free mean nothing.
+
+Until a name's file can be created, the name is a mark on the home's folder, if the system has such marks.
 """
 
 import contextlib
@@ -27,6 +29,7 @@ class OtherCommandsInHome(OtherCommands):
         self._folder = saved_state.folder / "run" / "claims"
         self._owner = ""
         self._unshown: set[str] = set()  # The names that are held, but whose files could not be created.
+        self._marks: dict[str, Callable[[], None]] = {}  # For such names, the functions that end their marks.
         self._unlock: Callable[[], None] | None = None
 
     def compare_and_save(self, key: str, value: bytes) -> bytes | None:
@@ -46,20 +49,35 @@ class OtherCommandsInHome(OtherCommands):
                     system.ensure_owner_only_file(self._path(self._owner, name))
                 self._unshown.clear()
                 break
+        for name in self._unshown - self._marks.keys():
+            with contextlib.suppress(OSError):
+                self._marks[name] = system.mark_folder(self._saved_state.folder, name.encode())
+        self._unmark(self._marks.keys() - self._unshown)
         return not self._unshown
 
     def release(self, names: Collection[str]) -> None:
         self._unshown.difference_update(names)
+        self._unmark(names)
         self._remove(self._owner, names)
 
     def hold_any(self, names: Collection[str]) -> bool:
+        # A mark ends only once its file exists, so the marks must be read first.
+        others = (name.encode() for name in names if name not in self._marks)
+        if any(system.has_folder_mark(self._saved_state.folder, name) for name in others):
+            return True
         return any(self._is_running(owner) for owner, name in self._entries() if name in names)
 
     def close(self) -> None:
+        self._unmark(list(self._marks))
         if self._unlock is not None:
             self._remove_all(self._owner)
             self._unlock()
             self._unlock = None
+
+    def _unmark(self, names: Collection[str]) -> None:
+        for name in names:
+            if unmark := self._marks.pop(name, None):
+                unmark()
 
     def _register(self) -> None:
         system.make_owner_only_folder(self._folder.parent)

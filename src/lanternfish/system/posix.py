@@ -185,6 +185,38 @@ def lock_file(path: Path) -> Callable[[], None]:
         return held.pop_all().close
 
 
+def mark_folder(folder: Path, mark: bytes) -> Callable[[], None]:
+    """Lets `has_folder_mark` find a mark, until the returned function is called or the process ends.
+
+    This creates no file. It is a shared lock on one byte of the folder, of a kind that belongs to its own
+    descriptor and is independent of `flock`. Only Linux has those, so elsewhere nothing is marked.
+    """
+    if sys.platform != "linux":
+        return lambda: None
+    with contextlib.ExitStack() as held:
+        held.callback(os.close, descriptor := os.open(folder, os.O_RDONLY))
+        _lock_byte(descriptor, fcntl.F_OFD_SETLK, fcntl.F_RDLCK, _offset_for(mark))
+        return held.pop_all().close
+
+
+def has_folder_mark(folder: Path, mark: bytes) -> bool:
+    if sys.platform != "linux":
+        return False
+    with contextlib.suppress(OSError), contextlib.ExitStack() as held:
+        held.callback(os.close, descriptor := os.open(folder, os.O_RDONLY))
+        lock = _lock_byte(descriptor, fcntl.F_OFD_GETLK, fcntl.F_WRLCK, _offset_for(mark))
+        return lock["type"] != fcntl.F_UNLCK and lock["length"] == 1
+    return False
+
+
+def _lock_byte(descriptor: int, command: int, kind: int, offset: int) -> dict[str, int]:
+    """Sets or tests a lock on one byte, and returns the fields of the kernel's answer."""
+    layout, fields = _FLOCK_LAYOUT
+    asked = {"type": kind, "whence": os.SEEK_SET, "start": offset, "length": 1, "pid": 0}
+    answer = fcntl.fcntl(descriptor, command, struct.pack(layout, *(asked[one] for one in fields)))
+    return dict(zip(fields, struct.unpack(layout, answer), strict=True))
+
+
 def name_this_process(name: bytes) -> Callable[[], None]:
     """Lets `find_named_process` find this process, until the returned function is called or the process ends.
 
@@ -218,15 +250,12 @@ def find_named_process(name: bytes, folder: Path | None = None) -> int | None:
 
 def _holders_of_root_byte(offset: int) -> Iterator[int]:
     """Yields the processes that lock just this byte. A lock on a wider range is some other program's."""
-    layout, fields = _FLOCK_LAYOUT
-    asked = {"type": fcntl.F_WRLCK, "whence": os.SEEK_SET, "start": offset, "length": 1, "pid": 0}
     with contextlib.suppress(OSError):
         root = os.open("/", os.O_RDONLY)
         try:
-            answer = fcntl.fcntl(root, fcntl.F_GETLK, struct.pack(layout, *(asked[one] for one in fields)))
+            lock = _lock_byte(root, fcntl.F_GETLK, fcntl.F_WRLCK, offset)
         finally:
             os.close(root)
-        lock = dict(zip(fields, struct.unpack(layout, answer), strict=True))
         if lock["type"] == fcntl.F_UNLCK:
             return
         if (lock["start"], lock["length"]) == (offset, 1):

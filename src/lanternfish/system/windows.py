@@ -213,6 +213,14 @@ def lock_file(path: Path) -> Callable[[], None]:
         return held.pop_all().close
 
 
+def mark_folder(folder: Path, mark: bytes) -> Callable[[], None]:
+    return lambda: None
+
+
+def has_folder_mark(folder: Path, mark: bytes) -> bool:
+    return False
+
+
 def name_this_process(name: bytes) -> Callable[[], None]:
     memory = _memory_named(name)
     if any(memory[:]):
