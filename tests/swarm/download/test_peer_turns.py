@@ -243,13 +243,7 @@ def test_a_seeder_that_has_rebooted_many_times_does_not_wait_behind_its_old_keys
     world.sim.run_until(lambda: is_receiving(reader, honest), 120, step=1)
 
 
-@pytest.mark.parametrize(
-    "gap_s",
-    [
-        0.05,
-        pytest.param(1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is stalled")),
-    ],
-)
+@pytest.mark.parametrize("gap_s", [0.05, 1], ids=["slow", "stalled"])
 def test_turns_do_not_exceed_a_fixed_number_of_circuits(gap_s, hostile):
     world, atlas = World(1, LOSSY), Original.make("atlas", [8_000_000])
     for _ in range(3):
