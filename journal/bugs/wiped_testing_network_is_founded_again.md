@@ -29,3 +29,8 @@ until a relay knocks, which can take 15 s, so each also delayed new networks.
    wiped authorities still had them sign three lists without the others.
 
 The slower start would affect every large testing network, and the bug only one that is wiped, so the third was undone too.
+
+A fourth attempt made the relays knock sooner, and look at their timers every half second. On twelve seeds, the network was founded again every
+time without it. Knocking after 1.25 probe intervals left one of the twelve. Knocking after one interval left none, but four healthy relays
+then knocked 135 times in about two minutes, where they had never knocked. The knock only races the first list, so any lost datagram can bring the
+bug back. It was not kept.
