@@ -1,4 +1,4 @@
-# A `catalogue mirror` without a daemon undoes an unsubscription
+# A `catalogue mirror` without a daemon undid an unsubscription
 
 **Found by.** An independent tester of the operator's tools.
 
@@ -6,10 +6,13 @@
 catalogue was followed again.
 
 **Cause.** A mirror stores every pointer that it hears, which subscribes. `unsubscribe` is therefore refused while the home mirrors
-that catalogue, but only the daemon's mirrors are recorded in the home.
+that catalogue, but only the mirrors of a running daemon were seen.
 
-**Fix.** Open. No fix has been tried. Stop the mirror before you unsubscribe.
+**Fix.** A mirror that runs by itself holds a lock file in the home, named by a hash of the link, and `unsubscribe` is refused while
+any is held. Without a daemon, `unsubscribe` also reads the daemon's stored mirrors, which would subscribe again at its next start.
 
-**Test.** `test_an_unsubscription_is_refused_while_a_command_mirrors_the_catalogue` is a strict expected failure.
+**Test.** `test_an_unsubscription_is_refused_while_a_command_mirrors_the_catalogue`,
+`test_a_mirror_prevents_an_unsubscription_only_while_it_runs` and
+`test_an_unsubscription_is_refused_while_a_stopped_daemon_has_a_mirror`.
 
-**Cost.** None.
+**Cost.** A mirror that is killed leaves an empty file in `run` until the unsubscription. An earlier release's command takes no such lock.

@@ -73,9 +73,24 @@ def test_even_a_command_that_needs_no_network_warns_of_a_testing_one(reader):
     assert reader.run("status", "--json").stderr == TEST_NETWORK_WARNING + "\n"
 
 
-@pytest.mark.xfail(strict=True, reason="Only the daemon's mirrors are recorded in the home.")
 def test_an_unsubscription_is_refused_while_a_command_mirrors_the_catalogue(archivist, reader):
     (tape := archivist.folder / "tape").write_bytes(b"tape")
     link = archivist.start("catalogue", "publish", tape, "--title", "Harbour").wait_for("published")["link"]
     reader.start("catalogue", "mirror", link, "--to", reader.folder / "mirror").wait_for("mirrored")
     assert reader.run("catalogue", "unsubscribe", link).returncode == 1
+
+
+@pytest.mark.parametrize("has_daemon", [False, True])
+def test_a_mirror_prevents_an_unsubscription_only_while_it_runs(archivist, reader, has_daemon):
+    (tape := archivist.folder / "tape").write_bytes(b"tape")
+    link = archivist.start("catalogue", "publish", tape, "--title", "Harbour").wait_for("published")["link"]
+    mirrors = [reader.start("catalogue", "mirror", link, "--to", reader.folder / name) for name in "ab"]
+    for mirror in mirrors:
+        mirror.wait_for("mirrored")
+    if has_daemon:
+        reader.daemon()
+    for mirror in mirrors:
+        assert "is mirroring" in reader.run("catalogue", "unsubscribe", link).stderr
+        mirror.kill()
+    assert reader.run("catalogue", "unsubscribe", link).returncode == 0
+    assert not [*reader.home.glob("run/mirror-*.lock")]

@@ -9,6 +9,7 @@ import pytest
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.archive.repair import CollectionRepair
 from lanternfish.library.library import Library
+from lanternfish.library.requests import UnsubscribeFromCatalogue
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import STAGING_FOLDER, FileSelectionRules, LocalDisk, StoreError
 from tests.client.test_reconciling import VOICES, served, settle, voices  # noqa: F401
@@ -254,6 +255,14 @@ def test_repairs_do_not_make_a_mirror_delete_faster_than_its_daily_share(owner, 
         reader.sim.run(5)
         # A collection is deleted whole, so the first may exceed the day's share.
         assert sum(event["event"] == "released" for event in reader.events) <= 1
+
+
+def test_an_unsubscription_is_refused_while_a_stopped_daemon_has_a_mirror(owner, reader, voices):
+    catalogue = owner.do("publish", paths=[voices], title="Voices")["link"]
+    id = reader.do("mirror", link=catalogue, to=str(reader.folder / "mirror"))["id"]
+    reader.kill()
+    with pytest.raises(Refused, match=f"remove {id}"):
+        Library(Home(reader.home)).change_subscription(UnsubscribeFromCatalogue(catalogue))
 
 
 def test_a_later_request_does_not_carry_out_one_that_was_refused(owner, voices, reader, get, folder):

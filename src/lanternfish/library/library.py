@@ -300,6 +300,8 @@ class Library:
 
     def change_subscription(self, request: SubscribeToCatalogue | UnsubscribeFromCatalogue) -> None:
         link = normalise_catalogue_link(request.link)
+        if isinstance(request, UnsubscribeFromCatalogue) and not self.database.for_daemon:
+            self._require_no_stored_mirror(link)
         with errors_as_refusals(), self.database.transaction() as draft:
             if isinstance(request, SubscribeToCatalogue):
                 add_subscription(draft, link)
@@ -308,12 +310,27 @@ class Library:
                     "This home publishes or mirrors that catalogue. Remove that transfer first, and"
                     " then unsubscribe."
                 )
+            elif self.roles.is_mirrored_by_a_command(link):
+                raise Refused(
+                    "A command in this home is mirroring that catalogue. Stop it first, and then unsubscribe."
+                )
             else:
                 if draft.published_edition and draft.published_edition.link == link:
                     from lanternfish.library.withdrawals import end_links_in_doubt
 
                     end_links_in_doubt(self, draft)
                 draft.catalogues.pop(link, None)
+
+    def _require_no_stored_mirror(self, link: str) -> None:
+        """Raises Refused if a daemon that is stopped would mirror the catalogue, and so subscribe again."""
+        with errors_as_refusals():
+            transfers = self.snapshot_with_daemon_transfers().transfers
+        for id, transfer in transfers.items():
+            if isinstance(transfer.request, MirrorCatalogueRequest) and transfer.request.link == link:
+                raise Refused(
+                    "This home's daemon mirrors that catalogue. Start the daemon, run"
+                    f" `lanternfish remove {id}`, and then unsubscribe."
+                )
 
     # Tasks call the next three methods to update a stored request as they carry it out.
 

@@ -14,10 +14,10 @@ import threading
 from collections import Counter
 from collections.abc import Callable, Iterator
 from functools import partial
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from lanternfish import system
-from lanternfish.library.choices import LibrarySnapshot
+from lanternfish.library.choices import LibrarySnapshot, hashed_record_key
 from lanternfish.library.requests import (
     PublishCatalogueRequest,
     SeederVisibility,
@@ -27,7 +27,14 @@ from lanternfish.library.requests import (
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 
-SeedingRole = SeederVisibility | Literal["catalogue"]
+
+class MirrorRole(NamedTuple):
+    """The role of a command that mirrors a catalogue. It keeps others from unsubscribing the home."""
+
+    link: str
+
+
+SeedingRole = SeederVisibility | Literal["catalogue"] | MirrorRole
 
 LOCK_NAME_BYTES = 6  # Releases before home format 3 used four, which tells their locks from ours.
 _EARLIER_LOCK_NAME = re.compile(r"(hidden|public)-[0-9a-f]{8}")
@@ -91,7 +98,7 @@ class SeedingRoleLocks:
                         lock.enter_context(self._locked(role))
                     self._claims[role] += 1
                 claims.callback(partial(self._release, role))
-                if role != "catalogue":
+                if role != "catalogue" and not isinstance(role, MirrorRole):
                     self._require_kind_of_home(role, tentatively)
             return claims.pop_all().close
 
@@ -100,6 +107,10 @@ class SeedingRoleLocks:
         with self._changing:
             while self._locks:
                 self._locks.popitem()[1].close()
+
+    def is_mirrored_by_a_command(self, link: str) -> bool:
+        paths = (self._home.path / "run").glob(f"mirror-{hashed_record_key(link)}-*.lock")
+        return any(self._is_held(path.stem) for path in paths)
 
     def _release(self, role: SeedingRole) -> None:
         with self._changing:
@@ -118,19 +129,25 @@ class SeedingRoleLocks:
             with self._home.lock_role(role):
                 yield
             return
-        other = "hidden" if role == "public" else "public"
-        with self._home.lock_role(f"{role}-{self._name}"):
+        kind = f"mirror-{hashed_record_key(role.link)}" if isinstance(role, MirrorRole) else role
+        other = {"hidden": "public", "public": "hidden"}.get(kind)
+        with self._home.lock_role(f"{kind}-{self._name}"):
             try:
-                for path in self._home.ensure_folder("run").glob(f"{other}-*.lock"):
-                    try:
-                        with self._home.lock_role(path.stem):
-                            # Nobody holds this lock, so its file was left by a process that was killed.
-                            self._forget(path.stem)
-                    except Refused:
-                        raise Refused(MIXED_PUBLIC_AND_HIDDEN_MESSAGE.format(other)) from None
+                for path in self._home.ensure_folder("run").glob(f"{other}-*.lock") if other else ():
+                    if self._is_held(path.stem):
+                        raise Refused(MIXED_PUBLIC_AND_HIDDEN_MESSAGE.format(other))
                 yield
             finally:
-                self._forget(f"{role}-{self._name}")
+                self._forget(f"{kind}-{self._name}")
+
+    def _is_held(self, name: str) -> bool:
+        try:
+            with self._home.lock_role(name):
+                # Nobody holds this lock, so its file was left by a process that was killed.
+                self._forget(name)
+        except Refused:
+            return True
+        return False
 
     def _require_kind_of_home(self, wanted: SeederVisibility, tentatively: bool) -> None:
         """Records the home's kind if it has none yet, and raises Refused unless it is the wanted one."""

@@ -34,7 +34,7 @@ from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, CatalogueSu
 from lanternfish.host import Semaphore, TaskGroup, no_op_callback
 from lanternfish.library import requests
 from lanternfish.library.choices import ResumeData, Transfer, hashed_record_key
-from lanternfish.library.roles import seeding_roles_of
+from lanternfish.library.roles import MirrorRole, seeding_roles_of
 from lanternfish.library.subscriptions import WHOLE_EDITIONS_LOCK, SubscriptionTable
 from lanternfish.manifest import Manifest, ShareUri, shown
 from lanternfish.node.user import UserNode
@@ -374,7 +374,9 @@ class MirrorTask(TransferTask):
             return LOCAL_DISK.resolve(folder)
 
         folder, subscriptions = Path(request.to), SubscriptionTable(client.library.database)
-        with await client.lock_seeding_roles(*seeding_roles_of(request), task=self):
+        # Only the daemon's transfers are stored, where an unsubscription sees them.
+        unstored = [] if client.library.database.for_daemon else [MirrorRole(request.link)]
+        with await client.lock_seeding_roles(*seeding_roles_of(request), *unstored, task=self):
             real_folder = await self.host.await_blocking_job(MIRROR_JOB_QUEUE, make_folder)
             if real_folder != self._real_folder:
                 self._real_folder, self._verdicts = real_folder, {}
