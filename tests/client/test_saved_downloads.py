@@ -307,8 +307,9 @@ def test_an_acceptance_is_not_shown_as_a_pass_of_the_next_edition(owner, voices,
     assert reader.call("summary", id=id)["fixity"]["state"] == "unchecked"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The daemon retries every failed download.")
-def test_an_update_that_was_refused_for_permissions_does_not_go_ahead_later(owner, reader, monkeypatch):
+@pytest.fixture
+def refused_update(owner, reader, monkeypatch):
+    """The id and parameters of an update that was refused for permissions, which have since been given."""
     first, second = (
         owner.do("share", path=str(put(owner.folder / n / "maps", {"edition": n.encode()})))["link"]
         for n in "12"
@@ -316,10 +317,36 @@ def test_an_update_that_was_refused_for_permissions_does_not_go_ahead_later(owne
     reader.do("get", link=first, to=str(room := reader.folder / "room"))
     with monkeypatch.context() as patch:
         patch.setattr(LocalDisk, "permits", lambda _, path, **how: path != room / "maps")
-        id = reader.call("get", link=second, to=str(room), replace="maps")["id"]
-        reader.sim.run(60)
-        if "permissions of" not in (reader.call("summary", id=id)["error"] or ""):
-            pytest.fail("the update was not refused")
-    reader.start()
-    reader.sim.run(60)
-    assert contents(room / "maps") == {"edition": b"1"}
+        id = reader.call("get", link=second, to=str(room), replace="maps", seed=True)["id"]
+        with pytest.raises(Refused, match="permissions of"):
+            reader.follow(id)
+    return id, {"link": second, "to": str(room)}
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_an_update_that_was_refused_for_permissions_does_not_go_ahead_later(
+    reader, refused_update, is_restarted
+):
+    if is_restarted:
+        reader.start()
+    reader.sim.run(300)
+    assert contents(reader.folder / "room" / "maps") == {"edition": b"1"}
+    summary = reader.call("summary", id=refused_update[0])
+    assert summary["state"] == "paused" and "permissions of" in summary["notice"]
+
+
+@pytest.mark.parametrize("files", [None, []])
+def test_a_plain_request_does_not_carry_out_an_update_that_was_refused(reader, refused_update, files):
+    id, get = refused_update
+    reader.call("get", files=files, **get)
+    reader.sim.run(300)
+    assert contents(reader.folder / "room" / "maps") == {"edition": b"1"}
+    assert not reader.call("summary", id=id)["seed"]
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_an_update_that_was_refused_goes_ahead_when_it_is_asked_for_again(reader, refused_update, is_resumed):
+    id, get = refused_update
+    summary = reader.do("resume", id=id) if is_resumed else reader.do("get", replace="maps", **get)
+    assert contents(reader.folder / "room" / "maps") == {"edition": b"2"}
+    assert "permissions" not in (summary["notice"] or "")

@@ -332,7 +332,13 @@ class Library:
                     f" `lanternfish remove {id}`, and then unsubscribe."
                 )
 
-    # Tasks call the next three methods to update a stored request as they carry it out.
+    # Tasks call the next four methods to update a stored request as they carry it out.
+
+    def pause_refused_update(self, id: str, round: int, refusal: str) -> None:
+        """Pauses an update and records why, unless it has been requested again meanwhile."""
+        with self.using_reserve(), self.database.transaction(transfers_only=True) as draft:
+            if (transfer := draft.transfers.get(id)) and transfer.round == round:
+                draft.transfers[id] = replace(transfer, paused=True, refusal=refusal)
 
     def replace_patterns_with_files(
         self, id: str, patterns: Collection[str], files: Sequence[int], refusal: str | None = None

@@ -45,6 +45,10 @@ _MERGED = "merged-"
 _MAX_MARKER_BYTES = 256
 
 
+class UpdateRefusedError(StoreError):
+    """The folder cannot be exchanged for the new edition. Only a new request may try the update again."""
+
+
 class EditionUpdate:
     """The steps that replace one specific earlier edition of a collection with a new download."""
 
@@ -121,24 +125,23 @@ class EditionUpdate:
         self._disk.sync(self.staging / LINEAGE_FILE)
 
     def require_replaceable(self, files: Collection[int]) -> None:
-        """Raises StoreError unless a swap would leave all that the user has saved and added in the folder."""
+        """Refuses unless a swap would leave all that the user has saved and added in the folder."""
         entry = self._disk.stat(self.final)
         if entry and (entry.kind is EntryKind.OTHER or contains_mount_point(self.final)):
-            raise StoreError(
+            raise UpdateRefusedError(
                 f"{shown(self.final)} is a link, or has a disk mounted on it or inside it, so it cannot be"
                 " exchanged for a new edition; nothing was changed; download that edition to another folder"
             )
         earlier = self._other_edition()
         if not {*inherited_files(self._manifest, earlier)} <= {*files}:
-            raise StoreError(
+            raise UpdateRefusedError(
                 f"more files were saved in {shown(self.final)} meanwhile, so nothing was changed; to update"
                 " those too, use --update again"
             )
         if earlier and (folder := self._first_protected_folder(earlier.manifest)):
-            raise StoreError(
+            raise UpdateRefusedError(
                 f"the permissions of {shown(folder)} keep its files from being moved to a new edition, so"
-                " nothing was changed; make that folder readable and writable, and use --update again;"
-                " a daemon tries again by itself, until you `remove` this download"
+                " nothing was changed; make that folder readable and writable, and use --update again"
             )
 
     def _first_protected_folder(self, earlier: Manifest) -> Path | None:

@@ -43,6 +43,7 @@ class DiskQueue:
     def __init__(self, host: Host, queue: str, on_refused: Callable[[str, float], None]) -> None:
         self.busy = False
         self.trouble: str | None = None
+        self.refusal: StoreError | None = None  # The store's own reason for failing a job, if any.
         self._host = host
         self._queue = queue
         self._on_refused = on_refused
@@ -59,6 +60,7 @@ class DiskQueue:
             if self._closed:
                 return
             if isinstance(error, StoreError):
+                self.refusal = error
                 self._on_refused(str(error), now)
             elif not isinstance(error, OSError):
                 # Any other exception is a bug in this program, and must fail only this download.

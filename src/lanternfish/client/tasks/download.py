@@ -46,6 +46,7 @@ from lanternfish.store import (
 from lanternfish.store.place import settle_places_in
 from lanternfish.store.saved import DownloadRecord
 from lanternfish.store.source import FULL_DISK_ERRORS
+from lanternfish.store.update import UpdateRefusedError
 from lanternfish.swarm.download import Download, disk_job_queue_name
 from lanternfish.swarm.wait import TRICKLING
 
@@ -129,6 +130,23 @@ class DownloadTask(TransferTask):
         return self.has_read_ledger and self._next_check_at < math.inf
 
     async def run(self) -> None:
+        try:
+            await self._download_and_seed()
+        except Refused:
+            refusal = self._download and self._download.store_refusal
+            if isinstance(refusal, UpdateRefusedError) and self.client.library.database.for_daemon:
+                await self._pause_refused_update(refusal)
+            raise
+
+    async def _pause_refused_update(self, refusal: UpdateRefusedError) -> None:
+        """Keeps the daemon from retrying, or the editions would be exchanged after a command had failed."""
+        pause = partial(self.client.library.pause_refused_update, self.id, self.transfer.round, str(refusal))
+        try:
+            await self.client.run_library_transaction(pause)
+        except (OSError, Refused):
+            raise Refused(f"{refusal}; the daemon tries again by itself, until you `remove` this") from None
+
+    async def _download_and_seed(self) -> None:
         with await self.client.lock_seeding_roles(*seeding_roles_of(self.request), task=self):
             destination = await self._claim_destination()
             request, host = self.request, self.host

@@ -112,6 +112,11 @@ class Download:
         """Whether a disk job is under way, and is not waiting out an error."""
         return self._disk_queue.busy and not self._disk_queue.trouble
 
+    @property
+    def store_refusal(self) -> StoreError | None:
+        """The store's error, if that is why the download has failed."""
+        return self._disk_queue.refusal
+
     def is_throttled(self, now: float) -> bool:
         """Whether the user's download rate limit is currently holding back requests."""
         return self._throttle.available_bytes(now) <= 0
