@@ -350,3 +350,10 @@ def test_an_update_that_was_refused_goes_ahead_when_it_is_asked_for_again(reader
     summary = reader.do("resume", id=id) if is_resumed else reader.do("get", replace="maps", **get)
     assert contents(reader.folder / "room" / "maps") == {"edition": b"2"}
     assert "permissions" not in (summary["notice"] or "")
+
+
+def test_two_commands_can_list_the_files_of_one_link_at_once(reader, get):
+    first = reader.run(reader.api.open_stream("list_files", {"link": get["link"]}))
+    [*_, second] = reader.stream("list_files", link=get["link"])
+    reader.sim.run(60)
+    assert reader.run(first.wait_for_events())[-2:] == [second, {"over": True}]

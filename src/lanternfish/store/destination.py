@@ -337,3 +337,16 @@ class DownloadDestination:
             if self._place:
                 self._place.delete_lock_file()
             remove_if_empty(self._disk, self._staging.parent)
+
+
+class NoDestination(DownloadDestination):
+    """The destination of a download that selects no files. It has no folder, so it needs no lock."""
+
+    def __init__(self) -> None:
+        self.replace = None
+
+    def stored_manifest(self) -> None:
+        return None
+
+    def close(self) -> None:
+        pass

@@ -22,6 +22,7 @@ from lanternfish.rendezvous.descriptors import SeederDescriptor
 from lanternfish.rendezvous.messages import TopicTally
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import DownloadDestination
+from lanternfish.store.destination import NoDestination
 from lanternfish.swarm.download import OnDemandFetcher, disk_job_queue_name
 from lanternfish.swarm.wait import WaitReason
 
@@ -50,16 +51,11 @@ def coroutine_for_request(request: requests.OneShotRequest) -> OneShotCoroutineF
 
 
 async def list_files(uri: ShareUri, one_shot: OneShotTask) -> None:
-    client = one_shot.client
-    claim = partial(DownloadDestination, uri, client.library.home.path)
     with await AwaitableDownload.open_destination_and_start(
-        client.user_node, uri, claim, files=[], task=one_shot.id
+        one_shot.client.user_node, uri, NoDestination, files=[], task=one_shot.id
     ) as fetching:
         manifest = await fetching.news.wait_until(lambda: fetching.download.manifest)
     assert manifest
-    await one_shot.host.await_blocking_job(
-        disk_job_queue_name(uri), no_op_callback
-    )  # Wait until the download has removed its empty folder.
     one_shot.emit_event(
         FileListReceived(manifest.name, [("/".join(file.path), file.size) for file in manifest.files])
     )
