@@ -10,10 +10,11 @@ any account can take it. Its holder was believed if the caller could signal it, 
 only one holder, so a stranger's lock could hide a daemon that really was waiting.
 
 **Fix.** A holder counts only if its real user is the caller or the home's owner. On Linux, every holder is considered.
+macOS has no list of locks, so there the daemon also locks that byte of `~/Library`, which no other account can open.
 
 **Test.** `test_another_account_is_found_only_for_a_folder_that_it_owns` and
-`test_another_account_cannot_hide_a_process_by_taking_its_name`. Both need root. Nothing here has been tried on macOS, which has no list
-of locks. By reading, a stranger's lock can still hide a waiting daemon there, but not a running one.
+`test_another_account_cannot_hide_a_process_by_taking_its_name`, and the test after it, which imitates macOS on Linux. All need root.
+Nothing here has been tried on macOS itself. An account there that has no private `Library`, such as a service's, is not protected.
 
 **Cost.** Root does not find another user's waiting daemon if that user owns neither the home nor, where it has yet to be made, the
 nearest folder above it.

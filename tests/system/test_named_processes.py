@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -64,8 +65,8 @@ needs_root = pytest.mark.skipif(sys.platform != "linux" or os.getuid() != 0, rea
 
 
 @contextlib.contextmanager
-def named_process(name, user):
-    program = PROGRAM.replace("drop =", f"os.setuid({user}); drop =")
+def named_process(name, user, preparation=""):
+    program = PROGRAM.replace("drop =", f"{preparation}\nos.setuid({user}); drop =")
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     with subprocess.Popen([sys.executable, "-c", program, name], **pipes) as process:
         try:
@@ -92,3 +93,19 @@ def test_another_account_cannot_hide_a_process_by_taking_its_name():
     name = os.urandom(8).hex()
     with named_process(name, STRANGER), named_process(name, 0) as pid, named_process(name, STRANGER):
         assert system.find_named_process(name.encode()) == pid
+
+
+@needs_root
+def test_another_account_cannot_hide_a_process_on_a_system_with_no_list_of_locks(tmp_path, monkeypatch):
+    (tmp_path / "Library").mkdir(0o700)
+    like_macos = (
+        f"import pwd, types; pwd.getpwuid = lambda _: types.SimpleNamespace(pw_dir={str(tmp_path)!r});"
+        "system.posix._LIST_OF_LOCKS = system.posix.Path('/proc/none')"
+    )
+    monkeypatch.setattr("pwd.getpwuid", lambda _: SimpleNamespace(pw_dir=str(tmp_path)))
+    monkeypatch.setattr("lanternfish.system.posix._LIST_OF_LOCKS", Path("/proc/none"))
+    name = os.urandom(8).hex()
+    with named_process(name, STRANGER, like_macos):
+        assert system.find_named_process(name.encode()) is None
+        with named_process(name, 0, like_macos) as pid, named_process(name, STRANGER, like_macos):
+            assert system.find_named_process(name.encode()) == pid

@@ -6,13 +6,14 @@ import errno
 import fcntl
 import hashlib
 import os
+import pwd
 import resource
 import signal
 import stat
 import struct
 import subprocess
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -27,6 +28,7 @@ _RENAME_EXCL = 4  # The flag that stops a rename from overwriting its target, on
 _RENAME_EXCHANGE = 2  # The flag that makes a rename exchange two names, on Linux and on macOS.
 _SYNC_FILE_RANGE_WRITE = 2
 _FS_IOC_GETVERSION = 0x80007601 | ctypes.sizeof(ctypes.c_long) << 16
+_LIST_OF_LOCKS = Path("/proc/locks")
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
 _RUSAGE_INFO_V0 = 0
@@ -222,11 +224,29 @@ def name_this_process(name: bytes) -> Callable[[], None]:
 
     This needs no room on any disk. It is a shared lock on one byte of the root folder, so the kernel says
     who holds it, and nobody can pass off another's process. Closing any descriptor of that folder drops it.
+    The same byte of the user's private folder is locked too, if there is one.
     """
+
+    def lock(folder: Path) -> None:
+        held.callback(os.close, descriptor := os.open(folder, os.O_RDONLY | os.O_DIRECTORY))
+        fcntl.lockf(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, _offset_for(name))
+
     with contextlib.ExitStack() as held:
-        held.callback(os.close, root := os.open("/", os.O_RDONLY))
-        fcntl.lockf(root, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, _offset_for(name))
+        lock(Path("/"))
+        for folder in _private_folders_of([os.getuid()]):
+            with contextlib.suppress(OSError):
+                lock(folder)
         return held.pop_all().close
+
+
+def _private_folders_of(users: Iterable[int]) -> Iterator[Path]:
+    """Yields each user's `Library` on a system that cannot list its locks, which is to say on macOS.
+
+    Another account's lock on the root folder can hide ours there, but no other account can open `Library`.
+    """
+    for user in () if _LIST_OF_LOCKS.exists() else users:
+        with contextlib.suppress(KeyError):
+            yield Path(pwd.getpwuid(user).pw_dir, "Library")
 
 
 def find_named_process(name: bytes, folder: Path | None = None) -> int | None:
@@ -240,7 +260,8 @@ def find_named_process(name: bytes, folder: Path | None = None) -> int | None:
         with contextlib.suppress(OSError):
             users.add(path.stat().st_uid)
             break
-    for pid in _holders_of_root_byte(_offset_for(name)):
+    folders = Path("/"), *_private_folders_of(sorted(users))
+    for pid in (pid for one in folders for pid in _holders_of_byte(one, _offset_for(name))):
         with contextlib.suppress(OSError, ValueError):
             if pid > 0 and _real_user_of(pid) in users:
                 os.kill(pid, 0)
@@ -248,20 +269,20 @@ def find_named_process(name: bytes, folder: Path | None = None) -> int | None:
     return None
 
 
-def _holders_of_root_byte(offset: int) -> Iterator[int]:
+def _holders_of_byte(folder: Path, offset: int) -> Iterator[int]:
     """Yields the processes that lock just this byte. A lock on a wider range is some other program's."""
     with contextlib.suppress(OSError):
-        root = os.open("/", os.O_RDONLY)
+        opened = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
         try:
-            lock = _lock_byte(root, fcntl.F_GETLK, fcntl.F_WRLCK, offset)
+            lock = _lock_byte(opened, fcntl.F_GETLK, fcntl.F_WRLCK, offset)
         finally:
-            os.close(root)
+            os.close(opened)
         if lock["type"] == fcntl.F_UNLCK:
             return
         if (lock["start"], lock["length"]) == (offset, 1):
             yield lock["pid"]
         # That call reports only one lock, which may hide others. Linux lists them all.
-        for line in Path("/proc/locks").read_text().splitlines():
+        for line in _LIST_OF_LOCKS.read_text().splitlines():
             *_, pid, _file, first, last = line.split()
             if first == last == str(offset):
                 yield int(pid)
