@@ -2,6 +2,7 @@ import gc
 import os
 import sqlite3
 import sys
+from random import Random
 from unittest.mock import Mock
 
 import pytest
@@ -10,7 +11,8 @@ from lab.rigs.daemon import SimulatedDaemon
 from lab.world import World
 from lanternfish.archive import search
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
-from lanternfish.archive.pointer import SignedEditionPointer
+from lanternfish.archive.dublin_core import DublinCore
+from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
 from lanternfish.archive.search import SearchIndex
 from lanternfish.daemon import catalogues
 from lanternfish.library.database import Database
@@ -29,15 +31,15 @@ def test_the_index_is_built_at_the_start_and_for_each_edition_without_waiting_fo
         pointer = SignedEditionPointer.sign(os.urandom(32), 5, URI)
         subscriptions.store_if_newer(pointer, Catalogue(title, "", (CatalogueEntry(title, str(URI), 1, 1),)))
 
-    def index(editions, *database):
+    def extend(index, editions, extend=SearchIndex.extend):
         if editions := [*editions]:
             built.append({one.title for one in editions})
             # Indexing must run as a worker job, so that it does not block the event loop.
             assert daemon.client.host.task is None
-        return SearchIndex(editions, *database)
+        extend(index, editions)
 
     built, world = [], World(1, relays=3)
-    monkeypatch.setattr(catalogues, "SearchIndex", index)
+    monkeypatch.setattr(SearchIndex, "extend", extend)
     arrive(SubscriptionTable(Database(Home(tmp_path / "home"))), "maps")
     daemon = SimulatedDaemon(world, tmp_path)
     assert not built
@@ -48,7 +50,7 @@ def test_the_index_is_built_at_the_start_and_for_each_edition_without_waiting_fo
         SignedEditionPointer.sign(os.urandom(32), 5, URI)
     )  # A new pointer arrives without its edition.
     assert daemon.call("search", words="talks")["matches"] == 1
-    assert built == [{"maps"}, {"maps", "talks"}]
+    assert built == [{"maps"}, {"talks"}]
 
 
 def test_a_catalogue_that_cannot_be_indexed_does_not_end_the_daemon(tmp_path, monkeypatch):
@@ -170,7 +172,6 @@ def test_counts_of_seeders_do_not_add_up_without_limit(tmp_path, monkeypatch):
     assert len(daemon.api._catalogues.seeders) == len(daemon.api._catalogues._counted_at) == 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any new edition has the whole index rebuilt")
 def test_a_search_does_not_wait_for_unchanged_catalogues_to_be_indexed_again(tmp_path, monkeypatch):
     follow(Database(Home(tmp_path / "home")), bytes([1]) * 32, "maps")
     daemon = SimulatedDaemon(World(1, relays=3), tmp_path)
@@ -179,3 +180,60 @@ def test_a_search_does_not_wait_for_unchanged_catalogues_to_be_indexed_again(tmp
     follow(daemon.client.library.database, bytes([2]) * 32, "talks")
     daemon.call("search")
     assert {call.args[0].name for call in texts.call_args_list} == {"talks 0"}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_an_index_that_has_been_updated_answers_like_a_new_one(tmp_path, seed):
+    def answers(service):
+        service.seeders = {link: n % 3 for n, link in enumerate(links)}
+        found = []
+        for asked in questions:
+            answer = daemon.run(service.search(catalogues.SearchCatalogues(limit=1000, **asked)))
+            counts = [one["seeders"] for one in answer["collections"]]
+            assert "scarce_first" not in asked or counts == sorted(counts)
+            found.append((answer["facets"], sorted(answer["collections"], key=lambda one: one["link"])))
+        listed = {link: service._links_in(link, service._index) for link in service._outlines}
+        return found, listed, [*map(service.title_of, links)], daemon.run(service.describe_subscriptions())
+
+    random, words, links = Random(seed), ["maps", "talks", "films"], []
+    questions = [{}, {"words": "ma"}, {"filters": {"subject": "films"}}, {"only_news": True}]
+    questions.append({"words": "talks", "scarce_first": True})
+    daemon = SimulatedDaemon(World(1, relays=3), tmp_path)
+    database = daemon.client.library.database
+    for version in range(5, 35):
+        pointer = SignedEditionPointer.sign(bytes([random.randrange(5)]) * 32, version, URI)
+        if random.random() < 0.1:
+            daemon.call("unsubscribe", link=str(CatalogueUri(pointer.key)))
+        else:
+            new = [str(ShareUri(random.randbytes(32), 100)) for _ in range(random.randrange(6))]
+            items = tuple(
+                CatalogueEntry(random.choice(words), link, 1, 1, about=DublinCore(subject=(subject,)))
+                for link, subject in zip(new, random.choices(words, k=len(new)), strict=True)
+            )
+            SubscriptionTable(database).store_if_newer(pointer, Catalogue(str(version), "", items))
+            links += new
+        updated, fresh = daemon.api._catalogues, catalogues.CatalogueService(daemon.client)
+        assert answers(updated) == answers(fresh)
+        assert updated._index.size <= 2 * fresh._index.size
+
+
+def test_an_index_without_room_for_two_editions_is_built_afresh(tmp_path):
+    for n, title in enumerate(["maps", "talks"]):
+        follow(Database(Home(tmp_path / "home")), bytes([n]) * 32, title, collections=200 - 100 * n)
+    daemon = SimulatedDaemon(World(1, relays=3), tmp_path)
+    daemon.call("search")
+    (full := daemon.api._catalogues._index).database.execute("PRAGMA max_page_count = 1")
+    follow(daemon.client.library.database, bytes([1]) * 32, "films", version=6, collections=300)
+    assert [daemon.call("search", words=word)["matches"] for word in ("", "talks", "films")] == [500, 0, 300]
+    assert daemon.api._catalogues._index is not full
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the index ends with its daemon")
+def test_a_search_after_a_start_does_not_wait_for_the_catalogues_to_be_indexed_again(tmp_path, monkeypatch):
+    follow(Database(Home(tmp_path / "home")), bytes([1]) * 32, "maps")
+    daemon = SimulatedDaemon(World(1, relays=3), tmp_path)
+    daemon.call("search")
+    monkeypatch.setattr(search, "_texts", texts := Mock(wraps=search._texts))
+    daemon.start()
+    daemon.call("search")
+    assert not texts.called

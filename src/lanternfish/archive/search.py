@@ -68,7 +68,7 @@ class SearchIndex:
     def __init__(self, catalogues: Iterable[Catalogue], database: sqlite3.Connection | None = None) -> None:
         """Indexes the catalogues, one at a time, in an empty database. By default that is in memory."""
         self.database = database or sqlite3.connect(":memory:", check_same_thread=False)
-        self.size = 0
+        self.size = 0  # The number of rows, including those of catalogues that have been removed.
         self._first_rows: list[int] = []
         for setting in "temp_store = MEMORY", "journal_mode = OFF", f"cache_size = -{MAX_CACHE_BYTES >> 10}":
             self.database.execute(f"PRAGMA {setting}")
@@ -76,9 +76,21 @@ class SearchIndex:
         self.database.execute("BEGIN")
         for statement in _SCHEMA:
             self.database.execute(statement)
+        self.extend(catalogues)
+
+    def extend(self, catalogues: Iterable[Catalogue]) -> None:
         for catalogue in catalogues:
             self._add(catalogue.collections)
             del catalogue  # Otherwise it would stay in memory while the next one is decoded.
+
+    def remove(self, at: int) -> None:
+        """Removes one catalogue. The full-text table cannot delete its words, so searches skip them."""
+        for table in "items", "entries", "facets":
+            self.database.execute(f"DELETE FROM {table} WHERE row >= ? AND row < ?", self._bounds_of(at))
+        del self._first_rows[at]
+
+    def _bounds_of(self, at: int) -> list[int]:
+        return [*self._first_rows, self.size][at : at + 2]
 
     def _add(self, items: tuple[CatalogueEntry, ...]) -> None:
         def rows() -> Iterator[tuple[int, CatalogueEntry]]:
@@ -128,6 +140,7 @@ class SearchIndex:
             conditions.append(("+rowid IN (SELECT row FROM entries WHERE link = ?)", (link,)))
         if words := _words(query):
             conditions.append(("texts MATCH ?", (" ".join(f'"{_spaced(word)}"*' for word in words),)))
+            conditions.append(("EXISTS (SELECT 1 FROM entries WHERE row = texts.rowid)", ()))
             table, order = "texts", "bm25(texts, 10, 3, 1)"
         elif query.strip():
             return SearchResults(self, array("I"))
@@ -154,6 +167,10 @@ class SearchIndex:
         """Yields the link and the title in each row, in order."""
         return self.database.execute("SELECT link, title FROM entries ORDER BY row")
 
+    def links_in(self, at: int) -> list[str]:
+        query = "SELECT link FROM entries WHERE row >= ? AND row < ? ORDER BY row"
+        return [link for (link,) in self.database.execute(query, self._bounds_of(at))]
+
     def title_of(self, link: str) -> str | None:
         rows = self.database.execute("SELECT title FROM entries WHERE link = ? ORDER BY row LIMIT 1", [link])
         return next((title for (title,) in rows), None)
@@ -179,7 +196,9 @@ class SearchResults:
 
     def sorted_by_link(self, rank: Callable[[str], float]) -> "SearchResults":
         """Sorts the results by the rank of their links. Those of equal rank keep their order."""
-        ranks = array("d", (rank(link) for link, _ in self.index.links_and_titles()))
+        ranks = array("d", [0]) * self.index.size
+        for row, link in self.index.database.execute("SELECT row, link FROM entries"):
+            ranks[row] = rank(link)
         groups: defaultdict[float, array[int]] = defaultdict(lambda: array("I"))
         for row in self.rows:
             groups[ranks[row]].append(row)

@@ -6,7 +6,7 @@ import math
 import sqlite3
 from bisect import bisect_left
 from collections import deque
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import Callable, Generator, Mapping, Sequence
 from functools import partial
 from itertools import islice
 from typing import Annotated, Any, NamedTuple, TypeVar
@@ -271,7 +271,7 @@ class CatalogueService:
         may_be_mended = followed != self._indexed and _documents(followed).keys() != self._outlines.keys()
         if may_be_mended or _documents(followed) != _documents(self._indexed):
             with contextlib.suppress(Refused):  # The catalogues are still listed, and a search tries again.
-                self._rebuild()
+                self._update_index()
         else:
             self._indexed = followed
         if not self._outlines:
@@ -283,8 +283,26 @@ class CatalogueService:
             if record.newest
         }
 
-    def _rebuild(self) -> SearchIndex:
-        """Indexes the editions, with one in memory at a time. Raises Refused if the disk is full."""
+    def _update_index(self) -> None:
+        """Indexes only the editions that have changed, as long as most of the index is still in use.
+
+        An unsubscription always rebuilds the index, so that nothing of that catalogue stays in the home.
+        """
+        followed = self._client.library.database.read_snapshot().catalogues
+        documents = _documents(followed)
+        kept = [link for link in self._outlines if self._indexed[link].document == documents.get(link)]
+        rows = sum(self._outlines[link].collections for link in kept)
+        if self._index and self._index.size < 2 * rows and self._outlines.keys() <= documents.keys():
+            with contextlib.suppress(Refused):  # A new index needs less room.
+                self._rebuild({link: followed[link] for link in kept})
+                return
+        self._rebuild()
+
+    def _rebuild(self, kept: Mapping[str, SubscriptionRecord] | None = None) -> SearchIndex:
+        """Indexes all but the `kept` editions, with one in memory at a time.
+
+        Raises Refused if the disk is full.
+        """
 
         def editions() -> Generator[Catalogue, None, None]:
             for link in links:
@@ -300,15 +318,22 @@ class CatalogueService:
                         yield catalogue
                     del catalogue
 
-        outlines: dict[str, _Outline] = {}
-        followed: dict[str, SubscriptionRecord] = {}
-        database = self._client.library.database
-        links = iter([*database.read_snapshot().catalogues])
-        self._close_index()
-        storage = _new_database(self._client.library.home)
+        kept, database = kept or {}, self._client.library.database
+        outlines = {link: self._outlines[link] for link in kept}
+        followed = {**database.read_snapshot().catalogues, **kept}
+        links = iter([link for link in followed if link not in kept])
+        if not kept:
+            self._close_index()
+        index, self._index = self._index, None  # After any error, the next search starts afresh.
+        storage = index.database if index else _new_database(self._client.library.home)
         try:
             with contextlib.closing(editions()) as each:
-                index = SearchIndex(each, storage)
+                if index:
+                    for at in reversed([at for at, link in enumerate(self._outlines) if link not in kept]):
+                        index.remove(at)
+                    index.extend(each)
+                else:
+                    index = SearchIndex(each, storage)
             titles = dict(reversed([*islice(index.links_and_titles(), MAX_PRELOADED_TITLES)]))
         except sqlite3.Error as error:
             storage.close()  # The home needs back the space that the unfinished index took.
@@ -341,8 +366,7 @@ class CatalogueService:
             raise Refused(
                 "That catalogue has not arrived yet. Subscribe to it first, and wait for it to be fetched."
             )
-        at = [*self._outlines].index(catalogue)
-        return [link for row, (link, _) in enumerate(index.links_and_titles()) if index.locate(row)[0] == at]
+        return index.links_in([*self._outlines].index(catalogue))
 
     def _search(self, asked: SearchCatalogues, index: SearchIndex) -> dict[str, Any]:
         headings = [_heading(link, self._indexed[link], one) for link, one in self._outlines.items()]
