@@ -97,7 +97,8 @@ renames never lose one. The attempt was undone. It could not have helped exFAT, 
 
 **Test.** `test_a_killed_update_leaves_added_files_in_the_folder`, an expected failure.
 
-**Failed attempts.** Both put a stand-in for each added file into the waiting edition, before the exchange.
+**Failed attempts.** No single step can both exchange the folders and move a file between them. So an added file is out of the folder
+either before the exchange or after it, unless it has a stand-in in the waiting edition. We tried both kinds that can hold its bytes.
 
 - **Hard links** (89117b40 to ab0d9488) passed that test, but a file with two names goes wrong when its owner works on it
   during the swap. Attacks found a save that was reverted, a deleted file that came back, and a recovery that was misled on a
