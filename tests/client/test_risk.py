@@ -263,3 +263,15 @@ def test_a_paused_mirror_does_not_count_a_deleted_copy_again(world, owner, voice
     reader.call("pause", id=id)
     reader.start()
     assert not reader.call("summary", id=id)["verified_bytes"]
+
+
+def test_a_restart_does_not_forget_what_a_single_check_wrote_to_another_log(reader, get, folder, tmp_path):
+    id, log = reader.do("get", **get)["id"], tmp_path / "audit.log"
+    reader.stream("inspect", path=str(folder), repair=False)
+    for state in "damaged", "intact":
+        rot(folder / "tape")
+        reader.stream("inspect", path=str(folder), repair=False, log=str(log))
+        log.unlink()
+        reader.start()
+        reader.sim.run(10)
+        assert reader.call("summary", id=id)["fixity"]["state"] == state

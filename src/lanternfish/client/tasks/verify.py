@@ -64,6 +64,7 @@ from lanternfish.store.selection import join_truncated
 from lanternfish.swarm.download import disk_job_queue_name
 
 FIXITY_LOG_NAME = "fixity.log"
+FIXITY_COPIES_NAME = "fixity.copies"
 FIXITY_ORDER_NAME = "fixity.order"
 FIXITY_JOB_QUEUE = "checking"
 # These errors end a check, and are written to the log as its result.
@@ -150,7 +151,7 @@ def open_fixity_log(home: Home, options: FixityCheckOptions) -> FixityLog:
 
 def logs_read_by_daemon(home: Home, choices: LibrarySnapshot) -> list[Path]:
     others = {one.options.log for one in choices.schedules.values() if one.options.log}
-    return [home.path / FIXITY_LOG_NAME, *map(Path, sorted(others))]
+    return [home.path / FIXITY_LOG_NAME, home.path / FIXITY_COPIES_NAME, *map(Path, sorted(others))]
 
 
 def next_entry_order(home: Home, logs: Iterable[Path]) -> int:
@@ -470,6 +471,10 @@ class FixityCheck:
             "order": next_entry_order(self._library.home, self._ordered_logs),
         } | self._subject
         self._log.append_entry(entry | fields)
+        if self.options.log:
+            # The daemon may never read that log. A home that is full must not stop a check that has another.
+            with contextlib.suppress(OSError):
+                FixityLog(self._library.home.path / FIXITY_COPIES_NAME).append_entry(entry | fields)
         return entry | fields
 
 
