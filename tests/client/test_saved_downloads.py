@@ -357,3 +357,22 @@ def test_two_commands_can_list_the_files_of_one_link_at_once(reader, get):
     [*_, second] = reader.stream("list_files", link=get["link"])
     reader.sim.run(60)
     assert reader.run(first.wait_for_events())[-2:] == [second, {"over": True}]
+
+
+def test_what_a_failed_repair_has_left_counts_against_a_mirror_and_goes_with_its_copy(
+    owner, reader, monkeypatch
+):
+    film = put(owner.folder / "film", {"reel": bytes(range(256)) * 4000})
+    catalogue = owner.do("publish", paths=[str(film)], title="Films")["link"]
+    id = reader.do("mirror", link=catalogue, to=str(mirror := reader.folder / "mirror"), disk=1_500_000)["id"]
+    reader.call("pause", id=id)
+    rot(reel := next(mirror.glob("*/film/reel")))
+    with monkeypatch.context() as patched:
+        patched.setattr(CollectionRepair, "swap_in_repaired_files", Mock(side_effect=StoreError("stopped")))
+        reader.stream("inspect", path=str(reel.parent))
+    rot(reel)  # The file is intact again, so only the repair's own copy takes extra room.
+    assert sum(map(len, contents(mirror).values())) > 2_000_000
+    reader.call("resume", id=id)
+    reader.sim.run(10 * reader.client.user_node.directory_client.periods.demand)
+    assert sum(map(len, contents(mirror).values())) <= 1_500_000
+    assert reel.exists() and not [*mirror.glob(".mirror/*.keep")]

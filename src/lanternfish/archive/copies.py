@@ -46,7 +46,7 @@ from lanternfish.store.removal import (
     remove_if_empty,
 )
 from lanternfish.store.saved import DownloadRecord, download_records_in_folder
-from lanternfish.store.source import REPLACED_FILES_FOLDER
+from lanternfish.store.source import REPAIR_FOLDER_PREFIX, REPLACED_FILES_FOLDER
 
 PENDING_DELETION_SUFFIX = ".withdrawn"
 _COPY_NAME = re.compile(rf"[0-9a-f]{{12}}({re.escape(PENDING_DELETION_SUFFIX)})?")
@@ -144,7 +144,7 @@ class MirrorFolder:
         disk = self._disk
         with contextlib.suppress(OSError):
             if disk.list_folder(place) == [STAGING_FOLDER]:
-                return not {*disk.list_folder(place / STAGING_FOLDER)} <= {REPLACED_FILES_FOLDER}
+                return not all(map(_is_left_by_repair, disk.list_folder(place / STAGING_FOLDER)))
         return bool(disk.stat(place))
 
     def _admit(self, manifest: Manifest) -> None:
@@ -188,9 +188,10 @@ class MirrorFolder:
         return found
 
     def measure_replaced_files(self) -> int:
-        """Returns the bytes of the damaged files that repairs have set aside. Only a user may delete those.
+        """Returns the bytes that repairs have left: the pieces of unfinished ones, and the damaged files.
 
-        They outlast their copy, so they count unless the copy is, or was, only another mirror's.
+        Only a user may delete the latter. They outlast their copy, so they count unless the copy is, or was,
+        only another mirror's.
         """
         disk, marks, size = self._disk, self._marks_by_place(), 0
         for name in disk.list_folder(self._folder) if disk.stat(self._folder) else []:
@@ -199,11 +200,18 @@ class MirrorFolder:
             if _COPY_NAME.fullmatch(name) and (
                 not marked or any(one.name.startswith(self.name) for one in marked)
             ):
-                entries = walk_folder_tree(disk, self._folder / name / STAGING_FOLDER / REPLACED_FILES_FOLDER)
-                # Another account may have made the repair. What cannot be read must not stop the mirror.
-                with contextlib.suppress(OSError):
-                    size += sum(entry.size for _, entry in entries if entry.kind is EntryKind.FILE)
+                for folder in self._folders_of_repairs(self._folder / name):
+                    # Another account may have made the repair. What cannot be read must not stop the mirror.
+                    with contextlib.suppress(OSError):
+                        entries = walk_folder_tree(disk, folder)
+                        size += sum(entry.size for _, entry in entries if entry.kind is EntryKind.FILE)
         return size
+
+    def _folders_of_repairs(self, place: Path) -> list[Path]:
+        with contextlib.suppress(OSError):
+            names = self._disk.list_folder(place / STAGING_FOLDER)
+            return [place / STAGING_FOLDER / name for name in names if _is_left_by_repair(name)]
+        return []
 
     def _has_data(self, place: Path, staging: Path) -> bool:
         """Whether a copy is recorded as saved, or has a file anywhere but among its records."""
@@ -285,6 +293,9 @@ class MirrorFolder:
                     LocalCollection(join_manifest_path(withdrawn, manifest.name), manifest, files)
                 )
                 disk.sync(withdrawn)
+                scratch = REPAIR_FOLDER_PREFIX + staging_folder_name(manifest.uri)
+                with contextlib.suppress(PermissionError):  # Another account may have begun the repair.
+                    delete_working_files(disk, withdrawn / STAGING_FOLDER / scratch)
             for record in self._records(withdrawn):
                 delete_working_files(disk, record.path)
             if disk.stat(withdrawn / STAGING_FOLDER):
@@ -301,7 +312,7 @@ class MirrorFolder:
         if disk.stat(leaving):
             disk.sync(disk.resolve(self._folder))
             repaired = self._mark(place, _REPAIRED)
-            if disk.stat(place / STAGING_FOLDER / REPLACED_FILES_FOLDER) and not disk.stat(repaired):
+            if self._folders_of_repairs(place) and not disk.stat(repaired):
                 disk.rename(leaving, repaired)
             else:
                 delete_working_files(disk, leaving, within=_MARKS)
@@ -343,6 +354,10 @@ class MirrorFolder:
     def _require_ours(self, place: Path) -> None:
         if self._marks_by_place().get(place.name) != [self._mark(place)]:
             raise StoreError("this mirror did not create the copy, or another mirror serves it too")
+
+
+def _is_left_by_repair(name: str) -> bool:
+    return name == REPLACED_FILES_FOLDER or name.startswith(REPAIR_FOLDER_PREFIX)
 
 
 def _withdrawn(place: Path) -> Path:

@@ -45,7 +45,7 @@ from lanternfish.store.removal import (
     make_folders,
     make_folders_for_replaced,
 )
-from lanternfish.store.source import matches_merkle_root
+from lanternfish.store.source import REPAIR_FOLDER_PREFIX, matches_merkle_root
 
 # The most intact pieces that are held in memory at once while being copied out of damaged files.
 SALVAGE_BATCH_PIECES = 64
@@ -354,7 +354,9 @@ def _record_of(collection: LocalCollection) -> Path:
 
 
 def _scratch_of(collection: LocalCollection) -> Path:
-    return _working_folder_of(collection.path) / f"repair-{staging_folder_name(collection.manifest.uri)}"
+    return _working_folder_of(collection.path) / (
+        REPAIR_FOLDER_PREFIX + staging_folder_name(collection.manifest.uri)
+    )
 
 
 def _uri_of(collection: LocalCollection | None) -> ShareUri | None:

@@ -285,6 +285,7 @@ class MirrorCurator:
         if self._replaced:
             message += (
                 f" Damaged files that have been repaired take {format_size(self._replaced)} of that. To get"
-                " the room back, delete each `.lanternfish/replaced` in the mirror's folder."
+                " the room back, delete each `.lanternfish/replaced` in the mirror's folder, and, unless"
+                " `verify` is running, each `.lanternfish/repair-*`."
             )
         self._report(MirrorHoldingsReport(self._link, len(sizes), used, message))
