@@ -198,3 +198,69 @@ def test_a_daemon_waits_and_runs_although_its_output_is_on_the_full_disk(reader)
     reader.command = command
     reader.wait_for(lambda: daemon.process.poll() is not None or reader.run("list").returncode == 0)
     assert daemon.process.poll() is None and reader.ask("list")["transfers"] == []
+
+
+# The command, with stdout refusing every write while the file `full` exists beside the home.
+WITH_OUTPUT_ON_A_FULL_DISK = """
+import errno, io, os, pathlib, sys
+from lanternfish import cli
+
+full = pathlib.Path(os.environ["LANTERNFISH_HOME"]).with_name("full")
+
+class Output(io.FileIO):
+    def write(self, data):
+        if full.exists():
+            full.with_name("refused").touch()
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return super().write(data)
+
+sys.stdout = io.TextIOWrapper(io.BufferedWriter(Output(1, "w")))
+cli.main()
+"""
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("command", "result"), [(["share"], "sharing"), (["verify", "--every", "1s"], "checked")]
+)
+def test_a_long_command_holds_its_output_back_until_there_is_room(reader, command, result):
+    reader.command = [sys.executable, "-c", WITH_OUTPUT_ON_A_FULL_DISK]
+    (reader.folder / "full").touch()
+    running = reader.start(*command, put(reader.folder / "songs", FILES))
+    reader.wait_for((reader.folder / "refused").exists)
+    (reader.folder / "full").unlink()
+    running.wait_for(result)
+    assert running.process.poll() is None and not running.said("failed")
+
+
+@pytest.mark.slow
+def test_a_download_whose_result_cannot_be_written_is_saved_but_fails(archivist, reader):
+    link = archivist.start("share", put(archivist.folder / "songs", FILES)).wait_for("sharing")["link"]
+    reader.command = [sys.executable, "-c", WITH_OUTPUT_ON_A_FULL_DISK]
+    (reader.folder / "full").touch()
+    assert reader.run("get", link, "--json").returncode != 0
+    assert (reader.folder / "songs" / "song").read_bytes() == FILES["song"]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("step", ["Home.write_format_version", "FixityLog.append_entry"])
+def test_periodic_checks_go_on_after_the_homes_disk_was_full(reader, step):
+    program = f"""
+import errno
+from lanternfish import cli
+from lanternfish.archive.fixity_log import FixityLog
+from lanternfish.runtime import Home
+
+def fail_twice(*arguments, real={step}, calls=[]):
+    calls.append(None)
+    if len(calls) <= 2:
+        raise OSError(errno.ENOSPC, "No space left on device")
+    return real(*arguments)
+
+{step}, cli.full_disk.RETRY_S = fail_twice, 0
+cli.main()
+"""
+    reader.command = [sys.executable, "-c", program]
+    running = reader.start("verify", put(reader.folder / "songs", FILES), "--every", "30d")
+    running.wait_for("checked")
+    assert running.said("waiting")[0]["stage"] == "disk"

@@ -7,6 +7,7 @@ import os
 import signal
 import sys
 import time
+from collections import deque
 from collections.abc import Callable
 from typing import Concatenate, ParamSpec, TypeVar
 
@@ -20,6 +21,9 @@ from lanternfish.runtime import Home, Refused
 from lanternfish.runtime.errors import HOME_DISK_FULL_CAUSE, is_due_to_full_disk
 
 RETRY_S = 5
+OUTPUT_RETRY_S = 5
+# The most events that wait for room under stdout. Beyond this, the oldest are dropped.
+MAX_HELD_EVENTS = 10_000
 WAITING = {
     "event": "waiting",
     "stage": "disk",
@@ -69,6 +73,33 @@ def show_if_there_is_room(show: Callable[[Event, float], object], event: Event, 
     except OSError as error:
         if not is_due_to_full_disk(error):
             raise
+
+
+class PatientOutput:
+    """Shows events, and holds them back in order for as long as stdout is on a full disk."""
+
+    def __init__(self, show: Callable[[Event, float], object]) -> None:
+        self._show = show
+        self._held: deque[tuple[Event, float]] = deque(maxlen=MAX_HELD_EVENTS)
+
+    def __call__(self, event: Event, now: float) -> None:
+        if self._held and self._held[-1][0]["event"] == event["event"] in ("progress", "waiting"):
+            self._held.pop()
+        self._held.append((event, now))
+        self.flush_if_there_is_room()
+
+    def flush_if_there_is_room(self) -> None:
+        try:
+            self.flush()
+        except OSError as error:
+            if not is_due_to_full_disk(error):
+                raise
+
+    def flush(self) -> None:
+        if sys.stdout:
+            sys.stdout.flush()  # The event whose write failed is still in the stream's buffer.
+        while self._held:
+            self._show(*self._held.popleft())
 
 
 def note_that_node_has_started() -> None:

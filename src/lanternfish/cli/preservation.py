@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any
 import click
 from click.core import ParameterSource
 
+from lanternfish.cli import full_disk
 from lanternfish.cli.options import DURATION_PARAM_TYPE, CommonOptions, common, limits
 from lanternfish.cli.output import (
     EventPrinter,
@@ -25,9 +26,11 @@ from lanternfish.cli.work import connect_to_running_daemon, run_on_in_process_no
 from lanternfish.daemon.remote import DaemonClient
 from lanternfish.host import Event
 from lanternfish.runtime import Refused
+from lanternfish.runtime.errors import is_due_to_full_disk
 from lanternfish.runtime.units import format_duration
 
 if TYPE_CHECKING:
+    from lanternfish.archive.fixity_log import FixityLog
     from lanternfish.client.client import Limits
     from lanternfish.library.requests import FixityCheckOptions
 
@@ -35,6 +38,8 @@ MAX_NAMES_SHOWN = 10  # The most file names printed for each kind of problem. Th
 # Sleep for at most this many seconds at a time, because a sleep does not count time during which the machine
 # is suspended.
 MAX_SLEEP_S = 60
+# A check that has met a full disk is repeated after this many times its duration, unless it is due sooner.
+FULL_DISK_PAUSE_FACTOR = 10
 
 
 @click.command()
@@ -85,7 +90,6 @@ def verify(
     """
     from msgspec.structs import asdict
 
-    from lanternfish.client.tasks.verify import open_fixity_log
     from lanternfish.library.requests import FixityCheckOptions, ScheduleFixityChecks
 
     if accept and every:
@@ -102,8 +106,8 @@ def verify(
     if unschedule:
         DaemonClient(common.home).send_request(ScheduleFixityChecks(paths=places, every=0))
         return
-    common.home.write_format_version()
-    record, checker = open_fixity_log(common.home, options), _FixityCheckRunner(common, options, limits)
+    record = (full_disk.waits_for_room(_open_log) if every else _open_log)(common, options)
+    checker = _FixityCheckRunner(common, options, limits, is_periodic=bool(every))
     if every and checker.daemon:
         checker.daemon.send_request(ScheduleFixityChecks(paths=places, every=every, **asdict(options)))
         if common.json:
@@ -118,15 +122,26 @@ def verify(
         raise Refused(f"{unsound} of {len(places)} did not pass the check. The details are in {record.path}.")
 
 
+def _open_log(common: CommonOptions, options: "FixityCheckOptions") -> "FixityLog":
+    from lanternfish.client.tasks.verify import open_fixity_log
+
+    common.home.write_format_version()
+    return open_fixity_log(common.home, options)
+
+
 class _FixityCheckRunner:
     """Runs fixity checks, in the daemon if one is running, and prints their progress and results."""
 
-    def __init__(self, common: CommonOptions, options: "FixityCheckOptions", limits: "Limits") -> None:
+    def __init__(
+        self, common: CommonOptions, options: "FixityCheckOptions", limits: "Limits", *, is_periodic: bool
+    ) -> None:
         self.daemon = connect_to_running_daemon(common, needs_network=False)
         self._common = common
         self._options = options
         self._limits = limits
-        self._print_event = print_event_json if common.json else EventPrinter()
+        self._printer = print_event_json if common.json else EventPrinter()
+        self._output = full_disk.PatientOutput(self._print)
+        self._print_event = self._output if is_periodic else self._print
         self._passed = False
 
     def check_periodically(self, paths: Sequence[str], every: float, checked: dict[str, str]) -> None:
@@ -141,9 +156,18 @@ class _FixityCheckRunner:
             # A wait that is longer than the interval means that the clock was wrong, and has been set back.
             while 0 < (left := due[path] - time.time()) <= every:
                 time.sleep(min(left, MAX_SLEEP_S))
+                self._output.flush_if_there_is_room()
             self.daemon = connect_to_running_daemon(self._common, needs_network=False)
-            self.check_and_repair(path)
-            due[path] = time.time() + every
+            began, pause = time.monotonic(), every
+            try:
+                self.check_and_repair(path)
+            except (OSError, Refused) as error:
+                if not is_due_to_full_disk(error):
+                    raise
+                took = time.monotonic() - began
+                pause = min(every, max(full_disk.RETRY_S, FULL_DISK_PAUSE_FACTOR * took))
+                self._print_event(full_disk.WAITING | {"retry_s": round(pause)}, 0)
+            due[path] = time.time() + pause
 
     def check_and_repair(self, path: str) -> bool:
         """Checks one path, repairing it if allowed. Returns whether it is intact afterwards."""
@@ -194,10 +218,13 @@ class _FixityCheckRunner:
 
         self._passed = fixity_check_passed(entry)
         if self._common.json:
-            print_json(entry)
+            self._print_event(entry, 0)
         else:
             for line in _lines(entry):
-                print_result(line)
+                self._print_event({"event": "line", "text": line}, 0)
+
+    def _print(self, event: Event, now: float) -> None:
+        print_result(event["text"]) if event["event"] == "line" else self._printer(event, now)
 
 
 def _lines(entry: dict[str, Any]) -> list[str]:

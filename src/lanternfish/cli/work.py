@@ -106,6 +106,18 @@ def perform_transfers(
 
     If there is no daemon to continue seeding, this process seeds until it is stopped.
     """
+    output = full_disk.PatientOutput(show)
+    _perform_transfers(common, command, requests, limits, output)
+    output.flush()  # A command whose result cannot be written has failed.
+
+
+def _perform_transfers(
+    common: CommonOptions,
+    command: str,
+    requests: "Sequence[TransferRequest]",
+    limits: "Limits",
+    show: EventHandler,
+) -> None:
     from lanternfish.library.requests import SharePathsRequest, ShareRequest
 
     # Scripts have been promised the status 1 for a `get` that is interrupted.
@@ -210,6 +222,11 @@ def run_on_in_process_node(
         )
         stop(client.host.now)
 
+    async def retry_output(output: full_disk.PatientOutput) -> None:
+        while True:
+            await client.host.sleep(full_disk.OUTPUT_RETRY_S)
+            output.flush_if_there_is_room()
+
     at_terminal = bool(sys.stdin and sys.stdin.isatty()) and not common.json
     network, library = common.require_network(), Library(common.home, at_terminal=at_terminal)
     # Store the requests first, so that an invalid one is refused before the node sends any packet.
@@ -226,6 +243,8 @@ def run_on_in_process_node(
         client.listeners.append(on_event)
         client.host.spawn(note_success())
         client.host.spawn(stop_when_over())
+        if isinstance(show, full_disk.PatientOutput):
+            client.host.spawn(retry_output(show))
         process.run(client, on_signal=stop)
     if errors:
         raise Refused(errors[0])
