@@ -4,7 +4,11 @@ import os
 
 import pytest
 
+from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.cli.options import TEST_NETWORK_WARNING
+from lanternfish.library.library import Library
+from lanternfish.library.requests import SubscribeToCatalogue
+from lanternfish.runtime import Home
 from tests.store.rig import rot
 
 pytestmark = pytest.mark.slow
@@ -94,3 +98,13 @@ def test_a_mirror_prevents_an_unsubscription_only_while_it_runs(archivist, reade
         mirror.kill()
     assert reader.run("catalogue", "unsubscribe", link).returncode == 0
     assert not [*reader.home.glob("run/mirror-*.lock")]
+
+
+def test_a_catalogue_that_was_never_found_is_listed_and_can_be_forgotten(reader):
+    first, second = (CatalogueUri(bytes([n]) * 32) for n in (1, 2))
+    for uri in first, second:
+        Library(Home(reader.home)).change_subscription(SubscribeToCatalogue(str(uri)))
+    for uri, name in (first, str(first)), (second, second.fingerprint):
+        assert str(uri) in reader.run("catalogue", "list").stderr
+        assert reader.run("catalogue", "unsubscribe", name).returncode == 0
+        assert str(uri) not in reader.run("catalogue", "list").stderr

@@ -300,8 +300,11 @@ def update(common: CommonOptions, patience: float, limits: "Limits") -> None:
 @common
 def list_(common: CommonOptions) -> None:
     """Show the catalogues that you follow, and who signed them."""
-    for subscription in _chosen(common, None):
+    unfound = _never_found(common)
+    for subscription in _subscriptions(common).list_all() if unfound else _chosen(common, None):
         _show_heading(common, subscription)
+    for uri in unfound:
+        print_notice(f"You follow {uri.fingerprint}, which has not been found yet: {uri}")
 
 
 @catalogue.command()
@@ -355,10 +358,11 @@ def unsubscribe(common: CommonOptions, which: str) -> None:
     from lanternfish.library.library import Library
     from lanternfish.library.requests import UnsubscribeFromCatalogue
 
-    chosen = _chosen(common, which)
+    unfound = [uri for uri in _never_found(common) if which.lower() in (str(uri), uri.fingerprint)]
+    chosen = unfound or [one.uri for one in _chosen(common, which)]
     if len(chosen) > 1:
         raise Refused(f"{len(chosen)} catalogues match {which!r}. Name one by its fingerprint or its link.")
-    request = UnsubscribeFromCatalogue(str(chosen[0].uri))
+    request = UnsubscribeFromCatalogue(str(chosen[0]))
     daemon.send_request(request) if (daemon := connect_to_running_daemon(common)) else Library(
         common.home
     ).change_subscription(request)
@@ -448,6 +452,15 @@ def _subscriptions(common: CommonOptions) -> "SubscriptionTable":
     from lanternfish.library.subscriptions import SubscriptionTable
 
     return SubscriptionTable(Database(common.home))
+
+
+def _never_found(common: CommonOptions) -> list["CatalogueUri"]:
+    """Returns the followed catalogues for which no pointer has been seen, and which `_chosen` leaves out."""
+    from lanternfish.archive.pointer import CatalogueUri
+    from lanternfish.library.database import Database
+
+    followed = Database(common.home).read_snapshot().catalogues
+    return [CatalogueUri.parse(link) for link, record in followed.items() if not record.newest]
 
 
 def _chosen(common: CommonOptions, which: str | None) -> list["Subscription"]:
