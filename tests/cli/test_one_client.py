@@ -9,7 +9,7 @@ from lanternfish.cli.options import TEST_NETWORK_WARNING
 from lanternfish.library.library import Library
 from lanternfish.library.requests import SubscribeToCatalogue
 from lanternfish.runtime import Home
-from tests.store.rig import rot
+from tests.store.rig import put, rot
 
 pytestmark = pytest.mark.slow
 
@@ -108,3 +108,22 @@ def test_a_catalogue_that_was_never_found_is_listed_and_can_be_forgotten(reader)
         assert str(uri) in reader.run("catalogue", "list").stderr
         assert reader.run("catalogue", "unsubscribe", name).returncode == 0
         assert str(uri) not in reader.run("catalogue", "list").stderr
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_a_repair_that_outlives_its_daemon_undoes_no_later_edit(archivist, reader, is_edited):
+    maps = put(archivist.folder / "maps", {"lost": os.urandom(600_000), "index": b"first"})
+    seeder, daemon = archivist.start("share", maps), reader.daemon()
+    reader.ask("get", seeder.wait_for("sharing")["link"], "--to", "out")
+    seeder.kill()
+    (copy := reader.folder / "out" / "maps").joinpath("lost").unlink()
+    repair = reader.start("verify", copy, "--repair")
+    repair.wait_for("checked")
+    daemon.kill()
+    if is_edited:
+        (copy / "index").write_bytes(b"my later work")
+    reader.daemon()
+    archivist.start("share", maps)
+    reader.wait_for(lambda: repair.process.poll() is not None)
+    assert (copy / "index").read_bytes() == (b"my later work" if is_edited else b"first")
+    assert repair.process.returncode == is_edited and (copy / "lost").exists() != is_edited
