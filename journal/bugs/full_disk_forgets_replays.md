@@ -13,21 +13,25 @@ relay list does. At a start, the later version of each page counts. The files ar
 are free. They are read before anything is saved, because the repair of a damaged `relay.db` on a full disk used to overwrite them.
 
 Without those files, the record is lost, but the file of the latest 512 shows that: none of them is in a saved page. A relay that
-finds this at its start erases its onion keys, so that it cannot read any earlier CREATE.
+finds this at its start erases its onion keys, so that it cannot read any earlier CREATE. It does the same if that file is
+empty, which is how a disk leaves it that was full before the first CREATE. A tester had replayed all of 100 cells at such a relay.
 
-The case of a disk that refuses even writes in place is open. Its relay restarts in the same state whether a CREATE came or not. It
+The case of a disk that refuses even writes in place is open, and with it that of a disk which has no inode for that file, or room for
+only a part of its 4,096 bytes. Its relay restarts in the same state whether a CREATE came or not. It
 could only refuse every circuit while its disk fails, or erase its keys after every unclean exit, which [was
 tried](replays_are_forgotten_at_a_restart.md).
 
 **Test.** `test_creates_that_arrive_while_the_disk_is_full_are_remembered_after_restarts` in
 `tests/runtime/test_reserve.py`. Its case in which nothing can be written is a strict expected failure. See also
 `test_the_reserve_for_creates_does_not_take_the_last_of_a_disk`,
+`test_a_disk_that_was_full_before_the_first_create_shows_that_it_has_lost_some`,
 `test_a_database_that_is_damaged_while_the_disk_is_full_does_not_cost_the_reserves_creates`, and
 `test_a_relay_whose_full_disk_has_lost_creates_replaces_its_onion_key` in `tests/directory/test_onion_keys.py`.
 
 **Cost.** A relay's home takes 2.2 MB more, in files that earlier releases ignore. While the disk is full, each save
 writes up to 0.5 MB. A relay that has erased its keys carries no circuits until its users have the next list, which takes about a
-quarter of an hour. That also follows if it is killed while a slow disk is 512 cells behind, or if a power cut fills that file with garbage.
+quarter of an hour. That also follows if it is killed while a slow disk is 512 cells behind, or if a power cut fills that file with garbage
+or, just after the first CREATE of all, leaves it empty.
 
 **Failed attempts.** At first the files were made whatever was free. A tester showed that they then filled a disk with 0.9 MB
 left, and held nothing.

@@ -2,12 +2,14 @@
 
 import contextlib
 import sqlite3
+import sys
 from random import Random
 from types import SimpleNamespace
 
 import pytest
 
 from lab.rigs.directory import NETWORK, OfflineDirectoryClient, consensus_of, fake_relay
+from lanternfish import system
 from lanternfish.cli.doctor import check_clock
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.client.unsaved_lists import MAX_SAVE_WAIT_S, UNSAVED_LIST_MESSAGE
@@ -299,3 +301,88 @@ def test_a_database_that_is_damaged_while_the_disk_is_full_does_not_cost_the_res
         patch.setattr(SavedState, "_connect", refuse)
         for _ in range(2):
             assert SavedState(path).load().items() >= pages.items()
+
+
+INTACT = {"guards": b"chosen once", "keys": b"secret"}
+
+
+@pytest.fixture
+def damaged(tmp_path):
+    state = SavedState(path := tmp_path / "user.db")
+    state.queue_for_saving(INTACT | {"other": b"intact"})
+    assert state.save()
+    path.write_bytes(path.read_bytes().replace(b"intact", b"broken"))
+    return path
+
+
+@contextlib.contextmanager
+def room_for_pages(count):
+    """Lets no database grow beyond this many pages. An empty table takes three."""
+    open_database = system.open_sqlite_database
+
+    def open_limited(*arguments, **options):
+        database = open_database(*arguments, **options)
+        with contextlib.suppress(sqlite3.DatabaseError):
+            database.execute(f"PRAGMA max_page_count = {count}")
+        return database
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(system, "open_sqlite_database", open_limited)
+        yield
+
+
+@pytest.mark.parametrize("pages", [1, 4])
+def test_a_damaged_databases_intact_entries_survive_restarts_on_a_full_disk(damaged, pages):
+    large = {"large": bytes(20_000)}
+    SavedState(damaged).compare_and_save("large", large["large"])
+    with room_for_pages(pages):
+        for _ in range(3):
+            state = SavedState(damaged)
+            assert state.load() == INTACT | large
+            assert state.read_value("guards") == INTACT["guards"]
+            state.queue_for_saving({"new": b"value"})
+            assert not state.save()
+        assert list(damaged.parent.iterdir()) == [damaged]
+    assert state.save()
+    assert SavedState(damaged).load() == INTACT | large | {"new": b"value"}
+    assert sorted(file.name for file in damaged.parent.iterdir()) == ["user.db", "user.db.damaged-1"]
+
+
+@pytest.mark.parametrize("can_exchange", [True, False])
+def test_a_late_repair_does_not_undo_what_another_command_has_saved(damaged, monkeypatch, can_exchange):
+    if not can_exchange:
+        monkeypatch.setattr(system, "exchange_paths", lambda *_: False)
+    one, other = SavedState(damaged), SavedState(damaged)
+    with room_for_pages(1):
+        assert one.load() == other.load() == INTACT
+    assert (
+        one.compare_and_save("guards", b"one's") == other.compare_and_save("guards", b"other's") == b"one's"
+    )
+    assert SavedState(damaged).load() == INTACT | {"guards": b"one's"}
+    assert len(list(damaged.parent.glob("*.damaged-*"))) == 1
+
+
+def test_a_crash_during_the_repair_of_a_database_loses_no_intact_entry(damaged, monkeypatch):
+    with monkeypatch.context() as patch, pytest.raises(SystemExit):
+        patch.setattr(system, "create_owner_only_file", sys.exit)
+        SavedState(damaged).load()
+    assert SavedState(damaged).load() == INTACT
+
+
+def test_an_unreadable_database_on_a_full_disk_holds_no_list_back(damaged):
+    damaged.write_bytes(b"garbage" * 1000)
+    with room_for_pages(1):
+        state = SavedState(damaged)
+        assert state.load() == {}
+        assert not save_list(state, 1) and not state.holds_outdated_consensus
+
+
+def test_a_disk_that_was_full_before_the_first_create_shows_that_it_has_lost_some(tmp_path):
+    def has_gap():
+        return ReplayLog(Host(Random(1), 0, SavedState(tmp_path / "relay.db").load())).has_gap
+
+    assert not has_gap()
+    (tmp_path / "relay.db-unsynced").touch()  # A full disk takes the file's name, but not its content.
+    assert has_gap()
+    (tmp_path / "relay.db-unsynced").write_bytes(b"a CREATE")
+    assert not has_gap()

@@ -61,7 +61,10 @@ class ReplayLog:
                 self._add_to_page(fingerprint)
             self._save_page()
         # If the pages hold none of the latest fingerprints, the disk may have refused earlier ones too.
-        self.has_gap = len(set(rescued)) >= MAX_UNSYNCED_FINGERPRINTS
+        # An empty value is one for which the disk had no room at all.
+        self.has_gap = (
+            len(set(rescued)) >= MAX_UNSYNCED_FINGERPRINTS or host.load_saved_value(UNSYNCED_VALUE_KEY) == b""
+        )
 
     def restore_cache(self) -> ReplayCache:
         cache = ReplayCache()

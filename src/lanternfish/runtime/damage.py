@@ -11,6 +11,8 @@ from lanternfish import system
 
 log = logging.getLogger(__name__)
 
+_SET_ASIDE = "%s is damaged, and has been set aside as %s. %s"
+
 # SQLite may quote corrupt bytes in its error message, which Python then fails to decode.
 DATABASE_ERRORS = (sqlite3.Error, UnicodeDecodeError)
 
@@ -40,8 +42,7 @@ def quarantine_damaged_file(path: Path, consequence: str, *, in_place: bool = Fa
 
     With `in_place` the file is copied instead, so that a crash before it is rewritten loses nothing.
     """
-    names = (path.with_name(f"{path.name}.damaged-{number}") for number in itertools.count(1))
-    aside = next(name for name in names if not os.path.lexists(name))
+    aside = _unused_name(path)
     # Another command that uses this home may have renamed the file first.
     with contextlib.suppress(FileNotFoundError):
         if in_place:
@@ -49,4 +50,20 @@ def quarantine_damaged_file(path: Path, consequence: str, *, in_place: bool = Fa
             aside.write_bytes(path.read_bytes())
         else:
             path.rename(aside)
-        log.warning("%s is damaged, and has been set aside as %s. %s", path, aside.name, consequence)
+        log.warning(_SET_ASIDE, path, aside.name, consequence)
+
+
+def replace_damaged_file(path: Path, draft: Path, consequence: str) -> None:
+    """Puts `draft` in the place of a damaged file, in one step where the system can, and logs a warning."""
+    aside = _unused_name(path)
+    if system.exchange_paths(draft, path):
+        draft.rename(aside)
+    else:
+        path.rename(aside)
+        system.rename_exclusively(draft, path)
+    log.warning(_SET_ASIDE, path, aside.name, consequence)
+
+
+def _unused_name(path: Path) -> Path:
+    names = (path.with_name(f"{path.name}.damaged-{number}") for number in itertools.count(1))
+    return next(name for name in names if not os.path.lexists(name))

@@ -8,7 +8,7 @@ import shutil
 import sqlite3
 import threading
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from lanternfish import system
@@ -20,7 +20,7 @@ from lanternfish.host import (
     SAVED_CONSENSUS_KEY,
     UNSYNCED_VALUE_KEY,
 )
-from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption, quarantine_damaged_file
+from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption, replace_damaged_file
 from lanternfish.runtime.reserve import DiskReserve
 from lanternfish.runtime.unsynced import UnsyncedFile
 from lanternfish.wire.reader import Reader, length_prefixed
@@ -56,6 +56,8 @@ class SavedState:
         self._noting = threading.Lock()
         self._saving = threading.Lock()
         self._failing = False
+        # The intact values of a damaged file, until a new file has taken its place.
+        self._salvaged: dict[str, bytes] | None = None
         self._reserve = DiskReserve(path)
         self._replay_reserve = DiskReserve(path.with_name(f"{path.name}-replays"))
 
@@ -65,26 +67,22 @@ class SavedState:
         Recovering as much as possible matters because a lost guard must be replaced, and each new guard may
         belong to an attacker.
         """
-        if not self._path.exists():
-            return self._newer_replay_pages({})
         values: dict[str, bytes] = {}
-        try:
-            intact = self._read(values)
-        except DATABASE_ERRORS as error:
-            if not is_database_corruption(error):
-                raise OSError(None, str(error), str(self._path)) from None
-            intact = False
+        if self._path.exists() and not self._salvage(values):
+            self._salvaged = dict(values)
+            try:
+                self._repair()
+            except (*DATABASE_ERRORS, OSError) as error:
+                log.warning(
+                    "%s is damaged, and cannot be replaced yet: %s. Its intact entries are in use.",
+                    self._path,
+                    error,
+                )
         # This comes before any save, which on a full disk would replace the reserve's pages.
         values |= self._newer_replay_pages(values)
-        if not intact:
-            quarantine_damaged_file(
-                self._path, "Its intact entries were kept, and the rest will be fetched or chosen again."
-            )
-            self.queue_for_saving(values)
-            self.save()
         if reserved := self._reserve.load():
             values[RESERVE_CONSENSUS_KEY] = reserved
-        if unsynced := self.unsynced.load():
+        if (unsynced := self.unsynced.load()) is not None:
             values[UNSYNCED_VALUE_KEY] = unsynced
         self._seen = {key: _crc(key.encode(), value) for key, value in values.items()}
         return values
@@ -98,6 +96,15 @@ class SavedState:
                 newer[key] = page
         self.queue_for_saving(newer)
         return newer
+
+    def _salvage(self, values: dict[str, bytes]) -> bool:
+        """Like `_read`, but raises only OSError, and only if the fault is not the file's own."""
+        try:
+            return self._read(values)
+        except DATABASE_ERRORS as error:
+            if not is_database_corruption(error):
+                raise OSError(None, str(error), str(self._path)) from None
+            return False
 
     def _read(self, values: dict[str, bytes]) -> bool:
         """Adds each intact row to `values`. Returns False if any part of the file was damaged."""
@@ -201,10 +208,10 @@ class SavedState:
     def _may_hold_consensus(self) -> bool:
         values: dict[str, bytes] = {}
         try:
-            self._read(values)
+            self._salvage(values)
         except FileNotFoundError:
             return False
-        except (*DATABASE_ERRORS, OSError):
+        except OSError:
             return True
         return SAVED_CONSENSUS_KEY in values or bool(self._reserve.load())
 
@@ -243,23 +250,49 @@ class SavedState:
                 self._unsaved.pop(key, None)
             return value
 
-    def _create(self) -> None:
-        """Creates the file together with its table, so that a file without one is known to be damaged."""
+    def _repair(self) -> None:
+        """Replaces a damaged file, which stays in place until its intact values are safe in the new one."""
+        if self._salvaged is None:
+            return
+        # Another process may have repaired the file meanwhile, or written to it.
+        with contextlib.suppress(FileNotFoundError):
+            if not self._salvage(self._salvaged):
+                with self._draft(self._salvaged) as draft:
+                    if not self._salvage({}):
+                        replace_damaged_file(
+                            self._path,
+                            draft,
+                            "Its intact entries were kept, and the rest will be fetched or chosen again.",
+                        )
+        if not self._path.exists():
+            self._create(self._salvaged)
+        self._salvaged = None
+
+    def _create(self, values: dict[str, bytes]) -> None:
+        # Another process may create the file first.
+        with self._draft(values) as draft, contextlib.suppress(FileExistsError):
+            system.rename_exclusively(draft, self._path)
+
+    @contextlib.contextmanager
+    def _draft(self, values: dict[str, bytes]) -> Iterator[Path]:
+        """Makes a whole database under another name, so that one without a table is known to be damaged."""
         draft = self.folder / f".draft-{os.urandom(8).hex()}"
         try:
             # The file is readable only by its owner, because it lists the user's guards.
             system.create_owner_only_file(draft)
-            with contextlib.closing(system.open_sqlite_database(draft)) as database:
+            with contextlib.closing(system.open_sqlite_database(draft)) as database, database:
                 database.execute("PRAGMA journal_mode = OFF")
                 database.execute(f"CREATE TABLE {_TABLE}")
-            with contextlib.suppress(FileExistsError):  # Another process has created the file first.
-                system.rename_exclusively(draft, self._path)
+                rows = [(key, value, _crc(key.encode(), value)) for key, value in values.items()]
+                database.executemany("INSERT INTO memory VALUES (?, ?, ?)", rows)
+            yield draft
         finally:
             draft.unlink(missing_ok=True)
 
     def _connect(self) -> sqlite3.Connection:
+        self._repair()
         if not self._path.exists():
-            self._create()
+            self._create({})
         database = system.open_sqlite_database(self._path, timeout=SQLITE_BUSY_TIMEOUT_S)
         try:
             # Deleted values are overwritten, so that old onion keys do not remain in the database's free

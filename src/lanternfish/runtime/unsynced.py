@@ -22,10 +22,11 @@ class UnsyncedFile:
         self._value = b""
         self._is_writing = False
 
-    def load(self) -> bytes:
+    def load(self) -> bytes | None:
+        """Returns the value, which is empty if the disk took none of it, or None if none was ever saved."""
         with contextlib.suppress(OSError), open(self._path, "rb") as file:
             return file.read(MAX_UNSYNCED_BYTES)
-        return b""
+        return None
 
     def save(self, value: bytes, host: Host) -> None:
         """Has the value written without blocking. It replaces any value that is still waiting."""
