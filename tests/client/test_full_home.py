@@ -1,17 +1,20 @@
 """Transfers whose home's disk fills up after their request has been accepted."""
 
 import errno
+import shutil
 from pathlib import Path
 
 import pytest
 
+from lab.rigs.daemon import SimulatedDaemon
 from lanternfish import system
 from lanternfish.library import editions
 from lanternfish.library.library import DISK_RESERVE_FILE
 from lanternfish.runtime import Refused
 from tests.client.test_reconciling import voices  # noqa: F401
 from tests.client.test_restored_homes import served
-from tests.store.rig import put
+from tests.client.test_saved_downloads import checked
+from tests.store.rig import contents, put, rot
 
 # ruff: noqa: F811
 
@@ -142,3 +145,24 @@ def test_the_reserve_makes_room_for_a_refusal(owner, voices, monkeypatch):
     monkeypatch.setattr(type(owner), "full", full, raising=False)
     id = drop_a_collection_on_a_full_disk(owner, voices)
     assert "last request failed" in owner.call("summary", id=id)["notice"]
+
+
+@pytest.mark.parametrize(("name", "answer"), [("new", "repair"), ("new", "accept"), ("tape", "accept")])
+def test_rot_is_no_edit_in_a_file_whose_hashes_could_not_be_cached(
+    world, owner, voices, tmp_path, name, answer
+):
+    owner.do("share", path=voices)
+    checked(owner, voices)
+    earlier_cache = contents(owner.home / "hashes")
+    put(Path(voices), {name: b"added"})
+    owner.do("share", path=voices)
+    put(owner.home / "hashes", earlier_cache)
+    friend = SimulatedDaemon(world, tmp_path / "friend")
+    friend.do("share", path=str(shutil.copytree(voices, friend.folder / "voices")))
+    rot(Path(voices, name))
+    if answer == "repair":
+        owner.stream("inspect", path=voices)
+        assert Path(voices, name).read_bytes() == b"added"
+    else:
+        checked(owner, voices, accept=True)
+        assert checked(owner, voices)["damaged"] == [name]

@@ -56,10 +56,9 @@ from lanternfish.store import (
 from lanternfish.store.hashes import (
     HashesByPath,
     hash_cache_path,
-    load_cached_hashes,
     outdate_cached_hashes,
     read_checksummed_cache,
-    write_checksummed_cache,
+    restore_cached_hashes,
 )
 from lanternfish.store.selection import is_hidden_file, join_truncated, select_files_to_share
 
@@ -349,20 +348,15 @@ def _adopt_early_link(library: Library, path: str) -> None:
 
 
 def _restore_cache(library: Library, root: str) -> None:
-    """Restores a path's hash cache from its latest link's record, if the cache has been lost.
+    """Gives a path's hash cache whatever it lacks of the latest link's record.
 
-    Without a file's earlier modification time, corruption could not be distinguished from an edit.
+    The cache may have been lost, or its disk may have been full when that link's files were hashed. Without a
+    file's earlier modification time, corruption could not be distinguished from an edit.
     """
-    cache, links = library.home.path / "hashes", library.database.read_snapshot().issued_links_of_path(root)
-    if (
-        links
-        and not load_cached_hashes(LOCAL_DISK, cache, Path(root))
-        and (content := library.database.load_document(links[0].document))
-    ):
+    links = library.database.read_snapshot().issued_links_of_path(root)
+    if links and (content := library.database.load_document(links[0].document)):
         _, hashes = msgspec.msgpack.decode(content, type=LinkNameAndFileHashes)
-        write_checksummed_cache(
-            LOCAL_DISK, hash_cache_path(library.home.ensure_folder("hashes"), Path(root), ".files"), hashes
-        )
+        restore_cached_hashes(LOCAL_DISK, library.home.ensure_folder("hashes"), Path(root), hashes)
 
 
 def _load(database: Database, root: str, digest: str) -> SharedPath | None:

@@ -100,6 +100,26 @@ def refresh_cached_mtimes(disk: Disk, root: Path, cache: Path) -> None:
         )
 
 
+def restore_cached_hashes(disk: Disk, cache: Path, root: Path, recorded: HashesByPath) -> None:
+    """Adds each `recorded` entry that fits its file's size and date, unless the cached one fits too.
+
+    A cache that has been lost takes them all, since the files' disk may be absent.
+    """
+    known = load_cached_hashes(disk, cache, root)
+
+    def is_lacking(key: str, hashed: HashedFile) -> bool:
+        if key in known and known[key][:2] == hashed[:2]:
+            return False
+        with contextlib.suppress(OSError):
+            return is_unmodified_since_hashing(
+                disk, join_manifest_path(root, *filter(None, key.split("/"))), hashed
+            )
+        return False
+
+    if lacking := {key: hashed for key, hashed in recorded.items() if not known or is_lacking(key, hashed)}:
+        write_checksummed_cache(disk, hash_cache_path(cache, root, ".files"), known | lacking)
+
+
 def outdate_cached_hashes(disk: Disk, cache: Path, root: Path, names: Collection[str]) -> None:
     """Makes these files count as edited, whatever their dates, so that they get new hashes."""
     known = load_cached_hashes(disk, cache, root)
