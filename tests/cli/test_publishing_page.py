@@ -255,3 +255,26 @@ def test_at_phone_width_a_folder_is_shared(page, reader, archivist):
     reader.ask("get", page.evaluate("navigator.clipboard.readText()"))
     assert reader.has(folder.name) == archivist.has(folder.name)
     look(page, "shared")
+
+
+def test_the_page_publishes_from_a_new_home_that_has_only_the_key(page, archivist, reader):
+    first = reader.start("catalogue", "publish", put(reader.folder / "maps", {"a": b"a"}), "--title", "Maps")
+    link = first.wait_for("published")["link"]
+    (stick := reader.folder / "stick").mkdir()
+    archivist.ask("catalogue", "rekey", reader.ask("catalogue", "backup", stick)["backup"])
+    first.terminate()
+    visit(page, archivist)
+    click(page, "Publish")
+    maps = put(archivist.folder / "maps", {"a": b"a"})
+    for knows_of_the_edition in False, True:
+        click(page, "Add a folder…")
+        pick(page, maps)
+        expect(page.get_by_role("dialog")).to_have_count(0)
+        page.get_by_label("The catalogue\u2019s title").fill("Maps")
+        if knows_of_the_edition:
+            page.get_by_label("None of these files is private").check()
+        click(page, "Publish 1 collection")
+        if not knows_of_the_edition:
+            assert "newer edition" in archivist.transfer(state="failed")["error"]
+            expect(page.locator("#state")).to_have_text("Failed")
+    assert archivist.transfer(state="seeding")["link"] == link

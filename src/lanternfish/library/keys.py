@@ -115,14 +115,18 @@ def describe_catalogue_key(library: Library) -> dict[str, Any] | None:
     """Returns the catalogue key's link, fingerprint and backup status, or None if the home has no key."""
     if not has_catalogue_key(home := library.home):
         return None
-    require_key_of_edition(home, library.database.read_snapshot().published_edition)
-    uri, backup = (
-        load_or_create_signer(home).uri,
-        library.database.read_snapshot().current_settings.key_backup,
-    )
+    choices = library.database.read_snapshot()
+    require_key_of_edition(home, choices.published_edition)
+    uri, backup = load_or_create_signer(home).uri, choices.current_settings.key_backup
     backup = backup if backup and Path(backup).name == _backup_name(uri) else None
     needs_backup = not backup and (home.path / f"{CATALOGUE_KEY_NAME}.key").exists()
-    return {"link": str(uri), "fingerprint": uri.fingerprint, "backup": backup, "needs_backup": needs_backup}
+    return {
+        "link": str(uri),
+        "fingerprint": uri.fingerprint,
+        "backup": backup,
+        "needs_backup": needs_backup,
+        "has_edition": choices.published_edition is not None,
+    }
 
 
 def back_up_master_key(library: Library, request: BackUpCatalogueKey) -> dict[str, Any] | None:

@@ -37,7 +37,7 @@ export function PublishPage() {
         <button onClick=${() => open({ page: "collection", id: publication.id })}>${t("care.title")}</button>
       <//>`}
     ${key && html`<${Key} ...${key} />`}
-    ${publication?.state !== "reading" && html`<${Edition} publication=${publication} hasEdition=${Boolean(key)} />`}`;
+    ${publication?.state !== "reading" && html`<${Edition} publication=${publication} hasEdition=${Boolean(key?.has_edition)} />`}`;
 }
 
 function Key({ link, fingerprint, backup, needs_backup }) {
