@@ -1,5 +1,6 @@
 """The commands without a daemon, as real processes on a real network."""
 
+import contextlib
 import json
 import os
 import random
@@ -14,6 +15,7 @@ from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Home, SavedState
 from lanternfish.runtime.network_file import load_network_file, remember_network
+from tests.cli.conftest import Person, free_addresses
 from tests.store.rig import put, rot
 
 pytestmark = pytest.mark.slow
@@ -142,6 +144,24 @@ def test_the_doctor_says_when_nobody_answers(newcomer):
     done = newcomer.run("doctor", "--network", "net", "--patience", "0.5")
     assert done.returncode == 1
     assert "firewall" in done.stdout
+
+
+@pytest.mark.parametrize(("flag", "verdict"), [("--require", "problem"), ("--recommend", "warning")])
+def test_the_doctor_says_that_the_network_asks_for_an_upgrade(newcomer, tmp_path, flag, verdict):
+    network, (address, *others) = tmp_path / "net", free_addresses(4)
+    with contextlib.ExitStack() as stack:
+        founder = stack.enter_context(Person(tmp_path / "directory", network))
+        member = f"{founder.ask('directory', 'keygen')['key']}@{address}"
+        network.write_text(founder.run("network", "create", "--testing", "--directory", member).stdout)
+        founder.start("directory", "run", "--listen", address, flag, "9.0.0").wait_for("ready")
+        for number, listen in enumerate(others):
+            volunteer = stack.enter_context(Person(tmp_path / f"relay{number}", network))
+            relay = volunteer.start("relay", "--listen", listen, "--upload", "100Mbit")
+        relay.wait_for("upgrade")
+        done = newcomer.run("doctor", "--network", network, "--json")
+    findings = {event["check"]: event for event in map(json.loads, done.stdout.splitlines())}
+    assert findings["release"]["verdict"] == verdict and "9.0.0" in findings["release"]["advice"]
+    assert ("circuits" in findings) == (verdict == "warning")
 
 
 def test_the_shell_completes_commands_and_flags(newcomer):

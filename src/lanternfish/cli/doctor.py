@@ -205,6 +205,13 @@ def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:
         )
         return
     yield check_clock(user.directory_client, process.host.unix_time(process.driver.now()))
+    upgrade = user.directory_client.upgrade_advice
+    if upgrade.mandatory_upgrade_message:
+        # This release builds no circuits then, so nothing can be learnt about the relays.
+        yield DiagnosticResult("release", "problem", "is too old for this network", upgrade.warning or "")
+        return
+    if upgrade.warning:
+        yield DiagnosticResult("release", "warning", "is out of date", upgrade.warning)
     yield check_relay_counts(relays)
     if circuits:
         yield DiagnosticResult("circuits", "ok", "built one through three relays")
