@@ -21,10 +21,9 @@ from lanternfish.directory.relay import onion_keys
 from lanternfish.directory.relay.onion_keys import (
     OLD_KEY_GRACE_S,
     ONION_KEY_LIFETIME_RANGE_S,
-    SAVED_ONION_KEYS_KEY,
 )
 from lanternfish.directory.relays import ONION_KEY_EXTENSION_TYPE
-from lanternfish.host import UNSYNCED_VALUE_KEY
+from lanternfish.host import SAVED_ONION_KEYS_KEY, UNSYNCED_VALUE_KEY
 from lanternfish.link import CellKind
 from lanternfish.onion import CloseReason
 from lanternfish.onion.handshake import HopHandshake

@@ -10,6 +10,7 @@ import pytest
 
 from lanternfish.archive.catalogue import Catalogue
 from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
+from lanternfish.host import SAVED_ONION_KEYS_KEY
 from lanternfish.library.choices import Transfer
 from lanternfish.library.database import DATABASE_FILE, EXCLUSIONS_LOST_MARKER_FILE, Database
 from lanternfish.library.library import Library
@@ -71,6 +72,25 @@ def test_entry_relays_outlast_damage_to_another_row(tmp_path, caplog):
     path.write_bytes(path.read_bytes().replace(b"defdef", b"defdeg", 1))
     assert SavedState(path).load().keys() == SavedState(path).load().keys() == {"entries-download", "side"}
     assert caplog.text.count("set aside") == 1
+
+
+@pytest.mark.parametrize(
+    "damage", ["another row", "the keys' row", "relay.db.damaged-1", ".draft-relay.db-0a"]
+)
+def test_a_damaged_database_does_not_keep_an_erased_onion_key(tmp_path, damage):
+    old, new = b"old key " * 4, b"new key " * 4
+    memory = remembered(path := tmp_path / "relay.db")
+    memory.queue_for_saving({SAVED_ONION_KEYS_KEY: b"dates" + old})
+    memory.save()
+    if word := {"another row": b"defdef", "the keys' row": b"dates"}.get(damage):
+        path.write_bytes(path.read_bytes().replace(word, word.upper(), 1))
+    else:
+        shutil.copy(path, tmp_path / damage)  # An earlier release or a killed repair has left it.
+    memory = SavedState(path)
+    assert memory.load()["side"] == b"seed"
+    memory.queue_for_saving({SAVED_ONION_KEYS_KEY: new})
+    assert memory.save()
+    assert not [file.name for file in tmp_path.iterdir() if old in file.read_bytes()]
 
 
 def test_a_home_of_the_first_release_keeps_all_that_it_had(tmp_path, caplog):

@@ -11,9 +11,8 @@ from lab.shards import Shard
 from lab.simulator import SOCKET_BUFFER
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import AuthoritySecret, Network, Relay, Side, format_address
-from lanternfish.directory.relay import onion_keys
 from lanternfish.directory.relays import ONION_KEY_EXTENSION_TYPE
-from lanternfish.host import SAVED_CONSENSUS_KEY, Host, Node
+from lanternfish.host import SAVED_CONSENSUS_KEY, SAVED_ONION_KEYS_KEY, Host, Node
 from lanternfish.node.authority import AuthorityNode
 from lanternfish.node.relay import RelayNode
 from lanternfish.wire import NO_EXTENSIONS
@@ -101,7 +100,7 @@ class PrelistedNetwork:
         key = self._keys[machine] = PrivateKey.generate(random)
         side = random.choice(list(Side))
         onion_key = PrivateKey.generate(random)
-        machine.memory[onion_keys.SAVED_ONION_KEYS_KEY] = bytes(16) + onion_key.secret
+        machine.memory[SAVED_ONION_KEYS_KEY] = bytes(16) + onion_key.secret
         extensions = NO_EXTENSIONS | {ONION_KEY_EXTENSION_TYPE: onion_key.public}
         self.relays[machine] = Relay(key.public, machine.address, side, round(up), extensions=extensions)
         return machine

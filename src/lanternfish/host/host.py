@@ -23,6 +23,8 @@ SAVED_CONSENSUS_KEY, RESERVE_CONSENSUS_KEY = "relay-list", "relay-list-reserve"
 # The saved value that may change many times a second. The driver writes it at once, but does not sync it. It
 # outlasts a killed process, whereas a power cut may leave an older value or garbage. It must never shrink.
 UNSYNCED_VALUE_KEY = "unsynced"
+# The saved value that holds a relay's onion keys. The driver leaves no earlier version of it on the disk.
+SAVED_ONION_KEYS_KEY = "onion-keys"
 # The start of the keys of a relay's record of CREATE cells, and a bound on the size of those keys and values.
 # The driver saves them even on a full disk. Of two values for one key, the later must sort after the earlier.
 REPLAY_PAGE_KEY_PREFIX, MAX_REPLAY_PAGES_BYTES = "replays-", 540_000

@@ -67,3 +67,17 @@ def replace_damaged_file(path: Path, draft: Path, consequence: str) -> None:
 def _unused_name(path: Path) -> Path:
     names = (path.with_name(f"{path.name}.damaged-{number}") for number in itertools.count(1))
     return next(name for name in names if not os.path.lexists(name))
+
+
+def erase_quarantined_copies(path: Path) -> None:
+    """Overwrites and deletes the files that repairs of `path` have left, or warns that it cannot."""
+    for aside in [*path.parent.glob(f"{path.name}.damaged-*"), *path.parent.glob(f".draft-{path.name}-*")]:
+        # Where the disk has no room to overwrite the file, it can still delete it.
+        with contextlib.suppress(OSError), open(aside, "r+b") as file:
+            file.write(bytes(os.fstat(file.fileno()).st_size))
+            file.flush()
+            os.fsync(file.fileno())
+        try:
+            aside.unlink(missing_ok=True)
+        except OSError as error:
+            log.warning("Cannot erase %s: %s. Delete it, since it holds old keys.", aside, error.strerror)

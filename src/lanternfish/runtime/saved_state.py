@@ -18,9 +18,15 @@ from lanternfish.host import (
     REPLAY_PAGE_KEY_PREFIX,
     RESERVE_CONSENSUS_KEY,
     SAVED_CONSENSUS_KEY,
+    SAVED_ONION_KEYS_KEY,
     UNSYNCED_VALUE_KEY,
 )
-from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption, replace_damaged_file
+from lanternfish.runtime.damage import (
+    DATABASE_ERRORS,
+    erase_quarantined_copies,
+    is_database_corruption,
+    replace_damaged_file,
+)
 from lanternfish.runtime.reserve import DiskReserve
 from lanternfish.runtime.unsynced import UnsyncedFile
 from lanternfish.wire.reader import Reader, length_prefixed
@@ -157,6 +163,8 @@ class SavedState:
                 return True
             try:
                 with contextlib.closing(self._connect()) as database, database:
+                    if SAVED_ONION_KEYS_KEY in values:  # Connecting may just have set a file aside.
+                        erase_quarantined_copies(self._path)
                     rows = [
                         (key, value, _crc(key.encode(), value))
                         for key, value in values.items()
@@ -276,7 +284,7 @@ class SavedState:
     @contextlib.contextmanager
     def _draft(self, values: dict[str, bytes]) -> Iterator[Path]:
         """Makes a whole database under another name, so that one without a table is known to be damaged."""
-        draft = self.folder / f".draft-{os.urandom(8).hex()}"
+        draft = self.folder / f".draft-{self._path.name}-{os.urandom(8).hex()}"
         try:
             # The file is readable only by its owner, because it lists the user's guards.
             system.create_owner_only_file(draft)

@@ -13,9 +13,8 @@ from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.messages import split_into_parts
 from lanternfish.directory.periods import DAY
 from lanternfish.directory.relays import relay_id
-from lanternfish.host import Host, no_op_callback
+from lanternfish.host import SAVED_ONION_KEYS_KEY, Host, no_op_callback
 
-SAVED_ONION_KEYS_KEY = "onion-keys"
 # Each onion key's lifetime is drawn from this range, so that relays that started together do not rotate
 # together.
 ONION_KEY_LIFETIME_RANGE_S = (
