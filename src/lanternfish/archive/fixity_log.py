@@ -75,7 +75,16 @@ class FixityLog:
 
     def last_check_times(self) -> dict[str, str]:
         """Returns the time of the most recent complete check of each path."""
-        return {entry["path"]: entry["time"] for entry in self.read_entries() if entry["event"] == "checked"}
+        times, unfinished = {}, set()
+        for entry in self.read_entries():
+            path = entry["path"]
+            if entry.get("unfinished"):
+                unfinished.add(path)
+            # Earlier releases did not mark a failure that had read nothing.
+            elif entry["event"] == "checked" or path in unfinished:
+                unfinished.discard(path)
+                times[path] = entry["time"]
+        return times
 
 
 def _checksum(entry: dict[str, Any]) -> int:

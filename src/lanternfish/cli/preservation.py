@@ -1,5 +1,6 @@
 """The `verify` and `bag` commands, which check collections for damage and export them as BagIt bags."""
 
+import gc
 import os
 import time
 from collections.abc import Sequence
@@ -142,12 +143,13 @@ class _FixityCheckRunner:
         self._printer = print_event_json if common.json else EventPrinter()
         self._output = full_disk.PatientOutput(self._print)
         self._print_event = self._output if is_periodic else self._print
-        self._passed = False
+        self._passed = self._is_unfinished = False
 
     def check_periodically(self, paths: Sequence[str], every: float, checked: dict[str, str]) -> None:
-        from lanternfish.client.tasks.verify import next_check_due_time
+        from lanternfish.client.tasks.verify import next_check_due_time, pause_before_retry
 
         due = {path: next_check_due_time(checked.get(path), every, time.time()) for path in paths}
+        pauses: dict[str, float] = {}
         while True:
             due = {path: 0 if at > time.time() + every else at for path, at in due.items()}
             path = min(due, key=due.__getitem__)
@@ -158,9 +160,11 @@ class _FixityCheckRunner:
                 time.sleep(min(left, MAX_SLEEP_S))
                 self._output.flush_if_there_is_room()
             self.daemon = connect_to_running_daemon(self._common, needs_network=False)
-            began, pause = time.monotonic(), every
+            began, pause, last_pause = time.monotonic(), every, pauses.pop(path, 0)
             try:
                 self.check_and_repair(path)
+                if self._is_unfinished:
+                    pauses[path] = pause = pause_before_retry(last_pause, time.monotonic() - began, every)
             except (OSError, Refused) as error:
                 if not is_due_to_full_disk(error):
                     raise
@@ -168,6 +172,9 @@ class _FixityCheckRunner:
                 pause = min(every, max(full_disk.RETRY_S, FULL_DISK_PAUSE_FACTOR * took))
                 self._print_event(full_disk.WAITING | {"retry_s": round(pause)}, 0)
             due[path] = time.time() + pause
+            # The driver of a repair's node has exempted every object from collection, including that node.
+            gc.unfreeze()
+            gc.collect()
 
     def check_and_repair(self, path: str) -> bool:
         """Checks one path, repairing it if allowed. Returns whether it is intact afterwards."""
@@ -216,7 +223,7 @@ class _FixityCheckRunner:
     def _print_entry(self, entry: dict[str, Any]) -> None:
         from lanternfish.client.tasks.verify import fixity_check_passed
 
-        self._passed = fixity_check_passed(entry)
+        self._passed, self._is_unfinished = fixity_check_passed(entry), "unfinished" in entry
         if self._common.json:
             self._print_event(entry, 0)
         else:

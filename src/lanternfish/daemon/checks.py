@@ -27,6 +27,7 @@ from lanternfish.client.tasks.verify import (
     inspect,
     logs_read_by_daemon,
     next_check_due_time,
+    pause_before_retry,
 )
 from lanternfish.library.choices import FixityCheckSchedule
 from lanternfish.library.requests import FixityCheckOptions, ScheduleFixityChecks
@@ -50,6 +51,7 @@ class FixityScheduler:
         self._results: dict[str, dict[str, Any]] = {}  # The latest check result for each path.
         # The Unix time at which each path was last checked, for paths checked since the daemon started.
         self._checked_at: dict[str, float] = {}
+        self._retry_pauses: dict[str, float] = {}  # For paths whose last scheduled check could not finish.
         self._paths: dict[OneShotTask, str] = {}  # The path that each waiting or running check is for.
         # The options of the next one-off check of a path, if they permit it to undo or accept edits.
         self._permitted: dict[str, FixityCheckOptions] = {}
@@ -133,8 +135,8 @@ class FixityScheduler:
             latest = max(filter(None, known), key=lambda one: one["time"], default=None)
             results.append(dict(latest or _result(path, "unchecked")))
         for result in results:
-            result.pop("unsound", None)
-            result.pop("names", None)
+            for private in "unsound", "names", "is_unfinished", "finished_at":
+                result.pop(private, None)
             if (subject := result.pop("download", None)) and download and subject != download:
                 result.update(_result(result["path"], "unchecked"))
         schedules = list(filter(None, map(self._client.choices.schedules.get, paths)))
@@ -198,17 +200,23 @@ class FixityScheduler:
         if options.insist and not schedule.at_once:
             may_undo = partial(self._may_undo_edits, Path(path))
             options = replace(options, insist=await self._host.await_blocking_job(FIXITY_JOB_QUEUE, may_undo))
-        client, one_shot = self._client, self.start_check(path, options)
+        client, began, one_shot = self._client, self._host.now, self.start_check(path, options)
         await client.news.wait_until(lambda: one_shot.is_finished or one_shot.error)
         client.release_one_shot(one_shot, self._host.now)
-        self._checked_at[path] = unix_time = self._host.unix_time(self._host.now)
+        unix_time = self._host.unix_time(self._host.now)
         # Record an unexpected error, such as an unwritable log, as a failed check, so that other checks
         # continue.
         if one_shot.error:
             when = datetime.fromtimestamp(unix_time, UTC).isoformat(timespec="seconds")
-            _apply_log_entry(
-                self._results, {"event": "failed", "path": path, "time": when, "message": one_shot.error}
-            )
+            entry = {"event": "failed", "path": path, "time": when, "message": one_shot.error}
+            _apply_log_entry(self._results, entry | {"unfinished": True})
+        if not self._is_unfinished(path):
+            self._checked_at[path] = unix_time
+            self._retry_pauses.pop(path, None)
+        elif schedule.every and not schedule.at_once:
+            self._checked_at[path] = unix_time
+            last_pause, took = self._retry_pauses.get(path, 0), self._host.now - began
+            self._retry_pauses[path] = pause_before_retry(last_pause, took, schedule.every)
         if schedule.at_once:
             try:
                 await client.run_library_transaction(
@@ -222,8 +230,12 @@ class FixityScheduler:
         if schedule.at_once or not schedule.every:
             return 0
         if path in self._checked_at:
-            return due_time_after(self._checked_at[path], schedule.every, unix_time)
-        return next_check_due_time(self._results.get(path, {}).get("time"), schedule.every, unix_time)
+            pause = self._retry_pauses.get(path, math.inf) if self._is_unfinished(path) else math.inf
+            return due_time_after(self._checked_at[path], min(pause, schedule.every), unix_time)
+        return next_check_due_time(self._results.get(path, {}).get("finished_at"), schedule.every, unix_time)
+
+    def _is_unfinished(self, path: str) -> bool:
+        return bool(self._results.get(path, {}).get("is_unfinished"))
 
     def _on_event(self, event: Event, _: object) -> None:
         if isinstance(event, FixityCheckLogged):
@@ -309,6 +321,8 @@ def _apply_log_entry(results: dict[str, dict[str, Any]], entry: FixityLogEntry) 
             "download": entry.get("download"),
             "unsound": unsound,
             "names": names,
+            "is_unfinished": (is_unfinished := entry.get("unfinished")),
+            "finished_at": results.get(path, {}).get("finished_at") if is_unfinished else entry["time"],
         }
         # The result applies to each name of the folder, unless that name has since led to another folder.
         shared = (name for name in names if results.get(name) is results.get(root))

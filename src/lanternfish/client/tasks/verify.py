@@ -74,6 +74,10 @@ FIXITY_LOG_ENTRY_PREFIX = b'{"event": '  # Every entry begins with these bytes.
 MAX_LINKS_TRIED_FOR_REPAIR = 4
 # If there are several, each is first asked for only this long, so that a dead link delays a live one little.
 FIRST_REPAIR_PATIENCE_S = 20.0
+# A scheduled check that could not finish is repeated after at least this long, and this many times as long
+# as it took.
+MIN_RETRY_PAUSE_S = 60
+RETRY_PAUSE_FACTOR = 10
 
 FixityLogEntry = dict[str, Any]  # One line of the fixity log, which is a JSON object.
 
@@ -190,6 +194,11 @@ def due_time_after(checked_at: float, every: float, unix_time: float) -> float:
     return checked_at + every if checked_at <= unix_time else 0
 
 
+def pause_before_retry(last_pause: float, took: float, every: float) -> float:
+    """Returns the wait after a check that could not finish. It doubles, so a lasting fault costs little."""
+    return min(every, max(MIN_RETRY_PAUSE_S, 2 * last_pause, RETRY_PAUSE_FACTOR * took))
+
+
 class FixityCheck:
     """The steps of a fixity check that need no network.
 
@@ -293,6 +302,7 @@ class FixityCheck:
             missing=self._names(findings.missing),
             added=own,
             **({"accepted": self._accepted} if options.accept else {}),
+            is_unfinished=bool(self.to_repair),
             left_out=len(findings.added) - len(own),
             part=self._part(),
         )
@@ -400,6 +410,7 @@ class FixityCheck:
         files = self.holding.manifest.files
         return self._record(
             "repaired",
+            is_unfinished=not self.is_repaired,
             files=self._names([file for file in self.to_repair if files[file] in self._repaired]),
             kept_in=str(self._kept) if self._kept and self._kept.exists() else None,
             part=self._part(),
@@ -445,7 +456,9 @@ class FixityCheck:
         return self._record("failed", message=message, changed=names)
 
     def log_failure(self, error: Exception) -> FixityLogEntry:
-        return self._record("failed", message=user_message_for_error(error))
+        # A repair that has waited in vain for a seeder has done all that it can.
+        has_given_up = bool(self._attempts) and isinstance(error, Refused)
+        return self._record("failed", is_unfinished=not has_given_up, message=user_message_for_error(error))
 
     def _part(self) -> PartialCopySize | None:
         """Returns the size of the copy if it holds only some of the collection's files, or None.
@@ -463,7 +476,10 @@ class FixityCheck:
     def _names(self, files: list[int]) -> list[str]:
         return ["/".join(self.holding.manifest.files[file].path) for file in files]
 
-    def _record(self, event: str, **fields: Any) -> FixityLogEntry:
+    def _record(self, event: str, *, is_unfinished: bool = False, **fields: Any) -> FixityLogEntry:
+        """Logs an entry. One that leaves reading or a repair still to be done does not satisfy a schedule."""
+        if is_unfinished:
+            fields["unfinished"] = True
         entry = {
             "event": event,
             "time": datetime.now(UTC).isoformat(timespec="seconds"),

@@ -1,0 +1,88 @@
+"""`verify --every` without a daemon, under a clock that moves only while the command sleeps."""
+
+import contextlib
+import gc
+import time
+import weakref
+from types import SimpleNamespace
+
+import click.testing
+import pytest
+
+from lanternfish.archive.fixity_log import FixityLog
+from lanternfish.cli import preservation
+from lanternfish.runtime import Home
+from tests.store.rig import put, rot
+
+
+class StopWatchingError(Exception):
+    """Ends the command, which would otherwise never end."""
+
+
+@pytest.fixture
+def watch(tmp_path, monkeypatch):
+    """Runs the command for some seconds, calling back at each sleep, and returns the events in the log."""
+
+    def run(seconds, at_sleep=lambda slept: None):
+        slept = 0
+
+        def sleep(more):
+            nonlocal slept
+            if (slept := slept + more) > seconds:
+                raise StopWatchingError
+            at_sleep(slept)
+
+        clock = SimpleNamespace(time=lambda: time.time() + slept, monotonic=lambda: slept, sleep=sleep)
+        monkeypatch.setattr(preservation, "time", clock)
+        argv = [str(tmp_path / "maps"), "--every", "30d", "--home", str(home.path), "--json"]
+        with contextlib.suppress(StopWatchingError):
+            click.testing.CliRunner().invoke(preservation.verify, argv, catch_exceptions=False)
+        return [entry["event"] for entry in FixityLog(home.path / "fixity.log").read_entries()]
+
+    home = Home(tmp_path / "home")
+    return run
+
+
+def test_a_check_that_met_an_absent_disk_is_repeated_once_it_is_back(tmp_path, watch):
+    def plug_in(slept):
+        if slept > 86400 and not (tmp_path / "maps").exists():
+            put(tmp_path / "maps", {"sheet": b"sheet"})
+
+    *failures, last = watch(10 * 86400, plug_in)
+    assert last == "checked" and set(failures) == {"failed"} and len(failures) <= 12
+
+
+def test_a_repair_that_was_killed_is_resumed_at_the_next_start(tmp_path, watch, monkeypatch):
+    def die(*_, **__):
+        raise StopWatchingError
+
+    folder = put(tmp_path / "maps", {"sheet": b"sheet"})
+    watch(0)
+    (tmp_path / "home/fixity.log").unlink()
+    rot(folder / "sheet")
+    monkeypatch.setattr(preservation, "run_on_in_process_node", die)
+    assert watch(0) == ["checked"]
+    assert watch(0) == ["checked", "checked"]
+
+
+def test_the_node_of_a_repair_is_not_kept_for_ever(tmp_path, watch, monkeypatch):
+    class Node:
+        """Like a real node, it is part of a reference cycle, and is frozen when its driver starts."""
+
+    def run_node(*_, **__):
+        node = Node()
+        node.host = node
+        nodes.append(weakref.ref(node))
+        gc.freeze()
+        return True
+
+    nodes, folder = [], put(tmp_path / "maps", {"sheet": b"sheet"})
+    watch(0)
+    (tmp_path / "home/fixity.log").unlink()
+    rot(folder / "sheet")
+    monkeypatch.setattr(preservation, "run_on_in_process_node", run_node)
+    try:
+        watch(0)
+        assert [node() for node in nodes] == [None]
+    finally:
+        gc.unfreeze()
