@@ -210,6 +210,11 @@ def forge_amnesia(r):
         transfers.clear()
 
 
+def _transfer_id(request):
+    """The transfer that a request concerned, or None for a setting or an unanswered `get` or `share`."""
+    return request["params"].get("id") or ((request["reply"] or {}).get("result") or {}).get("id")
+
+
 @check("P58", forge_amnesia)
 def requests_survive(r):
     """Each `list` has to agree with the last confirmed request. Counts only those made after a restart."""
@@ -224,19 +229,24 @@ def requests_survive(r):
     for seen, transfers in r.listings():
         for subject, requests in changes[seen["node"]].items():
             confirmed = [e for e in requests if e["reply"] and e["t"] < seen["began"]]
-            if not confirmed or r.forgot(seen["node"], confirmed[-1]["began"], confirmed[-1]["t"], seen["t"]):
-                continue
-            latest = confirmed[-1]
-            allowed = {e["value"] for e in requests if e["t"] >= latest["began"] and e["began"] < seen["t"]}
-            states = {one["state"] for one in transfers if one["path"] == subject}
-            if "saved" in states and "paused" in allowed:
-                continue  # The download finished as it was being paused.
-            found = "paused" if "paused" in states else "there" if states else "gone"
-            found = seen["reply"]["result"][subject] if subject == "upload_limit" else found
-            if (key := (seen["daemon"], subject, latest["t"], found in allowed)) not in reported:
-                reported.add(key)
-                if found not in allowed:
-                    confirmed_at = f"{latest['method']} was confirmed at {latest['t']:.1f} s"
-                    yield f"{at(seen)}: {subject} is {found}, although {confirmed_at}"
-                elif seen["daemon"] != latest["daemon"]:
-                    yield None
+            there = {one["id"]: one["state"] for one in transfers if one["path"] == subject}
+            # A download and its update share a folder, but each answers to its own requests.
+            by_id = {_transfer_id(e): e for e in confirmed if _transfer_id(e) in there}
+            for latest in [*by_id.values(), *confirmed[-1:]]:
+                if r.forgot(seen["node"], latest["began"], latest["t"], seen["t"]):
+                    continue
+                id = _transfer_id(latest)
+                rivals = [e for e in requests if id not in there or _transfer_id(e) in (id, None)]
+                allowed = {e["value"] for e in rivals if e["t"] >= latest["began"] and e["began"] < seen["t"]}
+                states = {there[id]} if id in there else {*there.values()}
+                if "saved" in states and "paused" in allowed:
+                    continue  # The download finished as it was being paused.
+                found = "paused" if "paused" in states else "there" if states else "gone"
+                found = seen["reply"]["result"][subject] if subject == "upload_limit" else found
+                if (key := (seen["daemon"], subject, latest["t"], found in allowed)) not in reported:
+                    reported.add(key)
+                    if found not in allowed:
+                        confirmed_at = f"{latest['method']} was confirmed at {latest['t']:.1f} s"
+                        yield f"{at(seen)}: {subject} is {found}, although {confirmed_at}"
+                    elif seen["daemon"] != latest["daemon"]:
+                        yield None
