@@ -16,6 +16,10 @@ Without those files, the record is lost, but the file of the latest 512 shows th
 finds this at its start erases its onion keys, so that it cannot read any earlier CREATE. It does the same if that file is
 empty, which is how a disk leaves it that was full before the first CREATE. A tester had replayed all of 100 cells at such a relay.
 
+A tester also flipped one bit in a page in `relay.db`, and replayed 233 of 1,001 cells. Pages are numbered, so a relay now erases its keys if one is
+missing too. It saves the next page's number together with the new key, and so does that only once for each loss. It skips a number
+before that page, so that it notices the loss again if a full disk has taken the pages but not the key.
+
 The case of a disk that refuses even writes in place is open, and with it that of a disk which has no inode for that file, or room for
 only a part of its 4,096 bytes. Its relay restarts in the same state whether a CREATE came or not. It
 could only refuse every circuit while its disk fails, or erase its keys after every unclean exit, which [was
@@ -25,8 +29,9 @@ tried](replays_are_forgotten_at_a_restart.md).
 `tests/runtime/test_reserve.py`. Its case in which nothing can be written is a strict expected failure. See also
 `test_the_reserve_for_creates_does_not_take_the_last_of_a_disk`,
 `test_a_disk_that_was_full_before_the_first_create_shows_that_it_has_lost_some`,
-`test_a_database_that_is_damaged_while_the_disk_is_full_does_not_cost_the_reserves_creates`, and
-`test_a_relay_whose_full_disk_has_lost_creates_replaces_its_onion_key` in `tests/directory/test_onion_keys.py`.
+`test_a_database_that_is_damaged_while_the_disk_is_full_does_not_cost_the_reserves_creates`,
+`test_a_relay_whose_full_disk_has_lost_creates_replaces_its_onion_key` and
+`test_a_relay_that_has_lost_a_page_of_creates_to_damage_replaces_its_onion_key_once` in `tests/directory/test_onion_keys.py`.
 
 **Cost.** A relay's home takes 2.2 MB more, in files that earlier releases ignore. While the disk is full, each save
 writes up to 0.5 MB. A relay that has erased its keys carries no circuits until its users have the next list, which takes about a

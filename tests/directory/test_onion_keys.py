@@ -1,5 +1,7 @@
 """Relays change their onion keys without failing a circuit, and forget the old ones."""
 
+from random import Random
+
 import pytest
 
 from lab import MBIT
@@ -23,10 +25,11 @@ from lanternfish.directory.relay.onion_keys import (
     ONION_KEY_LIFETIME_RANGE_S,
 )
 from lanternfish.directory.relays import ONION_KEY_EXTENSION_TYPE
-from lanternfish.host import SAVED_ONION_KEYS_KEY, UNSYNCED_VALUE_KEY
+from lanternfish.host import REPLAY_PAGE_KEY_PREFIX, SAVED_ONION_KEYS_KEY, UNSYNCED_VALUE_KEY, Host
 from lanternfish.link import CellKind
 from lanternfish.onion import CloseReason
 from lanternfish.onion.handshake import HopHandshake
+from lanternfish.relay.replays import FINGERPRINTS_PER_PAGE, SAVED_PAGES, SAVED_REPLAY_PAGE_KEY, ReplayLog
 from lanternfish.runtime.saved_state import SavedState
 from lanternfish.wire import Extensions, Malformed
 
@@ -217,3 +220,43 @@ def test_a_relay_whose_full_disk_has_lost_creates_replaces_its_onion_key(later_c
     newest = relay.node.publisher.onion_keys.newest
     relay.restart()
     assert relay.node.publisher.onion_keys.newest == newest
+
+
+@pytest.mark.parametrize("lost_page", [0, 1])
+def test_a_relay_that_has_lost_a_page_of_creates_to_damage_replaces_its_onion_key_once(lost_page):
+    scene = Scene()
+    sim, relay, listed = scene.sim, scene.relays[0], scene.path[0]
+    for number in range(1100):
+        relay.node.circuit_table._replay_log.append(b"\0" + number.to_bytes(8), sim.now)
+    sim.run(6)
+    relay.restart()
+    assert relay.node.publisher.onion_keys.newest == listed.onion_key
+    relay.kill()
+    del relay.memory[SAVED_REPLAY_PAGE_KEY.format(lost_page)]
+    relay.restart()
+    keys = [key.public for key in relay.node.publisher.onion_keys]
+    assert listed.onion_key not in keys
+    scene.federation.periods(6)
+    assert scene.builds(scene.path)
+    relay.restart()
+    assert [key.public for key in relay.node.publisher.onion_keys] == keys
+
+
+def test_the_turning_of_the_ring_of_pages_is_not_taken_for_a_loss():
+    log = ReplayLog(host := Host(Random(1), 0))
+    for number in range((SAVED_PAGES + 3) * FINGERPRINTS_PER_PAGE):
+        log.append(b"\0" + number.to_bytes(8), 0)
+        if number >= (SAVED_PAGES - 1) * FINGERPRINTS_PER_PAGE and number % FINGERPRINTS_PER_PAGE < 2:
+            assert not ReplayLog(Host(Random(1), 0, dict(host.unsaved))).has_gap
+
+
+def test_a_gap_shows_until_the_new_key_is_saved_although_the_reserve_takes_the_pages():
+    memory = {UNSYNCED_VALUE_KEY: Random(1).randbytes(4096)}
+    for is_full in True, True, False:
+        host = Host(Random(1), 0, dict(memory))
+        assert ReplayLog(host).has_gap
+        saved = host.unsaved.items()
+        memory |= {
+            key: value for key, value in saved if key.startswith(REPLAY_PAGE_KEY_PREFIX) or not is_full
+        }
+    assert not ReplayLog(Host(Random(1), 0, memory)).has_gap

@@ -16,6 +16,8 @@ _FINGERPRINT_BYTES = 8
 
 # The fingerprints are saved in a ring of pages, so that each save writes little.
 SAVED_REPLAY_PAGE_KEY = REPLAY_PAGE_KEY_PREFIX + "{}"
+# The number of the first page after the last gap. It is saved together with the new onion key.
+SAVED_LAST_GAP_KEY = "last-replay-gap"
 FINGERPRINTS_PER_PAGE = 256
 SAVED_PAGES = 2 * REPLAY_CACHE_ENTRIES_PER_GENERATION // FINGERPRINTS_PER_PAGE
 REPLAY_SAVE_DELAY_S = 5.0  # A power cut forgets the CREATE cells of at most this many seconds.
@@ -63,8 +65,15 @@ class ReplayLog:
         # If the pages hold none of the latest fingerprints, the disk may have refused earlier ones too.
         # An empty value is one for which the disk had no room at all.
         self.has_gap = (
-            len(set(rescued)) >= MAX_UNSYNCED_FINGERPRINTS or host.load_saved_value(UNSYNCED_VALUE_KEY) == b""
+            len(set(rescued)) >= MAX_UNSYNCED_FINGERPRINTS
+            or host.load_saved_value(UNSYNCED_VALUE_KEY) == b""
+            or self._lacks_a_page()
         )
+        if self.has_gap:
+            # A full disk may take the pages but not the new key, so a skipped page keeps the gap visible.
+            self._page = (self._page_number + 2).to_bytes(_PAGE_NUMBER_BYTES)
+            self._save_page()
+            host.save_value(SAVED_LAST_GAP_KEY, self._page[:_PAGE_NUMBER_BYTES])
 
     def restore_cache(self) -> ReplayCache:
         cache = ReplayCache()
@@ -81,6 +90,13 @@ class ReplayLog:
 
     def save(self, now: float) -> None:
         self._save_page()
+
+    def _lacks_a_page(self) -> bool:
+        """Whether a page is missing from the ring since the last gap."""
+        last_gap = int.from_bytes(self._host.load_saved_value(SAVED_LAST_GAP_KEY) or b"")
+        expected = range(max(last_gap, self._page_number - SAVED_PAGES + 1), self._page_number)
+        found = {int.from_bytes(page[:_PAGE_NUMBER_BYTES]) for page in self._saved_pages()}
+        return not found.issuperset(expected)
 
     def _add_to_page(self, fingerprint: int) -> None:
         if len(self._page) >= _PAGE_NUMBER_BYTES + FINGERPRINTS_PER_PAGE * _FINGERPRINT_BYTES:
