@@ -214,6 +214,18 @@ def test_a_relay_behind_a_router_learns_its_public_address(listen):
     assert listing(relay, federation.a).address == relay.address and not relay.reported("reach")
 
 
+@pytest.mark.parametrize("listen", [("192.168.1.5", 7000), ("0.0.0.0", 7000)])
+def test_a_relay_that_too_few_directories_can_tell_its_address_blames_the_directories(listen):
+    federation = Federation()
+    relay = behind_a_router(federation, listen=listen)
+    federation.settled()
+    federation.b.kill()
+    federation.c.kill()
+    relay.restart()
+    federation.sim.run(MINUTE)
+    assert "too few directories" in relay.reported("waiting")[-1]["cause"]
+
+
 def test_one_authority_cannot_move_a_relay_or_make_it_outbound_only():
     federation = Federation(relays=0)
     relay = federation.relay()

@@ -403,9 +403,12 @@ class RelayPublisher:
         rulings = [ruling for contact in self._all_contacts() if (ruling := self._ruling_of(contact))]
         if not rulings:
             return NO_ANSWER_MESSAGE
-        if refusals := [ruling for ruling in rulings if ruling is not ListingRuling.CHECKING]:
+        too_few = len(rulings) < self._directory_client.network.majority_size
+        # The relay corrects its address by itself, but only once a majority answers.
+        ignored = (ListingRuling.CHECKING, *(WRONG_ADDRESS_RULINGS if too_few else ()))
+        if refusals := [ruling for ruling in rulings if ruling not in ignored]:
             return str(mode(refusals).value)
-        if len(rulings) < self._directory_client.network.majority_size:
+        if too_few:
             return "too few directories answer to sign a new list"
         longest = self._periods.probation + self._periods.consensus + 2 * self._periods.step
         checking = CHECKING_OUTBOUND_MESSAGE if self._standing_links.active else ListingRuling.CHECKING.value
