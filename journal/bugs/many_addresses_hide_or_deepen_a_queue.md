@@ -46,7 +46,8 @@ the same figures as before.
 | 8 | 2.0-3.2 | 7.9, and once 3.5 | 3.7-8.0 | the same |
 
 Three cases are open. Two relays of three still deepen a cut if no users contradict them, or if the line has slowed by much more
-than half: at 4 Mbit/s, the relay sends 2.3.
+than half: at 4 Mbit/s, the relay sends 2.3. A tester showed that they also do so beside honest users, if they understate or deny the queue for
+a few seconds before they claim the loss. The relay then sends about 4 of 12 Mbit/s.
 
 While fewer than three relays report often, a few addresses can hide a real queue for seconds at a
 time, or for good if there are only two. They can then also deepen a cut or hide a full downlink. And a party that runs over three quarters of the reporting relays can invent a queue, while one that
@@ -54,11 +55,12 @@ runs a quarter can hide one. Ten such relays cut a relay with three honest neigh
 
 No vote can remove the last case. A relay that hears ten neighbours report a queue and three deny it hears the same
 whether the ten lie or the three do, since either group can choose its reports, and can delay its echoes to match them.
-A rule can only choose which lie is the dearer. Weighing the votes by the relays' listed weights has not been tried.
+A rule can only choose which lie is the dearer.
 
 **Test.** In `tests/link/test_false_reports.py`: `test_a_liar_with_many_addresses_cannot_hide_a_queue`,
 `test_a_liar_that_runs_listed_relays_cannot_outvote_three_honest_ones` and
 `test_two_relays_of_three_cannot_deepen_a_real_cut`, each with expected failures,
+`test_two_relays_of_three_cannot_deepen_a_cut_by_first_denying_the_queue`, which is an expected failure,
 `test_one_relay_of_three_with_many_addresses_cannot_keep_the_cuts_too_shallow`,
 `test_five_relays_that_seldom_report_do_not_silence_the_users`,
 `test_a_liar_with_many_addresses_cannot_deepen_a_real_cut` and
@@ -88,3 +90,23 @@ to 6.9 s if one denied the loss. It was undone.
 Always taking the shallower of the relays' cut and everybody's cut stopped the two liars too. But 40 addresses then made a real queue
 last 2.4 to 2.8 s instead of 1.0, and without any liar, a line that fell to 4 Mbit/s mostly queued a second or two longer. Allowing the
 shallower cut only while some relay reported under 80 ms left the relay at 2.3 to 4.6 of 12 Mbit/s.
+
+Letting the users soften a repeated cut too, unless they had softened the one before, helped against liars that first understate the queue.
+Those deepened the cut in 3 of 16 runs instead of 10. But liars that first deny it still held the relay to 4.3 to 4.7 of 12 Mbit/s in all
+four seeds, so an attacker would lose nothing. It was not kept.
+
+Weighing each relay's report and denial by its listed capacity stops many small liars, but lets one or two large ones do the same
+harm. It was tried in three forms, with three seeds each. In the last form, a queue needs both the heads and the weights. In the first three
+rows, the liars invent a queue beside three honest relays, and the figure is the Mbit/s sent of 20. In the others, some of twelve relays deny the queue and the loss
+after a line has slowed from 10 to 6 Mbit/s, and the figure is the modem's queue ten seconds later, in ms. Attacks that succeed are bold.
+
+| liars, and each honest relay's Mbit/s | by heads, as now | by capacity | by its square root | by both |
+|---|---|---|---|---|
+| ten of 20 invent, beside 100 | **0.6** | 19.6 | 19.6 | 19.6 |
+| five of 100 invent, beside 20 | 19.6 | **0.5** | **1.7-1.8** | 19.6 |
+| two of 250 invent, beside 20 | 19.6 | **0.6** | 19.6 | 19.6 |
+| four of 20 deny, beside 100 | **248-250** | 1-11 | 2-22 | **248-250** |
+| two of 100 deny, beside 20 | 2-3 | **250** | **250-251** | **250** |
+| one of 100 denies, beside 20 | 1-2 | **248, 1, 250** | 1-2 | **248, 1, 250** |
+
+Ten liars as large as the honest relays cut the rate to 0.6 in every form. Each form lets two relays hide a queue from twelve, so none was kept.

@@ -356,3 +356,16 @@ def test_a_link_that_a_relay_opened_loses_its_vote_with_its_listing_unless_it_le
     assert to_relay.reporter[1] and to_directory.reporter[1]
     client.current = RelayList(client.current.serial, [replace(other, address=("10.99.0.1", 7400))])
     assert not to_relay.reporter[1] and to_directory.reporter[1]
+
+
+@pytest.mark.xfail(strict=True, reason="the users' reports do not undo a lie that comes late")
+def test_two_relays_of_three_cannot_deepen_a_cut_by_first_denying_the_queue():
+    rig, relay, _ = busy_relay_with_strangers(12, relays=3)
+    lie_at = rig.now + 3.5
+    for link in list(relay.node.links._outgoing.values())[:2]:
+        link._losses = SimpleNamespace(delivery_fraction=1.0, inward=0, update_inbound_loss=lambda *_: None)
+        make_report(link, lambda queue_s: queue_s if rig.now > lie_at else 0.0)
+        rig.after(3.5, lambda losses=link._losses: setattr(losses, "delivery_fraction", 0.1))
+    relay.up.rate = 12 * MBIT
+    rig.run(8)
+    assert rig.mbit_sent(relay, 10) > 0.9 * 12
