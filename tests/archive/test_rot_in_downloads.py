@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from types import SimpleNamespace
 
 import pytest
 
@@ -9,9 +10,10 @@ from lanternfish.client.tasks.verify import FixityCheck
 from lanternfish.library.library import Library
 from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.runtime import Home
-from lanternfish.store import FileSelectionRules, StoreError
-from tests.archive.test_every_disk_operation import NEW, NOTES, ONE, TWO, get, verify
-from tests.library.rig import offer
+from lanternfish.runtime.errors import Refused
+from lanternfish.store import FileSelectionRules, SharedPath, StoreError
+from tests.archive.test_every_disk_operation import NEW, NOTES, ONE, TWO, fetch, get, verify
+from tests.library.rig import offer, share
 from tests.store.rig import contents, edit, link, put, rot
 
 
@@ -118,3 +120,90 @@ def test_rot_in_a_download_that_a_share_leaves_out_does_not_block_an_acceptance(
     assert accept(library, put(own, {"mine": b"edited"})) == ["mine"]
     with pytest.raises(StoreError, match="edition changed although"):
         accept(library, own / "incoming/maps")
+
+
+def move(download):
+    """Moves a download to another folder and name, and leaves a symbolic link in its place."""
+    (larger := download.parent.with_name("larger disk")).mkdir()
+    link(download, real := download.rename(larger / "renamed"))
+    return real
+
+
+def fetch_repairs(check, edition):
+    for source, _ in check.repair_attempts():
+        assert source.manifest.uri == edition.manifest.uri
+        repair = check.prepare_repair(source)
+        fetch(repair.open_scratch_destination(), edition, repair.files)
+        check.finish_repair(source, repair)
+    return check.log_repair(), check.log_unrepaired_files()
+
+
+def checked(library, path, **options):
+    (check := FixityCheck(library, path, FixityCheckOptions(**options))).verify_and_log()
+    return check
+
+
+def edition_of(path):
+    return SimpleNamespace(source=(source := SharedPath.open(path)), manifest=source.manifest)
+
+
+@pytest.fixture
+def film(tmp_path):
+    get(tmp_path / "room", edition := edition_of(put(tmp_path / "origin", {"film": b"a film"}) / "film"))
+    return edition
+
+
+@pytest.mark.parametrize("has_new_date", [False, True])
+def test_rot_in_a_moved_single_file_is_not_accepted_and_is_repaired(tmp_path, library, film, has_new_date):
+    real = move(path := tmp_path / "room/film")
+    if has_new_date:
+        os.utime(real, (1, 1))
+        assert verify(library, path)
+    for _ in range(2):
+        rot(real)
+        with pytest.raises(StoreError, match="film changed although"):
+            accept(library, path)
+        repaired, failure = fetch_repairs(checked(library, path), film)
+        assert repaired and not failure and path.is_symlink() and real.read_bytes() == b"a film"
+
+
+def test_a_repair_of_a_moved_single_file_does_not_undo_a_later_edit(tmp_path, library, film):
+    edit(real := move(path := tmp_path / "room/film"))
+    assert not checked(library, path).to_repair
+    check = checked(library, path, insist=True)
+    real.write_bytes(b"my later work")
+    with pytest.raises(StoreError, match="was changed meanwhile"):
+        fetch_repairs(check, film)
+    assert real.read_bytes() == b"my later work"
+
+
+@pytest.mark.parametrize("name", ["room/maps", "room/maps/b", "room/maps/b/tape", "shortcut", "shortcut/b"])
+def test_rot_in_a_moved_download_is_not_given_out_or_recorded_under_any_name(tmp_path, library, name):
+    get(tmp_path / "room", TWO)
+    rot(move(tmp_path / "room/maps") / "b/tape")
+    link(tmp_path / "shortcut", tmp_path / "room/maps")
+    if name != "room/maps":
+        with pytest.raises(StoreError, match="belongs to a download"):
+            verify(library, tmp_path / name)
+    with pytest.raises(StoreError, match="tape changed although"):
+        accept(library, tmp_path / name)
+    with pytest.raises(Refused, match="tape changed while the size and date did not"):
+        share(library, tmp_path / name, all_new_files=True)
+    assert verify(library, tmp_path / "room/maps")
+    share(library, tmp_path / name, all_new_files=True)
+
+
+def test_rot_in_a_download_within_a_shared_folder_is_given_out_only_as_an_edit(tmp_path, library):
+    get((own := put(tmp_path / "own", {"mine": b"mine"})) / "incoming", TWO)
+    rot(tape := own / "incoming/maps/b/tape")
+    with pytest.raises(Refused, match="tape changed while the size and date did not"):
+        share(library, own, all_new_files=True)
+    os.utime(tape, (1, 1))
+    share(library, own, all_new_files=True)
+
+
+def test_rot_behind_a_link_that_a_share_skips_is_no_obstacle(tmp_path, library):
+    get(own := put(tmp_path / "own", {"mine": b"mine"}), TWO)
+    rot(move(own / "maps") / "edition")
+    share(library, own, rules=FileSelectionRules(skip_bad_names=True), all_new_files=True)
+    assert accept(library, put(own, {"mine": b"edited"})) == ["mine"]

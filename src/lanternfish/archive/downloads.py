@@ -6,7 +6,10 @@ function here blocks.
 """
 
 import contextlib
+import os
 import unicodedata
+from collections.abc import Iterable, Iterator
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -22,6 +25,7 @@ from lanternfish.store import (
     downloads_saved_in_folder,
     join_manifest_path,
     staging_folder_name,
+    to_manifest_names,
     walk_folder_tree,
 )
 from lanternfish.store.dates import ModificationTimes
@@ -32,6 +36,8 @@ from lanternfish.store.saved import (
 )
 from lanternfish.store.selection import join_truncated
 from lanternfish.store.source import read_or_empty_if_damaged
+
+MAX_SYMBOLIC_LINKS_FOLLOWED = 40  # Systems take a longer chain for a loop, so it leads to no files.
 
 
 def as_spelled_on_disk(path: Path) -> Path:
@@ -51,6 +57,79 @@ def as_spelled_on_disk(path: Path) -> Path:
 
 def _folded(name: str) -> str:
     return unicodedata.normalize("NFD", name).casefold().rstrip(". ")
+
+
+def real_path_of(collection: LocalCollection, file: int) -> Path:
+    """Returns a path that does not end in the symbolic link which may have replaced a moved collection."""
+    return collection.path_of(file) if collection.manifest.is_folder else LOCAL_DISK.resolve(collection.path)
+
+
+def _names_of(path: Path) -> list[Path]:
+    """Returns a path, and what it becomes as each symbolic link in it is followed.
+
+    The record of a download that was moved, and replaced with a link, stays beside that link.
+    """
+    names = [path]
+    with contextlib.suppress(OSError, ValueError):
+        for _ in range(MAX_SYMBOLIC_LINKS_FOLLOWED):
+            places = (*reversed(names[-1].parents), names[-1])
+            if not (link := next(filter(_is_link, places), None)):
+                break
+            target = os.path.normpath(link.parent / os.readlink(link))
+            names.append(target / names[-1].relative_to(link))
+    real = LOCAL_DISK.resolve(path)
+    same = [name for name in names if LOCAL_DISK.resolve(name) == real]
+    return [*dict.fromkeys([*same, real])]
+
+
+def _is_link(path: Path) -> bool:
+    return bool((entry := LOCAL_DISK.stat(path)) and entry.kind is EntryKind.OTHER)
+
+
+def download_reached_by(path: Path) -> LocalCollection | None:
+    """Returns the download that is saved at a path, or at any other name that the path leads through."""
+    return next(filter(None, map(_download_at, _names_of(path))), None)
+
+
+def _download_at(path: Path) -> LocalCollection | None:
+    # Finding the spelling lists every folder above, which is too slow to do for thousands of shares.
+    has_records = LOCAL_DISK.stat(path.parent / STAGING_FOLDER)
+    return download_saved_at_path(as_spelled_on_disk(path)) if has_records else None
+
+
+def _downloads_containing(path: Path) -> Iterator[LocalCollection]:
+    for place in dict.fromkeys(one for name in _names_of(path) for one in (name, *name.parents) if one.name):
+        with contextlib.suppress(PermissionError, FileNotFoundError, NotADirectoryError):
+            if (saved := _download_at(place)) and _real(path).is_relative_to(_real(place)):
+                yield saved
+
+
+def _real(path: Path) -> Path:
+    return as_spelled_on_disk(LOCAL_DISK.resolve(path))
+
+
+def unedited_downloads(
+    path: Path, folders: Iterable[Path]
+) -> Iterator[tuple[LocalCollection, dict[int, tuple[str, ...]]]]:
+    """Yields each download that overlaps a path, with the names within the path of its unedited files.
+
+    `folders` are the path's own folders in which to look for downloads.
+    """
+    downloads: dict[Path, LocalCollection] = {}
+    for folder in None, *folders:
+        with contextlib.suppress(PermissionError, FileNotFoundError, NotADirectoryError, StoreError):
+            for saved in downloads_saved_in_folder(folder) if folder else _downloads_containing(path):
+                downloads.setdefault(saved.path, saved)
+    for saved in downloads.values():
+        with contextlib.suppress(PermissionError, StoreError):
+            root, real = _real(path), replace(saved, path=_real(saved.path))
+            places = {file: real.path_of(file) for file in files_with_saved_size_and_mtime(saved)}
+            names = {
+                file: to_manifest_names(place.relative_to(root).parts)
+                for file, place in places.items()
+                if place.is_relative_to(root)
+            }
+            yield saved, names
 
 
 def find_download_at_path(path: Path, *, since: int = 0) -> LocalCollection | None:
@@ -124,13 +203,14 @@ def _files_to_verify(path: Path, record: DownloadRecord, manifest: Manifest) -> 
 
 def refuse_path_overlapping_download(path: Path) -> None:
     """Raises StoreError if an unrecognised path is inside a download, contains one or resembles one."""
+    if download := next(_downloads_containing(path), None):
+        raise StoreError(
+            "this path belongs to a download; to check that download against its link, name"
+            f" {shown(download.path)}"
+        )
+    path = _real(path)
     for place in path, *path.parents:
         with contextlib.suppress(PermissionError):
-            if download_saved_at_path(place):
-                raise StoreError(
-                    "this path belongs to a download; to check that download against its link, name"
-                    f" {shown(place)}"
-                )
             _refuse_if_record_damaged(place)
     with contextlib.suppress(PermissionError):
         for collection in downloads_saved_in_folder(path.parent):
@@ -180,16 +260,25 @@ def files_with_saved_size_and_mtime(download: LocalCollection) -> list[int]:
     """Returns the downloaded files whose size and date are unchanged. A wrong hash there means corruption."""
     staging = download.path.parent / STAGING_FOLDER / staging_folder_name(download.manifest.uri)
     dates = ModificationTimes(LOCAL_DISK, staging, download.manifest)
-    entries = ((file, LOCAL_DISK.stat(download.path_of(file))) for file in download.files)
+    entries = ((file, LOCAL_DISK.stat(real_path_of(download, file))) for file in download.files)
     return [file for file, entry in entries if entry and not dates.looks_edited(file, entry)]
 
 
-def refuse_to_share_corrupt_download(download: LocalCollection, shared: Manifest) -> None:
-    """Refuses to share a downloaded folder if the new share link would include a corrupted file."""
-    versions = {file.path: file for file in shared.files}
-    saved = (download.manifest.files[file] for file in files_with_saved_size_and_mtime(download))
-    if corrupted := [shown("/".join(file.path)) for file in saved if versions.get(file.path, file) != file]:
-        raise StoreError(
-            f"{shown(download.path)} is a download, and {join_truncated(corrupted, 3)} changed while the size"
-            " and date did not; repair that with `lanternfish verify`, or `touch` the file if you edited it"
-        )
+def refuse_to_share_corrupt_download(path: Path, shared: Manifest) -> None:
+    """Refuses to share a path if the new share link would include a corrupted file of any download."""
+    versions = {file.path if shared.is_folder else (): file[1:] for file in shared.files}
+    root, folders = LOCAL_DISK.resolve(path), {at[:depth] for at in versions for depth in range(len(at))}
+    for download, names in unedited_downloads(
+        path, (join_manifest_path(root, *at) for at in sorted(folders))
+    ):
+        files = download.manifest.files
+        if corrupted := [
+            shown("/".join(files[file].path))
+            for file, at in names.items()
+            if at in versions and versions[at] != files[file][1:]
+        ]:
+            raise StoreError(
+                f"{shown(download.path)} is a download, and {join_truncated(corrupted, 3)} changed while the"
+                " size and date did not; repair that with `lanternfish verify`, or `touch` the file if you"
+                " edited it"
+            )

@@ -18,6 +18,7 @@ from lanternfish.archive.downloads import (
     files_with_saved_size_and_mtime,
     find_download_at_path,
     refuse_path_overlapping_download,
+    unedited_downloads,
 )
 from lanternfish.manifest import (
     HASH_SIZE,
@@ -38,7 +39,6 @@ from lanternfish.store import (
     SharedPath,
     StoreError,
     download_saved_at_path,
-    downloads_saved_in_folder,
     join_manifest_path,
     staging_folder_name,
     to_manifest_names,
@@ -196,7 +196,7 @@ def _own_baseline(
         LOCAL_DISK.stat(record)
         and (LOCAL_DISK.stat(record.with_suffix(".own")) or download_saved_at_path(path))
     ):
-        refuse_path_overlapping_download(as_spelled_on_disk(LOCAL_DISK.resolve(path)))
+        refuse_path_overlapping_download(path)
     if LOCAL_DISK.stat(record):
         return _load_baseline(record)
     return shared or _present_manifest(path, cache, rules)
@@ -333,9 +333,6 @@ def _expected_before_accepting(
     that the cache does not cover, and raises StoreError if one is corrupted.
     """
     baseline, old = LOCAL_DISK.stat(record), None
-    # The record of a download that was moved, and replaced with a symbolic link, stays beside that link.
-    roots = dict.fromkeys([path, LOCAL_DISK.resolve(path)])
-    downloads = [(root, one) for root in roots for one in _unedited_downloads_at(root)]
     suspects: list[LocalCollection] = []
     # Ignore a damaged record, because `--accept` is how the user replaces one.
     with contextlib.suppress(StoreError):
@@ -353,12 +350,11 @@ def _expected_before_accepting(
                 }
             suspects.append(replace(old, files=[*_unchanged_but_unknown(old, known, baseline.modified)]))
     covered = {file.path for file in old.manifest.files} if old else set()
-    for root, download in downloads:
+    root = LOCAL_DISK.resolve(path)
+    entries = walk_folder_tree(LOCAL_DISK, root, STAGING_FOLDER, partial(LOCAL_DISK.permits, writing=False))
+    folders = [root.joinpath(*parts) for parts, entry in entries if entry.kind is EntryKind.FOLDER]
+    for download, paths in unedited_downloads(path, folders):
         # An excluded file that the baseline lacks is not about to be recorded, so its damage is no obstacle.
-        paths = {
-            one: tuple(to_manifest_names(download.path_of(one).relative_to(root).parts))
-            for one in download.files
-        }
         wanted = [
             one for one, at in paths.items() if at in covered or not (at and rules and rules.omits_path(at))
         ]
@@ -377,24 +373,6 @@ def _expected_before_accepting(
             " change was deliberate, update the date with `touch` and accept again"
         )
     return old
-
-
-def _unedited_downloads_at(root: Path) -> Iterator[LocalCollection]:
-    """Yields the downloaded files at or below a path that look unedited, whatever a baseline says."""
-    places = [one for one in (root, *root.parents) if one.name]
-    for parts, entry in walk_folder_tree(
-        LOCAL_DISK, root, STAGING_FOLDER, partial(LOCAL_DISK.permits, writing=False)
-    ):
-        if entry.kind is EntryKind.FOLDER:
-            with contextlib.suppress(PermissionError, StoreError):
-                places += [one.path for one in downloads_saved_in_folder(root.joinpath(*parts))]
-    for place in dict.fromkeys(places):
-        with contextlib.suppress(PermissionError, StoreError):
-            if saved := download_saved_at_path(place):
-                unedited = files_with_saved_size_and_mtime(saved)
-                yield replace(
-                    saved, files=[one for one in unedited if saved.path_of(one).is_relative_to(root)]
-                )
 
 
 def _present_manifest(path: Path, cache: Path, rules: FileSelectionRules | None) -> Manifest:

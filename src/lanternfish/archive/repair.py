@@ -13,7 +13,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from lanternfish import system
-from lanternfish.archive.downloads import files_with_saved_size_and_mtime, find_download_at_path
+from lanternfish.archive.downloads import files_with_saved_size_and_mtime, find_download_at_path, real_path_of
 from lanternfish.archive.fixity import load_known_acceptances, save_known_acceptances
 from lanternfish.manifest import MerkleTree, ShareUri, shown
 from lanternfish.store import (
@@ -72,7 +72,7 @@ def files_possibly_edited_by_user(
     draft = replace(collection, path=_record_of(collection) / "draft")
 
     def is_accident(index: int) -> bool:
-        file, path = manifest.files[index], collection.path_of(index)
+        file, path = manifest.files[index], real_path_of(collection, index)
         if not (entry := LOCAL_DISK.stat(path)):
             return bool(LOCAL_DISK.stat(draft.path_of(index))) or _was_killed_between_renames(
                 collection, index
@@ -118,7 +118,7 @@ def refresh_saved_mtimes(download: LocalCollection) -> None:
     record, verified = _record_of(download), {}
     with contextlib.suppress(OSError, StoreError):
         for file in sorted({*download.files}.difference(files_with_saved_size_and_mtime(download))):
-            path, (_, size, root) = download.path_of(file), download.manifest.files[file]
+            path, (_, size, root) = real_path_of(download, file), download.manifest.files[file]
             entry = LOCAL_DISK.stat(path)
             if matches_merkle_root(LOCAL_DISK, path, size, root) and LOCAL_DISK.stat(path) == entry:
                 verified[file] = entry
@@ -156,7 +156,7 @@ class CollectionRepair:
         self._as_found = {
             file: as_checked[collection.manifest.files[file].path]
             if as_checked
-            else LOCAL_DISK.stat(collection.path_of(file))
+            else LOCAL_DISK.stat(real_path_of(collection, file))
             for file in files
         }
         self._cache = cache
@@ -230,7 +230,7 @@ class CollectionRepair:
 
     def _still_needs_repair(self, file: int) -> bool:
         """Whether the file is still damaged. Raises StoreError if it was edited after the repair began."""
-        path, (_, size, root) = self._collection.path_of(file), self._collection.manifest.files[file]
+        path, (_, size, root) = real_path_of(self._collection, file), self._collection.manifest.files[file]
         # A running download that finds the same damage removes the file, and later puts back an intact one.
         if LOCAL_DISK.stat(path) in (self._as_found[file], None):
             return True

@@ -15,7 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from lanternfish.archive.bags import open_shared_path_validating_bag
-from lanternfish.archive.downloads import refuse_to_share_corrupt_download
+from lanternfish.archive.downloads import download_reached_by, refuse_to_share_corrupt_download
 from lanternfish.archive.repair import tell_repairs_of_new_link
 from lanternfish.library import withdrawals
 from lanternfish.library.choices import (
@@ -50,7 +50,6 @@ from lanternfish.store import (
     FileSelectionRules,
     SharedPath,
     StoreError,
-    download_saved_at_path,
     to_manifest_names,
 )
 from lanternfish.store.hashes import (
@@ -121,8 +120,8 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
         require_files_unchanged_since_review(Path(root), shared_path.file_hashes(), transfer.approvals[root])
     else:
         _require_nothing_new(choices.paths.get(hashed_record_key(root)), earlier.values(), shared_path)
-    if download := download_saved_at_path(Path(root)):
-        refuse_to_share_corrupt_download(download, shared_path.manifest)
+    refuse_to_share_corrupt_download(Path(path), shared_path.manifest)
+    download = download_reached_by(Path(path))
     remarks = _omissions(shared_path)
     if shared_path.corrupted:
         remarks.append(

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish import system
-from lanternfish.archive.downloads import as_spelled_on_disk
+from lanternfish.archive.downloads import as_spelled_on_disk, download_reached_by, real_path_of
 from lanternfish.archive.fixity import (
     baseline_version,
     check_fixity,
@@ -313,8 +313,7 @@ class FixityCheck:
             refresh_saved_mtimes(saved)
 
     def _saved_download(self) -> LocalCollection | None:
-        paths = dict.fromkeys([as_spelled_on_disk(self._path), LOCAL_DISK.resolve(self._path)])
-        return next(filter(None, map(download_saved_at_path, paths)), None)
+        return download_reached_by(self._path)
 
     def _before_accepting(self, changed: list[str]) -> None:
         self._refuse_unseen_changes(changed)
@@ -334,7 +333,9 @@ class FixityCheck:
         """Decides which damaged files to repair, and from which links to download them."""
         holding, files, rules = self.holding, self.holding.manifest.files, self._rules
         latest = {file: index for index, file in enumerate(shared.files)} if shared else {}
-        self._as_checked = {files[file].path: LOCAL_DISK.stat(holding.path_of(file)) for file in damaged}
+        self._as_checked = {
+            files[file].path: LOCAL_DISK.stat(real_path_of(holding, file)) for file in damaged
+        }
         self._left_alone = files_possibly_edited_by_user(holding, damaged, self._cache, saved)
         # Even when the user insists on a repair, a change that the user has since shared is not undone.
         if self.options.insist:
