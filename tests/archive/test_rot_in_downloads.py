@@ -207,3 +207,26 @@ def test_rot_behind_a_link_that_a_share_skips_is_no_obstacle(tmp_path, library):
     rot(move(own / "maps") / "edition")
     share(library, own, rules=FileSelectionRules(skip_bad_names=True), all_new_files=True)
     assert accept(library, put(own, {"mine": b"edited"})) == ["mine"]
+
+
+@pytest.mark.parametrize("insist", [False, True])
+@pytest.mark.parametrize("is_download", [False, True])
+def test_rot_in_an_edit_that_was_shared_is_repaired_to_that_edit(tmp_path, library, is_download, insist):
+    folder = tmp_path / "room/maps"
+    if is_download:
+        get(folder.parent, TWO)
+    else:
+        put(folder, TWO.files)
+    share(library, folder, all_new_files=True)
+    assert verify(library, folder)
+    share(library, put(folder, {"edition": b"corrected"}), all_new_files=True)
+    mirror = edition_of(shutil.copytree(folder, tmp_path / "mirror/maps"))
+    assert not checked(library, folder, insist=insist).to_repair
+    for _ in range(2):
+        rot(folder / "edition")
+        repaired, failure = fetch_repairs(checked(library, folder, insist=insist), mirror)
+        assert (folder / "edition").read_bytes() == b"corrected"
+        assert repaired["files"] == failure["changed"] == ["edition"]
+    edit(folder / "edition")
+    assert not checked(library, folder, insist=insist).to_repair
+    assert accept(library, folder) == ["edition"]

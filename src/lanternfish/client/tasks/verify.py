@@ -218,6 +218,7 @@ class FixityCheck:
         self._rules: FileSelectionRules | None = None
         self._accepted: list[str] = []
         self._left_alone: list[int] = []
+        self._versions: dict[int, ManifestFile] = {}  # The version that a repair restores, for each file.
         # Damaged files that cannot be downloaded, because the latest link does not include them.
         self._unlinked: list[int] = []
         self._superseded: list[int] = []  # Files that match the baseline, but not the latest link.
@@ -344,8 +345,10 @@ class FixityCheck:
             self._left_alone = [
                 file for file in changed if not (rules and rules.omits_path(files[file].path))
             ]
-        self.to_repair = sorted(set(damaged) - set(self._left_alone))
-        wanted = {files[file] for file in self.to_repair}
+        self._versions = {file: files[file] for file in sorted({*damaged}.difference(self._left_alone))}
+        if shared:
+            self._versions |= self._corrupted_shared_edits(shared, saved)
+        wanted = {*self._versions.values()}
         # Prefer the link from which the files were downloaded, because it has more seeders.
         links = [holding] if holding.downloaded else [saved] if saved else []
         for manifest in filter(None, [shared, *earlier_manifests(self._library, holding.path)]):
@@ -355,8 +358,22 @@ class FixityCheck:
         # The same files give the same link everywhere, so somebody may be sharing the baseline itself.
         self._sources = sources[:MAX_LINKS_TRIED_FOR_REPAIR] or [holding]
         linked = {source.manifest.files[index] for source in self._sources for index in source.files}
-        self._unlinked = [file for file in self.to_repair if files[file] not in linked]
-        self.to_repair = [file for file in self.to_repair if files[file] in linked]
+        self._unlinked = sorted(file for file, version in self._versions.items() if version not in linked)
+        self.to_repair = sorted(self._versions.keys() - self._unlinked)
+
+    def _corrupted_shared_edits(
+        self, shared: Manifest, saved: LocalCollection | None
+    ) -> dict[int, ManifestFile]:
+        """Returns the latest link's version of each edited file that has been corrupted since it was shared.
+
+        The repair restores that version. The edit itself is still reported, until the owner accepts it.
+        """
+        edited = {self.holding.manifest.files[file].path: file for file in self._left_alone}
+        link = LocalCollection(LOCAL_DISK.resolve(self.holding.path), shared, ())
+        files = [index for index, file in enumerate(shared.files) if file.path in edited]
+        unedited = sorted({*files}.difference(files_possibly_edited_by_user(link, files, self._cache, saved)))
+        corrupted = check_fixity(replace(link, files=unedited)).damaged if unedited else []
+        return {edited[shared.files[index].path]: shared.files[index] for index in corrupted}
 
     def repair_attempts(self) -> Iterator[tuple[LocalCollection, float]]:
         """Yields each link with those of its files that are still to be repaired, and how long to wait."""
@@ -364,7 +381,7 @@ class FixityCheck:
         is_hurried = len(self._sources) > 1 and whole > FIRST_REPAIR_PATIENCE_S
         for patience in [FIRST_REPAIR_PATIENCE_S, whole] if is_hurried else [whole]:
             for link in self._sources:
-                wanted = {self.holding.manifest.files[file] for file in self.to_repair} - self._repaired
+                wanted = {self._versions[file] for file in self.to_repair} - self._repaired
                 if (source := _with_only(link, wanted)).files:
                     yield source, patience
 
@@ -408,11 +425,10 @@ class FixityCheck:
             return None
         for attempt in self._attempts if self.is_repaired else ():
             attempt.discard_scratch()
-        files = self.holding.manifest.files
         return self._record(
             "repaired",
             is_unfinished=not self.is_repaired,
-            files=self._names([file for file in self.to_repair if files[file] in self._repaired]),
+            files=self._names([file for file in self.to_repair if self._versions[file] in self._repaired]),
             kept_in=str(self._kept) if self._kept and self._kept.exists() else None,
             part=self._part(),
         )
