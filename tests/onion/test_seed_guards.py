@@ -210,3 +210,13 @@ def test_a_share_that_can_neither_save_nor_claim_its_guards_waits_and_says_why(s
         assert not any(scene.sent[sharer.machine, relay.address] for relay in scene.world.relays)
     (tmp_path / "run").unlink()
     scene.sim.run_until(lambda: sharer.machine.reported("sharing"), 60)
+
+
+def test_a_share_does_not_wait_for_the_idle_connections_of_a_saved_download(scene_with):
+    scene = scene_with(2)
+    reader = scene.command(scene.world.downloader(MAPS))
+    (node := reader.machine.node).keep_circuits_ready(True, scene.sim.now)
+    scene.sim.run_until(lambda: reader.saved_at, 120)
+    reader.disk.put(SHARED / "notes", NOTES.files)
+    node.start_seeding(SharedPath.open(SHARED / "notes", None, disk=reader.disk), scene.sim.now)
+    scene.sim.run_until(lambda: reader.machine.reported("sharing"), 20)

@@ -60,8 +60,14 @@ class UserNode:
         self.receive = self.links.receive
         self._circuits: dict[Side, CircuitManager] = {}
         self.directory_client = DirectoryClient(host, self.links, network, now, caches=self._guards)
+        self._idle_pools = IdleConnectionPools(host)
         self._seed_guards = SeedGuards(
-            host, self.links, self.directory_client, self._is_downloading, self._has_whole_copy
+            host,
+            self.links,
+            self.directory_client,
+            self._is_downloading,
+            self._has_whole_copy,
+            self._idle_pools.close,
         )
         # The seeder's listeners, keyed by whether the listener is public and by its key slot.
         self._listeners: dict[tuple[bool, int], SeederListener] = {}
@@ -70,7 +76,6 @@ class UserNode:
         self._downlink = DownlinkAllocator(host, self.links.downlink_queue_delay_s)
         self._throttle = DownloadRateLimiter()
         self._preemptive_circuits: PreemptiveCircuits | None = None
-        self._idle_pools = IdleConnectionPools(host)
         self._downloads: list[Download] = []
         self._shares: list[Seeding] = []
         self._seedings: WeakValueDictionary[tuple[ShareUri, int], Seeding] = WeakValueDictionary()

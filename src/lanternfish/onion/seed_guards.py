@@ -62,10 +62,12 @@ class SeedGuards:
         directory_client: DirectoryClient,
         is_downloading: Callable[[Hashable | None], bool],
         has_whole_copy: Callable[[], bool],
+        close_idle_connections: Callable[[float], object] = lambda _: None,
     ) -> None:
         """`is_downloading` says whether the given collection, or with None any, is still being fetched.
 
-        `has_whole_copy` says whether the node offers all of any collection.
+        `has_whole_copy` says whether the node offers all of any collection. `close_idle_connections` closes
+        those that are kept after their downloads have ended.
         """
         # Whether the node uses the `seed` side, and whether it hides its address there. A public seeder
         # contacts `seed` relays of other people's choosing, so it has nothing to keep from them.
@@ -78,6 +80,7 @@ class SeedGuards:
         self._directory_client = directory_client
         self._is_downloading = is_downloading
         self._has_whole_copy = has_whole_copy
+        self._close_idle_connections = close_idle_connections
         self._head_start_ends_at = math.inf
         self._claims = RelayClaims(host, directory_client.network.testing)
         # The claimed guards, and the time at which each was last chosen, by id and addresses.
@@ -190,6 +193,9 @@ class SeedGuards:
 
     def _review(self, now: float) -> None:
         """Releases the relays of the transfers that have ended, and the guards that are no longer used."""
+        ended = [one for collection, one in self._transfers.items() if not self._is_downloading(collection)]
+        if any(self.paths.is_related(guard, one.points) for guard in self._refused for one in ended):
+            self._close_idle_connections(now)
         self._refused.clear()
         self._host.other_commands.hold([])
         for collection, transfer in list(self._transfers.items()):
