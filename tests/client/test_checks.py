@@ -344,3 +344,14 @@ def test_a_clock_that_is_behind_does_not_hide_damage_behind_another_logs_earlier
     logs[1].append_entry(entry | {"time": f"{passed}-01-01T00:00:00+00:00", "intact": True})
     logs[0].append_entry(entry | {"time": "9000-01-01T00:00:00+00:00", "intact": False})
     assert _read_logs([log.path for log in logs])["/voices"]["state"] == "damaged"
+
+
+@pytest.mark.parametrize("terms", [{"repair": False}, {"insist": True}])
+def test_a_new_interval_keeps_a_schedules_other_terms(world, owner, voices, terms):
+    owner.do("publish", paths=[voices], title="Harbour")
+    owner.call("verify", paths=[voices], every=100, log=str(owner.folder / "own.log"), **terms)
+    before = owner.client.choices.schedules[voices]
+    owner.call("verify", id="Harbour", every=200, keep_options=True)
+    after = owner.client.choices.schedules[voices]
+    assert (after.options, after.every) == (before.options, 200)
+    assert bool(after.transfer) != after.options.insist

@@ -294,8 +294,13 @@ class Library:
                         old, at_once=request.to_fixity_options, asked=old.asked + 1
                     )
                 elif request.every:
+                    is_kept = request.keep_options and old.every
                     draft.schedules[path] = replace(
-                        old, options=request.to_fixity_options, every=request.every, transfer=request.id
+                        old,
+                        options=old.options if is_kept else request.to_fixity_options,
+                        every=request.every,
+                        # One path's permission to undo edits must not pass to a transfer's later collections.
+                        transfer=old.transfer if is_kept and old.options.insist else request.id,
                     )
 
     def change_subscription(self, request: SubscribeToCatalogue | UnsubscribeFromCatalogue) -> None:

@@ -219,6 +219,9 @@ class ScheduleFixityChecks(FixityCheckOptions, tag="verify", frozen=True):
     id: str | None = None
     paths: list[str] = []
     every: Seconds | None = None
+    # Keeps the options of each path that already has a schedule. It is off because the command states all of
+    # them, and is for a caller that offers only the interval, as the page does.
+    keep_options: bool = False
 
 
 class SubscribeToCatalogue(Request, tag="subscribe", frozen=True):

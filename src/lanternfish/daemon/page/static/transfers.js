@@ -141,7 +141,7 @@ export function FixityPanel({ transfer }) {
     <section class="panel stack" aria-labelledby="care">
       <div class="actions">
         <h2 id="care" class="grow">${t("care.title")}</h2>
-        <select aria-label=${t("care.period")} value=${every} onChange=${act(({ target }) => call("verify", { id, every: Number(target.value) }))}>
+        <select aria-label=${t("care.period")} value=${every} onChange=${act(({ target }) => call("verify", { id, every: Number(target.value), keep_options: true }))}>
           ${[...new Set([0, ...CHECK_INTERVALS_S, every])].map((period) => html`
             <option value=${period}>${period ? t("care.every", { time: duration(period) }) : t("care.never")}</option>`)}
         </select>
