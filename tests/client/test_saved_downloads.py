@@ -376,3 +376,21 @@ def test_what_a_failed_repair_has_left_counts_against_a_mirror_and_goes_with_its
     reader.sim.run(10 * reader.client.user_node.directory_client.periods.demand)
     assert sum(map(len, contents(mirror).values())) <= 1_500_000
     assert reel.exists() and not [*mirror.glob(".mirror/*.keep")]
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_mirrors_schedule_reports_a_lost_copy_but_not_one_that_it_deleted(owner, reader, is_lost):
+    film = put(owner.folder / "film", {"reel": bytes(500_000)})
+    request = {"link": owner.do("publish", paths=[str(film)], title="Films")["link"]}
+    id = reader.do("mirror", **request, to=str(mirror := reader.folder / "mirror"), disk=1_500_000)["id"]
+    reader.call("verify", id=id, every=100, repair=False)
+    [copy] = mirror.glob("*/film")
+    if is_lost:
+        reader.call("pause", id=id)
+        shutil.rmtree(copy.parent)
+    else:
+        reader.call("mirror", **request, to=str(mirror), disk=200_000)
+        reader.sim.run_until(lambda: any(one["event"] == "released" for one in reader.events), 3600, step=1)
+    reader.start()
+    reader.sim.run(250)
+    assert any("did not pass" in warning for warning in reader.call("list")["warnings"]) == is_lost

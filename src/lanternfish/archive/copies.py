@@ -70,6 +70,17 @@ def mirrored_copy_folder(uri: ShareUri, folder: Path) -> Path:
     return folder / staging_folder_name(uri)[:12]
 
 
+def was_deleted_by_mirror(disk: Disk, path: Path) -> bool:
+    """Whether a collection has gone from a mirror's folder, and no mirror there still has a marker for it."""
+    place = path.parent
+    if not _COPY_NAME.fullmatch(place.name) or disk.stat(path):
+        return False
+    with contextlib.suppress(OSError):
+        marks = disk.list_folder(place.with_name(_MARKS))
+        return not any(Path(name).stem.endswith(f"-{place.name}") for name in marks)
+    return False
+
+
 def estimate_disk_usage_bytes(uri: ShareUri, files: int, size: int) -> int:
     """Estimates the bytes of disk space that a copy needs, including the hashes in its ledger."""
     return size + size // 256 + files * FILE_OVERHEAD_BYTES + uri.manifest_size + DOWNLOAD_OVERHEAD_BYTES

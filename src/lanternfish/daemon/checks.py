@@ -14,6 +14,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from lanternfish.archive.copies import was_deleted_by_mirror
 from lanternfish.archive.fixity_log import UNREADABLE_EVENT, FixityLog
 from lanternfish.archive.repair import has_unknown_acceptances, listen_for_acceptances, note_acceptances
 from lanternfish.client.client import Client
@@ -32,6 +33,7 @@ from lanternfish.client.tasks.verify import (
 from lanternfish.library.choices import FixityCheckSchedule
 from lanternfish.library.requests import FixityCheckOptions, ScheduleFixityChecks
 from lanternfish.runtime.errors import Refused
+from lanternfish.store import LOCAL_DISK
 from lanternfish.store.selection import join_truncated
 
 log = logging.getLogger(__name__)
@@ -193,7 +195,19 @@ class FixityScheduler:
                 await client.news.wait_until(changed, min(wait, MAX_SLEEP_S))
             else:
                 path = min(due, key=due.__getitem__)
-                await self._check(path, schedules[path])
+                if await self._has_left_its_mirror(path, schedules[path]):
+                    self._checked_at[path] = unix_time
+                    self._results.pop(path, None)
+                else:
+                    await self._check(path, schedules[path])
+
+    async def _has_left_its_mirror(self, path: str, schedule: FixityCheckSchedule) -> bool:
+        """Such a copy is not lost. Its schedule stays, since the mirror's later copies take its terms."""
+        if schedule.at_once or not schedule.transfer:
+            return False
+        return await self._host.await_blocking_job(
+            f"validating {path}", partial(was_deleted_by_mirror, LOCAL_DISK, Path(path))
+        )
 
     async def _check(self, path: str, schedule: FixityCheckSchedule) -> None:
         options = self._permitted.pop(path, schedule.at_once) if schedule.at_once else schedule.options
