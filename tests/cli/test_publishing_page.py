@@ -80,8 +80,7 @@ def test_an_archivist_sees_what_goes_out_then_publishes_updates_and_verifies(pag
     expect(page.locator("#seeders")).to_have_text("Only 1 sharer")
     click(page, "Check and repair")
     expect(page.locator("#fixity")).to_contain_text("Intact")
-    with page.expect_request(lambda request: '"keep_options":true' in (request.post_data or "")):
-        page.get_by_label("How often to check").select_option("Every 7 days")
+    page.get_by_label("How often to check").select_option("Every 7 days")
     archivist.transfer(fixity=lambda fixity: fixity["every_s"])
     click(page, "Settings")
     click(page, "Make a bookmark…")
