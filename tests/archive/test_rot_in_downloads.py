@@ -210,13 +210,15 @@ def test_rot_behind_a_link_that_a_share_skips_is_no_obstacle(tmp_path, library):
 
 
 @pytest.mark.parametrize("insist", [False, True])
-@pytest.mark.parametrize("is_download", [False, True])
+@pytest.mark.parametrize("is_download", [False, True, "moved"])
 def test_rot_in_an_edit_that_was_shared_is_repaired_to_that_edit(tmp_path, library, is_download, insist):
     folder = tmp_path / "room/maps"
     if is_download:
         get(folder.parent, TWO)
     else:
         put(folder, TWO.files)
+    if is_download == "moved":
+        move(folder)
     share(library, folder, all_new_files=True)
     assert verify(library, folder)
     share(library, put(folder, {"edition": b"corrected"}), all_new_files=True)

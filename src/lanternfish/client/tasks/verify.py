@@ -309,7 +309,7 @@ class FixityCheck:
         )
 
     def _refresh_dates(self) -> None:
-        refresh_cached_mtimes(LOCAL_DISK, self.holding.path, self._cache)
+        refresh_cached_mtimes(LOCAL_DISK, LOCAL_DISK.resolve(self.holding.path), self._cache)
         if saved := self._saved_download():
             refresh_saved_mtimes(saved)
 
