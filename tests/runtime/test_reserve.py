@@ -13,7 +13,7 @@ from lanternfish import system
 from lanternfish.cli.doctor import check_clock
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.client.unsaved_lists import MAX_SAVE_WAIT_S, UNSAVED_LIST_MESSAGE
-from lanternfish.host import SAVED_CONSENSUS_KEY, UNSYNCED_VALUE_KEY, Host
+from lanternfish.host import SAVED_CONSENSUS_KEY, SAVED_ONION_KEYS_KEY, UNSYNCED_VALUE_KEY, Host
 from lanternfish.link import Links
 from lanternfish.relay.replays import REPLAY_CACHE_ENTRIES_PER_GENERATION, SAVED_REPLAY_PAGE_KEY, ReplayLog
 from lanternfish.runtime import EventLoopDriver, UdpSockets
@@ -386,3 +386,13 @@ def test_a_disk_that_was_full_before_the_first_create_shows_that_it_has_lost_som
     assert has_gap()
     (tmp_path / "relay.db-unsynced").write_bytes(b"a CREATE")
     assert not has_gap()
+
+
+def test_erasing_a_draft_that_is_another_name_of_the_database_leaves_the_database_whole(tmp_path):
+    state = SavedState(path := tmp_path / "relay.db")
+    state.queue_for_saving(INTACT)
+    assert state.save()
+    (tmp_path / ".draft-relay.db-00").hardlink_to(path)  # A kill just after the file's creation leaves this.
+    state.queue_for_saving({SAVED_ONION_KEYS_KEY: b"new"})
+    assert state.save() and list(tmp_path.iterdir()) == [path]
+    assert SavedState(path).load() == INTACT | {SAVED_ONION_KEYS_KEY: b"new"}

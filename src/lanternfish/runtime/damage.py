@@ -73,10 +73,13 @@ def erase_quarantined_copies(path: Path) -> None:
     """Overwrites and deletes the files that repairs of `path` have left, or warns that it cannot."""
     for aside in [*path.parent.glob(f"{path.name}.damaged-*"), *path.parent.glob(f".draft-{path.name}-*")]:
         # Where the disk has no room to overwrite the file, it can still delete it.
-        with contextlib.suppress(OSError), open(aside, "r+b") as file:
-            file.write(bytes(os.fstat(file.fileno()).st_size))
-            file.flush()
-            os.fsync(file.fileno())
+        with contextlib.suppress(OSError):
+            # A kill can leave a draft as a second name of the live file.
+            if not aside.samefile(path):
+                with open(aside, "r+b") as file:
+                    file.write(bytes(os.fstat(file.fileno()).st_size))
+                    file.flush()
+                    os.fsync(file.fileno())
         try:
             aside.unlink(missing_ok=True)
         except OSError as error:
