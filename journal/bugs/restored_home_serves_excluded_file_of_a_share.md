@@ -58,6 +58,9 @@ Later attacks and the list of open cases led to these additions:
   A backup from an earlier release has no identity file to overwrite it with, so there the database tells, by having links that were never held.
 - **A backup from before the first share** did not know that it was a copy, so the file that it wrote at a new place vouched for later
   backups, as an independent tester found. A new home now records its key's identity at once, and such a copy begins an epoch.
+- **A move to another disk** left a file behind that vouched for backups made after the move. For a home that had only mirrored, 461afee2 caused
+  this, as an independent tester found. The moved home begins an epoch, and a file now vouches only for backups of its own epoch, even if it has none.
+  So a home that is copied back to its earlier disk is held there too (`test_a_record_left_on_another_disk_vouches_for_no_later_backup`).
 - **`catalogue publish` and the Python interface** asked nothing under rule 2, unless they had a daemon or a terminal. Both
   now do. An independent tester found that 69a7cc6f had undone this along with an unrelated question.
 - [A database restored alone](library_db_restored_alone.md), and [removed catalogues and

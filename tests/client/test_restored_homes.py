@@ -804,6 +804,23 @@ def test_a_backup_from_before_the_first_share_vouches_for_no_later_one_elsewhere
     assert is_held(shutil.copytree(backup, home))
 
 
+@pytest.mark.parametrize("past", ["mirrored", "mirrored after an upgrade", "shared"])
+def test_a_record_left_on_another_disk_vouches_for_no_later_backup(world, owner, voices, maps, past):
+    if past == "shared":
+        owner.do("share", path=voices)
+    else:
+        remove_a_mirror_after_a_backup(world, owner, voices)
+    owner.kill()
+    if "upgrade" in past:
+        (owner.home / "exclusions.new").unlink()
+    moved = shutil.copytree(owner.home, owner.folder / "disk" / "home", ignore=shutil.ignore_patterns("run"))
+    shutil.rmtree(owner.home)
+    for path in (voices, maps) if past == "shared" else (maps,):
+        offer(Path(path), moved)
+    assert not is_held(moved)
+    assert is_held(shutil.copytree(moved, owner.home))
+
+
 def test_a_mirror_that_is_removed_in_a_trial_copy_stays_in_the_real_home(world, owner, voices):
     id, backup = back_up_a_mirror(world, owner, voices)
     owner.kill()

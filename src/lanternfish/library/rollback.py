@@ -224,8 +224,9 @@ class RollbackGuard:
         if not os.path.lexists(self._home.path / IDENTITY_FILE):
             # Only an earlier release gave out links without that file, and it did not record `given_out`.
             return any(path.given_out for path in paths)
-        is_before_epoch = record.epoch and identity and identity.epoch != record.epoch
-        vouches = is_original and not (is_before_epoch or (self._home.path / UNKEPT_MARKER_FILE).exists())
+        # The record may have begun after this backup, or the home may have begun another somewhere else.
+        is_other_epoch = identity and identity.epoch != record.epoch
+        vouches = is_original and not (is_other_epoch or (self._home.path / UNKEPT_MARKER_FILE).exists())
         return not vouches and self._is_home_a_copy()
 
     def _is_earlier_database_of_another_home(self, stored: LibrarySnapshot, record: _Record) -> bool:
@@ -313,7 +314,7 @@ class RollbackGuard:
             is_new_epoch = needs_epoch and not (is_original and old.epoch)
             # A copy without an identity file may be a backup from before the first share.
             if not (is_original or self._recorded_identity()):
-                is_new_epoch = is_new_epoch or self._is_home_a_copy(NEW_HOME_MARKER_FILE)
+                is_new_epoch |= self.has_stranded_removals or self._is_home_a_copy(NEW_HOME_MARKER_FILE)
             new = _Record(
                 old.inode,
                 derive_key(secret, b"rollback key id", 8).hex(),
