@@ -24,3 +24,11 @@ def test_two_transfers_in_one_folder_are_each_held_to_their_own_requests(old, ne
     entries = [request(t, method, None, id) for t, (id, method) in enumerate(asked.items())]
     record = Record([*entries, request(2, "list", {"transfers": transfers})])
     assert any(requests_survive(record)) == bool(lost)
+
+
+@pytest.mark.parametrize("state", ["fetching", "paused"])
+def test_a_transfer_without_requests_may_not_be_paused_beside_its_update(state):
+    states = {"old": state, "new": "fetching"}
+    transfers = [{"id": id, "path": "room", "state": state} for id, state in states.items()]
+    record = Record([request(0, "resume", None, "new"), request(1, "list", {"transfers": transfers})])
+    assert any(requests_survive(record)) == (state == "paused")
