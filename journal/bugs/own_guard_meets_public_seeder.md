@@ -42,10 +42,13 @@ guards that another had saved since it started.
 
 **After the disk recovers.** An unshown claim is tried again every two seconds, and for that long another command could miss it. On Linux, such a
 claim is now also a lock on one byte of the home's folder, which needs no file. That costs a descriptor for each name while the disk is
-failing, and a test of the lock whenever a claim is looked for.
+failing, and a test of the lock whenever a claim is looked for. On Windows, the claim is a named event instead, which also ends with its process.
+`tests/system/test_folder_marks.py` and `tests/runtime/test_other_commands.py` test both, and pass under Wine.
 
-**Open.** On Windows and macOS the gap remains, and is likely to matter only in a network with at most six `seed` relays. The lock is of a kind
-that Linux provides, and no equivalent has been built for them. An ordinary POSIX lock would end at each sync of the folder. That is an expected failure in the same file.
+**Open.** The gap remains on macOS, and between two logons of one account on Windows. It is likely to matter only in a network with at most six
+`seed` relays. An ordinary POSIX lock would end at each sync of the folder, and we have no Mac on which to try another kind. On Windows, a name
+that every logon sees could also be listed or created by other accounts. The expected failure is one case of
+`test_a_claim_that_could_not_be_shown_holds_from_the_moment_that_the_disk_recovers`.
 
 **Failed attempts.** The division was applied at all times, so that no claim needed to be seen. That closed the gap, but failed six tests of
 healthy homes. With one `seed` relay, for example, a home could never seed.

@@ -124,7 +124,12 @@ def user(dist, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "tests", ["tests/store", "tests/system tests/runtime/test_home.py tests/runtime/test_driver.py"]
+    "tests",
+    [
+        "tests/store",
+        "tests/system tests/runtime/test_home.py tests/runtime/test_driver.py"
+        " tests/runtime/test_other_commands.py",
+    ],
 )
 def test_the_tests_of_disks_and_sockets_pass(user, tests):
     packages = user.top / "program/packages"

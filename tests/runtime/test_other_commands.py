@@ -122,6 +122,9 @@ def test_a_command_on_ipv6_avoids_the_guards_that_another_saved_after_it_started
     assert guards and not any(may_meet_at(get, guard) for guard in guards)
 
 
+HAS_MARKS = sys.platform in ("linux", "win32")
+
+
 def retried_late(condition):
     return pytest.mark.xfail(condition, strict=True, raises=AssertionError, reason="it waits for a retry")
 
@@ -129,7 +132,7 @@ def retried_late(condition):
 @pytest.mark.parametrize(
     "has_marks",
     [
-        pytest.param(True, marks=retried_late(sys.platform != "linux")),
+        pytest.param(True, marks=retried_late(not HAS_MARKS)),
         pytest.param(False, marks=retried_late(True)),
     ],
 )
@@ -147,7 +150,7 @@ def test_a_claim_that_could_not_be_shown_holds_from_the_moment_that_the_disk_rec
         assert not may_meet_at(seed_guards_of(node), guard)
 
 
-@pytest.mark.skipif(sys.platform != "linux", reason="only Linux can mark a folder")
+@pytest.mark.skipif(not HAS_MARKS, reason="only Linux and Windows can mark a folder")
 def test_a_name_without_a_file_is_held_until_it_is_released_or_its_command_ends(tmp_path):
     (tmp_path / "run").touch()
     one, other = (OtherCommandsInHome(SavedState(tmp_path / "user.db")) for _ in range(2))

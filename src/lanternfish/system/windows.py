@@ -42,6 +42,7 @@ _NO_FOLLOW = 0x00200000  # FILE_FLAG_OPEN_REPARSE_POINT.
 _READ_ATTRIBUTES, _FILE_BASIC_INFO = 0x80, 0
 _REPLACE_EXISTING, _WRITE_THROUGH = 1, 8
 _SET_SPARSE = 0x900C4
+_SYNCHRONIZE = 0x100000
 
 _ACCESS_DENIED, _SHARING_VIOLATION, _LOCK_VIOLATION, _USER_MAPPED_FILE = 5, 32, 33, 1224
 _IN_USE = _SHARING_VIOLATION, _LOCK_VIOLATION, _USER_MAPPED_FILE
@@ -214,11 +215,27 @@ def lock_file(path: Path) -> Callable[[], None]:
 
 
 def mark_folder(folder: Path, mark: bytes) -> Callable[[], None]:
-    return lambda: None
+    with contextlib.ExitStack() as held:
+        event = win32.CreateEvent(None, False, False, _event_name(folder, mark))
+        held.enter_context(win32.closing_handle(event))
+        return held.pop_all().close
 
 
 def has_folder_mark(folder: Path, mark: bytes) -> bool:
+    with contextlib.suppress(OSError):
+        win32.CloseHandle(win32.OpenEvent(_SYNCHRONIZE, False, _event_name(folder, mark)))
+        return True
     return False
+
+
+def _event_name(folder: Path, mark: bytes) -> str:
+    """Names the event whose existence is a mark. It lasts while any process has it open.
+
+    The name is local to this logon, because other accounts could list a global one, or create it.
+    """
+    status = to_long_path_form(folder).stat()
+    digest = hashlib.sha256(f"{status.st_dev} {status.st_ino} ".encode() + mark).hexdigest()
+    return f"Local\\lanternfish-mark-{digest}"
 
 
 def name_this_process(name: bytes) -> Callable[[], None]:
