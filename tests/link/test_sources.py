@@ -174,6 +174,26 @@ def test_a_newcomer_gets_a_link_although_each_is_held_by_another_source(monkeypa
     assert end.cells
 
 
+def test_a_newcomer_replaces_an_idle_link_although_hundreds_of_relays_links_are_older(monkeypatch):
+    monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 400)
+    rig = LinkTestbed()
+    stranger = Stranger(rig, relay := rig.relay(100))
+    table = relay.node.links
+    listed = [(f"{30 + number // 100}.{number % 100}.0.1", 7000) for number in range(300)]
+    table.is_relay, table.protects_relay_links = set(listed).__contains__, True
+    for address in listed + [(f"40.{number}.0.1", 7000) for number in range(100)]:
+        stranger.open(address)
+        rig.run(0.02)
+    rig.run(1)
+    for link in table._incoming:
+        link.circuits.clear()
+    rig.run(15)
+    assert len(table._incoming) == 400
+    end = newcomer(rig, relay)
+    rig.run(5)
+    assert end.cells and {link.address for link in table._incoming} >= set(listed)
+
+
 def test_a_user_gets_a_link_although_a_neighbour_in_the_same_source_holds_them_all(monkeypatch):
     monkeypatch.setattr(links, "MAX_INCOMING_LINKS_PER_NETBLOCK", 3)
     rig = LinkTestbed()

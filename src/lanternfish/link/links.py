@@ -29,6 +29,8 @@ MAX_INCOMING_LINKS = budget.INCOMING_LINKS.max_entries
 # behind NAT. At the limit, `_loser_in_full_source` chooses which of the source's own links gives way.
 MAX_INCOMING_LINKS_PER_NETBLOCK = 128
 MAX_EVICTION_CANDIDATES = 128
+# A search of the whole table takes about 2 ms, so a flood of handshakes must not cause one each.
+FAILED_SEARCH_PAUSE_S = 1.0
 # An idle link that was heard this recently may be a newcomer's, which is about to carry its first circuit.
 RECENTLY_HEARD_S = 10.0
 # The links of listed relays are protected from eviction, up to this fraction of the link table. The rest of
@@ -105,6 +107,7 @@ class Links:
         self._newest_by_address: dict[Address, SealedLink] = {}
         # The relays' links that are protected from eviction when the link table is full.
         self._protected: set[SealedLink] = set()
+        self._may_search_table_at = -math.inf
         self._max_outgoing = max_outgoing
         self._hello_retries = TokenBucket(HELLO_RETRY_BURST)
         self._next_cross_check_at = 0.0
@@ -379,11 +382,23 @@ class Links:
                     just_used = just_used or link
             # The link moves to the back, so that the next eviction search examines other links.
             self._incoming[link] = self._incoming.pop(link)
+        if silent := self._silent_idle_link(now):
+            return silent
         most = max(self._by_source.values(), key=len, default={})
         loser = self._least_used(most if len(most) > held + 1 else ())
         if not loser and not held:
             loser = self._loser_in_largest_subnet(held_nearby)
         return loser or just_used
+
+    def _silent_idle_link(self, now: float) -> SealedLink | None:
+        """Searches the whole table for a long-silent idle link, unless such a search has just failed."""
+        if now >= self._may_search_table_at:
+            for link in self._incoming:
+                is_silent = now - link.heard_at >= RECENTLY_HEARD_S
+                if is_silent and link not in self._protected and self._is_idle(link):
+                    return link
+            self._may_search_table_at = now + FAILED_SEARCH_PAUSE_S
+        return None
 
     def _loser_in_largest_subnet(self, held: int) -> SealedLink | None:
         """Chooses the latest arrival of the subnet that holds the most, if that clearly exceeds `held`."""
