@@ -61,7 +61,8 @@ The findings are grouped by cause. Their tests are in `tests/client/test_exclusi
 | Others (4) | `public=1` from Python made the database unreadable. Two folders of one name swapped descriptions. | A record is decoded before it is committed. Descriptions go by path. |
 
 Two minor findings were documented and not fixed. Removing a share in the daemon also ends that link for a program in
-the same home. A collection that is the whole of a disk cannot be repaired.
+the same home. A collection that is the whole of a disk cannot be repaired. That one has [since been
+fixed](bugs/whole_disk_is_never_repaired.md).
 
 The same attacker then tried the fixes, and found three of them incomplete. An edition that changes nothing keeps its
 pointer, so publications are now counted. A waiver outlived its share, so it now belongs to one transfer. A seeding

@@ -154,7 +154,7 @@ bags, `verify` and edits.
 | `work_gets_done` | No end after an emptied destination, a stray `.DS_Store`, or a shared disk's return; no answer after a crowd at the page; no start with a damaged home |
 
 Six more checks were made to fail by a throwaway wrapper around the command that lied or did damage.
-`editions_never_go_back` has not been seen to fail.
+`editions_never_go_back` had not been seen to fail, and [now has a planted bug](storm-over-machines.md#tests-that-had-become-looser).
 
 Our first version missed two known defects. Its small file shared a piece with unfinished ones, and was read back with
 them. And its owner shared a folder on a disk, whose absence is plain, where the defect needs the mount point itself.
@@ -189,7 +189,7 @@ hashes each file first, so a rotten one stays too.
 | The everyday storm swapped two files by renaming, and expected a plain `verify` to undo that. A changed date now marks an edit, so the step passed only if both files had been written in one tick of the clock. | The test was wrong. Its swap now keeps the dates, and the renaming is a fifth kind of damage, undone with `--repair`. Somebody else judged that as strict. |
 | `test_trouble.py` missed its limit after a guard's death on 6 seeds of 120, where 4 are allowed. Over 360 seeds it missed 12, and c5145e2 missed 10. | The controller was fixed (b084d9c). It then missed 4 of the test's seeds, which is still at the limit, and 3 of 360 others. |
 | A test that refused introductions do not count against a seeder had been cut from 15 s to 1 s, and failed at 15 s. | The seeder is no longer forgotten, and the test runs for 150 s. The download still backs off from that seeder, on purpose. |
-| A slow seeder can keep a download from a fast one that has returned. With one connection, only resampling tries another peer. It does so once in two minutes, and never in the last 800 chunks. | Open. c5145e2 was no better. |
+| A slow seeder can keep a download from a fast one that has returned. With one connection, only resampling tries another peer. It does so once in two minutes, and never in the last 800 chunks. | c5145e2 was no better. It has [since been fixed](bugs/sim_two_slow_seeders_keep_a_download.md). |
 
 These trials in the simulator, at a667c33, found nothing. When all three of a hidden seeder's guards died, or all three
 middles, the next megabyte came within 19 s. A seeder whose parity alone was wrong delayed none of 60 small downloads
@@ -256,8 +256,8 @@ still added 140 and 289 ms at 8b8895c.
 | Idle circuits are evicted | Tables of 16 circuits, so that 176 idle circuits were evicted (seeds 64001 to 64006) | Every check held. |
 | The reordering window | A quarter of all datagrams up to 1.2 s late (64101 to 64106) | Every check held. |
 | A resumed download's age | Each stored megabyte counted as 20 GB (64201 to 64206) | Every check held. |
-| Relays' links are protected | Tables of 20 links, among 20 relays (64301 to 64306) | Every download finished, but each storm refused 129 to 1,623 links, against none without the protection. **On seed 64303 `guards_are_kept` failed:** an unharmed user entered through four relays. Open. |
-| The same, at full size | 9,408 idle links to one relay | The table shrinks to its limit under memory pressure, even if every link is a relay's. With 3,000 relays, 69 links were refused needlessly, because the search for an idle link examines only 128. Open. |
+| Relays' links are protected | Tables of 20 links, among 20 relays (64301 to 64306) | Every download finished, but each storm refused 129 to 1,623 links, against none without the protection. **On seed 64303 `guards_are_kept` failed:** an unharmed user entered through four relays. A later trace of that seed explained it. So small a table also refuses the authorities, one guard was therefore delisted, and the user rightly called on a reserve. The cause is [a full table](bugs/sim_one_relay_fills_link_table.md), and not the choice of guards. |
+| The same, at full size | 9,408 idle links to one relay | The table shrinks to its limit under memory pressure, even if every link is a relay's. With 3,000 relays, 69 links were refused needlessly, because the search for an idle link examined only 128. That has [since been fixed](bugs/relays_links_hide_idle_ones.md). |
 | Two repeated CREATEs are free | Four relays and six users repeat every CREATE (65001 to 65003) | A quiet circuit gained nothing. A download kept 48-65% of its rate, against 52-75% with one free repeat. |
 
 The correction for slow turns of the event loop was only read, and exercised by the storms' paused processes.
@@ -280,6 +280,11 @@ way that changes its date, and expects a plain `verify` to undo that, which `ver
 variants replace it: one keeps the date, and one adds `--repair`. Both pass, and both still show the defect at c5145e2.
 
 ## Noticed, and left
+
+The findings below were left at the time. Four have since been fixed: [the repair](bugs/waiting_repair_undoes_accepted_edit.md),
+[the empty file](bugs/interrupted_rekey_cannot_be_repeated.md), [the clocks](bugs/two_fast_clocks_stop_lists_for_a_year.md) and
+[piece four million](bugs/seeder_swells_downloader_with_requests.md). A relay that the authorities turn away also asks other relays. If nobody
+has anything newer for it, it still serves its old list, which misleads only [a restored directory](bugs/damaged_colleague_confirms_a_restored_directory.md).
 
 - A repair of somebody's own folder asks only at its start whether the changes have been shared since. An edit that is
   shared or accepted while the repair waits for a seeder is undone, by our reading, and kept in `replaced`.

@@ -20,7 +20,8 @@ project: not an audit, and no proof.
 
 ## Found and left
 
-Findings 7 and 10 [have since been fixed](keys.md), and [the daily ring](ring.md) removes 14.
+Findings 7 and 10 [have since been fixed](keys.md), and [the daily ring](ring.md) removes 14. CREATEs are now
+[remembered across a restart](bugs/replays_are_forgotten_at_a_restart.md), which narrows 8.
 
 | | finding | why |
 |---|---|---|

@@ -82,6 +82,10 @@ before they are shown, and only if they have changed.
 
 ## Known limits
 
+These were the limits at the time. Since then, [a damaged state file is reported](bugs/truncated_state_loses_guards_silently.md),
+[a relay's key has a checksum](bugs/rotten_relay_key_is_a_new_identity.md), and [commands draw their guards
+together](bugs/parallel_commands_each_draw_guards.md).
+
 Damage to the first page of `ROLE.db`, which describes its table, can cost all of it, guards included. A flipped bit
 that leaves a key file valid hexadecimal makes another key, and nothing notices.
 

@@ -85,6 +85,7 @@ is real, and **it is not fixed: a user does not slow down when most of its circu
 its own uplink. The obvious cure, a pause that grows with the share of refusals, also lets a flooded ring relay slow its
 visitors, so it has to be designed against the attacks in [floods.md](floods.md). We stopped the run at about 150 s, so
 we do not know whether it would have recovered, nor whether the earlier code would have done better on so few cores.
+[A budget for retries](retry-budget.md) was added later.
 
 The same machines then carried 900 downloads, with all 3,000 relays and 40,000 users, through every fault and with no
 help.

@@ -160,7 +160,8 @@ raised the chunks delivered by 150 s from 72,000 to 91,000.
   before the relays die. A priority of 0.5 plus the age over the remaining work, with a few other changes, gave 3.7 and
   4.2 in the simulator, against 5.1 and 4.6. The flow model found it no better overall.
 - **A slow seeder that never says that it is full** can keep a download of one connection from a fast seeder that has
-  returned, for minutes. Only resampling tries another peer then, and it waits for 1,800 chunks or two minutes.
+  returned, for minutes. Only resampling tries another peer then, and it waits for 1,800 chunks or two minutes. That has
+  [since been fixed](bugs/sim_two_slow_seeders_keep_a_download.md).
 - **400 downloads** on `overload`'s ten relays were all saved in two runs, at 9.4 and 9.8 relayed bytes. The p95 was
   1,003 and 1,124 s, against about 420 s for 200, so goodput is still 17-26% below its best. Their processes overloaded
   the machine. The run that crawled last time has not recurred. The waste above is our best guess at its cause.

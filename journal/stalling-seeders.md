@@ -31,6 +31,9 @@ That test gives three readers two minutes against eight stallers. Five of its si
 
 ## What remains
 
+This was written before [turns at the manifest were bounded](bugs/sim_staller_earns_hours_on_the_manifest.md), and before [withheld
+chunks were requested elsewhere](bugs/sim_two_slow_seeders_keep_a_download.md).
+
 Each hostile identity still costs one turn, so the delay grows with their number. A seeder that trickles earns longer
 turns for as long as nobody supplies the manifest, so an honest seeder that arrives late may wait for about as long
 again. The deadline covers only the manifest. Whether stallers can hold back the last chunks of a piece in the same way

@@ -13,7 +13,9 @@ file had the old name and size.
 files must be confirmed even at a first exclusion, since one may be the private file under another name. Content is
 spared only if the file that stays has its old date, or is read and has the same bytes.
 
-**Test.** The last three tests in `tests/client/test_withdrawing.py`.
+**Test.** `test_a_file_that_has_been_deleted_can_still_be_withdrawn`,
+`test_a_first_exclusion_of_a_file_that_has_gone_asks_about_what_has_come` and
+`test_a_second_copy_that_has_been_redacted_does_not_keep_content_from_being_withdrawn` in `tests/client/test_withdrawing.py`.
 
 **Cost.** Such a first exclusion asks about new files.
 

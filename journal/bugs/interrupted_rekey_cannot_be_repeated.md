@@ -10,7 +10,8 @@ loop.
 
 **Fix.** The key is written and synced under another name, and then renamed. Paths are resolved with `os.path.realpath`.
 
-**Test.** The last two tests in `tests/library/test_keys.py`.
+**Test.** `test_a_first_rekey_that_found_the_disk_full_can_be_repeated` and
+`test_a_looping_symbolic_link_is_refused` in `tests/library/test_keys.py`.
 
 **Cost.** A crash can leave a private draft of the key beside the file.
 

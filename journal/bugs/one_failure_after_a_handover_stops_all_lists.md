@@ -20,7 +20,10 @@ after which lists resume. Two hostile authorities of five can do the same. So ca
 two signatures bind the three but are no majority of the four.
 
 **Test.** `test_lists_go_on_if_a_remaining_authority_fails_just_after_the_handover`, and the tests after it. Three expected
-failures show the open cases.
+failures in `tests/directory/test_handovers.py` show the open cases:
+`test_an_authority_that_withholds_its_signature_from_a_handover_cannot_stop_lists`,
+`test_an_authority_that_withholds_its_signature_while_a_fourth_is_added_cannot_stop_lists` and
+`test_lists_go_on_if_a_hostile_authority_leaves_its_signature_out_of_the_handover`.
 
 **Cost.** No format changes. A handover can be 15 s later, or two periods later if a signature is lost. The retiring
 authority can no longer stand in for a remaining one that is down.

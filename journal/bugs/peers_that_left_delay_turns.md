@@ -26,7 +26,8 @@ held a newcomer up for 59 to 149 s.
 **Fix.** A third line takes the peer that was found last, among those that have never been reached and have failed fewer
 than three times. They keep their places in the other lines too. The scenes then took 22 to 54 s, 11 s, and 7 to 43 s.
 
-**Test.** The last two tests in `tests/swarm/download/test_peer_turns.py`, and the two there about peers that keep
+**Test.** `test_a_newcomer_whose_first_invitation_is_lost_does_not_wait_behind_peers_that_left` and
+`test_a_seeder_that_has_rebooted_many_times_does_not_wait_behind_its_old_keys` in `tests/swarm/download/test_peer_turns.py`, and the two there about peers that keep
 announcing themselves.
 
 **Cost.** Up to one more invitation every 8 s, and at most three unanswered ones for each peer.

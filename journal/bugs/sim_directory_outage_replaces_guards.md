@@ -12,7 +12,8 @@ relay at the rating of a relay that nobody has tested.
 **Fix.** An empty packet train counts only if something arrived from some node meanwhile. Until its first vote, an
 authority raises its own ratings to those of the list, which covers an old disk as well as an empty one.
 
-**Test.** The last two tests of `tests/directory/test_keeping_guards.py`.
+**Test.** `test_authorities_that_are_offline_do_not_blame_the_relays_for_their_bandwidth_tests` and
+`test_authorities_that_lose_their_ratings_start_from_the_list` in `tests/directory/test_keeping_guards.py`.
 
 **Cost.** A restart makes an authority forget that it rated a relay below the list, until it measures that relay again.
 
