@@ -234,10 +234,14 @@ def requests_survive(r):
             by_id = {_transfer_id(e): e for e in confirmed if _transfer_id(e) in there}
             pauses = {_transfer_id(e) for e in requests if e["method"] == "pause" and e["began"] < seen["t"]}
             for id in there.keys() - pauses - by_id.keys():
-                if there[id] == "paused" and confirmed and (seen["daemon"], id) not in reported:
-                    if not r.forgot(seen["node"], confirmed[-1]["began"], confirmed[-1]["t"], seen["t"]):
-                        reported.add((seen["daemon"], id))
-                        yield f"{at(seen)}: {id} in {subject} is paused, although nobody has paused it"
+                if (
+                    there[id] == "paused"
+                    and confirmed
+                    and (seen["daemon"], id) not in reported
+                    and not r.forgot(seen["node"], confirmed[-1]["began"], confirmed[-1]["t"], seen["t"])
+                ):
+                    reported.add((seen["daemon"], id))
+                    yield f"{at(seen)}: {id} in {subject} is paused, although nobody has paused it"
             for latest in [*by_id.values(), *confirmed[-1:]]:
                 if r.forgot(seen["node"], latest["began"], latest["t"], seen["t"]):
                     continue
