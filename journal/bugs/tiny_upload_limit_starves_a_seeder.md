@@ -9,12 +9,18 @@
 list, even with no reader. Late answers then caused retransmissions and new circuits, and only 71 of 918 cells carried data. The page and the
 daemon's API refused limits below 80 kbit/s, but the flag, the environment and `settings.toml` did not.
 
-**Fix.** All of them have that minimum. At 80 kbit/s the same download took 89 to 129 s, and at 100 kbit/s 61 to 66 s, on three seeds.
-A line that is really slower than that is not suitable for seeding.
+**Fix.** `share` and `catalogue publish` refuse a flag below that minimum. At 80 kbit/s the same download took 89 to 129 s, and at 100 kbit/s 61 to 66 s,
+on three seeds. A line that is really slower than that is not suitable for seeding.
 
-**Test.** `test_an_upload_limit_that_leaves_nothing_for_transfers_is_refused`. `test_a_hidden_seeder_still_delivers_at_the_lowest_upload_limit`
-checks that the minimum is high enough.
+**Open.** A lower limit is obeyed if it comes from the environment or `settings.toml`, or is given to `daemon`, `get --seed` or `catalogue mirror`. Every command
+that may seed then prints a warning, but a hidden seeder still says `sharing`.
 
-**Cost.** A command or daemon that has a lower limit in its settings no longer starts, even if it only downloads. It names the setting and the minimum.
+**Test.** `test_an_upload_limit_that_leaves_nothing_for_transfers_is_refused` and `test_a_low_upload_limit_in_the_settings_stops_no_command`.
+`test_a_hidden_seeder_still_delivers_at_the_lowest_upload_limit` checks that the minimum is high enough.
+`test_a_hidden_seeder_delivers_below_the_lowest_recommended_upload_limit` is the strict expected failure.
 
-**Failed attempts.** None.
+**Cost.** A script that gives `share` or `catalogue publish` a lower limit must raise it.
+
+**Failed attempts.** The first fix refused a lower limit everywhere. An independent tester showed that a home with `upload-limit = "64kbit"`, which
+had downloaded 2 MB in 38 s, could no longer run `get`, `verify`, `files` or its daemon after the upgrade (`old_home_with_a_low_upload_limit_is_refused`).
+That broke P23, and was worse than the bug.

@@ -101,6 +101,16 @@ def test_an_upload_limit_that_leaves_nothing_for_transfers_is_refused(refusal):
     assert "at least 80kbit" not in refusal("share absent --upload-limit 80kbit")
 
 
+@pytest.mark.parametrize("command", [f"get {LINK}", f"files {LINK}", "daemon", "share junk"])
+def test_a_low_upload_limit_in_the_settings_stops_no_command(refusal, tmp_path, command, monkeypatch):
+    warnings = []
+    monkeypatch.setattr("lanternfish.cli.options.print_notice", warnings.append)
+    (tmp_path / "home").mkdir(0o700)
+    (tmp_path / "home" / "settings.toml").write_text('upload-limit = "64kbit"')
+    assert "80kbit" not in refusal(f"{command} --network junk")
+    assert any("80kbit" in line for line in warnings) == command.startswith(("daemon", "share"))
+
+
 @pytest.mark.parametrize(
     ("text", "advice"),
     [("uplaod = 1", "The settings are"), ("upload = ", "not valid TOML"), ("upload = [1]", "as one value")],

@@ -1,5 +1,7 @@
 """The limits that a user sets hold, and are also used: the lines here are many times faster."""
 
+import pytest
+
 from lab import MBIT, Weather
 from lab.world import OUT, Original, World
 from lanternfish.directory import Side
@@ -23,6 +25,15 @@ def seeded():
 def test_a_hidden_seeder_still_delivers_at_the_lowest_upload_limit():
     world, note = World(1, LOSSY), Original.make("note", [300_000])
     world.seeder(note).machine.node.set_rate_limits(upload=MIN_RATE_LIMIT_BYTES_PER_S, download=None)
+    world.settle()
+    reader = world.downloader(note)
+    world.sim.run_until(lambda: reader.saved_at, 240, step=1)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="staying findable takes the whole allowance")
+def test_a_hidden_seeder_delivers_below_the_lowest_recommended_upload_limit():
+    world, note = World(1, LOSSY), Original.make("note", [300_000])
+    world.seeder(note).machine.node.set_rate_limits(upload=50_000 / 8, download=None)
     world.settle()
     reader = world.downloader(note)
     world.sim.run_until(lambda: reader.saved_at, 240, step=1)

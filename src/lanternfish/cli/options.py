@@ -81,7 +81,6 @@ RATE_PARAM_TYPE = ParsedParamType("rate", units.parse_rate)
 RELEASE_PARAM_TYPE = ParsedParamType("release", ReleaseVersion.parse)
 SECONDS_PARAM_TYPE = ParsedParamType("seconds", _parse_seconds)
 SIZE_PARAM_TYPE = ParsedParamType("size", units.parse_size)
-UPLOAD_LIMIT_PARAM_TYPE = ParsedParamType("rate", units.parse_upload_limit)
 
 
 class _Setting(click.Option):
@@ -162,12 +161,29 @@ def common(function: CommandFunction) -> CommandFunction:
     return command
 
 
+def _check_upload_limit(limit: float | None) -> None:
+    """Objects to a limit that starves a hidden seeder. Only the flag of a command that just seeds is refused.
+
+    Any other command has work that such a limit allows: a download, a check, or an exclusion.
+    """
+    if limit is None or limit >= units.MIN_RATE_LIMIT_BYTES_PER_S:
+        return
+    context = click.get_current_context()
+    problem = (
+        "This upload limit leaves a hidden seeder almost nothing to deliver with, because staying findable"
+        f" can take 40kbit. To seed, give at least {units.MIN_RATE_LIMIT_BYTES_PER_S * 8 // 1000}kbit."
+    )
+    only_seeds = context.command.name in ("share", "publish")
+    if only_seeds and context.get_parameter_source("upload_limit") is ParameterSource.COMMANDLINE:
+        raise click.BadParameter(problem, context, param_hint="'--upload-limit'")
+    if only_seeds or context.command.name in ("daemon", "mirror") or context.params.get("seed"):
+        print_notice(f"Warning: {problem}")
+
+
 def limits(function: CommandFunction) -> CommandFunction:
     """Adds the settings that limit a user's traffic, and passes them as `limits`."""
 
-    @configurable_option(
-        "--upload-limit", type=UPLOAD_LIMIT_PARAM_TYPE, help="The most to send, such as 2Mbit."
-    )
+    @configurable_option("--upload-limit", type=RATE_PARAM_TYPE, help="The most to send, such as 2Mbit.")
     @configurable_option(
         "--download-limit", type=RATE_PARAM_TYPE, help="The most to download, such as 20Mbit."
     )
@@ -186,6 +202,7 @@ def limits(function: CommandFunction) -> CommandFunction:
     ) -> Any:
         from lanternfish.client.client import Limits
 
+        _check_upload_limit(upload_limit)
         return function(*first, limits=Limits(upload_limit, download_limit, monthly_limit), **rest)
 
     return command

@@ -21,15 +21,6 @@ def parse_rate(text: str) -> float:
     return rate
 
 
-def parse_upload_limit(text: str) -> float:
-    if (rate := parse_rate(text)) < MIN_RATE_LIMIT_BYTES_PER_S:
-        raise ValueError(
-            f"{text!r} leaves too little for transfers, because staying connected can take 40kbit."
-            f" Give at least {MIN_RATE_LIMIT_BYTES_PER_S * 8 // 1000}kbit."
-        )
-    return rate
-
-
 def parse_size(text: str) -> int:
     found = _QUANTITY.fullmatch(text.strip())
     if (
