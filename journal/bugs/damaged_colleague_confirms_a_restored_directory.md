@@ -10,8 +10,8 @@ The same happened with two backups, with three empty colleagues in a network of 
 **Cause.** A damaged colleague has nothing newer either. A directory began to serve on such answers, although it needed better ones to vote.
 
 **Fix.** Serving takes the same evidence from the relays as voting does (`directory/authority/catching_up.py`). After a start, a directory gives the
-relays two retry intervals to answer, and then waits until a relay or all its colleagues have nothing newer. If it knows of no reachable relay,
-a majority of the directories that hold a list is enough.
+relays two retry intervals to answer, and then waits until a relay or all its colleagues have nothing newer. If its list has no reachable relay and it knows of none,
+a majority of the directories that hold a list is enough. Listed relays that have all fallen silent are still asked, and waited for.
 
 **Open.** If every node that answers is as old or is empty, and a relay or all the colleagues are among them, the old list is served until an up-to-date
 node is back. No complete fix is possible. Compare a network that stopped when the backup was made, and whose other nodes have gone for good. The
@@ -19,7 +19,8 @@ directory has the same disk there and gets the same answers, and its list is the
 new relay can ever join. A longer wait would only change the length of outage that shows the bug.
 
 **Test.** `test_a_restored_authority_does_not_serve_on_the_word_of_a_damaged_colleague`,
-`test_restored_authorities_do_not_serve_on_the_word_of_the_nodes_that_answer_first` and
+`test_restored_authorities_do_not_serve_on_the_word_of_the_nodes_that_answer_first`,
+`test_a_relay_behind_nat_does_not_make_restored_authorities_serve_or_vote` and
 `test_a_restored_authority_serves_its_list_once_every_colleague_has_none`.
 `test_a_restored_authority_does_not_serve_on_the_word_of_a_restored_relay` is the strict expected failure.
 
@@ -27,3 +28,5 @@ new relay can ever join. A longer wait would only change the length of outage th
 until some relay answers. A node that falsely claims a newer list can prolong the wait once, by three minutes. No format changed.
 
 **Failed attempts.** The first fix only stopped counting colleagues without a list. It missed restored colleagues, and a second count of the answers.
+The second accepted a majority once the directory had given up on every reachable relay. One knock from a relay behind NAT starts the count of missed probes,
+so two restored directories then served and voted within 25 s (`relay_behind_nat_makes_restored_directories_serve`).

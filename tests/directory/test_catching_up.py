@@ -297,3 +297,25 @@ def test_a_restored_authority_does_not_serve_on_the_word_of_a_restored_relay():
     user = federation.user()
     federation.sim.run(60)
     assert not directory_client(user).current
+
+
+def test_a_relay_behind_nat_does_not_make_restored_authorities_serve_or_vote():
+    federation = Federation().settled()
+    federation.relay(nat="firewall")
+    sim, restored = federation.settled().sim, (federation.a, federation.b)
+    reachable, backups = federation.relays[:4], [dict(authority.memory) for authority in restored]
+    federation.periods(10)
+    newest = min(directory_client(relay).consensus.serial for relay in reachable)
+    for machine in *restored, federation.c, *reachable:
+        machine.kill()
+    for authority, backup in zip(restored, backups, strict=True):
+        authority.memory = backup
+        authority.restart()
+    user = federation.user()
+    sim.run(120)
+    assert federation.a.node.status(sim.now)["vouched_for"] < len(reachable)
+    assert not directory_client(user).current and not federation.a.node.status(sim.now)["up_to_date"]
+    for relay in reachable:
+        relay.restart()
+    sim.run_until(lambda: directory_client(user).current, 150)
+    assert directory_client(user).current.serial >= newest

@@ -188,8 +188,13 @@ class ReachabilityTester:
         self._heard_at = now
 
     def reachable_relays(self) -> list[AddressAndKey]:
-        """Returns the admitted relays to which the authority can open a link."""
-        return [(r.address, r.key) for r in self._known_relays.relays.values() if not r.outbound_only]
+        """Returns the admitted relays to which the authority can open a link, or else the listed ones.
+
+        Relays that have all fallen silent may still hold a newer consensus, so they do not count as none.
+        """
+        admitted = [relay for relay in self._known_relays.relays.values() if not relay.outbound_only]
+        listed = self._directory_client.current
+        return [(relay.address, relay.key) for relay in admitted or (listed.relays if listed else ())]
 
     def status(self, now: float) -> dict[str, Any]:
         return {"vouched_for": len(self._known_relays.relays), "candidates": self._candidates.total()}
