@@ -2,7 +2,14 @@
 
 import pytest
 
-from lab.rigs.directory import Federation, directory_client, listing, production_federation, run_to_second
+from lab.rigs.directory import (
+    Federation,
+    advance_wall_clocks,
+    directory_client,
+    listing,
+    production_federation,
+    run_to_second,
+)
 from lanternfish.directory import Side
 from lanternfish.directory.authority.gossip import Gossip
 from lanternfish.directory.consensus import SignatureSubject
@@ -203,3 +210,14 @@ def test_an_authority_that_was_paused_blames_its_clock_only_if_that_is_wrong(pau
     assert not complaints()
     a.host.unix_offset += 3600
     sim.run_until(complaints, 20)
+
+
+@pytest.mark.parametrize("second", [0, 0.5, 1, 1.5, 2, 2.5])
+def test_authorities_that_were_suspended_together_do_not_blame_their_clocks(second):
+    federation = Federation().settled()
+    federation.sim.run(10 + second)
+    advance_wall_clocks(federation.sim, 13)  # The monotonic clock does not count a suspension.
+    federation.sim.run(20)
+    for authority in federation.a, federation.b, federation.c:
+        assert not [event for event in authority.reported("waiting") if "clock" in event["cause"]]
+        assert directory_client(authority).status(federation.sim.now)["age_s"] < 10

@@ -90,7 +90,7 @@ class Gossip:
         self._clock_reported_at = -CLOCK_WARNING_INTERVAL_S
         self._leapt_at = -math.inf  # When our clock last jumped forwards.
         self._watched_at = now
-        self._stalled_at = -math.inf  # When this process was last found to have stood still.
+        self._stalled_at = -math.inf  # When this process last stood still, or its clock jumped.
         self._clock_timer = host.timer(self._watch_own_clock, now)
         register_message_handler(host, links, MessageType.GOSSIP, self._on_message)
 
@@ -171,16 +171,17 @@ class Gossip:
         self._clock_offsets = {seat: (lead + jump, at) for seat, (lead, at) in self._clock_offsets.items()}
         if abs(jump) > self._directory_client.periods.step:
             self._leapt_at = now if jump > 0 else -math.inf
+            self._stalled_at = now  # A suspension looks like a jump, though the clock is right afterwards.
             self.announce_clock(now)
 
     def clock_skew_warning(self, now: float) -> str | None:
         """Returns a rate-limited warning if most other authorities' clocks disagree with ours."""
         periods = self._directory_client.periods
+        leads = self._recent_leads(now)
         # Messages that waited during a pause make their senders' clocks seem slow, until they are forgotten.
         forgotten_at = self._stalled_at + CLOCK_SLACK_S + CLOCK_MEMORY_PERIODS * periods.consensus
         if self._has_stalled(now) or now < forgotten_at:
             return None
-        leads = self._recent_leads(now)
         lead = median([0, *leads]) if len(leads) >= self._directory_client.network.majority_size else 0
         if (
             abs(lead) < periods.step + CLOCK_SLACK_S
