@@ -200,3 +200,16 @@ def test_a_seeder_tells_a_block_of_udp_from_a_short_silence_of_its_guards(is_blo
         relay.heal()
     world.sim.run(5 if is_blocked else 30)
     assert any("blocks UDP" in wait["cause"] for wait in seeder.reported("waiting")) == is_blocked
+
+
+def test_a_newcomer_is_not_told_that_udp_is_blocked_while_the_directories_hold_back_their_list():
+    federation = Federation().settled()
+    for machine in federation.c, *federation.relays:
+        machine.kill()
+    federation.a.restart()
+    federation.b.restart()
+    user, sim = federation.user(), federation.sim
+    assert not is_told_of_a_block(sim, user, 900)
+    assert "up to date" in directory_client(user).wait_reason
+    user.cut()
+    assert is_told_of_a_block(sim, user, 180)

@@ -142,9 +142,11 @@ def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:
 
     answered: set[Address] = set()
     circuits = 0
+    kept_waiting: str | None = None  # The reason to wait, if a directory has accepted a link but is silent.
 
     def look(now: float) -> None:
-        nonlocal circuits
+        nonlocal circuits, kept_waiting
+        kept_waiting = user.directory_client.wait_reason if user.directory_client.is_kept_waiting else None
         circuits = user.status(now)["circuits_ready"]
         if answered or circuits:
             probe.stop()
@@ -176,7 +178,7 @@ def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:
         buffers = check_udp_buffer_sizes(process.driver.udp)
     if process.signalled:
         raise error_for_early_stop("Stopped before the network had been checked.")
-    if not answered and not circuits:
+    if not answered and not circuits and not kept_waiting:
         if probe.is_mtu_too_small:
             found = f"short packets get through, but those of {sizes.MTU:,} bytes do not"
             advice = f"Raise the MTU of your VPN, tunnel or router to {sizes.MTU}, or use another line."
@@ -200,7 +202,7 @@ def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:
         yield DiagnosticResult(
             "relay list",
             "problem",
-            user.directory_client.wait_reason or "",
+            kept_waiting or user.directory_client.wait_reason or "",
             "Tell whoever runs your network.",
         )
         return

@@ -174,6 +174,11 @@ class DirectoryClient:
         return 0 if self._busy_rounds or self._hears_anybody() else self._silent_for
 
     @property
+    def is_kept_waiting(self) -> bool:
+        """Whether a newcomer has a link to an authority, which proves that UDP works, but no answer yet."""
+        return not (self.current or self._ever_answered) and self._links.has_received_since(-math.inf)
+
+    @property
     def is_offline(self) -> bool:
         """Whether no node has answered for some time, as happens on a network that blocks UDP."""
         patience = ASSUME_OFFLINE_WITH_IPV6_AFTER_S if self._may_turn_to_ipv6 else ASSUME_OFFLINE_AFTER_S
@@ -191,9 +196,14 @@ class DirectoryClient:
             return (
                 NO_RELAY_ANSWERS_MESSAGE if self.is_offline else self.upgrade_advice.mandatory_upgrade_message
             )
+        if self.is_kept_waiting and self._silent_rounds and not self._busy_rounds:
+            return (
+                "a directory can be reached, but gives out no list yet: after a restart, it waits until a"
+                " relay or all the other directories show that it is up to date"
+            )
         if self.is_offline or not (self._ever_answered or self._busy_rounds):
             patience = SUSPECT_BLOCK_WITH_IPV6_AFTER_S if self._may_turn_to_ipv6 else SUSPECT_BLOCK_AFTER_S
-            if self._silent_for < patience:
+            if self._silent_for < patience or self.is_kept_waiting:
                 return "no directory has answered yet"
             return f"no directory has answered: {UDP_BLOCKED_ADVICE}"
         if self._busy_rounds:
@@ -357,7 +367,7 @@ class DirectoryClient:
         return self._host.unix_time(now) - self.consensus.serial
 
     def _hears_anybody(self) -> bool:
-        return self._links.has_received_since(self._silent_since)
+        return self.is_kept_waiting or self._links.has_received_since(self._silent_since)
 
     def _advance(self, now: float) -> None:
         if not self._in_round and self.current and self._caches and self._caches(now) is None:
@@ -558,7 +568,7 @@ class DirectoryClient:
         self._answers += answered
 
     def _end_round(self, now: float) -> None:
-        if self._answered_by or self._was_refused_as_busy:
+        if self._answered_by or self._was_refused_as_busy or self.is_kept_waiting:
             self._silent_since, self._silent_for = math.inf, 0
         if self._answered_by and self._tries_both_families:
             self._host.has_ipv4 = not all(map(is_ipv6, self._answered_by))
