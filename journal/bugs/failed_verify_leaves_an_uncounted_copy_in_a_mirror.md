@@ -7,10 +7,12 @@
 **Cause.** A failed repair keeps its pieces in `.lanternfish/repair-ID`, for the next attempt. The mirror did not count that folder, left
 it when it deleted the copy, and then took it for a person's download.
 
-**Fix.** The folder counts against the limit [like the damaged files](repair_takes_a_mirror_over_its_disk.md), is deleted with its copy,
-and is nobody's download.
+**Fix.** The mirror deletes the folder at its next choice, or with the copy, and takes it for nobody's download.
 
-**Test.** `test_what_a_failed_repair_has_left_counts_against_a_mirror_and_goes_with_its_copy`.
+**Test.** `test_what_a_failed_repair_has_left_does_not_keep_a_mirror_over_its_disk`.
 
-**Cost.** A full mirror may give up a copy, and fetch it again, to be rid of such a folder. Beside an ordinary download, the folder
+**Cost.** A later `verify` in a mirror fetches those pieces again. Beside an ordinary download, the folder
 stays until a later `verify` repairs something there, or the user deletes it.
+
+**Failed attempts.** Counting the folder against the limit [made the mirror delete sound
+copies](mirror_deletes_sound_copies_to_keep_scratch.md).

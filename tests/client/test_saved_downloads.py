@@ -1,5 +1,6 @@
 """How a daemon behaves, and what it reports, when a saved download's folder or request changes."""
 
+import contextlib
 import os
 import shutil
 from unittest.mock import Mock
@@ -7,7 +8,7 @@ from unittest.mock import Mock
 import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
-from lanternfish.archive.repair import CollectionRepair
+from lanternfish.archive.repair import CollectionRepair, locked_for_change
 from lanternfish.library.library import Library
 from lanternfish.library.requests import UnsubscribeFromCatalogue
 from lanternfish.runtime import Home, Refused
@@ -359,7 +360,7 @@ def test_two_commands_can_list_the_files_of_one_link_at_once(reader, get):
     assert reader.run(first.wait_for_events())[-2:] == [second, {"over": True}]
 
 
-def test_what_a_failed_repair_has_left_counts_against_a_mirror_and_goes_with_its_copy(
+def test_what_a_failed_repair_has_left_does_not_keep_a_mirror_over_its_disk(
     owner, reader, monkeypatch
 ):
     film = put(owner.folder / "film", {"reel": bytes(range(256)) * 4000})
@@ -394,3 +395,42 @@ def test_a_mirrors_schedule_reports_a_lost_copy_but_not_one_that_it_deleted(owne
     reader.start()
     reader.sim.run(250)
     assert any("did not pass" in warning for warning in reader.call("list")["warnings"]) == is_lost
+
+
+@pytest.mark.parametrize("lock", [None, "download", "swap"])
+def test_a_mirror_discards_a_repairs_pieces_unless_it_is_running_and_deletes_no_copy_for_them(
+    owner, reader, monkeypatch, lock
+):
+    film = put(owner.folder / "film", {"reel": bytes(range(256)) * 4000})
+    catalogue = owner.do("publish", paths=[str(film)], title="Films")["link"]
+    id = reader.do("mirror", link=catalogue, to=str(mirror := reader.folder / "mirror"), disk=1_500_000)["id"]
+    reader.call("pause", id=id)
+    rot(reel := next(mirror.glob("*/film/reel")))
+    with monkeypatch.context() as patched:
+        patched.setattr(CollectionRepair, "swap_in_repaired_files", Mock(side_effect=StoreError("stopped")))
+        reader.stream("inspect", path=str(reel.parent))
+    rot(reel)
+    [scratch] = mirror.glob("*/.lanternfish/repair-*")
+    periods = 3 * reader.client.user_node.directory_client.periods.demand
+    with contextlib.ExitStack() as locks:
+        if lock == "download":
+            locks.callback(LocalDisk().lock(next(scratch.glob(".lanternfish/*/lock"))))
+        elif lock == "swap":
+            locks.enter_context(locked_for_change(reel.parent))
+        reader.call("resume", id=id)
+        reader.sim.run(periods)
+        assert (scratch / "film" / "reel").exists() == bool(lock)
+    reader.sim.run(periods)
+    assert reel.exists() and not [*mirror.glob("*/.lanternfish/repair-*")]
+    assert not any(event["event"] == "released" for event in reader.events)
+
+
+def test_a_repair_whose_fetched_files_are_discarded_reports_no_success(reader, get, folder, monkeypatch):
+    def discard_and_swap(repair, *arguments, swap=CollectionRepair.swap_in_repaired_files):
+        repair.discard_scratch()
+        return swap(repair, *arguments)
+
+    reader.do("get", **get)
+    (folder / "tape").unlink()
+    monkeypatch.setattr(CollectionRepair, "swap_in_repaired_files", discard_and_swap)
+    assert "nothing was repaired" in str(reader.stream("inspect", path=str(folder), insist=True))

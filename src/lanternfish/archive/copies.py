@@ -19,7 +19,7 @@ the folder, to DIR/ID.withdrawn/.lanternfish/apart. Every function here blocks.
 import contextlib
 import hashlib
 import re
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -36,7 +36,7 @@ from lanternfish.store import (
     staging_folder_name,
     walk_folder_tree,
 )
-from lanternfish.store.place import delete_lock_files_in
+from lanternfish.store.place import Place, delete_lock_files_in
 from lanternfish.store.quota import DiskQuota
 from lanternfish.store.removal import (
     OtherSeederEvidence,
@@ -54,6 +54,7 @@ _MARKS = ".mirror"
 _KEEP = ".keep"
 _LEAVING = ".leaving"
 _REPAIRED = "-repaired"  # Not a suffix, so that it does not count among the markers of the copy.
+_DISCARDED = REPAIR_FOLDER_PREFIX + "discarded"
 _APART = Path(STAGING_FOLDER, "apart")
 
 FILE_OVERHEAD_BYTES = 4096  # The allowance in bytes for the file system's overhead on each file or folder.
@@ -199,24 +200,55 @@ class MirrorFolder:
         return found
 
     def measure_replaced_files(self) -> int:
-        """Returns the bytes that repairs have left: the pieces of unfinished ones, and the damaged files.
+        """Returns the bytes of the damaged files that repairs have set aside. Only a user may delete those.
 
-        Only a user may delete the latter. They outlast their copy, so they count unless the copy is, or was,
-        only another mirror's.
+        They outlast their copy, so they count unless the copy is, or was, only another mirror's.
         """
-        disk, marks, size = self._disk, self._marks_by_place(), 0
+        size = 0
+        for place in self._places_that_count():
+            entries = walk_folder_tree(self._disk, place / STAGING_FOLDER / REPLACED_FILES_FOLDER)
+            # Another account may have made the repair. What cannot be read must not stop the mirror.
+            with contextlib.suppress(OSError):
+                size += sum(entry.size for _, entry in entries if entry.kind is EntryKind.FILE)
+        return size
+
+    def discard_abandoned_repairs(self) -> None:
+        """Deletes the pieces that failed repairs have left, since the mirror repairs its copies itself."""
+        for place in self._places_that_count():
+            self._discard_abandoned_repairs_in(place, is_deleted=False)
+
+    def _places_that_count(self) -> Iterator[Path]:
+        disk, marks = self._disk, self._marks_by_place()
         for name in disk.list_folder(self._folder) if disk.stat(self._folder) else []:
             copy = name.removesuffix(PENDING_DELETION_SUFFIX)
             marked = marks.get(copy) or marks.get(copy + _REPAIRED)
             if _COPY_NAME.fullmatch(name) and (
                 not marked or any(one.name.startswith(self.name) for one in marked)
             ):
-                for folder in self._folders_of_repairs(self._folder / name):
-                    # Another account may have made the repair. What cannot be read must not stop the mirror.
-                    with contextlib.suppress(OSError):
-                        entries = walk_folder_tree(disk, folder)
-                        size += sum(entry.size for _, entry in entries if entry.kind is EntryKind.FILE)
-        return size
+                yield self._folder / name
+
+    def _discard_abandoned_repairs_in(self, place: Path, *, is_deleted: bool) -> None:
+        """Leaves a repair that holds a lock, or that was killed while it had moved a file out of the copy."""
+        disk, discarded = self._disk, place / STAGING_FOLDER / _DISCARDED
+        for scratch in self._folders_of_repairs(place):
+            if scratch.name == REPLACED_FILES_FOLDER:
+                continue
+            # A lock that is taken raises OSError, and so does another account's folder.
+            with contextlib.suppress(OSError, StoreError), contextlib.ExitStack() as locks:
+                delete_working_files(disk, discarded)
+                download = scratch / STAGING_FOLDER / scratch.name.removeprefix(REPAIR_FOLDER_PREFIX)
+                if disk.stat(download):
+                    disk.lock(download / "lock")()  # Windows cannot rename a folder that has an open file.
+                for name in {*disk.list_folder(scratch)} - {STAGING_FOLDER}:
+                    locks.enter_context(Place(disk, place / name).locked())
+                is_needed = not is_deleted and any(
+                    parts[:1] != (STAGING_FOLDER,) and not disk.stat(place.joinpath(*parts))
+                    for parts, _ in walk_folder_tree(disk, scratch)
+                )
+                if not (is_needed and self._records(place)):
+                    # A repair that starts now finds either all of its pieces or none.
+                    disk.rename(scratch, discarded)
+                    delete_working_files(disk, discarded)
 
     def _folders_of_repairs(self, place: Path) -> list[Path]:
         with contextlib.suppress(OSError):
@@ -304,9 +336,7 @@ class MirrorFolder:
                     LocalCollection(join_manifest_path(withdrawn, manifest.name), manifest, files)
                 )
                 disk.sync(withdrawn)
-                scratch = REPAIR_FOLDER_PREFIX + staging_folder_name(manifest.uri)
-                with contextlib.suppress(PermissionError):  # Another account may have begun the repair.
-                    delete_working_files(disk, withdrawn / STAGING_FOLDER / scratch)
+                self._discard_abandoned_repairs_in(withdrawn, is_deleted=True)
             for record in self._records(withdrawn):
                 delete_working_files(disk, record.path)
             if disk.stat(withdrawn / STAGING_FOLDER):

@@ -148,6 +148,7 @@ class MirrorCurator:
         Between the periodic choices, it asks only about new collections, and only fills the free space.
         """
         try:
+            await self._host.await_blocking_job(MIRROR_JOB_QUEUE, self._copies.discard_abandoned_repairs)
             self._replaced = await self._host.await_blocking_job(
                 MIRROR_JOB_QUEUE, self._copies.measure_replaced_files
             )
@@ -285,7 +286,6 @@ class MirrorCurator:
         if self._replaced:
             message += (
                 f" Damaged files that have been repaired take {format_size(self._replaced)} of that. To get"
-                " the room back, delete each `.lanternfish/replaced` in the mirror's folder, and, unless"
-                " `verify` is running, each `.lanternfish/repair-*`."
+                " the room back, delete each `.lanternfish/replaced` in the mirror's folder."
             )
         self._report(MirrorHoldingsReport(self._link, len(sizes), used, message))
