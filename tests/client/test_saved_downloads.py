@@ -1,6 +1,7 @@
 """How a daemon behaves, and what it reports, when a saved download's folder or request changes."""
 
 import contextlib
+import itertools
 import os
 import shutil
 from unittest.mock import Mock
@@ -252,10 +253,12 @@ def test_repairs_do_not_make_a_mirror_delete_faster_than_its_daily_share(owner, 
     for reel in reels:
         rot(reel)
     reader.start()
-    for _ in range(720):
+    day, deleted_at = 6 * reader.client.user_node.directory_client.periods.demand, []
+    for step in range(720):
         reader.sim.run(5)
-        # A collection is deleted whole, so the first may exceed the day's share.
-        assert sum(event["event"] == "released" for event in reader.events) <= 1
+        deleted_at += [5 * step] * (sum(event["event"] == "released" for event in reader.events) - len(deleted_at))
+        # A collection is deleted whole, and each exceeds a day's share, so no day may see two deletions.
+        assert all(later - earlier >= day for earlier, later in itertools.pairwise(deleted_at))
 
 
 def test_an_unsubscription_is_refused_while_a_stopped_daemon_has_a_mirror(owner, reader, voices):
