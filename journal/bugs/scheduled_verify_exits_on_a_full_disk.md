@@ -12,5 +12,4 @@ there is room for them. One that ends before it could write its result fails.
 
 **Test.** `test_a_long_command_holds_its_output_back_until_there_is_room` and the two tests after it.
 
-**Cost.** Of several `progress` or `waiting` events in a row, only the last is held, and 10,000 events in all. If Python's buffering
-is turned off, an event whose write fails is lost.
+**Cost.** Of several `progress` or `waiting` events in a row, only the last is held, and 10,000 events in all.

@@ -1,6 +1,8 @@
 """Long-running commands whose home's disk is full when they start."""
 
 import errno
+import io
+import json
 import subprocess
 import sys
 
@@ -10,6 +12,7 @@ import pytest
 from lanternfish import system
 from lanternfish.cli import desktop, full_disk
 from lanternfish.cli.options import CommonOptions
+from lanternfish.cli.output import print_event_json
 from lanternfish.daemon.remote import DaemonClient
 from lanternfish.library.database import Database
 from lanternfish.runtime import Refused
@@ -264,3 +267,30 @@ cli.main()
     running = reader.start("verify", put(reader.folder / "songs", FILES), "--every", "30d")
     running.wait_for("checked")
     assert running.said("waiting")[0]["stage"] == "disk"
+
+
+@pytest.mark.parametrize("is_buffered", [False, True])
+@pytest.mark.parametrize("size", [10, 50_000])
+@pytest.mark.parametrize("room", [0, 7])
+def test_held_output_is_written_whole_whatever_its_size_and_buffering(monkeypatch, is_buffered, size, room):
+    class File(io.RawIOBase):
+        def writable(self):
+            return True
+
+        def write(self, data):
+            if not (part := data[: room - len(written)]):
+                raise OSError(errno.ENOSPC, "No space left on device")
+            written.extend(part)
+            return len(part)
+
+    written, events = bytearray(), [{"event": "checked", "missing": name * size} for name in "ab"]
+    stdout = io.TextIOWrapper(io.BufferedWriter(File()) if is_buffered else File(), write_through=True)
+    monkeypatch.setattr(sys, "stdout", stdout)
+    output = full_disk.PatientOutput(print_event_json)
+    for event in events:
+        output(event, 0)
+    with pytest.raises(OSError, match="No space"):
+        output.flush()
+    room = 10**6
+    output.flush()
+    assert [*map(json.loads, written.splitlines())] == events

@@ -1,8 +1,10 @@
 """Lets a long-running command wait out a disk that is too full for it to start."""
 
 import contextlib
+import errno
 import functools
 import gc
+import io
 import os
 import signal
 import sys
@@ -81,6 +83,7 @@ class PatientOutput:
     def __init__(self, show: Callable[[Event, float], object]) -> None:
         self._show = show
         self._held: deque[tuple[Event, float]] = deque(maxlen=MAX_HELD_EVENTS)
+        self._unwritten = b""  # The rest of the event that is being written.
 
     def __call__(self, event: Event, now: float) -> None:
         if self._held and self._held[-1][0]["event"] == event["event"] in ("progress", "waiting"):
@@ -96,10 +99,22 @@ class PatientOutput:
                 raise
 
     def flush(self) -> None:
-        if sys.stdout:
-            sys.stdout.flush()  # The event whose write failed is still in the stream's buffer.
-        while self._held:
-            self._show(*self._held.popleft())
+        while self._unwritten or self._held:
+            if self._unwritten:
+                # The stream's buffers are bypassed, since after an error they may or may not keep the bytes.
+                sys.stdout.flush()
+                written = getattr(sys.stdout.buffer, "raw", sys.stdout.buffer).write(self._unwritten)
+                if written is None:
+                    raise BlockingIOError(errno.EAGAIN, os.strerror(errno.EAGAIN))
+                self._unwritten = self._unwritten[written:]
+            else:
+                self._unwritten = self._render(*self._held.popleft())
+
+    def _render(self, event: Event, now: float) -> bytes:
+        """Shows an event, but returns what belongs on stdout instead of writing it."""
+        with contextlib.redirect_stdout(io.StringIO(newline=os.linesep)) as text:
+            self._show(event, now)
+        return text.getvalue().encode(sys.stdout.encoding, sys.stdout.errors or "strict") if sys.stdout else b""
 
 
 def note_that_node_has_started() -> None:
