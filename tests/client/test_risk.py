@@ -275,3 +275,16 @@ def test_a_restart_does_not_forget_what_a_single_check_wrote_to_another_log(read
         reader.start()
         reader.sim.run(10)
         assert reader.call("summary", id=id)["fixity"]["state"] == state
+
+
+@pytest.mark.parametrize("damage", [b'{"event": "che', b"x" * 10_000 + b"\n"], ids=["torn", "rotten"])
+def test_a_damaged_copy_of_an_entry_voids_only_the_passes_before_it(reader, get, folder, tmp_path, damage):
+    id = reader.do("get", **get)["id"]
+    reader.stream("inspect", path=str(folder), log=str(tmp_path / "audit.log"))
+    with open(reader.home / verify.FIXITY_COPIES_NAME, "ab") as copies:
+        copies.write(damage)
+    for state in "unchecked", "intact", "intact":
+        reader.start()
+        reader.sim.run(10)
+        assert reader.call("summary", id=id)["fixity"]["state"] == state
+        reader.stream("inspect", path=str(folder))

@@ -51,17 +51,18 @@ class FixityLog:
         """Yields the entries that are well-formed, oldest first."""
         with contextlib.suppress(FileNotFoundError), open(self.path, "rb") as log:
             for line in log:
-                try:
-                    entry = json.loads(line)
-                    msgspec.convert(entry, _Entry)
-                    checksum = entry.pop("crc", None)  # Earlier releases wrote none.
-                    is_sound = checksum in (None, _checksum(entry))
-                except (ValueError, RecursionError, msgspec.ValidationError):
-                    is_sound = False
-                if is_sound:
+                if entry := _parse(line):
                     yield entry
                 elif with_unreadable and line.strip():
                     yield {"event": UNREADABLE_EVENT}
+
+    def ends_with_damage(self) -> bool:
+        """Whether the last line is unreadable. It reads no more than it must."""
+        entry, tail, lines = LOCAL_DISK.stat(path := LOCAL_DISK.resolve(self.path)), 0, [b""]
+        while entry and tail < entry.size and not lines[1:]:
+            tail = min(entry.size, max(_FIRST_TAIL_BYTES, 4 * tail))
+            lines = LOCAL_DISK.read(path, entry.size - tail, tail).rstrip().split(b"\n")
+        return bool(lines[-1]) and not _parse(lines[-1])
 
     def last_order(self) -> int:
         """Returns the `order` of the last entry that has one, or 0. It reads no more than it must."""
@@ -85,6 +86,17 @@ class FixityLog:
                 unfinished.discard(path)
                 times[path] = entry["time"]
         return times
+
+
+def _parse(line: bytes) -> dict[str, Any] | None:
+    """Returns a line's entry, or None if the line is damaged."""
+    try:
+        entry: dict[str, Any] = json.loads(line)
+        msgspec.convert(entry, _Entry)
+        checksum = entry.pop("crc", None)  # Earlier releases wrote none.
+        return entry if checksum in (None, _checksum(entry)) else None
+    except (ValueError, RecursionError, msgspec.ValidationError):
+        return None
 
 
 def _checksum(entry: dict[str, Any]) -> int:

@@ -504,10 +504,11 @@ class FixityCheck:
             "order": next_entry_order(self._library.home, self._ordered_logs),
         } | self._subject
         self._log.append_entry(entry | fields)
-        if self.options.log:
-            # The daemon may never read that log. A home that is full must not stop a check that has another.
-            with contextlib.suppress(OSError):
-                FixityLog(self._library.home.path / FIXITY_COPIES_NAME).append_entry(entry | fields)
+        copies = FixityLog(self._library.home.path / FIXITY_COPIES_NAME)
+        with contextlib.suppress(OSError):  # A home that is full must not stop a check that has another log.
+            # The daemon may never read another log. And a damaged line voids all passes until one follows it.
+            if self.options.log or copies.ends_with_damage():
+                copies.append_entry(entry | fields)
         return entry | fields
 
 
