@@ -7,8 +7,13 @@ file too. The edit was kept in `replaced`.
 
 **Cause.** The command sent its request again, with the same permission to undo or accept any change.
 
-**Fix.** A request that is sent again names the changes that its first attempt reported, as the page does. Any other change stops it.
+**Fix.** A request that is sent again after the daemon has stopped has an empty `seen`. If it meets an edit or a removal, it changes
+nothing, and fails with advice to check again. One that a busy daemon has merely turned away is sent unchanged.
 
-**Test.** `test_a_repair_that_outlives_its_daemon_undoes_no_later_edit`.
+**Test.** `test_a_repair_that_outlives_its_daemon_undoes_no_later_edit` and
+`test_a_check_that_is_sent_again_after_a_restart_undoes_and_accepts_no_edit`.
 
-**Cost.** If the daemon stops or is too busy before its first report, a `--repair` or `--accept` that has an edit to act on fails, and must be repeated.
+**Cost.** After a restart, `--repair` and `--accept` have to be typed again, even if nothing more has changed.
+
+**Failed attempts.** At first, the request named the files that it had already reported. In
+`resent_repair_undoes_a_later_edit_of_the_same_file`, a tester wrote one of those files anew, and the command replaced it.

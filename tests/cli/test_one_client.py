@@ -9,7 +9,7 @@ from lanternfish.cli.options import TEST_NETWORK_WARNING
 from lanternfish.library.library import Library
 from lanternfish.library.requests import SubscribeToCatalogue
 from lanternfish.runtime import Home
-from tests.store.rig import put, rot
+from tests.store.rig import contents, put, rot
 
 pytestmark = pytest.mark.slow
 
@@ -110,20 +110,20 @@ def test_a_catalogue_that_was_never_found_is_listed_and_can_be_forgotten(reader)
         assert str(uri) not in reader.run("catalogue", "list").stderr
 
 
-@pytest.mark.parametrize("is_edited", [False, True])
-def test_a_repair_that_outlives_its_daemon_undoes_no_later_edit(archivist, reader, is_edited):
-    maps = put(archivist.folder / "maps", {"lost": os.urandom(600_000), "index": b"first"})
+@pytest.mark.parametrize("edited", [None, "index", "tape"])
+def test_a_repair_that_outlives_its_daemon_undoes_no_later_edit(archivist, reader, edited):
+    maps = put(archivist.folder / "maps", files := {"tape": os.urandom(600_000), "index": b"first"})
     seeder, daemon = archivist.start("share", maps), reader.daemon()
     reader.ask("get", seeder.wait_for("sharing")["link"], "--to", "out")
     seeder.kill()
-    (copy := reader.folder / "out" / "maps").joinpath("lost").unlink()
+    rot((copy := reader.folder / "out" / "maps") / "tape")
     repair = reader.start("verify", copy, "--repair")
     repair.wait_for("checked")
     daemon.kill()
-    if is_edited:
-        (copy / "index").write_bytes(b"my later work")
+    if edited:
+        (copy / edited).write_bytes(b"my later work")
     reader.daemon()
     archivist.start("share", maps)
     reader.wait_for(lambda: repair.process.poll() is not None)
-    assert (copy / "index").read_bytes() == (b"my later work" if is_edited else b"first")
-    assert repair.process.returncode == is_edited and (copy / "lost").exists() != is_edited
+    assert (copy / edited).read_bytes() == b"my later work" if edited else contents(copy) == files
+    assert repair.process.returncode == bool(edited)

@@ -7,7 +7,7 @@ import pytest
 from lanternfish.cli import work
 from lanternfish.daemon import remote
 from lanternfish.library.database import DISK_FULL_MESSAGE
-from lanternfish.library.requests import DownloadRequest, ShareRequest
+from lanternfish.library.requests import CheckFixityNow, DownloadRequest, ShareRequest
 from lanternfish.runtime import Home, Refused
 from lanternfish.runtime.control_socket import REQUEST_TIMEOUT_S
 
@@ -91,3 +91,24 @@ def test_a_download_waits_for_room_on_the_homes_disk(daemon_that, monkeypatch):
         daemon_that(answer), DownloadRequest("link", "/to"), lambda event, _: shown.append(event)
     )
     assert added == {"id": "a"} and [event["stage"] for event in shown] == ["disk"]
+
+
+@pytest.mark.parametrize("permission", ["insist", "accept"])
+@pytest.mark.parametrize("ending", ["turned away", "closed", "killed"])
+def test_a_check_that_is_sent_again_after_a_restart_undoes_and_accepts_no_edit(
+    tmp_path, monkeypatch, permission, ending
+):
+    def stream(path, method, params):
+        sent.append(params.get("seen"))
+        if sent[1:]:
+            yield {"over": True}
+        elif ending == "closed":
+            yield {"event": "waiting", "stage": "seeder", "cause": "none is online", "retry_s": 1}
+        elif ending == "killed":
+            raise ConnectionResetError
+
+    sent = []
+    monkeypatch.setattr(remote, "call_streaming_api_method", stream)
+    monkeypatch.setattr(remote, "RECONNECT_DELAY_S", 0)
+    list(remote.DaemonClient(Home(tmp_path)).run_one_shot(CheckFixityNow("/scans", **{permission: True})))
+    assert sent == [None, None if ending == "turned away" else []]

@@ -140,9 +140,8 @@ class DaemonClient:
         from lanternfish.client.events import WaitingEvent, event_from_json
 
         latest: dict[type, Event] = {}
-        # A check that is sent again may undo or accept only the changes that its first attempt reported.
-        is_unbounded = (params.get("insist") or params.get("accept")) and params.get("seen") is None
-        seen: list[str] = []
+        # A daemon may be away for days, so a check that is resumed must not undo or accept any edit.
+        resumed = params | {"seen": []} if method == "inspect" else params
         while True:
             # Each new connection starts by repeating the task's current state. Skip the events that were
             # already yielded.
@@ -153,16 +152,12 @@ class DaemonClient:
                     for line in lines:
                         if "over" in line:
                             return
-                        if line["event"] == "fixity" and line["entry"]["event"] == "checked":
-                            seen = line["entry"]["damaged"] + line["entry"]["missing"]
-                        event = event_from_json(line)
+                        event, params = event_from_json(line), resumed
                         latest[type(event)] = event
                         if told.pop(type(event), None) != event:
                             yield event
             except (*NO_DAEMON_ERRORS, TimeoutError):
-                cause = "it has stopped, and will carry on when it is started again"
-            if is_unbounded:
-                params, is_unbounded = params | {"seen": seen}, False
+                cause, params = "it has stopped, and will carry on when it is started again", resumed
             if cause and latest.get(WaitingEvent) != (
                 notice := WaitingEvent("daemon", cause, RECONNECT_DELAY_S)
             ):
