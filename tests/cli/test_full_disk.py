@@ -294,3 +294,30 @@ def test_held_output_is_written_whole_whatever_its_size_and_buffering(monkeypatc
     room = 10**6
     output.flush()
     assert [*map(json.loads, written.splitlines())] == events
+
+
+@pytest.mark.slow
+def test_periodic_checks_go_on_after_a_daemon_that_started_later_has_failed_one(reader):
+    running = reader.start("verify", put(reader.folder / "songs", FILES), "--every", "1s")
+    running.wait_for("checked")
+    program = f"""
+import errno, os
+from lanternfish import cli
+from lanternfish.archive.fixity_log import FixityLog
+
+def append_entry(*arguments, real=FixityLog.append_entry):
+    if os.path.exists({str(full := reader.folder / "full")!r}):
+        raise OSError(errno.ENOSPC, "No space left on device")
+    return real(*arguments)
+
+FixityLog.append_entry = append_entry
+cli.main()
+"""
+    full.touch()
+    reader.command = [sys.executable, "-c", program]
+    reader.daemon()
+    reader.wait_for(lambda: running.process.poll() is not None or "No space" in str(running.said("waiting")))
+    assert running.process.poll() is None
+    checks = len(running.said("checked"))
+    full.unlink()
+    reader.wait_for(lambda: len(running.said("checked")) > checks)

@@ -166,11 +166,16 @@ class _FixityCheckRunner:
                 if self._is_unfinished:
                     pauses[path] = pause = pause_before_retry(last_pause, time.monotonic() - began, every)
             except (OSError, Refused) as error:
-                if not is_due_to_full_disk(error):
+                took, waiting = time.monotonic() - began, full_disk.WAITING
+                if is_due_to_full_disk(error):
+                    pause = min(every, max(full_disk.RETRY_S, FULL_DISK_PAUSE_FACTOR * took))
+                # The daemon's errors come only as text, so none of them is taken to be final.
+                elif self.daemon and isinstance(error, Refused):
+                    pauses[path] = pause = pause_before_retry(last_pause, took, every)
+                    waiting = waiting | {"stage": "daemon", "cause": str(error).removesuffix(".")}
+                else:
                     raise
-                took = time.monotonic() - began
-                pause = min(every, max(full_disk.RETRY_S, FULL_DISK_PAUSE_FACTOR * took))
-                self._print_event(full_disk.WAITING | {"retry_s": round(pause)}, 0)
+                self._print_event(waiting | {"retry_s": round(pause)}, 0)
             due[path] = time.time() + pause
             # The driver of a repair's node has exempted every object from collection, including that node.
             gc.unfreeze()
