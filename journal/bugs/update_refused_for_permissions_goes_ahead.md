@@ -11,6 +11,6 @@ was writable, the editions were exchanged without another command.
 pauses the update and records why before it answers. Only `resume` or another `get --update` carries it out. If the home cannot record
 the pause, even with its reserve, the error says that the daemon tries again.
 
-**Test.** `test_an_update_that_was_refused_for_permissions_does_not_go_ahead_later` and the two tests after it.
+**Test.** `test_an_update_that_was_refused_for_permissions_does_not_go_ahead_later` and the three tests after it.
 
 **Cost.** An unattended update that meets such a refusal now waits for a person. What it has fetched is kept.

@@ -348,6 +348,13 @@ def test_a_plain_request_does_not_carry_out_an_update_that_was_refused(reader, r
     assert not reader.call("summary", id=id)["seed"]
 
 
+def test_a_request_that_fails_does_not_carry_out_an_update_that_was_refused(reader, refused_update):
+    with pytest.raises(Refused, match="typo"):
+        reader.do("get", replace="maps", only=["typo"], **refused_update[1])
+    reader.sim.run(300)
+    assert contents(reader.folder / "room" / "maps") == {"edition": b"1"}
+
+
 @pytest.mark.parametrize("is_resumed", [False, True])
 def test_an_update_that_was_refused_goes_ahead_when_it_is_asked_for_again(reader, refused_update, is_resumed):
     id, get = refused_update

@@ -29,10 +29,9 @@ def asked_again(id: str, old: Transfer, new: Transfer, progress: ResumeData, sta
         case MirrorCatalogueRequest() as before, MirrorCatalogueRequest() as again if before.to == again.to:
             return replace(new, round=old.round + 1)  # A new round checks every copy again.
         case DownloadRequest() as before, DownloadRequest() as again if before.to == again.to:
-            # Only a request that is itself an update carries out an update that was refused, and so paused.
+            # An update that was refused, and so paused, passes nothing on to a later request.
             if old.refusal and old.paused and before.replace:
-                before = replace(before, replace=None, seed=False)
-                old = replace(old, request=before)
+                return replace(new, round=old.round + 1)
             # The new request asks only for the file list, which the existing download already covers.
             if again.files == [] and not again.only:
                 return old
