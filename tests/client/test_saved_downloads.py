@@ -256,7 +256,9 @@ def test_repairs_do_not_make_a_mirror_delete_faster_than_its_daily_share(owner, 
     day, deleted_at = 6 * reader.client.user_node.directory_client.periods.demand, []
     for step in range(720):
         reader.sim.run(5)
-        deleted_at += [5 * step] * (sum(event["event"] == "released" for event in reader.events) - len(deleted_at))
+        deleted_at += [5 * step] * (
+            sum(event["event"] == "released" for event in reader.events) - len(deleted_at)
+        )
         # A collection is deleted whole, and each exceeds a day's share, so no day may see two deletions.
         assert all(later - earlier >= day for earlier, later in itertools.pairwise(deleted_at))
 
@@ -370,9 +372,7 @@ def test_two_commands_can_list_the_files_of_one_link_at_once(reader, get):
     assert reader.run(first.wait_for_events())[-2:] == [second, {"over": True}]
 
 
-def test_what_a_failed_repair_has_left_does_not_keep_a_mirror_over_its_disk(
-    owner, reader, monkeypatch
-):
+def test_what_a_failed_repair_has_left_does_not_keep_a_mirror_over_its_disk(owner, reader, monkeypatch):
     film = put(owner.folder / "film", {"reel": bytes(range(256)) * 4000})
     catalogue = owner.do("publish", paths=[str(film)], title="Films")["link"]
     id = reader.do("mirror", link=catalogue, to=str(mirror := reader.folder / "mirror"), disk=1_500_000)["id"]

@@ -218,7 +218,9 @@ class CollectionRepair:
         files = [file for file in self.files if self._still_needs_repair(file)]
         # A mirror discards the scratch folder of a repair that holds neither of its locks.
         if not all(LOCAL_DISK.stat(mended.path_of(file)) for file in files):
-            raise StoreError("the fetched files were deleted meanwhile, so nothing was repaired; verify again")
+            raise StoreError(
+                "the fetched files were deleted meanwhile, so nothing was repaired; verify again"
+            )
         for file in files:
             make_folders(LOCAL_DISK, real.path_of(file).parent, inside=self._staging.parent)
         record, entries = _record_of(self._collection), {}

@@ -114,7 +114,9 @@ class PatientOutput:
         """Shows an event, but returns what belongs on stdout instead of writing it."""
         with contextlib.redirect_stdout(io.StringIO(newline=os.linesep)) as text:
             self._show(event, now)
-        return text.getvalue().encode(sys.stdout.encoding, sys.stdout.errors or "strict") if sys.stdout else b""
+        return (
+            text.getvalue().encode(sys.stdout.encoding, sys.stdout.errors or "strict") if sys.stdout else b""
+        )
 
 
 def note_that_node_has_started() -> None:
