@@ -351,8 +351,10 @@ def test_a_plain_request_does_not_carry_out_an_update_that_was_refused(reader, r
 
 
 def test_a_request_that_fails_does_not_carry_out_an_update_that_was_refused(reader, refused_update):
+    reader.start()
     with pytest.raises(Refused, match="typo"):
         reader.do("get", replace="maps", only=["typo"], **refused_update[1])
+    reader.start()
     reader.sim.run(300)
     assert contents(reader.folder / "room" / "maps") == {"edition": b"1"}
 
