@@ -14,6 +14,10 @@ closed seeding alive for up to five minutes.
 are closed. The same workload then stays at 72 to 74 MiB. A program that embeds a node keeps its own collector's
 settings.
 
+A later run of 30 minutes, at 63897cdc, had one daemon save 575 downloads of 3 MB, up to four at a time, from two hidden seeders
+through twelve relays on loopback. Every 15 s, a relay or a seeder was killed or paused for 10 s. The daemon had 70 MiB after one
+minute, 81 after five, and 83.9 from the fourteenth minute to the end. Every file was right.
+
 **Test.** `tests/runtime/test_driver.py`.
 
 **Cost.** A pause each minute, in proportion to the live objects.

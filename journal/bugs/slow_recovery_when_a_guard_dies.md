@@ -17,6 +17,9 @@ connections, which take it unless their paths show a queue. A lane whose introdu
 passes a test, so the circuit is rebuilt along another lane, and it moves to a free lane 30 s later. A seeder does not
 answer along a lane where a build has stalled, if it has another. A seed in a few hundred can still miss a limit.
 
+At 63897cdc, none of the first twenty seeds missed any limit, which is what the earlier form required. Of all 120, seeds 35 and 111
+missed after a guard's death, seed 34 after a seeder's pause, and none in the other two scenes.
+
 **Test.** `tests/swarm/download/test_connection_pool.py`, `tests/swarm/upload/test_failover.py`,
 `tests/rendezvous/service/test_lane_tester.py` and `tests/swarm/download/test_trouble.py`.
 
