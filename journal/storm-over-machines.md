@@ -73,6 +73,15 @@ other work, so no time here is a measurement.
 | 16b3b791 | 40022 | harsher, on ten cores | 5 | 33 | 314 | 153 | held, adding 33 ms (56 ms at the 99th percentile) |
 | 74fa73ee | 40023 | harsher, on ten cores | 5 | 53 | 302 | 164 | held, adding 38 ms (100 ms at the 99th percentile) |
 | d351b81e | 40024 | harsher, on ten cores | 5 | 79 | 257 | 130 | held, adding 40 ms (63 ms at the 99th percentile) |
+| 89b0d1f8 | 40025 | harsher | 5 | | 311 | | held |
+| 89b0d1f8 | 40026 | harsher, sharing ten cores | 5 | 66 | 244 | 125 | held, adding 42 ms (208 ms at the 99th percentile) |
+| 89b0d1f8 | 40027 | harsher, sharing ten cores | 5 | 65 | 245 | 103 | held, adding 41 ms (201 ms at the 99th percentile) |
+| 89b0d1f8 | 40028 | harsher, sharing ten cores | 5 | 76 | 258 | 128 | broke `strangers_delay_nobody`, by adding 57 ms, and `requests_survive`, by [a mistake in that check](bugs/storm_check_confuses_two_transfers_in_one_folder.md) |
+| 89b0d1f8 | 40029 | harsher, sharing ten cores | 5 | 76 | 261 | 108 | held, adding 50 ms (365 ms at the 99th percentile) |
+| 89b0d1f8 | 40030 | harsher, sharing ten cores | 5 | 87 | 247 | 98 | broke `strangers_delay_nobody`, by adding 63 ms |
+| 89b0d1f8 | 40031 | harsher, sharing ten cores | 5 | 86 | 267 | 121 | broke `strangers_delay_nobody`, by adding 61 ms |
+| 89b0d1f8 | 40032 | harsher, sharing ten cores | 5 | 66 | 260 | 114 | held, adding 46 ms (84 ms at the 99th percentile) |
+| 89b0d1f8 | 41005 | first, sharing ten cores | 5 | 88 | 216 | 79 | held. `no_machine_between_both_ends` was not tried |
 
 At e2e0ed49 the first form showed three known bugs: `killed_update_hides_saved_copy`, `full_disk_makes_progress_fall`
 and `relay_changes_side_during_download`. It also showed a new one, in which `get` beside a daemon exited when the
@@ -129,6 +138,23 @@ home's permissions](bugs/restored_home_stays_readable.md)) and P94 ([fixed circu
 These runs did not check P5's large crowds, P15's 10 GB, P33, P72 to P75, P78's change of address, P81, P85, P88 on Windows or
 macOS, P90 or P91.
 
+## Other checks at 89b0d1f8
+
+Another tester who wrote none of the code ran seeds 40026 to 40032 and 41005, and these checks. The whole machine stood still
+for about 105 s during 40030, 40031 and the first of them.
+
+| run | result |
+|---|---|
+| a network without `--testing`, for an hour: 3 directories, 16 relays and 12 users, through 169 faults and changes of address | all 266 saved downloads were right |
+| the yardstick's crowd of 2,000, seed 43002, on shared cores | **added 70 ms** at the 99th percentile, once a quarter of the crowd was impaired |
+| `lab.benchmarks.pauses`, seed 43003, alone on ten cores | held, adding at most 34 ms |
+| direct checks of the commands | P20's cadence **failed** at a low priority on full cores, and held at the normal one. They **broke** P18 twice ([IPv6](bugs/ipv6_reader_is_told_to_try_another_network.md), and a relay that blamed its address) |
+| by a third tester: a network, homes and half-finished downloads from e2e0ed49, upgraded one node at a time | held, and the mixed network carried downloads both ways |
+| by the same tester: `make demo` and `make test` in a fresh clone, without root | passed |
+
+Three downloads stood still for 32 to 37 s just after the faults had ended, two of them in 40030. That was not traced, so these
+runs do not establish P34. They did not check P5's crowd of 50, P15's 10 GB, P33, P70, P72 to P75, P80, P81, P85, P88, P91 or P92.
+
 ## The delay in the siege
 
 The runs at be7f61bf shared eight cores, two at a time. In both that broke `strangers_delay_nobody`, the other storm had
@@ -167,6 +193,10 @@ The same scene then ran with little else on the machine, on seed 39004, four run
 A whole storm on twelve cores added 35 ms. The misses therefore very probably came from too few cores for all the nodes, on a
 busy machine, and these runs show no clear change since be7f61bf. That rests on one run of each kind. Give a storm ten cores
 or more if this check is to mean anything.
+
+Seeds 40028, 40030 and 40031 then missed the bound again, while two storms and other tests shared ten cores. Their relays waited
+0.29 to 0.30 ms for a processor at each turn. The same sieges without the faults, one at a time, waited 0.08 to 0.13 ms, and added 26
+to 30 ms. Those are controls and not reruns, so they do not rule out that a network adds more after it has been through faults.
 
 ## Long runs in the simulator
 
