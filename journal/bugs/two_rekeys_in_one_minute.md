@@ -19,6 +19,7 @@ first key is used, the next `publish` reports a newer edition, and `rekey` then 
 **Test.** `test_a_new_key_outranks_an_unused_one_from_the_same_minute` and `test_a_key_that_does_not_outrank_the_last_editions_signs_nothing` in
 `tests/library/test_keys.py`. `test_a_new_key_outranks_an_unused_one_from_a_faster_clock` there is the strict expected failure.
 
-**Cost.** Every `rekey` takes up to a minute. After a tie, it has to be run again.
+**Cost.** Every `rekey` takes up to a minute. After a tie, it has to be run again. It holds the catalogue's lock while it waits, so a daemon that
+starts meanwhile does not serve the catalogue until its next try, two minutes later, as an independent tester found.
 
 **Failed attempts.** None.
