@@ -7,14 +7,32 @@ had been restored, the daemon fetched the earlier text from another seeder, put 
 
 **Cause.** The baseline, the links and the permission to undo edits all went back with the home.
 
-**Fix.** The working folder beside a collection already counted its acceptances. It now counts new links too, and each home notes the count that it
-knows. While the two differ, the daemon's schedule repairs corruption, but only reports edits and removals. An explicit `--accept` or `--repair`, or a
-new link, brings the home up to date. A command that is given `--repair` after a restore therefore still does as it is told.
+**Fix.** The working folder beside a collection has a random mark, and each home notes the mark that it knows. The daemon's schedule undoes edits only
+while the two agree. Otherwise it repairs corruption, and only reports edits and removals. An acceptance, a new link or the end of such a schedule draws a
+new mark. Only an explicit `--accept` or `--repair` brings a home up to date. A command that is given `--repair` after a restore, such as
+`verify --every` without a daemon, therefore still does as it is told.
 
-**Test.** `test_a_restored_schedule_undoes_no_edit_that_was_kept_since` in `tests/client/test_restored_homes.py`.
+The first fix, ee7b9e78, counted acceptances instead, and an independent tester found four ways past it:
 
-**Cost.** A schedule with `--repair` makes the working folder at once, and a new link adds a byte to a file in that folder, if it exists. After another
-home has shared or accepted the folder, or the working folder has been deleted, `--repair` may have to be given again.
+- A lost working folder read as a count of 0, which was also what most homes knew. Such a schedule now always has a mark, which never comes round again.
+- A schedule from the earlier release had no working folder until its next check. The daemon now gives it a mark when it starts.
+- A backup brought back a permission that `--unschedule` had withdrawn.
+- A new link brought the home up to date before it was issued, even if the publication then failed.
 
-**Failed attempts.** At first the permission lapsed whenever the home's key file had a new change time. That missed a rollback in place,
-and took the permission away after every restore.
+Open: the backup is from before this release's daemon first ran, and the collection has no mark, because the working folder was lost or because the
+edits were kept before then too. The disk is then as after an ordinary upgrade. Likewise, a working folder that is restored along with the home agrees with it.
+No bytes are lost, since the edited files are kept in `.lanternfish/replaced`.
+
+**Test.** `test_a_restored_schedule_undoes_no_edit_that_was_kept_since` in `tests/client/test_restored_homes.py`, and the seven tests after it.
+`test_nor_does_it_once_the_working_folder_is_lost_too` is the strict expected failure.
+
+**Cost.** A schedule with `--repair` makes the working folder and an eight-byte file in it at once. `--repair` may have to be given again after another
+home has shared, accepted or unscheduled the folder, or after the working folder has been deleted, as when a mirror drops a collection and later
+fetches it again. Sharing the folder again no longer restores the permission.
+
+**Failed attempts.** Two were tried, and neither was kept.
+
+- At first the permission lapsed whenever the home's key file had a new change time. That missed a rollback in place, and took the permission away
+  after every restore.
+- Undoing nothing without a mark closed the case of the earlier release's backup. But every upgrade then took the permission away, so the schedule of an
+  unattended mirror stopped restoring files. The case `upgraded` of `test_a_schedule_goes_on_undoing_edits_that_nobody_has_kept` failed.

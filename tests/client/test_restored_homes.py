@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import math
 import os
 import shutil
 import subprocess
@@ -85,6 +86,114 @@ def test_a_restored_schedule_undoes_no_edit_that_was_kept_since(world, owner, vo
     owner.call("verify", paths=[voices], every=100, insist=True)
     world.sim.run(150)
     assert Path(voices, "tape").read_bytes() != b"redacted"
+
+
+REDACTED = b"redacted"
+
+
+@pytest.fixture
+def scheduled(world, owner, voices):
+    """Has the owner's daemon undo edits in a folder that a friend seeds too, and returns a file in it."""
+    friend = SimulatedDaemon(world, owner.folder.parent / "friend")
+    friend.do("share", path=str(shutil.copytree(voices, friend.folder / "voices")))
+    owner.do("share", path=voices)
+    owner.stream("inspect", path=voices)
+    owner.call("verify", paths=[voices], every=100, insist=True)
+    world.sim.run(5)
+    return Path(voices, "tape")
+
+
+def lose_the_working_folder(voices):
+    shutil.rmtree(Path(voices).with_name(".lanternfish"), ignore_errors=True)
+
+
+def upgrade(owner, voices):
+    """Restarts the daemon with a schedule as the earlier release left it, which made no marks."""
+    owner.kill()
+    lose_the_working_folder(voices)
+    for known in owner.home.glob("fixity/*.accepted"):
+        known.unlink()
+    backup = back_up(owner)
+    with mock.patch("lanternfish.daemon.checks.next_check_due_time", return_value=math.inf):  # None is due.
+        roll_back(owner, backup)
+        owner.sim.run(5)
+    return backup
+
+
+def keep_a_redaction(owner, tape):
+    tape.write_bytes(REDACTED)
+    owner.stream("inspect", path=str(tape.parent), accept=True)
+
+
+def survives_a_restore(owner, backup, tape):
+    assert tape.read_bytes() == REDACTED
+    restore(owner, backup)
+    owner.sim.run(150)
+    return tape.read_bytes() == REDACTED
+
+
+@pytest.mark.parametrize("past", ["upgraded", "restored", "shared again"])
+def test_a_schedule_goes_on_undoing_edits_that_nobody_has_kept(owner, voices, scheduled, past):
+    if past == "upgraded":
+        upgrade(owner, voices)
+    elif past == "restored":
+        restore(owner, back_up(owner))
+    else:
+        owner.do("share", path=str(put(Path(voices), {"appendix": b"appendix"})))
+    scheduled.write_bytes(REDACTED)
+    owner.sim.run(400)
+    assert scheduled.read_bytes() != REDACTED
+
+
+def test_a_restored_schedule_from_an_earlier_release_undoes_no_kept_edit(owner, voices, scheduled):
+    backup = upgrade(owner, voices)
+    keep_a_redaction(owner, scheduled)
+    assert survives_a_restore(owner, backup, scheduled)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a home that has been upgraded.")
+def test_nor_does_it_once_the_working_folder_is_lost_too(owner, voices, scheduled):
+    backup = upgrade(owner, voices)
+    keep_a_redaction(owner, scheduled)
+    lose_the_working_folder(voices)
+    assert survives_a_restore(owner, backup, scheduled)
+
+
+@pytest.mark.parametrize("is_made_again", [False, True])
+def test_a_restored_schedule_undoes_no_edit_without_its_mark(owner, voices, scheduled, is_made_again):
+    backup = back_up(owner)
+    keep_a_redaction(owner, scheduled)
+    lose_the_working_folder(voices)
+    if is_made_again:
+        owner.call("verify", paths=[voices], every=100, insist=True)
+    assert survives_a_restore(owner, backup, scheduled)
+
+
+def test_an_acceptance_replaces_a_lost_mark(owner, voices, scheduled):
+    lose_the_working_folder(voices)
+    owner.stream("inspect", path=voices, accept=True)
+    backup = back_up(owner)
+    keep_a_redaction(owner, scheduled)
+    assert survives_a_restore(owner, backup, scheduled)
+
+
+@pytest.mark.parametrize("every", [0, 100])
+def test_a_restore_revives_no_withdrawn_permission_to_undo_edits(owner, voices, scheduled, every):
+    backup = back_up(owner)
+    owner.call("verify", paths=[voices], every=every)
+    scheduled.write_bytes(REDACTED)
+    assert survives_a_restore(owner, backup, scheduled)
+
+
+def test_a_link_that_is_never_issued_revives_no_permission_to_undo_edits(owner, voices, scheduled):
+    backup = back_up(owner)
+    keep_a_redaction(owner, scheduled)
+    restore(owner, backup)
+    with mock.patch("lanternfish.library.links.ScannedPath", side_effect=Refused("The scan failed.")) as end:
+        with contextlib.suppress(Refused):
+            owner.call("share", path=voices)
+        owner.sim.run(150)
+    assert end.called and scheduled.read_bytes() == REDACTED
 
 
 def test_an_exclusion_that_is_lifted_after_a_restore_stays_lifted(owner, voices):

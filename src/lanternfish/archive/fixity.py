@@ -422,12 +422,12 @@ def baseline_version(path: Path, baselines: Path) -> object:
 
 
 def load_known_acceptances(path: Path, baselines: Path) -> int:
-    """Returns how many acceptances of a path this home has made or been told to overrule."""
+    """Returns the mark of the last acceptance that this home has made or been told to overrule, or 0."""
     return read_checksummed_cache(LOCAL_DISK, _acceptances_record(path, baselines), int) or 0
 
 
-def save_known_acceptances(path: Path, baselines: Path, count: int) -> None:
-    write_checksummed_cache(LOCAL_DISK, _acceptances_record(path, baselines), count)
+def save_known_acceptances(path: Path, baselines: Path, mark: int) -> None:
+    write_checksummed_cache(LOCAL_DISK, _acceptances_record(path, baselines), mark)
 
 
 def _acceptances_record(path: Path, baselines: Path) -> Path:

@@ -296,27 +296,35 @@ def tell_repairs_of_acceptance(path: Path) -> None:
 
 
 def listen_for_acceptances(path: Path) -> None:
-    """Makes the working folder, in which `tell_repairs_of_acceptance` leaves its word."""
+    """Makes the working folder and its first mark, so that a later decision, or the mark's loss, shows."""
     with contextlib.suppress(OSError):
-        LOCAL_DISK.make_folder(_working_folder_of(path))
+        if LOCAL_DISK.stat(LOCAL_DISK.resolve(path)) and not place_of(path).acceptance_mark():
+            LOCAL_DISK.make_folder(_working_folder_of(path))
+            place_of(path).record_acceptance()
 
 
 def tell_repairs_of_new_link(path: Path, baselines: Path) -> None:
-    """Counts a new link as an acceptance, since no repair may undo what it has."""
+    """Counts a new link as an acceptance, since no repair may undo what it has.
+
+    It does not bring a home up to date, because the link may never be issued.
+    """
+    was_current = not has_unknown_acceptances(path, baselines)
     tell_repairs_of_acceptance(path)
-    note_acceptances(path, baselines)
+    if was_current:
+        note_acceptances(path, baselines)
 
 
 def note_acceptances(path: Path, baselines: Path) -> None:
-    """Stores beside a home's baselines how many acceptances a path has had."""
+    """Stores beside a home's baselines the mark of a path's latest acceptance."""
     with contextlib.suppress(OSError):
         if has_unknown_acceptances(path, baselines):
-            save_known_acceptances(path, baselines, place_of(path).count_acceptances())
+            listen_for_acceptances(path)  # A mark that has been lost is replaced.
+            save_known_acceptances(path, baselines, place_of(path).acceptance_mark())
 
 
 def has_unknown_acceptances(path: Path, baselines: Path) -> bool:
-    """Whether changes were accepted or shared by another home, or after this home's backup was made."""
-    return load_known_acceptances(path, baselines) != place_of(path).count_acceptances()
+    """Whether the mark beside a path has been replaced or lost since this home, or its backup, noted it."""
+    return load_known_acceptances(path, baselines) != place_of(path).acceptance_mark()
 
 
 def _replace_file(path: Path, new: Path, aside: Path) -> None:

@@ -16,7 +16,12 @@ from msgspec.structs import replace
 
 from lanternfish.archive.copies import was_deleted_by_mirror
 from lanternfish.archive.fixity_log import UNREADABLE_EVENT, FixityLog
-from lanternfish.archive.repair import has_unknown_acceptances, listen_for_acceptances, note_acceptances
+from lanternfish.archive.repair import (
+    has_unknown_acceptances,
+    listen_for_acceptances,
+    note_acceptances,
+    tell_repairs_of_acceptance,
+)
 from lanternfish.client.client import Client
 from lanternfish.client.events import Event, FixityCheckLogged
 from lanternfish.client.task import OneShotTask, TransferTask
@@ -76,10 +81,12 @@ class FixityScheduler:
         commit = partial(
             self._client.library.schedule_fixity_checks, stored if is_single else request, holders
         )
-        for path in request.paths if request.every and request.insist else ():
-            await self._host.await_blocking_job(
-                f"validating {path}", partial(self._permit_undoing, Path(path))
-            )
+        if request.every and request.insist:
+            change, changed = self._permit_undoing, request.paths
+        else:
+            change, changed = self._forbid_undoing, [] if is_single else sorted(paths & self._undoing_paths())
+        for path in changed:
+            await self._host.await_blocking_job(f"validating {path}", partial(change, Path(path)))
         await self._host.await_blocking_job("library", commit)
         for path in request.paths:
             self._permitted.pop(path, None)
@@ -92,6 +99,19 @@ class FixityScheduler:
         listen_for_acceptances(path)
         with contextlib.suppress(OSError):
             note_acceptances(path, self._client.library.home.ensure_folder("fixity"))
+
+    def _forbid_undoing(self, path: Path) -> None:
+        """Changes the mark, so that no backup brings back a permission that has been withdrawn."""
+        with contextlib.suppress(OSError):
+            tell_repairs_of_acceptance(path)
+
+    def _give_first_marks(self, paths: set[str]) -> None:
+        """Marks the paths whose schedules an earlier release has made."""
+        for path in filter(self._may_undo_edits, map(Path, sorted(paths))):
+            self._permit_undoing(path)
+
+    def _undoing_paths(self) -> set[str]:
+        return {path for path, one in self._schedules().items() if one.every and one.options.insist}
 
     def _may_undo_edits(self, path: Path) -> bool:
         """A schedule undoes no edit while its owner has made a decision of which this home does not know."""
@@ -179,6 +199,8 @@ class FixityScheduler:
 
     async def _run(self) -> None:
         client, host = self._client, self._host
+        if undoing := self._undoing_paths():
+            await host.await_blocking_job(FIXITY_JOB_QUEUE, partial(self._give_first_marks, undoing))
         logs = logs_read_by_daemon(client.library.home, client.choices)
         self._results = (
             await host.await_blocking_job(FIXITY_JOB_QUEUE, partial(_read_logs, logs)) | self._results

@@ -3,7 +3,7 @@
     DIR/.lanternfish/name-HASH.lock      locked while files move into or out of DIR/NAME
     DIR/.lanternfish/name-HASH.journal   a download is about to save these files there
     DIR/.lanternfish/name-HASH.swap      the same journal, renamed once an update is ready to swap folders
-    DIR/.lanternfish/name-HASH.accepted  has a byte for each time that edits were accepted
+    DIR/.lanternfish/name-HASH.accepted  has a random mark, drawn anew whenever the owner keeps edits
 
 A journal is synced before the first file moves, and is deleted once the records say what the folder holds.
 Whoever takes the lock first finishes or undoes what a journal describes. So the holder of the lock always
@@ -13,6 +13,7 @@ finds one edition in the folder, and records that name it.
 import contextlib
 import errno
 import hashlib
+import os
 import re
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -41,6 +42,7 @@ from lanternfish.store.swap import EditionSwap
 from lanternfish.store.unjournaled import recover_unjournaled_update, unjournaled_updates
 from lanternfish.store.update import EditionUpdate
 
+ACCEPTANCE_MARK_BYTES = 8
 _JOURNAL_NAME = re.compile(r"name-[0-9a-f]{32}\.(journal|swap)")
 
 
@@ -96,14 +98,15 @@ class Place:
         with self.locked():
             delete_working_files(self._disk, self._lock)
 
-    def count_acceptances(self) -> int:
-        entry = self._disk.stat(self._acceptances)
-        return entry.size if entry else 0
+    def acceptance_mark(self) -> int:
+        """Returns the mark of the owner's latest decision, or 0 if none can be read."""
+        with contextlib.suppress(OSError):
+            return int.from_bytes(self._disk.read(self._acceptances, 0, ACCEPTANCE_MARK_BYTES))
+        return 0
 
     def record_acceptance(self) -> None:
-        """Tells any home's waiting repair that edits have been accepted or shared."""
-        count = self.count_acceptances()
-        self._disk.write(self._acceptances, count, b"\0", count + 1)
+        """Draws a new mark. Unlike a count, it cannot come round again after the file has been lost."""
+        self._disk.write(self._acceptances, 0, os.urandom(ACCEPTANCE_MARK_BYTES), ACCEPTANCE_MARK_BYTES)
 
     def save_files(self, manifest: Manifest, locations: FileLocations, files: Sequence[int]) -> None:
         """Moves verified files into the folder, and records them as saved. The lock must be held."""
@@ -225,7 +228,7 @@ def settle_places_in(folder: Path, disk: Disk = LOCAL_DISK) -> None:
 
 
 def delete_lock_files_in(folder: Path, disk: Disk) -> None:
-    """Deletes the locks and counts in a folder that is itself being deleted, and that no command can find."""
+    """Deletes the locks and marks in a folder that is itself being deleted, and that no command can find."""
     for name in disk.list_folder(folder / STAGING_FOLDER):
         if name.startswith("name-") and name.endswith((".lock", ".accepted")):
             delete_working_files(disk, folder / STAGING_FOLDER / name)

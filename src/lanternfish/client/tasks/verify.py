@@ -417,7 +417,7 @@ class FixityCheck:
 
     def _acceptance_version(self) -> object:
         baseline = baseline_version(self._path, self._library.home.ensure_folder("fixity"))
-        return baseline, place_of(self._path).count_acceptances()
+        return baseline, place_of(self._path).acceptance_mark()
 
     def log_repair(self) -> FixityLogEntry | None:
         """Logs the files that have been repaired, if there are any."""
