@@ -233,7 +233,7 @@ def requests_survive(r):
             # A download and its update share a folder, but each answers to its own requests.
             by_id = {_transfer_id(e): e for e in confirmed if _transfer_id(e) in there}
             pauses = {_transfer_id(e) for e in requests if e["method"] == "pause" and e["began"] < seen["t"]}
-            for id in there.keys() - pauses - by_id.keys():
+            for id in there.keys() - pauses:
                 if (
                     there[id] == "paused"
                     and confirmed
