@@ -4,7 +4,7 @@ from unittest.mock import MagicMock, Mock
 
 import pytest
 
-from lab import Weather
+from lab import MBIT, Weather
 from lab.world import Original, User, World
 from lanternfish.node.user import UserNode
 from lanternfish.relay.admission import AdmissionControl, CircuitRefusal
@@ -13,6 +13,7 @@ from lanternfish.swarm.download import peer_list, peer_turns
 from lanternfish.swarm.download.connection import PeerState
 from lanternfish.swarm.download.peer_list import PeerList
 from lanternfish.swarm.download.peer_turns import PEER_TURN_INTERVAL_S, Line, PeerTurns
+from lanternfish.swarm.upload.connection import UploadConnection
 from lanternfish.swarm.upload.seeding import Seeding
 from tests.swarm.hostile_seeders import Hostile
 
@@ -243,7 +244,13 @@ def test_a_seeder_that_has_rebooted_many_times_does_not_wait_behind_its_old_keys
     world.sim.run_until(lambda: is_receiving(reader, honest), 120, step=1)
 
 
-@pytest.mark.parametrize("gap_s", [0.05, 1], ids=["slow", "stalled"])
+@pytest.mark.parametrize(
+    "gap_s",
+    [
+        0.05,
+        pytest.param(1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is stalled")),
+    ],
+)
 def test_turns_do_not_exceed_a_fixed_number_of_circuits(gap_s, hostile):
     world, atlas = World(1, LOSSY), Original.make("atlas", [8_000_000])
     for _ in range(3):
@@ -254,3 +261,15 @@ def test_turns_do_not_exceed_a_fixed_number_of_circuits(gap_s, hostile):
         world.sim.run(1)
         seconds_over += len(reader.download.fetch.pool.connections) > 1
     assert not seconds_over
+
+
+@pytest.mark.parametrize("seed", [0, *(pytest.param(seed, marks=pytest.mark.slow) for seed in (1, 2))])
+def test_peers_that_have_nothing_to_send_do_not_keep_the_only_circuit(seed, hostile):
+    world, atlas = World(seed, LOSSY), Original.make("atlas", [3_000_000])
+    for seeding in hostile.add(world, atlas, UploadConnection, keys=8).seedings:
+        seeding.remove_held_pieces((1 << seeding.manifest.piece_count) - 2)  # All but the first.
+        seeding._offer.set_complete(False, world.sim.now)
+    world.seeder(atlas, public=True, up=0.5 * MBIT)
+    world.settle()
+    reader = world.downloader(atlas, circuits=1)
+    world.sim.run_until(lambda: reader.saved_at, 180, step=1)

@@ -126,7 +126,6 @@ class PeerState:
     idle_at: float = -math.inf
     # The rate of the peer's most recently closed connection, or zero if that connection delivered nothing.
     last_rate: float | None = None
-    has_answered: bool = False
     has_served: bool = False
     # How many more failures the peer may have before it stops counting as newly announced. A connection ends
     # that at once, and a new descriptor starts it again.
@@ -204,13 +203,6 @@ class PeerState:
     def on_invitation_answered(self, now: float) -> None:
         self.invitations -= 1
         self.failures, self.tries_as_new, self.backoff_until = 0, 0, now
-        self.has_answered = True
-
-    def on_turned_away(self) -> None:
-        """Records that the peer answered when there was no place for it, so that its turn needs no rest."""
-        self.invited_at = -math.inf
-        if self.last_rate is None:
-            self.tries_as_new = MAX_COUNTED_FAILURES
 
     def on_connected(self, connection: "DownloadConnection", has: int, now: float) -> None:
         self.has = has | (self.has if self.connections else 0)

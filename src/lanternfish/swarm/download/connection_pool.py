@@ -4,6 +4,7 @@
 `connection_state` defines their states.
 """
 
+import math
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
@@ -104,6 +105,7 @@ class ConnectionPool:
         # close the pool.
         self.on_released: Callable[[float], None] = self.close
         self._places = FixedSizePlaces() if size else None
+        self._searched_at = -math.inf  # When the last search during a stall ended, or infinity during one.
         self._host = host
         self._tuning = tuning
         self._trace = DownloadTraceWriter(host, now)
@@ -190,9 +192,11 @@ class ConnectionPool:
         for peer in self._peer_list.peers.values():
             peer.set_overdue_invitations(late.count(peer))
         self._refresh_holdings(now)
-        if self._places:
-            self._stall_recovery.has_room = self._has_room() and self._places.allows_turn(now)
         self._stall_recovery.check_for_stall(self._peer_list.peers.values(), self.connections, now)
+        if self._stall_recovery.searching:
+            self._searched_at = math.inf
+        else:
+            self._searched_at = min(self._searched_at, now)
         self._finder.flood_alarm_raised = self._stall_recovery.alarmed
         self._invite(now)
         if chunks_left:
@@ -253,20 +257,13 @@ class ConnectionPool:
     def _give_turns(self, now: float) -> None:
         known = self._peer_list.peers.values()
         for turns in list(self._turns):
-            if not self._allows_turn(now):
+            if self._places and (not self._places.allows_turn(now) or self._is_inviting_for_turn(now)):
                 return
             chosen = [each.next_peer for each in self._turns]
             turns.give_turn_if_due((peer for peer in known if peer not in chosen), now)
             if self._places and turns.next_peer:  # The other lines go first next time.
                 self._turns.remove(turns)
                 self._turns.append(turns)
-
-    def _has_room(self) -> bool:
-        """Whether another connection could open without taking the place of one."""
-        return sum(each.takes_requests for each in self.connections) < self.multipath.size
-
-    def _allows_turn(self, now: float) -> bool:
-        return not self._places or (self._places.allows_turn(now) and not self._is_inviting_for_turn(now))
 
     def _is_inviting_for_turn(self, now: float) -> bool:
         sent_after = now - self._tuning.invitation_late_after_s
@@ -535,11 +532,6 @@ class ConnectionPool:
         if peer.banned:
             established.circuit.close(now)
             return
-        places = self._places
-        if places and not (is_turn or peer is places.returning or self._has_room() or self._allows_turn(now)):
-            peer.on_turned_away()
-            established.circuit.close(now)
-            return
         connection = DownloadConnection(
             self._host,
             peer,
@@ -551,6 +543,8 @@ class ConnectionPool:
             slow_start=is_turn or not self.multipath.has_measured,
         )
         connection.probation_until += PROBATION_S * is_turn
+        # A stalled download tries many peers at once, which must not cut each other off.
+        places = None if rendezvous.invited_at <= self._searched_at else self._places
         if places and (leaver := places.make_way(connection, self.connections, self.multipath.size, now)):
             self.drop_connection(leaver, now)
         peer.on_connected(connection, has, now)

@@ -2,9 +2,6 @@
 
 A peer's connection cannot be an extra one there, so it takes the place of the slowest. Turns are therefore
 short and come one at a time, and a peer that was much slower than the one that made way gives the place back.
-
-A stalled download invites many peers at once, which must not cut each other off. A peer that answers during
-another's turn is turned away, and waits for its own.
 """
 
 import math
@@ -25,7 +22,6 @@ class FixedSizePlaces:
 
     def __init__(self) -> None:
         self.owed_to: PeerState | None = None  # The peer to invite before any other.
-        self.returning: PeerState | None = None  # The same peer, until it has answered.
         self._next_turn_at = -math.inf
         # Each connection on probation, with the peer whose place it took, and that peer's rate.
         self._borrowers: dict[DownloadConnection, tuple[PeerState, float]] = {}
@@ -37,8 +33,6 @@ class FixedSizePlaces:
         self, new: DownloadConnection, others: Sequence[DownloadConnection], size: int, now: float
     ) -> DownloadConnection | None:
         """Returns the connection that must be given up for a new one, if every place is taken."""
-        if new.peer is self.returning:
-            self.returning = None
         placed = [each for each in others if each.takes_requests]
         if len(placed) < size:
             return None
@@ -57,8 +51,7 @@ class FixedSizePlaces:
             if now >= borrower.opened_at + BORROWED_PLACE_PROBATION_S or borrower not in connections:
                 del self._borrowers[borrower]
                 if borrower not in connections or borrower.rate < MIN_RATE_FRACTION_TO_STAY * rate:
-                    self.owed_to = self.returning = lender
-                    self._next_turn_at = now + PAUSE_AFTER_SLOW_TURN_S
+                    self.owed_to, self._next_turn_at = lender, now + PAUSE_AFTER_SLOW_TURN_S
                     borrower.peer.rests_until = now + REST_AFTER_SLOW_TURN_S * bool(borrower.delivered)
                     slow.append(borrower)
         return [each for each in slow if each in connections]

@@ -55,8 +55,6 @@ class StallRecovery:
     ) -> None:
         self.alarmed = False
         self.searching = False
-        # Without room for more connections, the search only finds out which peers answer. Those get turns.
-        self.has_room = True
         self._host = host
         self._circuits = circuits
         self._invite = invite
@@ -137,8 +135,6 @@ class StallRecovery:
         waiting.sort(key=lambda peer: (peer.tried_at, not peer.descriptor.complete))
         if any(each.delivered and each.state is ConnectionState.ACTIVE for each in connections):
             waiting = [peer for peer in waiting if peer.tried_at == -math.inf and peer.last_rate is None]
-        if not self.has_room:
-            waiting = [peer for peer in waiting if peer.failures or not peer.has_answered]
         allowed = int(min(now - self._sent_at, 1) * trials_per_second)
         for peer in waiting[:allowed]:
             if self._circuits.build_delay_s(now) or self._circuits.budget.is_backing_off(now):
