@@ -80,6 +80,22 @@ def test_a_seeder_goes_to_its_own_guard_or_middle_as_to_any_other_rendezvous_poi
     scene.check(ServiceRequest.JOIN, 12)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/a_seeders_last_hop_can_repeat_a_relay.md"
+)
+def test_a_hidden_seeder_s_circuits_cross_three_different_relays(scene):
+    seeder = Seeder(scene.world)
+    offer = seeder.offer()
+    scene.watch(seeder)
+    stalker = Stalker(scene.world, scene.guards[0])
+    scene.sim.run(2)
+    for _ in range(12):
+        stalker.meet(offer.descriptor)
+        scene.sim.run(0.1)
+    scene.sim.run(4)
+    assert {len(set(trail.relays)) for trail in scene.auditor.trails()} == {3}
+
+
 def test_crowding_a_rendezvous_point_does_not_show_whether_it_is_the_seeder_s_guard(scene):
     seeder = Seeder(scene.world)
     offer = seeder.offer()
