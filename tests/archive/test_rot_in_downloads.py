@@ -232,3 +232,48 @@ def test_rot_in_an_edit_that_was_shared_is_repaired_to_that_edit(tmp_path, libra
     edit(folder / "edition")
     assert not checked(library, folder, insist=insist).to_repair
     assert accept(library, folder) == ["edition"]
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+@pytest.mark.parametrize("name", ["room/maps/b", "room/maps/b/tape", "room"])
+def test_rot_in_an_edit_that_an_overlapping_share_gave_out_is_repaired(tmp_path, library, name, is_moved):
+    get(tmp_path / "room", TWO)
+    folder, shared = put(tmp_path / "room/maps", {"b/tape": b"corrected"}), tmp_path / name
+    if is_moved:
+        real = move(folder)
+        shared = real.parent if name == "room" else shared
+    share(library, shared, all_new_files=True)
+    copy = shutil.copytree if shared.is_dir() else shutil.copy
+    (tmp_path / "mirror").mkdir()
+    mirror = edition_of(copy(shared, tmp_path / "mirror" / shared.name))
+    assert not checked(library, folder).to_repair
+    for is_accepted in False, False, True, True:
+        if is_accepted:
+            accept(library, folder)
+        rot(folder / "b/tape")
+        with pytest.raises(StoreError, match="tape changed although"):
+            accept(library, folder)
+        repaired, failure = fetch_repairs(checked(library, folder), mirror)
+        assert contents(folder / "b")["tape"] == b"corrected"
+        assert repaired["files"] == ["b/tape"] and bool(failure) != is_accepted
+    edit(folder / "b/tape")
+    assert not checked(library, folder).to_repair
+    assert accept(library, folder) == ["b/tape"]
+
+
+def test_rot_in_an_added_file_that_a_subfolder_gave_out_is_reported_and_not_accepted(tmp_path, library):
+    get(tmp_path / "room", TWO)
+    share(library, (folder := put(tmp_path / "room/maps", {"b/mine": b"mine"})) / "b", all_new_files=True)
+    assert verify(library, folder)
+    rot(folder / "b/mine")
+    assert not verify(library, folder)
+    with pytest.raises(StoreError, match="mine changed although"):
+        accept(library, folder)
+
+
+def test_rot_that_only_an_overlapping_share_covers_does_not_block_an_acceptance(tmp_path, library):
+    own = put(tmp_path / "own", {"beside": b"beside", "inner/mine": b"mine"})
+    share(library, own, all_new_files=True)
+    share(library, own / "inner", all_new_files=True)
+    rot(own / "beside")
+    assert accept(library, put(own / "inner", {"mine": b"edited"})) == ["mine"]

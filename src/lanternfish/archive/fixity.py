@@ -366,13 +366,16 @@ def _expected_before_accepting(
         for file in check_fixity(one).damaged
     }
     if corrupted:
-        names = join_truncated(sorted(corrupted), 3)
-        raise StoreError(
-            f"the contents of {names} changed although the size and date did not, which usually means"
-            " corruption, so nothing was accepted. To repair the damage, verify without --accept. If the"
-            " change was deliberate, update the date with `touch` and accept again"
-        )
+        raise error_for_accepting_corruption(corrupted)
     return old
+
+
+def error_for_accepting_corruption(names: Iterable[str]) -> StoreError:
+    return StoreError(
+        f"the contents of {join_truncated(sorted(names), 3)} changed although the size and date did not,"
+        " which usually means corruption, so nothing was accepted. To repair the damage, verify without"
+        " --accept. If the change was deliberate, update the date with `touch` and accept again"
+    )
 
 
 def _present_manifest(path: Path, cache: Path, rules: FileSelectionRules | None) -> Manifest:

@@ -8,13 +8,14 @@ been edited is replaced only on request. Every function here blocks.
 import contextlib
 import errno
 import shutil
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
+from typing import NamedTuple
 
 from lanternfish import system
 from lanternfish.archive.downloads import files_with_saved_size_and_mtime, find_download_at_path, real_path_of
-from lanternfish.archive.fixity import load_known_acceptances, save_known_acceptances
+from lanternfish.archive.fixity import check_fixity, load_known_acceptances, save_known_acceptances
 from lanternfish.manifest import MerkleTree, ShareUri, shown
 from lanternfish.store import (
     LOCAL_DISK,
@@ -89,6 +90,41 @@ def files_possibly_edited_by_user(
     return [index for index in unsound if not is_accident(index)]
 
 
+class FileVersion(NamedTuple):
+    """The content that a link gives to the file at a real path. Overlapping links name it differently."""
+
+    place: Path
+    size: int
+    root: bytes
+
+
+def versions_in(collection: LocalCollection, files: Iterable[int]) -> dict[int, FileVersion]:
+    real = replace(collection, path=LOCAL_DISK.resolve(collection.path))
+    return {file: FileVersion(real.path_of(file), *real.manifest.files[file][1:]) for file in files}
+
+
+def corrupted_since_shared(
+    links: Iterable[LocalCollection], is_wanted: Callable[[Path], bool], cache: Path
+) -> dict[Path, FileVersion]:
+    """Returns the shared version of each wanted file that still has its size and date, but not its content.
+
+    A file whose present content is in one of the links is not corrupted, since its owner has given that out.
+    """
+    corrupted: dict[Path, FileVersion] = {}
+    intact: set[Path] = set()
+    for link in links:
+        versions = {file: one for file, one in versions_in(link, link.files).items() if is_wanted(one.place)}
+        edited = files_possibly_edited_by_user(link, [*versions], cache)
+        unedited = sorted(versions.keys() - edited)
+        found = check_fixity(replace(link, files=unedited)) if unedited else None
+        if found:
+            corrupted = {versions[file].place: versions[file] for file in found.damaged} | corrupted
+            intact |= {
+                versions[file].place for file in {*unedited}.difference(found.damaged_or_missing_files)
+            }
+    return {place: version for place, version in corrupted.items() if place not in intact}
+
+
 def _was_killed_between_renames(collection: LocalCollection, file: int) -> bool:
     """Whether a repair has fetched a file's replacement, and has since moved the file aside.
 
@@ -142,11 +178,12 @@ class CollectionRepair:
         files: Sequence[int],
         cache: Path,
         rules: FileSelectionRules | None = None,
-        as_checked: Mapping[tuple[str, ...], FileStat | None] | None = None,
+        as_checked: Mapping[Path, FileStat | None] | None = None,
     ) -> None:
         """`rules` are the exclusion rules with which the folder is shared, if it is the user's own folder.
 
-        `as_checked` has each file's size and date when it was judged to need repair. By default that is now.
+        `as_checked` has each file's size and date, by real path, when it was judged to need repair. By
+        default that is now.
         """
         self._collection = collection
         self._was_there = bool(LOCAL_DISK.stat(collection.path))
@@ -154,10 +191,8 @@ class CollectionRepair:
         self.files = files
         self._rules = rules
         self._as_found = {
-            file: as_checked[collection.manifest.files[file].path]
-            if as_checked
-            else LOCAL_DISK.stat(real_path_of(collection, file))
-            for file in files
+            file: as_checked[version.place] if as_checked else LOCAL_DISK.stat(version.place)
+            for file, version in versions_in(collection, files).items()
         }
         self._cache = cache
         self._uri = collection.manifest.uri

@@ -48,6 +48,7 @@ from lanternfish.store import (
     LOCAL_DISK,
     ChangedFiles,
     FileSelectionRules,
+    LocalCollection,
     SharedPath,
     StoreError,
     to_manifest_names,
@@ -317,6 +318,17 @@ def earlier_manifests(library: Library, path: Path) -> Iterator[Manifest]:
     for issued in library.database.choices.issued_links_of_path(root)[1:]:
         if shared_path := _load(library.database, root, issued.document):
             yield shared_path.manifest
+
+
+def latest_links_overlapping(library: Library, root: Path) -> Iterator[LocalCollection]:
+    """Yields the latest link of each other shared path that is inside a real path, or contains it."""
+    for known in library.database.read_snapshot().paths.values():
+        if not (known.root and known.links) or (other := Path(known.root)) == root:
+            continue
+        if other.is_relative_to(root) or root.is_relative_to(other):
+            _restore_cache(library, known.root)
+            if found := _load(library.database, known.root, known.links[0].document):
+                yield LocalCollection(other, found.manifest, range(len(found.manifest.files)))
 
 
 def make_issued_link_record(

@@ -12,12 +12,13 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish import system
-from lanternfish.archive.downloads import as_spelled_on_disk, download_reached_by, real_path_of
+from lanternfish.archive.downloads import as_spelled_on_disk, download_reached_by
 from lanternfish.archive.fixity import (
     baseline_version,
     check_fixity,
     corrupted_added_files,
     damaged_files_outside_baseline,
+    error_for_accepting_corruption,
     files_differing_from_latest_link,
     has_fixity_record,
     load_expected_collection,
@@ -25,6 +26,8 @@ from lanternfish.archive.fixity import (
 from lanternfish.archive.fixity_log import MAX_ORDER_DIGITS, FixityLog
 from lanternfish.archive.repair import (
     CollectionRepair,
+    FileVersion,
+    corrupted_since_shared,
     files_possibly_edited_by_user,
     listen_for_acceptances,
     locked_for_change,
@@ -32,6 +35,7 @@ from lanternfish.archive.repair import (
     place_of,
     refresh_saved_mtimes,
     tell_repairs_of_acceptance,
+    versions_in,
 )
 from lanternfish.client.events import FixityCheckLogged, WaitingEvent
 from lanternfish.client.task import OneShotTask, user_message_for_error
@@ -41,10 +45,14 @@ from lanternfish.host import no_op_callback
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
-from lanternfish.library.links import earlier_manifests, last_shared_manifest_and_rules
+from lanternfish.library.links import (
+    earlier_manifests,
+    last_shared_manifest_and_rules,
+    latest_links_overlapping,
+)
 from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.library.validation import with_absolute_log_path
-from lanternfish.manifest import Manifest, ManifestFile, shown
+from lanternfish.manifest import Manifest, shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 from lanternfish.store import (
@@ -54,8 +62,10 @@ from lanternfish.store import (
     PartialCopySize,
     StoreError,
     download_saved_at_path,
+    join_manifest_path,
     partial_copy_size,
     staging_folder_name,
+    to_manifest_names,
 )
 from lanternfish.store.disk import FileStat
 from lanternfish.store.hashes import refresh_cached_mtimes
@@ -218,7 +228,7 @@ class FixityCheck:
         self._rules: FileSelectionRules | None = None
         self._accepted: list[str] = []
         self._left_alone: list[int] = []
-        self._versions: dict[int, ManifestFile] = {}  # The version that a repair restores, for each file.
+        self._versions: dict[int, FileVersion] = {}  # The version that a repair restores, for each file.
         # Damaged files that cannot be downloaded, because the latest link does not include them.
         self._unlinked: list[int] = []
         self._superseded: list[int] = []  # Files that match the baseline, but not the latest link.
@@ -226,11 +236,13 @@ class FixityCheck:
         self._forgotten: list[str] = []  # Damaged files that are in neither the baseline nor any link.
         # The links that have some of the files to repair, in the order in which they are tried.
         self._sources: list[LocalCollection] = []
+        # The latest links of the shares inside and around the path. They are loaded only if it has changed.
+        self._overlapping: list[LocalCollection] = []
         self._attempts: list[CollectionRepair] = []
-        self._repaired: set[ManifestFile] = set()
+        self._repaired: set[FileVersion] = set()
         # What the decision to repair rests on: the baseline, the path's links, and each file's size and date.
         self._premise: object = None
-        self._as_checked: dict[tuple[str, ...], FileStat | None] = {}
+        self._as_checked: dict[Path, FileStat | None] = {}
         self._label = datetime.now(UTC).strftime("%Y-%m-%dT%H.%M.%S.%fZ")
         self._kept: Path | None = None
         self._subject = {} if (root := LOCAL_DISK.resolve(path)) == path else {"root": str(root)}
@@ -274,6 +286,11 @@ class FixityCheck:
             self._uncovered = damaged_files_outside_baseline(self.holding, shared)
         own = [name for name in findings.added if not (rules and rules.omits_path(tuple(name.split("/"))))]
         self._forgotten = corrupted_added_files(root, sorted({*own}.difference(self._uncovered)), self._cache)
+        if own or findings.damaged_or_missing_files:
+            self._overlapping = [*latest_links_overlapping(self._library, root)]
+            added = {join_manifest_path(root, *name.split("/")): name for name in own}
+            corrupted = corrupted_since_shared(self._overlapping, added.__contains__, self._cache)
+            self._forgotten = sorted({*self._forgotten, *(added[place] for place in corrupted)})
         if _link_of(self._saved_download()) != _link_of(saved):
             raise StoreError("the collection was updated or removed during the check; verify again")
         if not is_current and issued[0].download is not None:
@@ -310,6 +327,8 @@ class FixityCheck:
 
     def _refresh_dates(self) -> None:
         refresh_cached_mtimes(LOCAL_DISK, LOCAL_DISK.resolve(self.holding.path), self._cache)
+        for link in self._overlapping:
+            refresh_cached_mtimes(LOCAL_DISK, link.path, self._cache)
         if saved := self._saved_download():
             refresh_saved_mtimes(saved)
 
@@ -318,8 +337,22 @@ class FixityCheck:
 
     def _before_accepting(self, changed: list[str]) -> None:
         self._refuse_unseen_changes(changed)
+        self._refuse_corruption_in_overlapping_shares({*changed})
         tell_repairs_of_acceptance(self._path)
         self._accepted = changed
+
+    def _refuse_corruption_in_overlapping_shares(self, changed: set[str]) -> None:
+        root, rules = LOCAL_DISK.resolve(self._path), self._rules
+
+        def is_recorded(place: Path) -> bool:
+            if not place.is_relative_to(root):
+                return False
+            parts = to_manifest_names(place.relative_to(root).parts)
+            return "/".join(parts) in changed or not (parts and rules and rules.omits_path(parts))
+
+        links = latest_links_overlapping(self._library, root)
+        if corrupted := corrupted_since_shared(links, is_recorded, self._cache):
+            raise error_for_accepting_corruption(map(shown, corrupted))
 
     def _refuse_unseen_changes(self, changed: list[str]) -> None:
         if self.options.seen is not None and (unseen := sorted({*changed}.difference(self.options.seen))):
@@ -334,9 +367,8 @@ class FixityCheck:
         """Decides which damaged files to repair, and from which links to download them."""
         holding, files, rules = self.holding, self.holding.manifest.files, self._rules
         latest = {file: index for index, file in enumerate(shared.files)} if shared else {}
-        self._as_checked = {
-            files[file].path: LOCAL_DISK.stat(real_path_of(holding, file)) for file in damaged
-        }
+        expected = versions_in(holding, damaged)
+        self._as_checked = {one.place: LOCAL_DISK.stat(one.place) for one in expected.values()}
         self._left_alone = files_possibly_edited_by_user(holding, damaged, self._cache, saved)
         # Even when the user insists on a repair, a change that the user has since shared is not undone.
         if self.options.insist:
@@ -345,9 +377,14 @@ class FixityCheck:
             self._left_alone = [
                 file for file in changed if not (rules and rules.omits_path(files[file].path))
             ]
-        self._versions = {file: files[file] for file in sorted({*damaged}.difference(self._left_alone))}
-        if shared:
-            self._versions |= self._corrupted_shared_edits(shared, saved)
+        self._versions = {file: expected[file] for file in sorted({*damaged}.difference(self._left_alone))}
+        # An edit that has been corrupted since it was shared is restored to the shared version. The edit
+        # itself is still reported, until the owner accepts it.
+        root = LOCAL_DISK.resolve(holding.path)
+        own = [LocalCollection(root, shared, range(len(shared.files)))] if shared else []
+        edited = {expected[file].place: file for file in self._left_alone}
+        corrupted = corrupted_since_shared(own + self._overlapping, edited.__contains__, self._cache)
+        self._versions |= {edited[place]: version for place, version in corrupted.items()}
         wanted = {*self._versions.values()}
         # Prefer the link from which the files were downloaded, because it has more seeders.
         links = [holding] if holding.downloaded else [saved] if saved else []
@@ -355,25 +392,14 @@ class FixityCheck:
             if all(manifest.uri != link.manifest.uri for link in links):
                 links.append(LocalCollection(holding.path, manifest, range(len(manifest.files))))
         sources = [link for link in links if _with_only(link, wanted).files]
+        # Another path's link is asked only for what this path's links lack.
+        wanted -= _versions_held_by(sources, wanted)
+        sources += [link for link in self._overlapping if _with_only(link, wanted).files]
         # The same files give the same link everywhere, so somebody may be sharing the baseline itself.
         self._sources = sources[:MAX_LINKS_TRIED_FOR_REPAIR] or [holding]
-        linked = {source.manifest.files[index] for source in self._sources for index in source.files}
+        linked = _versions_held_by(self._sources, {*self._versions.values()})
         self._unlinked = sorted(file for file, version in self._versions.items() if version not in linked)
         self.to_repair = sorted(self._versions.keys() - self._unlinked)
-
-    def _corrupted_shared_edits(
-        self, shared: Manifest, saved: LocalCollection | None
-    ) -> dict[int, ManifestFile]:
-        """Returns the latest link's version of each edited file that has been corrupted since it was shared.
-
-        The repair restores that version. The edit itself is still reported, until the owner accepts it.
-        """
-        edited = {self.holding.manifest.files[file].path: file for file in self._left_alone}
-        link = LocalCollection(LOCAL_DISK.resolve(self.holding.path), shared, ())
-        files = [index for index, file in enumerate(shared.files) if file.path in edited]
-        unedited = sorted({*files}.difference(files_possibly_edited_by_user(link, files, self._cache, saved)))
-        corrupted = check_fixity(replace(link, files=unedited)).damaged if unedited else []
-        return {edited[shared.files[index].path]: shared.files[index] for index in corrupted}
 
     def repair_attempts(self) -> Iterator[tuple[LocalCollection, float]]:
         """Yields each link with those of its files that are still to be repaired, and how long to wait."""
@@ -393,7 +419,10 @@ class FixityCheck:
         """Prepares the repair, or returns None if the collection's download has already fixed the files."""
         if not (files := check_fixity(source).damaged_or_missing_files):
             return None
-        file_repair = CollectionRepair(source, files, self._cache, self._rules, self._as_checked)
+        rules = self._rules
+        if any(link.path == source.path for link in self._overlapping):
+            _, rules = last_shared_manifest_and_rules(self._library, source.path)
+        file_repair = CollectionRepair(source, files, self._cache, rules, self._as_checked)
         self._attempts.append(file_repair)
         file_repair.salvage_intact_pieces()
         return file_repair
@@ -401,7 +430,7 @@ class FixityCheck:
     def finish_repair(self, source: LocalCollection, file_repair: CollectionRepair | None) -> None:
         if file_repair:
             self._kept = file_repair.swap_in_repaired_files(self._label, self._refuse_if_owner_has_decided)
-        self._repaired.update(source.manifest.files[index] for index in source.files)
+        self._repaired.update(versions_in(source, source.files).values())
 
     def _refuse_if_owner_has_decided(self) -> None:
         """Stops a repair if the owner has accepted, shared or updated the folder since the check."""
@@ -525,5 +554,11 @@ def _link_of(collection: LocalCollection | None) -> str | None:
     return str(collection.manifest.uri) if collection else None
 
 
-def _with_only(link: LocalCollection, files: set[ManifestFile]) -> LocalCollection:
-    return replace(link, files=[index for index in link.files if link.manifest.files[index] in files])
+def _versions_held_by(links: list[LocalCollection], wanted: set[FileVersion]) -> set[FileVersion]:
+    return {one for link in links for one in versions_in(link, _with_only(link, wanted).files).values()}
+
+
+def _with_only(link: LocalCollection, wanted: set[FileVersion]) -> LocalCollection:
+    contents = {version.root for version in wanted}
+    alike = versions_in(link, (file for file in link.files if link.manifest.files[file].root in contents))
+    return replace(link, files=[file for file, version in alike.items() if version in wanted])
