@@ -13,6 +13,9 @@ schedule. The check is repeated after a minute, or ten times its duration if tha
 the interval. A restart repeats it at once. A repair that has used up its patience counts as finished, so that a
 collection with no seeder is not read again and again.
 
+In `unfinished_repair_still_waits_a_whole_interval`, any refusal during a repair passed for used-up patience, including a full disk
+without a daemon, and a stop. Now the repair itself says whether every one of its attempts waited in vain.
+
 **Test.** `tests/client/test_unfinished_checks.py` and `tests/cli/test_periodic_checks.py`.
 
 **Cost.** Log entries may have one more field. A path that stays absent adds about 15 failures to the log in its first

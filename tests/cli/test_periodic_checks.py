@@ -11,7 +11,7 @@ import pytest
 
 from lanternfish.archive.fixity_log import FixityLog
 from lanternfish.cli import preservation
-from lanternfish.runtime import Home
+from lanternfish.runtime import Home, Refused
 from tests.store.rig import put, rot
 
 
@@ -86,3 +86,17 @@ def test_the_node_of_a_repair_is_not_kept_for_ever(tmp_path, watch, monkeypatch)
         assert [node() for node in nodes] == [None]
     finally:
         gc.unfreeze()
+
+
+def test_a_repair_that_met_a_full_disk_is_repeated_soon(tmp_path, watch, monkeypatch):
+    def run_node(*_, one_shot):
+        [check] = one_shot.args
+        check.prepare_repair(next(check.repair_attempts())[0])
+        raise Refused("No space left on device")  # The node reports each of its errors as a refusal.
+
+    folder = put(tmp_path / "maps", {"sheet": b"sheet"})
+    watch(0)
+    (tmp_path / "home/fixity.log").unlink()
+    rot(folder / "sheet")
+    monkeypatch.setattr(preservation, "run_on_in_process_node", run_node)
+    assert watch(100) == ["checked", "failed"] * 2

@@ -61,6 +61,10 @@ async def list_files(uri: ShareUri, one_shot: OneShotTask) -> None:
     )
 
 
+class PatienceExhaustedError(Refused):
+    """Raised when a repair has waited for a seeder for as long as it was allowed to."""
+
+
 async def fetch_copies(
     uri: ShareUri, folder: Path, files: Sequence[int], patience: float, one_shot: OneShotTask
 ) -> None:
@@ -69,7 +73,7 @@ async def fetch_copies(
         one_shot.client.user_node, uri, claim, files=files, task=one_shot.id
     ) as fetching:
         if not await fetching.wait_until_saved(lambda: fetching.idle_s() > patience):
-            raise Refused(
+            raise (Refused if fetching.download.closed else PatienceExhaustedError)(
                 "the files were not repaired, because no intact copy could be reached; try again later"
             )
     # Wait until the download has closed its files, after which the caller may move the copies.

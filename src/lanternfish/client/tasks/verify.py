@@ -39,7 +39,7 @@ from lanternfish.archive.repair import (
 )
 from lanternfish.client.events import FixityCheckLogged, WaitingEvent
 from lanternfish.client.task import OneShotTask, user_message_for_error
-from lanternfish.client.tasks.one_shots import fetch_copies
+from lanternfish.client.tasks.one_shots import PatienceExhaustedError, fetch_copies
 from lanternfish.directory import Side
 from lanternfish.host import no_op_callback
 from lanternfish.library.choices import LibrarySnapshot
@@ -115,19 +115,21 @@ async def inspect(path: Path, options: FixityCheckOptions, one_shot: OneShotTask
 
 async def repair(inspection: "FixityCheck", one_shot: OneShotTask) -> None:
     """Repairs the damaged files from each link that has them in turn, until none is left."""
-    refusal = None
+    refusals: list[Refused] = []
     for source, patience in inspection.repair_attempts():
         try:
             await _repair_from(source, patience, inspection, one_shot)
         except Refused as error:
-            refusal = error
+            refusals.append(error)
             if one_shot.abandoned:
                 break
     one_shot.side = None
     if entry := await one_shot.host.await_blocking_job(FIXITY_JOB_QUEUE, inspection.log_repair):
         one_shot.emit_event(FixityCheckLogged(entry))
-    if refusal and not inspection.is_repaired:
-        raise refusal
+    if refusals and not inspection.is_repaired:
+        is_exhausted = all(isinstance(one, PatienceExhaustedError) for one in refusals)
+        inspection.has_waited_in_vain = is_exhausted and not one_shot.abandoned
+        raise refusals[-1]
 
 
 async def _repair_from(
@@ -220,6 +222,8 @@ class FixityCheck:
     def __init__(self, library: Library, path: Path, options: FixityCheckOptions) -> None:
         self.options = options
         self.to_repair: list[int] = []
+        # A repair that has waited in vain for a seeder has done all that it can, unlike any other failure.
+        self.has_waited_in_vain = False
         self._library = library
         self._path = path
         self._log = open_fixity_log(library.home, options)
@@ -502,9 +506,8 @@ class FixityCheck:
         return self._record("failed", message=message, changed=names)
 
     def log_failure(self, error: Exception) -> FixityLogEntry:
-        # A repair that has waited in vain for a seeder has done all that it can.
-        has_given_up = bool(self._attempts) and isinstance(error, Refused)
-        return self._record("failed", is_unfinished=not has_given_up, message=user_message_for_error(error))
+        is_unfinished = not self.has_waited_in_vain
+        return self._record("failed", is_unfinished=is_unfinished, message=user_message_for_error(error))
 
     def _part(self) -> PartialCopySize | None:
         """Returns the size of the copy if it holds only some of the collection's files, or None.
