@@ -8,7 +8,7 @@ import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish import system
-from lanternfish.library import editions
+from lanternfish.library import editions, links
 from lanternfish.library.library import DISK_RESERVE_FILE
 from lanternfish.runtime import Refused
 from tests.client.test_reconciling import voices  # noqa: F401
@@ -166,3 +166,21 @@ def test_rot_is_no_edit_in_a_file_whose_hashes_could_not_be_cached(
     else:
         checked(owner, voices, accept=True)
         assert checked(owner, voices)["damaged"] == [name]
+
+
+def test_a_removed_share_remembers_the_hashes_that_had_found_no_room(owner, voices, monkeypatch):
+    def scan_without_room(*terms):
+        earlier_cache = contents(owner.home / "hashes")
+        reading = scan(*terms)
+        put(owner.home / "hashes", earlier_cache)
+        return reading
+
+    owner.do("share", path=voices)
+    checked(owner, voices)
+    put(Path(voices), {"new": b"added"})
+    scan = links.scan_path
+    monkeypatch.setattr(links, "scan_path", scan_without_room)
+    owner.do("share", path=voices)
+    owner.call("remove", id="voices")
+    rot(Path(voices, "new"))
+    assert checked(owner, voices).get("changed") == ["new"]

@@ -239,6 +239,11 @@ def request_completion_transaction(
         draft.release_withdrawn(released if readings else ())
         draft.transfers[id] = replace(latest, answered=latest.round, approvals={}, released=b"", supersedes=0)
         yield draft
+    # The disk may have been full when the files were hashed, and removing a share forgets its links.
+    for reading in readings:
+        with contextlib.suppress(OSError, Refused):
+            cache, hashes = library.home.ensure_folder("hashes"), reading.shared_path.file_hashes()
+            restore_cached_hashes(LOCAL_DISK, cache, Path(reading.root), hashes)
     if readings:
         # The link is committed, so this must not fail. Its seed records the kind too, before it serves.
         with contextlib.suppress(OSError, Refused):
