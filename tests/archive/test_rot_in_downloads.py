@@ -2,13 +2,16 @@
 
 import os
 import shutil
+from pathlib import Path
 from types import SimpleNamespace
 
+import click.testing
 import pytest
 
+from lanternfish.cli import transfers
 from lanternfish.client.tasks.verify import FixityCheck
 from lanternfish.library.library import Library
-from lanternfish.library.requests import FixityCheckOptions
+from lanternfish.library.requests import DownloadRequest, FixityCheckOptions
 from lanternfish.runtime import Home
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import FileSelectionRules, SharedPath, StoreError
@@ -277,3 +280,41 @@ def test_rot_that_only_an_overlapping_share_covers_does_not_block_an_acceptance(
     share(library, own / "inner", all_new_files=True)
     rot(own / "beside")
     assert accept(library, put(own / "inner", {"mine": b"edited"})) == ["mine"]
+
+
+@pytest.mark.parametrize(("entered", "typed"), [("maps", "."), ("maps", "b"), ("maps/b", "..")])
+def test_a_share_from_inside_a_moved_download_does_not_give_out_its_rot(
+    tmp_path, library, monkeypatch, entered, typed
+):
+    def share_from_shell(*options):
+        argv = [typed, "--home", str(library.home.path), "--all-new-files", *options]
+        click.testing.CliRunner().invoke(transfers.share, argv, catch_exceptions=False)
+        request = asked.pop()
+        share(library, Path(request.path), rules=request.selection_rules, all_new_files=True)
+
+    get(tmp_path / "room", TWO)
+    rot(move(tmp_path / "room/maps") / "b/tape")
+    monkeypatch.chdir(tmp_path / "room" / entered)
+    monkeypatch.setenv("PWD", str(tmp_path / "room" / entered))
+    asked = []
+    monkeypatch.setattr(
+        transfers, "perform_transfers", lambda _, __, wanted, *___, **____: asked.extend(wanted)
+    )
+    with pytest.raises(Refused, match="tape changed while the size and date did not"):
+        share_from_shell()
+    put(tmp_path / "room/maps", {"b/mine": b"mine"})
+    share_from_shell("--exclude", "./tape" if entered == "maps/b" else "./b/tape")
+
+
+@pytest.mark.parametrize(
+    "is_listed",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="Nothing leads to its record."))],
+)
+def test_rot_in_a_moved_download_is_not_given_out_from_its_new_place(tmp_path, library, is_listed):
+    get(tmp_path / "room", TWO)
+    if is_listed:
+        library.add_transfers(DownloadRequest(str(TWO.manifest.uri), str(tmp_path / "room")))
+    rot((real := move(tmp_path / "room/maps")) / "b/tape")
+    for path in real, real / "b", real.parent:
+        with pytest.raises(Refused, match="tape changed while the size and date did not"):
+            share(library, path, all_new_files=True)
