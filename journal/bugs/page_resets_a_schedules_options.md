@@ -8,6 +8,6 @@
 
 **Fix.** The page asks for the stored options to be kept. A path's own `--repair` does not pass to collections that its catalogue gains.
 
-**Test.** `test_a_new_interval_keeps_a_schedules_other_terms`.
+**Test.** `test_a_new_interval_keeps_a_schedules_other_terms` and `test_a_new_interval_in_the_page_keeps_a_schedules_log`.
 
 **Cost.** The API's `verify` has one more optional term, `keep_options`.

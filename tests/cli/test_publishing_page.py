@@ -5,6 +5,8 @@ import os
 import pytest
 from playwright.sync_api import expect
 
+from lanternfish.library.database import Database
+from lanternfish.runtime import Home
 from tests.cli.browser import PHONE_WIDTH, Calls, button, click, look, page, pick, picture, visit  # noqa: F401
 from tests.store.rig import put
 
@@ -278,3 +280,17 @@ def test_the_page_publishes_from_a_new_home_that_has_only_the_key(page, archivis
             assert "newer edition" in archivist.transfer(state="failed")["error"]
             expect(page.locator("#state")).to_have_text("Failed")
     assert archivist.transfer(state="seeding")["link"] == link
+
+
+def test_a_new_interval_in_the_page_keeps_a_schedules_log(page, archivist):
+    folder, log = put(archivist.folder / "letters", {"list.txt": b"public"}), archivist.folder / "own.log"
+    visit(page, archivist)
+    archivist.ask("catalogue", "publish", folder, "--title", "Boxes")
+    archivist.ask("verify", folder, "--every", "30d", "--no-repair", "--log", log)
+    click(page, "Publish")
+    click(page, "Checks and copies")
+    page.get_by_label("How often to check").select_option("Every 7 days")
+    archivist.transfer(fixity=lambda fixity: fixity["every_s"] == 7 * 86400)
+    stored = Database(Home(archivist.home), for_daemon=True, is_onlooker=True).read_snapshot()
+    [schedule] = stored.schedules.values()
+    assert (schedule.options.repair, schedule.options.log) == (False, str(log))
