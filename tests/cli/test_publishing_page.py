@@ -294,3 +294,23 @@ def test_a_new_interval_in_the_page_keeps_a_schedules_log(page, archivist):
     stored = Database(Home(archivist.home), for_daemon=True, is_onlooker=True).read_snapshot()
     [schedule] = stored.schedules.values()
     assert (schedule.options.repair, schedule.options.log) == (False, str(log))
+
+
+def test_an_imported_value_replaces_a_typed_one_although_it_is_already_published(page, archivist):
+    def import_title(title):
+        table = {"name": "a.csv", "mimeType": "text/csv", "buffer": b"folder,title\nletters," + title}
+        page.locator("input[type=file]").set_input_files(table)
+
+    folder = put(archivist.folder / "letters", {"list.txt": b"public"})
+    visit(page, archivist)
+    archivist.ask("catalogue", "publish", folder, "--title", "Boxes")
+    click(page, "Publish")
+    expect(page.get_by_text("1 unchanged collection")).to_be_visible()
+    import_title(b"Post")
+    expect(page.locator("#altered h3")).to_contain_text("Post")
+    click(page, "Publish the new edition")
+    expect(page.get_by_text("1 unchanged collection")).to_be_visible()
+    import_title(b"A mistake")
+    expect(page.locator("#altered h3")).to_contain_text("A mistake")
+    import_title(b"Post")
+    expect(page.get_by_text("1 unchanged collection")).to_be_visible()

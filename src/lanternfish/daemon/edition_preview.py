@@ -14,6 +14,7 @@ from lanternfish.library.library import Library
 from lanternfish.library.lineage import last_published_catalogue
 from lanternfish.library.requests import PublishCatalogueRequest
 from lanternfish.library.review import FilesSelectedFromPath
+from lanternfish.library.spreadsheets import read_descriptions_from_csv
 from lanternfish.library.validation import absolute_path, errors_as_refusals
 from lanternfish.manifest import shown
 from lanternfish.runtime import Refused
@@ -31,7 +32,8 @@ def preview_edition(library: Library, request: PublishCatalogueRequest) -> dict[
     """
     with errors_as_refusals():
         choices, last = library.database.read_snapshot(), last_published_catalogue(library)
-        request = expand_publish_request(request, choices)
+        csv, request = request.csv, expand_publish_request(request, choices)
+        imported = {} if csv is None else read_descriptions_from_csv(csv, request.paths)
         describer = MetadataResolver(request, choices, last)
         there = [path for path in request.paths if os.access(path, os.R_OK)]
         own = {path: rules for path, rules in request.choices.items() if absolute_path(path) in there}
@@ -42,6 +44,9 @@ def preview_edition(library: Library, request: PublishCatalogueRequest) -> dict[
             path: review.selections.get(str(LOCAL_DISK.resolve(Path(path)))) for path in request.paths
         }
         rows = [_row(library, describer, path, selected) for path, selected in selections.items()]
+    for row in rows:
+        if stated := imported.get(row["path"]):
+            row["imported"] = stated.specified_elements()
     listed = {*request.paths}
     for listing in choices.published_edition.listings if choices.published_edition else ():
         if listing.path not in listed:

@@ -119,8 +119,7 @@ function Edition({ publication, hasEdition }) {
     target.value = "";
     if (file.size > MAX_CSV_BYTES) throw new Error(t("publish.csvTooLarge", { size: size(MAX_CSV_BYTES) }));
     const imported = await call("preview_edition", request({ descriptions: {}, csv: decodeText(new Uint8Array(bytes)) }));
-    const plain = await call("preview_edition", request({ descriptions: {} }));
-    setDraft((latest) => ({ ...latest, descriptions: withDifferences(latest.descriptions, plain, imported) }));
+    setDraft((latest) => ({ ...latest, descriptions: withImported(latest.descriptions, imported) }));
   }
   // New exclusions are stored at once, so that they outlast the draft. Only publishing can lift one.
   async function saveRules(path, rules) {
@@ -209,16 +208,12 @@ function Edition({ publication, hasEdition }) {
     ${dialog}`;
 }
 
-// Adds to `descriptions` every field in which two previews differ, so that an imported CSV file is treated
-// like typed input.
-function withDifferences(descriptions, before, after) {
-  const fields = ({ about, cover }) => ({ ...about, cover });
-  const earlier = new Map(before.collections.map((one) => [one.path, fields(one)]));
+// Adds to `descriptions` every field that a preview has from a CSV file, so that the file is treated like
+// typed input.
+function withImported(descriptions, preview) {
   const result = { ...descriptions };
-  for (const one of after.collections) {
-    for (const [name, value] of Object.entries(fields(one))) {
-      if (JSON.stringify(value) !== JSON.stringify(earlier.get(one.path)?.[name])) result[one.path] = { ...result[one.path], [name]: value };
-    }
+  for (const { path, imported } of preview.collections) {
+    if (imported) result[path] = { ...result[path], ...imported };
   }
   return result;
 }
