@@ -191,3 +191,14 @@ def test_a_copy_that_is_fetched_again_after_a_repair_can_be_deleted_again():
     assert copies.list_copies({MAPS.uri: 1})[MAPS.uri].ours
     drop(copies)
     assert [*disk.contents(PLACE).values()] == [b"rotten"] and copies.measure_replaced_files() == 6
+
+
+def test_mirrors_that_hold_a_collection_in_turn_each_count_only_their_own_damaged_files():
+    disk, first = dropped_after_a_repair()
+    second = MirrorFolder(disk, FOLDER, OTHER_CATALOGUE)
+    save(second.open_copy(MAPS.uri))
+    assert (first.measure_replaced_files(), second.measure_replaced_files()) == (6, 0)
+    disk.put(PLACE / ".lanternfish/replaced", {"later/map": b"rot"})
+    assert (first.measure_replaced_files(), second.measure_replaced_files()) == (6, 3)
+    drop(second)
+    assert (first.measure_replaced_files(), second.measure_replaced_files()) == (6, 3)

@@ -5,7 +5,7 @@
     DIR/.mirror/CATALOGUE-ID           this mirror made DIR/ID, and may delete it
     DIR/.mirror/CATALOGUE-ID.keep      this mirror serves DIR/ID and may not delete it, so no other may either
     DIR/.mirror/CATALOGUE-ID.leaving   another seeder has served every piece, and deletion has begun
-    DIR/.mirror/CATALOGUE-ID-repaired  this mirror has deleted the copy, whose damaged files outlast it
+    DIR/.mirror/CATALOGUE-ID-repaired  this mirror has deleted the copy, and lists the damaged files it left
 
 A marker file is created before its collection's folder and removed after it, so a crash never leaves a copy
 unaccounted for.
@@ -18,6 +18,7 @@ the folder, to DIR/ID.withdrawn/.lanternfish/apart. Every function here blocks.
 
 import contextlib
 import hashlib
+import os
 import re
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
@@ -202,14 +203,22 @@ class MirrorFolder:
     def measure_replaced_files(self) -> int:
         """Returns the bytes of the damaged files that repairs have set aside. Only a user may delete those.
 
-        They outlast their copy, so they count unless the copy is, or was, only another mirror's.
+        They outlast their copy, and then count against the mirror that listed them when it deleted the copy.
+        Others count unless the copy is, or was, only another mirror's.
         """
-        size = 0
-        for place in self._places_that_count():
-            entries = walk_folder_tree(self._disk, place / STAGING_FOLDER / REPLACED_FILES_FOLDER)
-            # Another account may have made the repair. What cannot be read must not stop the mirror.
-            with contextlib.suppress(OSError):
-                size += sum(entry.size for _, entry in entries if entry.kind is EntryKind.FILE)
+        disk, marks, size = self._disk, self._marks_by_place(), 0
+        counted = {*self._places_that_count()}
+        for name in filter(
+            _COPY_NAME.fullmatch, disk.list_folder(self._folder) if disk.stat(self._folder) else []
+        ):
+            place, copy = self._folder / name, name.removesuffix(PENDING_DELETION_SUFFIX)
+            listed = self._listed_in(marks.get(copy + _REPAIRED, []))
+            for key, path in self._left_by_repairs(place):
+                if listed[key].name.startswith(self.name) if key in listed else place in counted:
+                    # Another account may have made the repair. What cannot be read must not stop the mirror.
+                    with contextlib.suppress(OSError):
+                        entries = walk_folder_tree(disk, path)
+                        size += sum(entry.size for _, entry in entries if entry.kind is EntryKind.FILE)
         return size
 
     def discard_abandoned_repairs(self) -> None:
@@ -249,6 +258,21 @@ class MirrorFolder:
                     # A repair that starts now finds either all of its pieces or none.
                     disk.rename(scratch, discarded)
                     delete_working_files(disk, discarded)
+
+    def _left_by_repairs(self, place: Path) -> list[tuple[bytes, Path]]:
+        """Returns what each repair of a copy has set aside, with the name by which a marker lists it."""
+        folder = place / STAGING_FOLDER / REPLACED_FILES_FOLDER
+        with contextlib.suppress(OSError):
+            return [(os.fsencode(name), folder / name) for name in self._disk.list_folder(folder)]
+        return []
+
+    def _listed_in(self, markers: list[Path]) -> dict[bytes, Path]:
+        listed: dict[bytes, Path] = {}
+        for marker in markers:
+            with contextlib.suppress(OSError):
+                if entry := self._disk.stat(marker):
+                    listed |= dict.fromkeys(self._disk.read(marker, 0, entry.size).split(b"/"), marker)
+        return listed
 
     def _folders_of_repairs(self, place: Path) -> list[Path]:
         with contextlib.suppress(OSError):
@@ -358,6 +382,16 @@ class MirrorFolder:
             else:
                 delete_working_files(disk, leaving, within=_MARKS)
             disk.sync(self._marks)
+            if disk.stat(repaired):
+                self._list_damaged_files(place, repaired)
+
+    def _list_damaged_files(self, place: Path, marker: Path) -> None:
+        """Lists in a marker what no other mirror has listed. A failure costs only the accuracy of a count."""
+        listed = self._listed_in(self._marks_by_place().get(place.name + _REPAIRED, []))
+        own = b"/".join(key for key, _ in self._left_by_repairs(place) if listed.get(key, marker) == marker)
+        with contextlib.suppress(OSError):
+            self._disk.write(marker, 0, own, len(own))
+            self._disk.sync(marker)
 
     def _remove_files(self, collection: LocalCollection) -> None:
         """Deletes a copy's files, except those that a user has added or changed.
