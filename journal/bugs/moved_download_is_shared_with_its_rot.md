@@ -15,22 +15,26 @@ were read from the link.
 **Fix.** The record is looked for beside every name that the path leads through, and files are matched by their real paths. Sizes and
 dates are those of the real file. `share` and `--accept` use one function, `unedited_downloads`.
 
-`share .` inside such a download named only its new place, because the system gives the working folder's real path. It and `catalogue publish` now go
-by the shell's `PWD` if that leads through the link, so the collection takes the link's name. A share also looks for links to its path in
-the folders of the downloads that the daemon lists.
-
-**Open.** A download that is named only by its new place is taken for the user's own folder if no running daemon lists it, or if no link was
-left. `test_rot_in_a_moved_download_is_not_given_out_from_its_new_place[False]` shows that. No check can tell the two apart: a move leaves
-the record behind, a symbolic link cannot be found from its target, and the home keeps no list of past downloads, which another home may
-have made. The folder and the home are then exactly what they would be if the user had written those bytes. `verify` of the new place says that its
-first check proves nothing.
+**Open.** A download that is named only by its new place is taken for the user's own folder. So is one that is named `.` from inside,
+because the system gives the working folder's real path. The strict expected failures
+`test_rot_in_a_moved_download_is_not_given_out_from_its_new_place` and `test_a_share_from_inside_a_moved_download_does_not_give_out_its_rot`
+show that. A move leaves the record behind, a symbolic link cannot be found from its target, and the home keeps no list of past
+downloads, which another home may have made. `verify` of the new place says that its first check proves nothing.
 
 **Test.** `test_rot_in_a_moved_download_is_not_given_out_or_recorded_under_any_name`,
 `test_rot_in_a_moved_single_file_is_not_accepted_and_is_repaired`, `test_a_repair_of_a_moved_single_file_does_not_undo_a_later_edit`,
 `test_rot_in_a_download_within_a_shared_folder_is_given_out_only_as_an_edit` and
-`test_rot_behind_a_link_that_a_share_skips_is_no_obstacle`; also
-`test_a_share_from_inside_a_moved_download_does_not_give_out_its_rot`.
+`test_rot_behind_a_link_that_a_share_skips_is_no_obstacle`.
 
 **Cost.** Sharing makes one more `stat` for each folder, and for each file of a download that it overlaps. It also reads the
 records of downloads in every folder above the path, and not only in its parent. A folder that holds a
-download whose rot was first hashed as content is refused until that file is repaired, touched or excluded. Each share lists the daemon's download folders once.
+download whose rot was first hashed as content is refused until that file is repaired, touched or excluded.
+
+**Failed attempts.** 06c14ce8 went by the shell's `PWD` if that led through the link, and looked for links to the shared path in the
+folders of the daemon's downloads. It cured `share .` and the listed download, but was undone, because an independent tester found two
+worse bugs that it caused:
+
+- `hung_download_folder_blocks_every_share`: one hung disk that a download folder was on, or had a link to, blocked every share on
+  healthy disks, although no download had been moved. A request must read only its own paths.
+- `share_dot_in_a_moved_download_skips_the_first_withdrawal`: `.` became a name that the home had never seen, so a refused
+  `share . --exclude` no longer withdrew the file. If the new place had another name, an unchanged folder also got a new link.

@@ -104,29 +104,6 @@ def _downloads_containing(path: Path) -> Iterator[LocalCollection]:
                 yield saved
 
 
-def path_through_moved_download(typed: str | Path) -> str:
-    """Makes a path absolute, by way of the symbolic link to a moved download if the shell came through one.
-
-    The system knows only the real working folder, from which nothing leads to the download's record.
-    """
-    plain = os.path.abspath(typed)
-    logical = Path(os.path.abspath(os.path.join(os.environ.get("PWD", ""), typed)))
-    with contextlib.suppress(OSError, StoreError):
-        is_other_name = str(logical) != plain and os.path.samefile(logical, plain)
-        if is_other_name and any(_is_link(saved.path) for saved in _downloads_containing(logical)):
-            return str(logical)
-    return plain
-
-
-def _folders_with_links_to(root: Path, folders: Iterable[Path]) -> Iterator[Path]:
-    """Yields each folder that has a symbolic link to a real path, or to anything inside or around it."""
-    for folder in folders:
-        with contextlib.suppress(OSError), os.scandir(folder) as entries:
-            targets = (LOCAL_DISK.resolve(Path(one)) for one in entries if one.is_symlink())
-            if any(root.is_relative_to(one) or one.is_relative_to(root) for one in targets):
-                yield folder
-
-
 def _real(path: Path) -> Path:
     return as_spelled_on_disk(LOCAL_DISK.resolve(path))
 
@@ -287,15 +264,13 @@ def files_with_saved_size_and_mtime(download: LocalCollection) -> list[int]:
     return [file for file, entry in entries if entry and not dates.looks_edited(file, entry)]
 
 
-def refuse_to_share_corrupt_download(path: Path, shared: Manifest, destinations: Iterable[Path] = ()) -> None:
-    """Refuses to share a path if the new share link would include a corrupted file of any download.
-
-    `destinations` are folders to which downloads were saved, and from which one may have been moved here.
-    """
+def refuse_to_share_corrupt_download(path: Path, shared: Manifest) -> None:
+    """Refuses to share a path if the new share link would include a corrupted file of any download."""
     versions = {file.path if shared.is_folder else (): file[1:] for file in shared.files}
     root, folders = LOCAL_DISK.resolve(path), {at[:depth] for at in versions for depth in range(len(at))}
-    inside = [join_manifest_path(root, *at) for at in sorted(folders)]
-    for download, names in unedited_downloads(path, [*inside, *_folders_with_links_to(root, destinations)]):
+    for download, names in unedited_downloads(
+        path, (join_manifest_path(root, *at) for at in sorted(folders))
+    ):
         files = download.manifest.files
         if corrupted := [
             shown("/".join(files[file].path))

@@ -128,7 +128,6 @@ def publish(
     """Share each PATH, and list them all in your catalogue. Run it again to publish a new edition."""
     from msgspec.structs import replace
 
-    from lanternfish.archive.downloads import path_through_moved_download
     from lanternfish.library.descriptions import expand_publish_request
     from lanternfish.library.keys import describe_catalogue_key
     from lanternfish.library.library import Library
@@ -158,7 +157,7 @@ def publish(
             printer(event, now)
 
     typed = PublishCatalogueRequest(
-        paths=[*map(path_through_moved_download, paths)],
+        paths=[*map(os.path.abspath, paths)],
         title=title and replace_control_characters(title),
         publisher=publisher and replace_control_characters(publisher),
         descriptions=_descriptions([*((path, "description", text) for path, text in describe), *elements]),
@@ -166,7 +165,7 @@ def publish(
         confirm=confirm,
         all_new_files=all_new_files,
         keep=keep,
-        subfolders=[*map(path_through_moved_download, subfolders)],
+        subfolders=[*map(os.path.abspath, subfolders)],
         without=[*map(os.path.abspath, without)],
         csv=csv.read().decode(errors="replace") if csv else None,
     )

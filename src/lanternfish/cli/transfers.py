@@ -130,11 +130,10 @@ def share(
 
     Each PATH is one collection. It is seeded until you stop this command, or else by the daemon.
     """
-    from lanternfish.archive.downloads import path_through_moved_download
     from lanternfish.library.library import Library
     from lanternfish.library.requests import ShareRequest
 
-    library, places = Library(common.home), [*map(path_through_moved_download, paths)]
+    library, places = Library(common.home), [*map(os.path.abspath, paths)]
     typed = [ShareRequest(place, exclude=rules.exclude) for place in places]
     with withdrawing_first(library, typed, paths) as code:
         refuse_expanded_wildcards(paths)

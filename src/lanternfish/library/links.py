@@ -121,9 +121,7 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
         require_files_unchanged_since_review(Path(root), shared_path.file_hashes(), transfer.approvals[root])
     else:
         _require_nothing_new(choices.paths.get(hashed_record_key(root)), earlier.values(), shared_path)
-    requests = (one.request for one in choices.transfers.values())
-    destinations = sorted({one.to for one in requests if isinstance(one, DownloadRequest)})
-    refuse_to_share_corrupt_download(Path(path), shared_path.manifest, map(Path, destinations))
+    refuse_to_share_corrupt_download(Path(path), shared_path.manifest)
     download = download_reached_by(Path(path))
     remarks = _omissions(shared_path)
     if shared_path.corrupted:
