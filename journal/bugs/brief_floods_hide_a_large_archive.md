@@ -40,8 +40,9 @@ second. It then regains the slot, or is refused and says so. A seeder that is no
 **Cost.** Full stores can double a large archive's announcements. A receipt's first byte can now be 2, which earlier releases read as
 "stored". Relays of earlier releases never send it.
 
-**Open.** The slot can still be evicted, and is then missing until that renewal. The interval doubles beyond 31 exposed slots. An archive
-of 3,500 collections has about five at each of 3,000 relays, so flooding 100 relays makes it eight minutes, and flooding all makes it 80 again.
+**Open.** The slot can still be evicted, and is then missing until that renewal, up to half a minute later, while the archive says `sharing`. The interval doubles beyond 31 exposed slots. An archive
+of 3,500 collections has about five at each of 3,000 relays, so flooding 100 relays makes it eight minutes, and flooding all makes it 80 again,
+which hides a collection for up to 100 minutes.
 The strict expected failures are `test_a_stranger_who_fills_the_whole_store_first_cannot_evict_a_reserved_slot` and
 `test_a_large_archive_is_soon_found_again_although_all_its_stores_were_flooded`. A relay cannot tell a stranger's slots from an archive's,
 so a full one must either refuse newcomers for as long as the stranger likes, or evict. The archive learns of an eviction only by asking.

@@ -10,7 +10,8 @@ it can be compared with the others.
 
 **Fix.** With `--circuits`, a turn's connection takes the place of the slowest, which is closed. Turns come one
 at a time and last five seconds. A peer that reaches less than half of its predecessor's rate gives the place back, and rests for 90 s.
-One case is open, and is as it was in e2e0ed49: a download that has stalled tries several peers at once, and closes the surplus once data flows.
+One case is open, and is as it was in e2e0ed49: a download that has stalled tries several peers at once, and closes the surplus once data flows,
+which can take 20 s or more.
 
 **Test.** `test_turns_do_not_exceed_a_fixed_number_of_circuits`, and `test_so_does_a_download_with_a_fixed_number_of_circuits` for the
 bound of 120 s. The former's stalled case is a strict expected failure. In 79 random scenes with up to eight hostile keys and one or two circuits, the honest seeder was reached within 27 s, and

@@ -16,7 +16,8 @@ the limit after ten seconds of busy time in which no burst would have. In the si
 down has the full rate back 15 s after a flood, and on 12 or 13 down after 30 to 35 s.
 
 On a symmetric line all traffic fails that test, so one flood or download still holds a busy relay there to 60% for five
-minutes. By reasoning, floods at another port make an ample downlink look symmetric. A peer that downloads from a hidden
+minutes. By reasoning, floods at another port make an ample downlink look symmetric. Those, or repeated floods, can thus hold any
+busy relay to that rate. A peer that downloads from a hidden
 seeder may thus leave a measurable mark on a guard with such a line. That attack has not been tried.
 
 **Test.** In `tests/link/test_relay_lines.py`: `test_a_brief_flood_slows_a_busy_relay_for_seconds_only`, whose symmetric

@@ -14,7 +14,8 @@ and is not searched for interrupted updates either.
 would give up.
 `test_a_repair_never_takes_a_mirror_over_its_disk` is an expected failure.
 To get back within its limit, it gives up sound copies at once, as if the operator had lowered the limit, and so may delete more
-than 6% of its space in a day. Another seeder must still serve every piece first.
+than 6% of its space in a day. Another seeder must still serve every piece first. Deleting the `.lanternfish/replaced`
+folders that the mirror mentions gives the room back.
 `test_repairs_do_not_make_a_mirror_delete_faster_than_its_daily_share` is an
 expected failure.
 

@@ -17,12 +17,13 @@ read it, and ask the same question if its content differs. A confirmed file gets
 Open: a program, or a command with neither a daemon nor a terminal, or with `--json`, still warns and keeps the old link. Rot followed by
 `chmod` leaves exactly the same file, and a service that starts again after that must go on serving its intact files
 (`test_rot_does_not_pass_for_an_edit_when_the_cache_has_been_deleted`). No rule can satisfy both without somebody to ask.
+The remedy is to `touch` the file, and share again.
 One case of `test_a_command_without_a_daemon_asks_about_an_overwritten_file` is the expected failure.
 
 On Windows, Python reports a file's creation time in place of its change time, so at first no command noticed a write in
 place. `system.change_stamp` now adds the change time that Windows itself reports. `tests/system/test_changed_files.py`
 fails under Wine without that, and passes with it. It has not been run on real NTFS. FAT and exFAT keep no change time, so
-there such a write leaves exactly what rot does, and no fix is possible.
+there such a write leaves exactly what rot does, and no fix is possible. Any `share` may then keep the old link without a warning.
 `test_an_overwritten_file_is_asked_about_on_a_disk_without_change_times` imitates that, and is an expected failure.
 
 **Test.** `test_a_file_replaced_by_one_of_its_size_and_date_makes_a_new_link` in `tests/library/test_links.py` is

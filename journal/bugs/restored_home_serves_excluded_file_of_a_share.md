@@ -79,6 +79,8 @@ rule can therefore stop only the backups that are outdated, and the failed attem
 - Under rule 2, an unattended `share`, with neither a daemon nor a terminal, asks only if the home knows that it has excluded
   something. An empty home would give out the same files.
 
+In all these cases, repeat the later exclusions before starting the restored home.
+
 **Test.** `tests/client/test_restored_homes.py`, and
 `test_a_restored_home_without_a_catalogue_does_not_serve_what_it_had_excluded` in `tests/client/test_other_editions.py`.
 The strict expected failures are `test_a_home_that_is_rolled_back_in_place_does_not_serve_what_it_had_excluded`,

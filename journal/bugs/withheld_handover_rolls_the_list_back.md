@@ -15,7 +15,8 @@ short of a majority, in b's hands.
 They are a majority, and complete it at once.
 
 **Open.** With two faults the signature is still left over: c takes no part in the attempt, and b is hostile, or is cut off just
-after it has received a's signature. One of two signers must sign last, and that one can wait.
+after it has received a's signature. One of two signers must sign last, and that one can wait. Everybody then gets an old list
+for a period. If the set was changed in another way meanwhile, those who get the late handover first get no more lists.
 
 **Test.** `test_a_handover_that_is_published_hours_late_takes_nobody_back`, whose second case is an expected failure.
 
