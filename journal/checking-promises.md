@@ -279,6 +279,11 @@ each time. One patches internals that have been renamed, and passes with the new
 way that changes its date, and expects a plain `verify` to undo that, which `verify` now deliberately refuses. Two
 variants replace it: one keeps the date, and one adds `--repair`. Both pass, and both still show the defect at c5145e2.
 
+## The archivist's guide, followed literally
+
+At c1f479bf, a developer who had not written the guide typed its terminal commands on `python -m lab playground`, but did not try the page or a restore.
+All worked. Four passages were clarified, and `list` was found to advise `share` for a catalogue's edited collection, which needs `catalogue publish`.
+
 ## Noticed, and left
 
 The findings below were left at the time. Four have since been fixed: [the repair](bugs/waiting_repair_undoes_accepted_edit.md),
