@@ -450,12 +450,17 @@ def share_health(shared_path: SharedPath) -> ShareHealth:
         return ShareHealth(0, f"{where} {cause}. Check its disk; it is served again as soon as it is back.")
     if not changes.file_indexes:
         return ShareHealth(manifest.total_bytes, None)
+    is_edited = bool(changes.missing or changes.edited)
+    verify = f"lanternfish verify {where}{' --repair' if is_edited else ''}"
     notice = (
         f"Readers cannot finish {manifest.name}: {'; '.join(_clauses(manifest, changes))}. To keep its link,"
-        f" put the originals back, or fetch them from others with `lanternfish verify {where}`."
+        f" put the originals back, or fetch them from others with `{verify}`."
     )
-    if changes.missing or changes.edited:
-        notice += f" To publish it as it is now, under a new link: `lanternfish share {where}`."
+    if is_edited:
+        notice += (
+            f" To publish it as it is now, under a new link: `lanternfish share {where}`, or"
+            " `lanternfish catalogue publish --keep` if your catalogue lists it."
+        )
     return ShareHealth(
         manifest.total_bytes - sum(manifest.files[f].size for f in changes.file_indexes), notice
     )
