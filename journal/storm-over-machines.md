@@ -82,6 +82,7 @@ other work, so no time here is a measurement.
 | 89b0d1f8 | 40031 | harsher, sharing ten cores | 5 | 86 | 267 | 121 | broke `strangers_delay_nobody`, by adding 61 ms |
 | 89b0d1f8 | 40032 | harsher, sharing ten cores | 5 | 66 | 260 | 114 | held, adding 46 ms (84 ms at the 99th percentile) |
 | 89b0d1f8 | 41005 | first, sharing ten cores | 5 | 88 | 216 | 79 | held. `no_machine_between_both_ends` was not tried |
+| 896ad620 | 40033 | harsher, on ten cores | 5 | 45 | 280 | 155 | held, adding 27 ms (38 ms at the 99th percentile). `no_machine_between_both_ends` was not tried |
 
 At e2e0ed49 the first form showed three known bugs: `killed_update_hides_saved_copy`, `full_disk_makes_progress_fall`
 and `relay_changes_side_during_download`. It also showed a new one, in which `get` beside a daemon exited when the
@@ -201,8 +202,8 @@ to 30 ms. Those are controls and not reruns, so they do not rule out that a netw
 ## Long runs in the simulator
 
 At 10e3a503, all 1,000 seeds of `tests/swarm/test_late_honest_seeder.py` passed, and 199 of 200 of
-`tests/directory/test_days_of_faults.py`. Seed 97 showed a bug, which 913f0938 and b5566c6d fixed. Turns and handovers have
-both changed since, so those runs need repeating.
+`tests/directory/test_days_of_faults.py`. Seed 97 showed a bug, which 913f0938 and b5566c6d fixed. At 63897cdc, all
+1,000 and all 200 passed. Seeds 0 to 1,999 of `tests/swarm/test_mayhem.py` passed at 89b0d1f8, in both of its forms.
 
 ## Can the checks fail?
 
