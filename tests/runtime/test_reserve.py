@@ -396,3 +396,24 @@ def test_erasing_a_draft_that_is_another_name_of_the_database_leaves_the_databas
     state.queue_for_saving({SAVED_ONION_KEYS_KEY: b"new"})
     assert state.save() and list(tmp_path.iterdir()) == [path]
     assert SavedState(path).load() == INTACT | {SAVED_ONION_KEYS_KEY: b"new"}
+
+
+@pytest.mark.parametrize("has_lost_more", [False, True])
+def test_an_empty_file_of_creates_shows_a_loss_only_until_the_new_keys_are_saved(tmp_path, has_lost_more):
+    def has_gap():
+        return ReplayLog(Host(Random(1), 0, SavedState(tmp_path / "relay.db").load())).has_gap
+
+    (tmp_path / "relay.db-unsynced").touch()
+    state = SavedState(tmp_path / "relay.db")
+    ReplayLog(host := Host(Random(1), 0, state.load()))
+    state.queue_for_saving({"other": b"value"})
+    assert state.save() and has_gap()
+    state.queue_for_saving(host.unsaved | {SAVED_ONION_KEYS_KEY: b"new"})
+    with room_for_pages(1):
+        state.queue_for_saving({"large": bytes(20_000)})
+        assert not state.save()
+    assert has_gap()
+    if has_lost_more:
+        state.unsynced.save(b"a CREATE", host)  # Nothing runs the job that would write it.
+    assert state.save()
+    assert has_gap() == has_lost_more

@@ -173,6 +173,9 @@ class SavedState:
                     database.executemany("REPLACE INTO memory VALUES (?, ?, ?)", rows)
                 self._seen.update((key, crc) for key, _, crc in rows)
                 self._failing = False
+                # A relay that finds that file empty replaces its keys before it first saves any.
+                if SAVED_ONION_KEYS_KEY in values:
+                    self.unsynced.forget_earlier_loss()
             except (*DATABASE_ERRORS, OSError) as error:
                 if not self._failing:
                     log.warning(

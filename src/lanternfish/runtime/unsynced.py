@@ -35,6 +35,13 @@ class UnsyncedFile:
             self._is_writing = True
             host.run("unsynced", self._write, lambda written, now: self._on_written(written, host))
 
+    def forget_earlier_loss(self) -> None:
+        """Puts a zero in a file that an earlier run left empty, unless this run has a value. This blocks."""
+        if not self._value and self.load() == b"":
+            # Appending cannot overwrite a value that another thread is saving.
+            with contextlib.suppress(OSError), open(self._path, "ab", buffering=0) as file:
+                file.write(b"\0")
+
     def _write(self) -> bytes:
         value = self._value
         with contextlib.suppress(OSError):
