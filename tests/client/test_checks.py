@@ -355,3 +355,29 @@ def test_a_new_interval_keeps_a_schedules_other_terms(world, owner, voices, term
     after = owner.client.choices.schedules[voices]
     assert (after.options, after.every) == (before.options, 200)
     assert bool(after.transfer) != after.options.insist
+
+
+def test_a_new_interval_keeps_the_terms_that_a_catalogues_collections_inherit(world, owner, voices):
+    maps, deeds, songs = (put(owner.folder / one, {"sheet": one.encode()}) for one in ("m", "d", "s"))
+    owner.do("publish", paths=[voices], title="Harbour")
+    owner.call("verify", id="Harbour", every=100, repair=False, log=str(log := owner.folder / "own.log"))
+    options = owner.client.choices.schedules[voices].options
+    owner.do("publish", keep=True, paths=[str(maps), str(songs)])
+    owner.call("verify", paths=[str(songs)], every=100)
+    owner.call("verify", id="Harbour", every=200, keep_options=True)
+    owner.do("publish", keep=True, paths=[str(deeds)])
+    world.sim.run(300)
+    schedules = owner.client.choices.schedules
+    assert (schedules[str(maps)].options, schedules[str(maps)].every) == (options, 200)
+    assert (schedules[str(songs)].options.repair, schedules[str(songs)].every) == (True, 200)
+    assert str(deeds) in {entry["path"] for entry in FixityLog(log).read_entries()}
+
+
+def test_a_new_interval_leaves_a_schedule_its_permission_to_undo_edits(world, owner, reader, get, folder):
+    reader.do("get", **get)
+    reader.call("verify", id="voices", every=100, insist=True)
+    world.sim.run(10)
+    reader.call("verify", id="voices", every=200, keep_options=True)
+    (folder / "tape").unlink()
+    world.sim.run(400)
+    assert (folder / "tape").exists()

@@ -446,3 +446,25 @@ def test_a_repair_whose_fetched_files_are_discarded_reports_no_success(reader, g
     (folder / "tape").unlink()
     monkeypatch.setattr(CollectionRepair, "swap_in_repaired_files", discard_and_swap)
     assert "nothing was repaired" in str(reader.stream("inspect", path=str(folder), insist=True))
+
+
+@pytest.mark.parametrize("how", ["by id", "by path", "removal"])
+def test_ending_a_mirrors_schedule_starts_no_checks_of_its_deleted_copies(owner, reader, how):
+    films = [put(owner.folder / f"film{one}", {"reel": bytes([one]) * 500_000}) for one in range(2)]
+    link = owner.do("publish", paths=[*map(str, films)], title="Films")["link"]
+    request = {"link": link, "to": str(mirror := reader.folder / "mirror")}
+    id = reader.do("mirror", **request, disk=2_000_000)["id"]
+    reader.call("verify", id=id, every=100, repair=False)
+    assert len(reader.client.choices.schedules) == 2
+    reader.call("mirror", **request, disk=900_000)
+    reader.sim.run_until(lambda: any(one["event"] == "released" for one in reader.events), 3600, step=1)
+    [kept] = mirror.glob("*/film?")
+    if how == "removal":
+        reader.call("remove", id=id)
+        reader.sim.run(1)
+        shutil.rmtree(mirror)
+    else:
+        reader.call("verify", every=0, **({"id": id} if how == "by id" else {"paths": [str(kept)]}))
+    reader.sim.run(250)
+    assert not any("did not pass" in warning for warning in reader.call("list")["warnings"])
+    assert how == "by path" or not reader.client.choices.schedules

@@ -205,7 +205,9 @@ class Client:
             if request.files and max(request.files) >= len(task.manifest.files):
                 raise Refused("There is no file with that index. Choose from what `files` lists.")
         resume_data = task.resume_data
-        places = set(task.collection_paths if isinstance(request, requests.RemoveTransfer) else ())
+        places: set[str] = set()
+        if isinstance(request, requests.RemoveTransfer):
+            places.update(task.collection_paths, self.choices.paths_scheduled_by(task.id))
         # A folder keeps its scheduled fixity checks if another transfer still uses it.
         if places & self.choices.schedules.keys():
             places.difference_update(

@@ -78,13 +78,20 @@ class FixityScheduler:
         holders = [
             id for id, task in self._client.transfers.items() if not paths.isdisjoint(task.collection_paths)
         ]
+        if request.every == 0 and request.id:  # The schedule also ends for the transfer's former paths.
+            paths.update(self._client.choices.paths_scheduled_by(request.id))
+            request = replace(request, paths=sorted(paths))
         commit = partial(
-            self._client.library.schedule_fixity_checks, stored if is_single else request, holders
+            self._client.library.schedule_fixity_checks,
+            stored if is_single else request,
+            holders,
+            self._schedules(),
         )
         if request.every and request.insist:
             change, changed = self._permit_undoing, request.paths
         else:
-            change, changed = self._forbid_undoing, [] if is_single else sorted(paths & self._undoing_paths())
+            is_kept = is_single or (request.every and request.keep_options)
+            change, changed = self._forbid_undoing, [] if is_kept else sorted(paths & self._undoing_paths())
         for path in changed:
             await self._host.await_blocking_job(f"validating {path}", partial(change, Path(path)))
         await self._host.await_blocking_job("library", commit)
@@ -194,7 +201,7 @@ class FixityScheduler:
         for id, model in {one.transfer: one for one in schedules.values() if one.transfer}.items():
             for path in task.collection_paths if (task := self._client.transfers.get(id)) else ():
                 if not (own := schedules.get(path, FixityCheckSchedule())).every:
-                    schedules[path] = replace(own, options=model.options, every=model.every)
+                    schedules[path] = replace(own, options=model.options, every=model.every, transfer=id)
         return schedules
 
     async def _run(self) -> None:
@@ -225,7 +232,7 @@ class FixityScheduler:
 
     async def _has_left_its_mirror(self, path: str, schedule: FixityCheckSchedule) -> bool:
         """Such a copy is not lost. Its schedule stays, since the mirror's later copies take its terms."""
-        if schedule.at_once or not schedule.transfer:
+        if schedule.at_once:
             return False
         return await self._host.await_blocking_job(
             f"validating {path}", partial(was_deleted_by_mirror, LOCAL_DISK, Path(path))

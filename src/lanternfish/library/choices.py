@@ -394,6 +394,10 @@ class LibrarySnapshot:
                 kept = tuple(one for one in path.waived if one in waived)
                 self.paths[key] = replace(path, waived=kept, proposal=proposal)
 
+    def paths_scheduled_by(self, id: str) -> list[str]:
+        """Returns the paths that have a transfer's schedule, including those that it no longer holds."""
+        return [path for path, one in self.schedules.items() if one.transfer == id]
+
     def issued_links_of_path(self, root: str) -> tuple[IssuedLink, ...]:
         path = self.paths.get(hashed_record_key(root))
         return path.links if path else ()

@@ -8,7 +8,7 @@ nothing, apart from withdrawing files.
 import contextlib
 import dataclasses
 import os
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -276,10 +276,16 @@ class Library:
             )
             draft.transfers[request.id] = replace(transfer, refusal=None) if is_asked_again else transfer
 
-    def schedule_fixity_checks(self, request: ScheduleFixityChecks, holders: Collection[str] = ()) -> None:
+    def schedule_fixity_checks(
+        self,
+        request: ScheduleFixityChecks,
+        holders: Collection[str] = (),
+        in_force: Mapping[str, FixityCheckSchedule] | None = None,
+    ) -> None:
         """Stores a schedule of fixity checks. Without `every`, it adds one check and keeps the schedule.
 
-        `holders` are the ids of the transfers that contain any of the paths.
+        `holders` are the ids of the transfers that contain any of the paths. `in_force` includes the
+        schedules that paths have inherited from a transfer, which are not stored.
         """
         with errors_as_refusals(), self.database.transaction(transfers_only=True) as draft:
             # When the user cancels a path's fixity checks, detach the schedules from the transfers that
@@ -287,6 +293,7 @@ class Library:
             for path, schedule in draft.schedules.items() if request.every == 0 else ():
                 if schedule.transfer in holders:
                     draft.schedules[path] = replace(schedule, transfer=None)
+            attached = request.id and draft.paths_scheduled_by(request.id)
             for path in request.paths:
                 old = draft.schedules.pop(path, FixityCheckSchedule())
                 if request.every is None:
@@ -294,13 +301,16 @@ class Library:
                         old, at_once=request.to_fixity_options, asked=old.asked + 1
                     )
                 elif request.every:
+                    if request.keep_options and not old.every and in_force and path in in_force:
+                        old = replace(in_force[path], at_once=old.at_once, asked=old.asked)
                     is_kept = request.keep_options and old.every
                     draft.schedules[path] = replace(
                         old,
                         options=old.options if is_kept else request.to_fixity_options,
                         every=request.every,
-                        # One path's permission to undo edits must not pass to a transfer's later collections.
-                        transfer=old.transfer if is_kept and old.options.insist else request.id,
+                        # One path's own terms must not displace those for a transfer's later collections,
+                        # nor permit them to undo edits.
+                        transfer=old.transfer if is_kept and (attached or old.options.insist) else request.id,
                     )
 
     def change_subscription(self, request: SubscribeToCatalogue | UnsubscribeFromCatalogue) -> None:
