@@ -122,8 +122,10 @@ def test_a_repair_that_outlives_its_daemon_undoes_no_later_edit(archivist, reade
     daemon.kill()
     if edited:
         (copy / edited).write_bytes(b"my later work")
+    as_left = contents(copy)
     reader.daemon()
     archivist.start("share", maps)
     reader.wait_for(lambda: repair.process.poll() is not None)
     assert (copy / edited).read_bytes() == b"my later work" if edited else contents(copy) == files
     assert repair.process.returncode == bool(edited)
+    assert (contents(copy) == as_left) == bool(edited)  # A repair that is refused changes no other file.

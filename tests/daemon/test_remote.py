@@ -112,3 +112,25 @@ def test_a_check_that_is_sent_again_after_a_restart_undoes_and_accepts_no_edit(
     monkeypatch.setattr(remote, "RECONNECT_DELAY_S", 0)
     list(remote.DaemonClient(Home(tmp_path)).run_one_shot(CheckFixityNow("/scans", **{permission: True})))
     assert sent == [None, None if ending == "turned away" else []]
+
+
+@pytest.mark.parametrize("permission", ["insist", "accept"])
+@pytest.mark.parametrize("ending", ["finished", "turned away", "closed", "killed"])
+def test_a_restart_during_one_check_withdraws_the_permission_over_edits_from_the_next(
+    tmp_path, monkeypatch, permission, ending
+):
+    def stream(path, method, params):
+        sent.append(params.get("seen"))
+        if ending != "turned away":
+            yield {"event": "waiting", "stage": "seeder", "cause": "none is online", "retry_s": 1}
+        if sent[1:] or ending == "finished":
+            yield {"over": True}
+        elif ending == "killed":
+            raise ConnectionResetError
+
+    sent, daemon = [], remote.DaemonClient(Home(tmp_path))
+    monkeypatch.setattr(remote, "call_streaming_api_method", stream)
+    monkeypatch.setattr(remote, "RECONNECT_DELAY_S", 0)
+    for path in "/maps", "/diary", "/letters":
+        list(daemon.run_one_shot(CheckFixityNow(path, **{permission: True})))
+    assert sent[-2:] == [[] if ending in ("closed", "killed") else None] * 2

@@ -34,6 +34,7 @@ class DaemonClient:
     def __init__(self, home: Home) -> None:
         self._home = home
         self._path = daemon_socket_path(home)
+        self._has_resumed = False
 
     def get_network_file_text(self) -> str | None:
         """Returns the text of the daemon's network file.
@@ -141,7 +142,10 @@ class DaemonClient:
 
         latest: dict[type, Event] = {}
         # A daemon may be away for days, so a check that is resumed must not undo or accept any edit.
+        # Nor may the checks of the same command's further paths.
         resumed = params | {"seen": []} if method == "inspect" else params
+        if self._has_resumed:
+            params = resumed
         while True:
             # Each new connection starts by repeating the task's current state. Skip the events that were
             # already yielded.
@@ -158,6 +162,7 @@ class DaemonClient:
                             yield event
             except (*NO_DAEMON_ERRORS, TimeoutError):
                 cause, params = "it has stopped, and will carry on when it is started again", resumed
+            self._has_resumed = params is resumed
             if cause and latest.get(WaitingEvent) != (
                 notice := WaitingEvent("daemon", cause, RECONNECT_DELAY_S)
             ):
