@@ -288,3 +288,16 @@ def test_a_damaged_copy_of_an_entry_voids_only_the_passes_before_it(reader, get,
         reader.sim.run(10)
         assert reader.call("summary", id=id)["fixity"]["state"] == state
         reader.stream("inspect", path=str(folder))
+
+
+def test_a_torn_end_of_the_homes_log_voids_no_later_pass_in_another_log(reader, get, folder, tmp_path):
+    id = reader.do("get", **get)["id"]
+    reader.stream("inspect", path=str(folder))
+    with open(reader.home / verify.FIXITY_LOG_NAME, "ab") as log:
+        log.write(b'{"event": "che')
+    for state in "unchecked", "intact", "intact":
+        reader.start()
+        reader.sim.run(10)
+        assert reader.call("summary", id=id)["fixity"]["state"] == state
+        reader.stream("inspect", path=str(folder), log=str(tmp_path / "audit.log"))
+    assert len([*verify.FixityLog(reader.home / verify.FIXITY_LOG_NAME).read_entries()]) == 2

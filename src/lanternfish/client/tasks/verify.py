@@ -536,11 +536,12 @@ class FixityCheck:
             "order": next_entry_order(self._library.home, self._ordered_logs),
         } | self._subject
         self._log.append_entry(entry | fields)
-        copies = FixityLog(self._library.home.path / FIXITY_COPIES_NAME)
-        with contextlib.suppress(OSError):  # A home that is full must not stop a check that has another log.
-            # The daemon may never read another log. And a damaged line voids all passes until one follows it.
-            if self.options.log or copies.ends_with_damage():
-                copies.append_entry(entry | fields)
+        # The daemon may never read another log. And a damaged line voids all passes until one follows it.
+        for name in FIXITY_COPIES_NAME, FIXITY_LOG_NAME:
+            own = FixityLog(self._library.home.path / name)
+            with contextlib.suppress(OSError):  # A full home must not stop a check that has another log.
+                if (self.options.log and name == FIXITY_COPIES_NAME) or own.ends_with_damage():
+                    own.append_entry(entry | fields)
         return entry | fields
 
 
