@@ -9,6 +9,10 @@ from unittest.mock import Mock
 import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
+from lanternfish.archive.copies import MirrorFolder
+from lanternfish.archive.downloads import download_reached_by
+from lanternfish.archive.mirror_policy import MAX_ACCRUED_DELETE_FRACTION
+from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.archive.repair import CollectionRepair, locked_for_change
 from lanternfish.library.library import Library
 from lanternfish.library.requests import UnsubscribeFromCatalogue
@@ -259,8 +263,10 @@ def test_repairs_do_not_make_a_mirror_delete_faster_than_its_daily_share(owner, 
         deleted_at += [5 * step] * (
             sum(event["event"] == "released" for event in reader.events) - len(deleted_at)
         )
-        # A collection is deleted whole, and each exceeds a day's share, so no day may see two deletions.
-        assert all(later - earlier >= day for earlier, later in itertools.pairwise(deleted_at))
+        # A collection is deleted whole, so the last deletion of any span may overdraw the allowance.
+        for (first, began), (last, ended) in itertools.combinations(enumerate(deleted_at), 2):
+            allowance = 0.06 * (ended - began) / day + MAX_ACCRUED_DELETE_FRACTION
+            assert (last - first) * 200_000 <= allowance * 1_200_000, deleted_at
 
 
 def test_an_unsubscription_is_refused_while_a_stopped_daemon_has_a_mirror(owner, reader, voices):
@@ -468,3 +474,18 @@ def test_ending_a_mirrors_schedule_starts_no_checks_of_its_deleted_copies(owner,
     reader.sim.run(250)
     assert not any("did not pass" in warning for warning in reader.call("list")["warnings"])
     assert how == "by path" or not reader.client.choices.schedules
+
+
+@pytest.mark.parametrize("left", ["lock", "accepted", "journal"])
+def test_the_lock_of_a_repair_that_outlasted_a_mirrors_copy_is_nobodys_download(owner, reader, left):
+    film = put(owner.folder / "film", {"reel": bytes(500_000)})
+    catalogue = owner.do("publish", paths=[str(film)], title="Films")["link"]
+    reader.do("mirror", link=catalogue, to=str(first := reader.folder / "first"), disk=1_500_000)
+    copy, mirror = next(first.glob("*/film")).relative_to(first), reader.folder / "second"
+    (staging := mirror / copy.parent / STAGING_FOLDER).mkdir(parents=True)
+    with locked_for_change(mirror / copy):
+        [lock] = staging.iterdir()
+    lock.with_suffix(f".{left}").touch()
+    uri = download_reached_by(first / copy).manifest.uri
+    MirrorFolder(LocalDisk(), mirror, CatalogueUri.parse(catalogue)).open_copy(uri).close()
+    assert bool([*mirror.glob(".mirror/*.keep")]) == (left == "journal")

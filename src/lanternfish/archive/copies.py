@@ -37,7 +37,7 @@ from lanternfish.store import (
     staging_folder_name,
     walk_folder_tree,
 )
-from lanternfish.store.place import Place, delete_lock_files_in
+from lanternfish.store.place import Place, delete_lock_files_in, is_lock_or_mark
 from lanternfish.store.quota import DiskQuota
 from lanternfish.store.removal import (
     OtherSeederEvidence,
@@ -157,7 +157,8 @@ class MirrorFolder:
         disk = self._disk
         with contextlib.suppress(OSError):
             if disk.list_folder(place) == [STAGING_FOLDER]:
-                return not all(map(_is_left_by_repair, disk.list_folder(place / STAGING_FOLDER)))
+                names = disk.list_folder(place / STAGING_FOLDER)
+                return not all(_is_left_by_repair(name) or is_lock_or_mark(name) for name in names)
         return bool(disk.stat(place))
 
     def _admit(self, manifest: Manifest) -> None:

@@ -227,10 +227,15 @@ def settle_places_in(folder: Path, disk: Disk = LOCAL_DISK) -> None:
                 recover_unjournaled_update(disk, manifest, update)
 
 
+def is_lock_or_mark(name: str) -> bool:
+    """Whether a file in a staging folder is a place's lock or mark, which may outlast its collection."""
+    return name.startswith("name-") and name.endswith((".lock", ".accepted"))
+
+
 def delete_lock_files_in(folder: Path, disk: Disk) -> None:
     """Deletes the locks and marks in a folder that is itself being deleted, and that no command can find."""
     for name in disk.list_folder(folder / STAGING_FOLDER):
-        if name.startswith("name-") and name.endswith((".lock", ".accepted")):
+        if is_lock_or_mark(name):
             delete_working_files(disk, folder / STAGING_FOLDER / name)
 
 
