@@ -1,0 +1,94 @@
+"""The open bugs in journal/bugs/gaps_on_other_systems.md, on imitations of Windows and macOS.
+
+Each test also runs without its imitation, and must then pass, so that nothing else explains the failure.
+"""
+
+import contextlib
+import errno
+import os
+from pathlib import Path
+
+import bagit
+import pytest
+
+from lab.memory_disk import MemoryDisk
+from lanternfish import system
+from lanternfish.archive import bags
+from lanternfish.store import DamagedPiecesError, DownloadDestination, SharedPath, StoreError
+from lanternfish.system.names import escape_windows_file_name, unescape_windows_file_name
+from tests.store.rig import Fetch, contents, linux_only, put
+
+pytestmark = linux_only
+
+LONG, SHORT = "LONGNAMES", "LONGNA~1"
+MACOS_PATH_MAX = 1024
+
+
+def fails_when_imitated(raises: type[Exception], reason: str):
+    known = pytest.mark.xfail(strict=True, raises=raises, reason=reason)
+    return pytest.mark.parametrize("imitated", [False, pytest.param(True, marks=known)])
+
+
+class ShortNames(MemoryDisk):
+    """As on NTFS, a file with a long name also answers to its short name, unless that was taken first."""
+
+    def _find(self, path):
+        found = super()._find(path)
+        return super()._find(path.with_name(LONG)) if not found and path.name == SHORT else found
+
+
+@fails_when_imitated(AssertionError, "Both names lead to one file.")
+@pytest.mark.parametrize("content", [b"another file", b""], ids=["never finishes", "empties the other"])
+def test_a_file_is_saved_beside_one_whose_short_name_it_has(tmp_path, imitated, content):
+    files = {LONG: b"the file with the long name", SHORT: content}
+    source, disk = SharedPath.open(put(tmp_path / "maps", files)), ShortNames() if imitated else MemoryDisk()
+    destination = DownloadDestination(source.manifest.uri, Path("/out"), disk=disk)
+    store, saved = destination.open_piece_store(source.manifest, None), None
+    for _ in range(5):
+        store.write_pieces({piece: source.read_piece(piece) for piece in store.wanted_pieces()})
+        with contextlib.suppress(DamagedPiecesError):
+            saved = store.verify_and_move_into_place()
+            break
+    destination.close()
+    assert saved
+    assert disk.contents(saved) == files
+
+
+def refusing_long_paths(call):
+    """Limits the path that one system call is given, as macOS does, and not the depth of the folders."""
+
+    def limited(path, *arguments, **options):
+        if len(os.fsencode(path)) >= MACOS_PATH_MAX:
+            raise OSError(errno.ENAMETOOLONG, os.strerror(errno.ENAMETOOLONG), path)
+        return call(path, *arguments, **options)
+
+    return limited
+
+
+@fails_when_imitated(OSError, "The store gives whole paths to the system.")
+def test_a_path_of_more_than_1024_bytes_is_saved(tmp_path, monkeypatch, imitated):
+    files = {"/".join(6 * [200 * "a"]): b"deep"}
+    fetch = Fetch(tmp_path, files)
+    parcels = {0: fetch.shared_path.read_piece(0)}
+    with monkeypatch.context() as patch:
+        for name in ("lstat", "mkdir", "open") if imitated else ():
+            patch.setattr(os, name, refusing_long_paths(getattr(os, name)))
+        store = fetch.start()
+        with contextlib.closing(fetch.destination):
+            store.write_pieces(parcels)
+            store.verify_and_move_into_place()
+    assert contents(fetch.final) == files
+
+
+@fails_when_imitated(StoreError, "The `bagit` library knows nothing of the substitutes.")
+def test_a_bag_with_a_substituted_name_can_be_shared(tmp_path, monkeypatch, imitated):
+    bag = put(tmp_path / "bag", {"why?": b"because"})
+    bagit.make_bag(str(bag), checksums=["sha256"])
+    link = SharedPath.open(bag).manifest.uri
+    if imitated:
+        (bag / "data/why?").rename(bag / "data" / escape_windows_file_name("why?"))
+        monkeypatch.setattr(system, "to_disk_file_name", escape_windows_file_name)
+        monkeypatch.setattr(system, "from_disk_file_name", unescape_windows_file_name)
+    assert SharedPath.open(bag).manifest.uri == link
+    (cache := tmp_path / "cache").mkdir()
+    assert bags.open_shared_path_validating_bag(bag, cache).manifest.uri == link
