@@ -8,12 +8,15 @@ network probably blocks UDP and that waiting would not help. `doctor` said that 
 **Cause.** A directory [does not answer](damaged_colleague_confirms_a_restored_directory.md) until it knows that its list is up to date. The newcomer
 counted only answers and recent cells as signs of life, and an idle link carries a cell only every 25 s.
 
-**Fix.** Until its first answer, a newcomer takes an open link to a directory as proof that UDP works (`is_kept_waiting` in `directory/client/client.py`).
+**Fix.** Until its first answer, a newcomer pings the directories with each repeated request. A cell within the last ten seconds proves that UDP works
+(`is_kept_waiting` in `directory/client/client.py`), and while it does, rounds stay two seconds apart.
 Commands and `doctor` say what the directory is waiting for.
 
-**Test.** `test_a_newcomer_is_not_told_that_udp_is_blocked_while_the_directories_hold_back_their_list`.
+**Test.** `test_a_newcomer_is_not_told_that_udp_is_blocked_while_the_directories_hold_back_their_list` and
+`test_a_newcomer_is_told_of_a_block_within_20_seconds_however_long_it_has_been_kept_waiting`.
 
-**Cost.** If a newcomer's line fails between its handshake and its first answer, it is told so only after the link has timed out. In the simulator that took 10 to 33 s
-within the first minute of waiting, and 162 s after several minutes, when rounds are two minutes apart. No format changed.
+**Cost.** A newcomer that is kept waiting no longer backs off, and sends each running directory about three cells a second. A directory that says that it is
+busy still gets the full backoff. No format changed.
 
-**Failed attempts.** None.
+**Failed attempts.** The first fix took any open link as proof, so a block that began during the wait was reported after up to 162 s, against the 20 s of P18
+(`block_during_a_wait_for_the_list_is_told_late`). Limiting the backoff alone still took up to 47 s, because each false alarm doubles a link's ping timeout.

@@ -213,3 +213,18 @@ def test_a_newcomer_is_not_told_that_udp_is_blocked_while_the_directories_hold_b
     assert "up to date" in directory_client(user).wait_reason
     user.cut()
     assert is_told_of_a_block(sim, user, 180)
+
+
+@pytest.mark.parametrize("has_ipv6", [False, True])
+def test_a_newcomer_is_told_of_a_block_within_20_seconds_however_long_it_has_been_kept_waiting(has_ipv6):
+    federation = (DualStack() if has_ipv6 else Federation()).settled()
+    federation.blocked = None
+    for machine in federation.c, *federation.relays:
+        machine.kill()
+    federation.a.restart()
+    federation.b.restart()
+    sim, users = federation.sim, [federation.user() for _ in range(6)]
+    for user in users:
+        assert not is_told_of_a_block(sim, user, 41)
+        user.cut()
+        assert is_told_of_a_block(sim, user, 20)

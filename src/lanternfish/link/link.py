@@ -108,6 +108,9 @@ class Link(ABC):
         self._common_flow_queue = self._common_flow_queue or self.create_flow_queue(0)
         self._common_flow_queue.weight = weight
 
+    def ping(self, now: float) -> None:  # noqa: B027
+        """Asks the neighbour for a sign of life, if the link crosses the network."""
+
     def postpone_idle_timeout(self, now: float) -> None:  # noqa: B027
         """Postpones the idle timeout of an outgoing link to nearly a whole timeout from now."""
 

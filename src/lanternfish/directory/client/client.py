@@ -46,6 +46,9 @@ RELAY_POLL_SLOWDOWN_FACTOR = 3
 # handshake.
 IDLE_POLL_SLOWDOWN_FACTOR = 2
 MIN_BUSY_BACKOFF_S, MAX_BUSY_BACKOFF_S = 4.0, 2 * MINUTE
+# While a newcomer is kept waiting, its backoff stops growing after this many rounds. It notices silence only
+# during a round, so a long pause would hide a block of UDP.
+MAX_SILENT_ROUNDS_WHILE_KEPT_WAITING = 2
 SILENT_ROUNDS_BEFORE_AUTHORITIES = 2
 # Even then the guards have this long to answer first, because the user's own line may have come back.
 GUARDS_HEAD_START_S = 2.0
@@ -175,8 +178,10 @@ class DirectoryClient:
 
     @property
     def is_kept_waiting(self) -> bool:
-        """Whether a newcomer has a link to an authority, which proves that UDP works, but no answer yet."""
-        return not (self.current or self._ever_answered) and self._links.has_received_since(-math.inf)
+        """Whether a newcomer has no answer yet, but has lately heard from an authority, so UDP works."""
+        if self.current or self._ever_answered:
+            return False
+        return self._links.has_received_since(-math.inf) and self.unanswered_for_s < ASSUME_OFFLINE_AFTER_S
 
     @property
     def is_offline(self) -> bool:
@@ -367,7 +372,7 @@ class DirectoryClient:
         return self._host.unix_time(now) - self.consensus.serial
 
     def _hears_anybody(self) -> bool:
-        return self.is_kept_waiting or self._links.has_received_since(self._silent_since)
+        return self._links.has_received_since(self._silent_since)
 
     def _advance(self, now: float) -> None:
         if not self._in_round and self.current and self._caches and self._caches(now) is None:
@@ -421,6 +426,10 @@ class DirectoryClient:
                         if self.current or request.is_large_document or self._was_refused_as_busy
                         else 2,
                     )
+                    # An authority that holds back its list still answers pings.
+                    is_unanswered = self._silent_rounds and not (self.current or self._ever_answered)
+                    if is_unanswered and request.link and request.link.is_open:
+                        request.link.ping(now)
                 self._timer.set_no_later_than(request.due)
 
     def _rest(self, now: float) -> None:
@@ -568,7 +577,7 @@ class DirectoryClient:
         self._answers += answered
 
     def _end_round(self, now: float) -> None:
-        if self._answered_by or self._was_refused_as_busy or self.is_kept_waiting:
+        if self._answered_by or self._was_refused_as_busy:
             self._silent_since, self._silent_for = math.inf, 0
         if self._answered_by and self._tries_both_families:
             self._host.has_ipv4 = not all(map(is_ipv6, self._answered_by))
@@ -586,6 +595,8 @@ class DirectoryClient:
         for listener in self.on_silence if not self._answered_by else ():
             listener(self._guards_asked, now)
         self._silent_rounds = 0 if self._answers else self._silent_rounds + 1
+        if self.is_kept_waiting:
+            self._silent_rounds = min(self._silent_rounds, MAX_SILENT_ROUNDS_WHILE_KEPT_WAITING)
         self._was_refused_as_busy &= not self._answers
         self._busy_rounds = self._busy_rounds + 1 if self._was_refused_as_busy else 0
         pause = self._pause() * self._host.random.uniform(0.9, 1.1)
