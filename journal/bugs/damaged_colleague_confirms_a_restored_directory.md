@@ -11,7 +11,7 @@ The same happened with two backups, with three empty colleagues in a network of 
 
 **Fix.** Serving takes the same evidence from the relays as voting does (`directory/authority/catching_up.py`). After a start, a directory gives the
 relays two retry intervals to answer, and then waits until a relay or all its colleagues have nothing newer. If its list has no reachable relay and it knows of none,
-a majority of the directories that hold a list is enough. Listed relays that have all fallen silent are still asked, and waited for.
+it waits for a relay to knock or for all its colleagues. A majority is enough only for a directory that has just founded the network. Listed relays that have all fallen silent are still asked, and waited for.
 
 **Open.** If every node that answers is as old or is empty, and a relay or all the colleagues are among them, the old list is served until an up-to-date
 node is back. No complete fix is possible. Compare a network that stopped when the backup was made, and whose other nodes have gone for good. The
@@ -20,13 +20,17 @@ new relay can ever join. A longer wait would only change the length of outage th
 
 **Test.** `test_a_restored_authority_does_not_serve_on_the_word_of_a_damaged_colleague`,
 `test_restored_authorities_do_not_serve_on_the_word_of_the_nodes_that_answer_first`,
-`test_a_relay_behind_nat_does_not_make_restored_authorities_serve_or_vote` and
+`test_a_relay_behind_nat_does_not_make_restored_authorities_serve_or_vote`,
+`test_backups_from_before_the_first_relay_do_not_confirm_each_other`,
+`test_a_network_that_a_bare_majority_has_founded_takes_its_first_relays` and
 `test_a_restored_authority_serves_its_list_once_every_colleague_has_none`.
 `test_a_restored_authority_does_not_serve_on_the_word_of_a_restored_relay` is the strict expected failure.
 
 **Cost.** A directory serves nothing for about ten seconds after each start, or one second on a testing network. While a colleague is down, it serves nothing
-until some relay answers. A node that falsely claims a newer list can prolong the wait once, by three minutes. No format changed.
+until some relay answers. In a network without relays, it then signs nothing until the first one knocks. A node that falsely claims a newer list can prolong the wait once, by three minutes. No format changed.
 
 **Failed attempts.** The first fix only stopped counting colleagues without a list. It missed restored colleagues, and a second count of the answers.
 The second accepted a majority once the directory had given up on every reachable relay. One knock from a relay behind NAT starts the count of missed probes,
 so two restored directories then served and voted within 25 s (`relay_behind_nat_makes_restored_directories_serve`).
+The third still accepted a majority for a list without relays, so two backups from before the first relay confirmed each other
+(`backups_from_before_the_first_relay_confirm_each_other`).

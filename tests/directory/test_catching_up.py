@@ -319,3 +319,45 @@ def test_a_relay_behind_nat_does_not_make_restored_authorities_serve_or_vote():
         relay.restart()
     sim.run_until(lambda: directory_client(user).current, 150)
     assert directory_client(user).current.serial >= newest
+
+
+@pytest.mark.parametrize("are_relays_up", [False, True])
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_backups_from_before_the_first_relay_do_not_confirm_each_other(is_wiped, are_relays_up):
+    federation = Federation(relays=0)
+    sim, a, b = federation.sim, federation.a, federation.b
+    sim.run_until(lambda: directory_client(a).current and directory_client(b).current, 60)
+    backups = dict(a.memory), dict(b.memory)
+    relays = [federation.relay() for _ in range(4)]
+    federation.settled().periods(10)
+    newest = min(directory_client(relay).consensus.serial for relay in relays)
+    for machine in a, b, federation.c, *([] if are_relays_up else relays):
+        machine.kill()
+    a.memory, b.memory = backups
+    if is_wiped:
+        b.wipe()
+    federation.start("a", federation.network)
+    federation.start("b", federation.network)
+    user = federation.user()
+    if not are_relays_up:
+        sim.run(60)
+        assert not directory_client(user).current and not a.node.status(sim.now)["up_to_date"]
+        for relay in relays:
+            relay.restart()
+    sim.run_until(lambda: directory_client(user).current, 150, 0.1)
+    assert directory_client(user).current.serial >= newest and directory_client(user).current.relays
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_network_that_a_bare_majority_has_founded_takes_its_first_relays(is_restarted):
+    federation = Federation(relays=0)
+    federation.c.kill()
+    sim, user = federation.sim, federation.user()
+    sim.run_until(lambda: directory_client(user).current and directory_client(user).current.counter > 2, 90)
+    if is_restarted:
+        federation.a.restart()
+        federation.b.restart()
+        sim.run(30)
+    for _ in range(4):
+        federation.relay()
+    federation.settled()

@@ -69,6 +69,7 @@ class CatchUp:
 
     def _start_again(self, now: float) -> None:
         self._is_up_to_date = False
+        self._is_founder = False  # Whether the authority has since been free to sign a network's first list.
         self._answered_at = now
         # When each other authority, by link key, and any relay last said that it has nothing newer.
         self._confirmed_at: dict[bytes, float] = {}
@@ -84,7 +85,9 @@ class CatchUp:
         if now - self._answered_at > self._lifetime:
             self._start_again(now)
         if not self._directory_client.consensus.serial:
-            return self._may_found(now)
+            may_found = self._may_found(now)
+            self._is_founder |= may_found
+            return may_found
         if self._directory_client.unsaved_lists.is_stuck(now):
             return False
         self._is_up_to_date = self._is_up_to_date or self._is_confirmed(now)
@@ -134,7 +137,9 @@ class CatchUp:
         if self._is_doubted(now):
             return False
         if not self._relays():
-            return self._has_majority(now)
+            # A list without relays may be a backup from before the first of them joined.
+            is_founding = self._is_founder or not self._directory_client.consensus.serial
+            return self._has_majority(now) if is_founding else self._all_confirm(now)
         if now < self._relays_asked_since + RELAY_ANSWER_WAIT_RETRIES * self._periods.retry:
             return False
         # If every listed relay has gone, only the word of all the authorities can replace theirs.
