@@ -24,7 +24,7 @@ LONG, SHORT = "LONGNAMES", "LONGNA~1"
 MACOS_PATH_MAX = 1024
 
 
-def fails_when_imitated(raises: type[Exception], reason: str):
+def fails_when_imitated(raises: type[Exception] | tuple[type[Exception], ...], reason: str):
     known = pytest.mark.xfail(strict=True, raises=raises, reason=reason)
     return pytest.mark.parametrize("imitated", [False, pytest.param(True, marks=known)])
 
@@ -37,21 +37,33 @@ class ShortNames(MemoryDisk):
         return super()._find(path.with_name(LONG)) if not found and path.name == SHORT else found
 
 
-@fails_when_imitated(AssertionError, "Both names lead to one file.")
-@pytest.mark.parametrize("content", [b"another file", b""], ids=["never finishes", "empties the other"])
-def test_a_file_is_saved_beside_one_whose_short_name_it_has(tmp_path, imitated, content):
+def download_both_names(tmp_path, disk, content):
     files = {LONG: b"the file with the long name", SHORT: content}
-    source, disk = SharedPath.open(put(tmp_path / "maps", files)), ShortNames() if imitated else MemoryDisk()
+    source = SharedPath.open(put(tmp_path / "maps", files))
     destination = DownloadDestination(source.manifest.uri, Path("/out"), disk=disk)
     store, saved = destination.open_piece_store(source.manifest, None), None
-    for _ in range(5):
-        store.write_pieces({piece: source.read_piece(piece) for piece in store.wanted_pieces()})
-        with contextlib.suppress(DamagedPiecesError):
-            saved = store.verify_and_move_into_place()
-            break
-    destination.close()
+    with contextlib.closing(destination):
+        for _ in range(5):
+            store.write_pieces({piece: source.read_piece(piece) for piece in store.wanted_pieces()})
+            with contextlib.suppress(DamagedPiecesError):
+                saved = store.verify_and_move_into_place()
+                break
     assert saved
     assert disk.contents(saved) == files
+
+
+@fails_when_imitated((AssertionError, StoreError), "Both names lead to one file.")
+@pytest.mark.parametrize("content", [b"another file", b""], ids=["never finishes", "is refused"])
+def test_a_file_is_saved_beside_one_whose_short_name_it_has(tmp_path, imitated, content):
+    download_both_names(tmp_path, ShortNames() if imitated else MemoryDisk(), content)
+
+
+def test_a_download_is_not_saved_once_an_empty_file_has_truncated_another(tmp_path):
+    disk = ShortNames()
+    for _ in range(2):
+        with pytest.raises(StoreError, match="for the same file"):
+            download_both_names(tmp_path, disk, b"")
+        assert not disk.stat(Path("/out/maps"))
 
 
 def refusing_long_paths(call):

@@ -360,12 +360,25 @@ class PieceStore:
                 for file in empty:
                     self._disk.write(locations.path_of(file), 0, b"", 0)
                 locations.sync([*map(locations.path_of, empty), *folders])
+                self._require_no_emptied_draft()
             ModificationTimes(self._disk, self._staging, self.manifest).record(entries)
             self._disk.sync(self._staging)
             self._move_into_place()
             locations.record_mended()
         self.part = partial_copy_size(self.manifest, locations.at_final_path)
         return self.path
+
+    def _require_no_emptied_draft(self) -> None:
+        """Creating an empty file truncates another if its name leads there, as a short name can on NTFS."""
+        locations, files = self._locations, self.manifest.files
+        for file in self._files:
+            if files[file].size and file not in locations.at_final_path:
+                draft = self._disk.stat(locations.path_of(file))
+                if draft and not draft.size:
+                    raise StoreError(
+                        f"this disk takes {files[file].path!r} and an empty file of the collection for the"
+                        " same file. Save the collection on another kind of disk"
+                    )
 
     def _move_into_place(self) -> None:
         update = self._update
