@@ -19,11 +19,15 @@ The first fix, ee7b9e78, counted acceptances instead, and an independent tester 
 - A backup brought back a permission that `--unschedule` had withdrawn.
 - A new link brought the home up to date before it was issued, even if the publication then failed.
 
+The second fix, 3fab6629, took the page's change of interval for the end of a schedule, which then restored no more files. An independent tester found
+this. Such a request now neither withdraws the permission nor renews it (the case `new interval` of
+`test_a_schedule_goes_on_undoing_edits_that_nobody_has_kept`).
+
 Open: the backup is from before this release's daemon first ran, and the collection has no mark, because the working folder was lost or because the
 edits were kept before then too. The disk is then as after an ordinary upgrade. Likewise, a working folder that is restored along with the home agrees with it.
 No bytes are lost, since the edited files are kept in `.lanternfish/replaced`.
 
-**Test.** `test_a_restored_schedule_undoes_no_edit_that_was_kept_since` in `tests/client/test_restored_homes.py`, and the seven tests after it.
+**Test.** `test_a_restored_schedule_undoes_no_edit_that_was_kept_since` in `tests/client/test_restored_homes.py`, and the eight tests after it.
 `test_nor_does_it_once_the_working_folder_is_lost_too` is the strict expected failure.
 
 **Cost.** A schedule with `--repair` makes the working folder and an eight-byte file in it at once. `--repair` may have to be given again after another

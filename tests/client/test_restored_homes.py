@@ -132,12 +132,14 @@ def survives_a_restore(owner, backup, tape):
     return tape.read_bytes() == REDACTED
 
 
-@pytest.mark.parametrize("past", ["upgraded", "restored", "shared again"])
+@pytest.mark.parametrize("past", ["upgraded", "restored", "new interval", "shared again"])
 def test_a_schedule_goes_on_undoing_edits_that_nobody_has_kept(owner, voices, scheduled, past):
     if past == "upgraded":
         upgrade(owner, voices)
     elif past == "restored":
         restore(owner, back_up(owner))
+    elif past == "new interval":
+        owner.call("verify", id="voices", every=120, keep_options=True)
     else:
         owner.do("share", path=str(put(Path(voices), {"appendix": b"appendix"})))
     scheduled.write_bytes(REDACTED)
@@ -183,6 +185,16 @@ def test_a_restore_revives_no_withdrawn_permission_to_undo_edits(owner, voices, 
     owner.call("verify", paths=[voices], every=every)
     scheduled.write_bytes(REDACTED)
     assert survives_a_restore(owner, backup, scheduled)
+
+
+def test_a_new_interval_revives_no_permission_to_undo_edits(owner, voices, scheduled):
+    backup = back_up(owner)
+    owner.call("verify", id="voices", every=0, keep_options=True)
+    scheduled.write_bytes(REDACTED)
+    restore(owner, backup)
+    owner.call("verify", id="voices", every=120, keep_options=True)
+    owner.sim.run(400)
+    assert scheduled.read_bytes() == REDACTED
 
 
 def test_a_link_that_is_never_issued_revives_no_permission_to_undo_edits(owner, voices, scheduled):
