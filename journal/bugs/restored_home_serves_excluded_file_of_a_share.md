@@ -61,6 +61,8 @@ Later attacks and the list of open cases led to these additions:
 - **A move to another disk** left a file behind that vouched for backups made after the move. For a home that had only mirrored, 461afee2 caused
   this, as an independent tester found. The moved home begins an epoch, and a file now vouches only for backups of its own epoch, even if it has none.
   So a home that is copied back to its earlier disk is held there too (`test_a_record_left_on_another_disk_vouches_for_no_later_backup`).
+  An independent tester then found that a home forgot its epoch once it had no file beside it, as on a volume of its own or after a second move.
+  It now keeps the epoch that its identity file has (`test_a_moved_home_keeps_its_epoch_without_a_record`).
 - **`catalogue publish` and the Python interface** asked nothing under rule 2, unless they had a daemon or a terminal. Both
   now do. An independent tester found that 69a7cc6f had undone this along with an unrelated question.
 - [A database restored alone](library_db_restored_alone.md), and [removed catalogues and

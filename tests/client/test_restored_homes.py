@@ -942,6 +942,25 @@ def test_a_record_left_on_another_disk_vouches_for_no_later_backup(world, owner,
     assert is_held(shutil.copytree(moved, owner.home))
 
 
+@pytest.mark.parametrize("then", ["renamed", "record deleted", "mount point"])
+def test_a_moved_home_keeps_its_epoch_without_a_record(tmp_path, voices, maps, monkeypatch, then):
+    offer(Path(voices), home := tmp_path / "first" / "home")
+    moved = shutil.copytree(home, tmp_path / "disk" / "home")
+    shutil.rmtree(home)
+    if then == "mount point":
+        monkeypatch.setattr(os.path, "ismount", lambda path: Path(path) == moved)
+    offer(Path(voices), moved)
+    if then == "renamed":
+        (tmp_path / "folder").mkdir()
+        moved = moved.rename(tmp_path / "folder" / "home")
+    elif then == "record deleted":
+        for record in moved.parent.glob(".lanternfish-*"):
+            record.unlink()
+    offer(Path(maps), moved)
+    assert not is_held(moved)
+    assert is_held(shutil.copytree(moved, home))
+
+
 def test_a_mirror_that_is_removed_in_a_trial_copy_stays_in_the_real_home(world, owner, voices):
     id, backup = back_up_a_mirror(world, owner, voices)
     owner.kill()

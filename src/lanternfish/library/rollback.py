@@ -313,19 +313,22 @@ class RollbackGuard:
             ]
             is_new_epoch = needs_epoch and not (is_original and old.epoch)
             # A copy without an identity file may be a backup from before the first share.
-            if not (is_original or self._recorded_identity()):
+            recorded = self._recorded_identity()
+            if not (is_original or recorded):
                 is_new_epoch |= self.has_stranded_removals or self._is_home_a_copy(NEW_HOME_MARKER_FILE)
+            # A home without its file keeps its epoch, or the file of an earlier one would vouch again.
+            epoch = recorded.epoch if recorded and recorded.epoch and not is_original else old.epoch
             new = _Record(
                 old.inode,
                 derive_key(secret, b"rollback key id", 8).hex(),
-                os.urandom(8).hex() if is_new_epoch else old.epoch,
+                os.urandom(8).hex() if is_new_epoch else epoch,
                 old.has_excluded or choices.has_excluded,
                 _later_edition(old.edition, choices),
                 old.paths | revised,
                 dict(removed[-MAX_REMOVED_TRANSFERS:]),
             )
             # A home that has never shared has nothing to confirm, and so may be moved freely.
-            identity, recorded = _Identity(*_identity(self._key_file), new.epoch), self._recorded_identity()
+            identity = _Identity(*_identity(self._key_file), new.epoch)
             if recorded and not needs_epoch and (self._home.path / UNKEPT_MARKER_FILE).exists():
                 identity = identity._replace(epoch=recorded.epoch)  # Any other epoch is that of a copy.
             if choices.paths and recorded != identity:
