@@ -317,3 +317,50 @@ def test_rot_in_a_moved_download_is_not_given_out_from_its_new_place(tmp_path, l
     for path in real, real / "b", real.parent:
         with pytest.raises(Refused, match="tape changed while the size and date did not"):
             share(library, path, all_new_files=True)
+
+
+@pytest.fixture
+def own(tmp_path, library):
+    """A folder that has been shared and checked."""
+    files = {"keep": b"keep", "inner/tape": b"private", "inner/notes": b"notes"}
+    share(library, folder := put(tmp_path / "room/own", files))
+    assert checked(library, folder).holding
+    return folder
+
+
+@pytest.mark.parametrize("name", ["room/own/inner", "room/own/inner/tape", "room"])
+def test_insisting_undoes_no_edit_that_an_overlapping_share_gave_out(tmp_path, library, own, name):
+    put(own, {"inner/tape": b"redacted since"})
+    share(library, tmp_path / name, all_new_files=True)
+    assert not (check := checked(library, own, insist=True)).to_repair
+    assert "you have shared it since" in check.log_unrepaired_files()["message"]
+    for lost in "notes", "tape":
+        (own / "inner" / lost).unlink()
+        check = checked(library, own, insist=True)
+        assert [check.holding.manifest.files[file].path for file in check.to_repair] == [("inner", "notes")]
+
+
+def test_an_outdated_overlapping_link_protects_only_the_content_that_it_has(library, own):
+    share(library, own / "inner", all_new_files=True)
+    share(library, put(own, {"inner/tape": b"second edition"}), all_new_files=True)
+    accept(library, own)
+    (own / "inner/tape").unlink()
+    assert checked(library, own, insist=True).to_repair
+    share(library, put(own / "inner", {"tape": b"private"}), all_new_files=True)
+    assert not checked(library, own, insist=True).to_repair
+
+
+def test_a_repair_under_way_undoes_no_edit_that_a_subfolder_then_gives_out(tmp_path, library, own):
+    mirror = edition_of(shutil.copytree(own, tmp_path / "mirror/own"))
+    check = checked(library, put(own, {"inner/tape": b"redacted since"}), insist=True)
+    share(library, own / "inner", all_new_files=True)
+    with pytest.raises(StoreError, match="shared or updated meanwhile"):
+        fetch_repairs(check, mirror)
+    assert contents(own / "inner")["tape"] == b"redacted since"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The link may be older than the file.")
+def test_insisting_undoes_no_removal_that_an_overlapping_share_gave_out(library, own):
+    (own / "inner/tape").unlink()
+    share(library, own / "inner", all_new_files=True)
+    assert not checked(library, own, insist=True).to_repair

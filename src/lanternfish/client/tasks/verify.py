@@ -378,9 +378,8 @@ class FixityCheck:
         if self.options.insist:
             self._refuse_unseen_changes(self._names(self._left_alone))
             changed = [file for file in self._left_alone if shared and files[file] not in latest]
-            self._left_alone = [
-                file for file in changed if not (rules and rules.omits_path(files[file].path))
-            ]
+            kept = {file for file in changed if not (rules and rules.omits_path(files[file].path))}
+            self._left_alone = sorted(kept | self._edits_in_overlapping_shares(self._left_alone))
         self._versions = {file: expected[file] for file in sorted({*damaged}.difference(self._left_alone))}
         # An edit that has been corrupted since it was shared is restored to the shared version. The edit
         # itself is still reported, until the owner accepts it.
@@ -404,6 +403,31 @@ class FixityCheck:
         linked = _versions_held_by(self._sources, {*self._versions.values()})
         self._unlinked = sorted(file for file, version in self._versions.items() if version not in linked)
         self.to_repair = sorted(self._versions.keys() - self._unlinked)
+
+    def _edits_in_overlapping_shares(self, changed: list[int]) -> set[int]:
+        """Returns the files of which an overlapping link has another version than the baseline.
+
+        A version that this path has shared and then replaced is outdated, unless the file has it again.
+        """
+        if not (changed and self._overlapping):
+            return set()
+        expected = versions_in(self.holding, changed)
+        files = {version.place: file for file, version in expected.items()}
+        outdated: set[FileVersion] = set()
+        for manifest in earlier_manifests(self._library, self.holding.path):
+            link = LocalCollection(self.holding.path, manifest, range(len(manifest.files)))
+            outdated.update(one for one in versions_in(link, link.files).values() if one.place in files)
+        edits: set[int] = set()
+        for link in self._overlapping:
+            for index, version in versions_in(link, link.files).items():
+                if (file := files.get(version.place)) is None or version == expected[file]:
+                    continue
+                if (
+                    version not in outdated
+                    or not check_fixity(replace(link, files=[index])).damaged_or_missing_files
+                ):
+                    edits.add(file)
+        return edits
 
     def repair_attempts(self) -> Iterator[tuple[LocalCollection, float]]:
         """Yields each link with those of its files that are still to be repaired, and how long to wait."""
@@ -439,11 +463,19 @@ class FixityCheck:
     def _refuse_if_owner_has_decided(self) -> None:
         """Stops a repair if the owner has accepted, shared or updated the folder since the check."""
         shared, _ = last_shared_manifest_and_rules(self._library, as_spelled_on_disk(self._path))
+        overlapping = latest_links_overlapping(self._library, LOCAL_DISK.resolve(self._path))
+        is_shared_elsewhere = self.options.insist and not {*map(_link_of, self._overlapping)}.issuperset(
+            map(_link_of, overlapping)
+        )
         if (
-            self._acceptance_version(),
-            shared and shared.uri,
-            _link_of(self._saved_download()),
-        ) != self._premise:
+            is_shared_elsewhere
+            or (
+                self._acceptance_version(),
+                shared and shared.uri,
+                _link_of(self._saved_download()),
+            )
+            != self._premise
+        ):
             raise StoreError(
                 "the folder was accepted, shared or updated meanwhile, so nothing was repaired; verify again"
             )
