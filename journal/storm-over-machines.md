@@ -83,6 +83,7 @@ other work, so no time here is a measurement.
 | 89b0d1f8 | 40032 | harsher, sharing ten cores | 5 | 66 | 260 | 114 | held, adding 46 ms (84 ms at the 99th percentile) |
 | 89b0d1f8 | 41005 | first, sharing ten cores | 5 | 88 | 216 | 79 | held. `no_machine_between_both_ends` was not tried |
 | 896ad620 | 40033 | harsher, on ten cores | 5 | 45 | 280 | 155 | held, adding 27 ms (38 ms at the 99th percentile). `no_machine_between_both_ends` was not tried |
+| c1f479bf | 40034 | harsher, on ten cores | 5 | 50 | 357 | 190 | held, adding 23 ms (51 ms at the 99th percentile) |
 
 At e2e0ed49 the first form showed three known bugs: `killed_update_hides_saved_copy`, `full_disk_makes_progress_fall`
 and `relay_changes_side_during_download`. It also showed a new one, in which `get` beside a daemon exited when the
