@@ -10,11 +10,12 @@ import pytest
 
 from lanternfish.cli import transfers
 from lanternfish.client.tasks.verify import FixityCheck
+from lanternfish.library import links
 from lanternfish.library.library import Library
 from lanternfish.library.requests import DownloadRequest, FixityCheckOptions
 from lanternfish.runtime import Home
 from lanternfish.runtime.errors import Refused
-from lanternfish.store import FileSelectionRules, SharedPath, StoreError
+from lanternfish.store import LOCAL_DISK, FileSelectionRules, SharedPath, StoreError
 from tests.archive.test_every_disk_operation import NEW, NOTES, ONE, TWO, fetch, get, verify
 from tests.library.rig import offer, share
 from tests.store.rig import contents, edit, link, put, rot
@@ -364,3 +365,74 @@ def test_insisting_undoes_no_removal_that_an_overlapping_share_gave_out(library,
     (own / "inner/tape").unlink()
     share(library, own / "inner", all_new_files=True)
     assert not checked(library, own, insist=True).to_repair
+
+
+@pytest.mark.parametrize("name", ["own/data/sub", "own/data/sub/tape", "."])
+def test_a_repair_from_an_overlapping_link_keeps_its_files_beside_the_checked_folder(tmp_path, library, name):
+    own = put(tmp_path / "room/own", files := {"keep": b"keep", "data/sub/tape": b"a tape"})
+    accept(library, own)
+    share(library, shared := tmp_path / "room" / name, all_new_files=True)
+    (tmp_path / "mirror").mkdir()
+    copy = shutil.copytree if shared.is_dir() else shutil.copy
+    mirror = edition_of(copy(shared, tmp_path / "mirror" / shared.name))
+    rot(own / "data/sub/tape")
+    rotten = (own / "data/sub/tape").read_bytes()
+    repaired, failure = fetch_repairs(checked(library, own), mirror)
+    assert not failure and contents(own) == files and not [*own.rglob(".lanternfish")]
+    assert (kept := Path(repaired["kept_in"])).parent == tmp_path / "room/.lanternfish/replaced"
+    assert contents(kept) == {"own/data/sub/tape": rotten}
+
+
+@pytest.mark.parametrize("was_shared", [False, True])
+@pytest.mark.parametrize(("first", "second"), [(".", "sub"), ("sub", "."), (".", "sub/c"), ("sub/c", ".")])
+def test_rot_that_an_overlapping_share_can_tell_is_not_given_out(
+    tmp_path, library, first, second, was_shared
+):
+    own = put(tmp_path / "own", {"a": b"a", "sub/c": b"first"})
+    if was_shared:
+        share(library, own / second, all_new_files=True)
+        put(own, {"sub/c": b"the second"})
+    share(library, own / first, all_new_files=True)
+    rot(own / "sub/c")
+    for _ in range(2):
+        with pytest.raises(Refused, match="c changed while the size and date did not"):
+            share(library, own / second, all_new_files=True)
+    os.utime(own / "sub/c", (1, 1))
+    share(library, own / second, all_new_files=True)
+
+
+def test_a_share_neither_reads_nor_minds_the_rest_of_an_overlapping_share(tmp_path, library, monkeypatch):
+    own = put(tmp_path / "own", {"beside/tape": b"beside", "inner/mine": b"mine"})
+    share(library, own, all_new_files=True)
+    share(library, own / "beside", all_new_files=True)
+    rot(own / "beside/tape")
+    seen, stat = [], type(LOCAL_DISK).stat
+    monkeypatch.setattr(type(LOCAL_DISK), "stat", lambda disk, path: seen.append(path) or stat(disk, path))
+    share(library, put(own / "inner", {"mine": b"edited"}), all_new_files=True)
+    assert own / "inner/mine" in seen and not [one for one in seen if one.is_relative_to(own / "beside")]
+
+
+def test_a_confirmed_edit_that_kept_its_date_is_shared_and_accepted_despite_an_overlapping_share(
+    tmp_path, library, monkeypatch
+):
+    own = put(tmp_path / "own", {"a": b"a", "sub/c": b"first"})
+    share(library, own / "sub", all_new_files=True)
+    share(library, own, all_new_files=True)
+    accept(library, own)
+    rot(own / "sub/c")
+    with monkeypatch.context() as patch:  # The owner confirms whatever hashing takes for damaged.
+        patch.setattr(links, "find_approved_overwrites", lambda found, _: [*map("/".join, found.corrupted)])
+        patch.setattr(links, "require_files_unchanged_since_review", lambda *_: None)
+        assert "has a new link" in share(library, own, all_new_files=True)[1]
+    share(library, own, all_new_files=True)
+    assert accept(library, own) == ["sub/c"]
+
+
+@pytest.mark.xfail(strict=True, reason="The checked folder's record has no place for an added file.")
+def test_rot_in_an_added_file_that_a_subfolder_gave_out_is_repaired(tmp_path, library):
+    get(tmp_path / "room", TWO)
+    share(library, (folder := put(tmp_path / "room/maps", {"b/mine": b"mine"})) / "b", all_new_files=True)
+    mirror = edition_of(shutil.copytree(folder / "b", tmp_path / "mirror/b"))
+    rot(folder / "b/mine")
+    fetch_repairs(checked(library, folder), mirror)
+    assert (folder / "b/mine").read_bytes() == b"mine"

@@ -179,11 +179,15 @@ class CollectionRepair:
         cache: Path,
         rules: FileSelectionRules | None = None,
         as_checked: Mapping[Path, FileStat | None] | None = None,
+        checked: LocalCollection | None = None,
     ) -> None:
         """`rules` are the exclusion rules with which the folder is shared, if it is the user's own folder.
 
         `as_checked` has each file's size and date, by real path, when it was judged to need repair. By
         default that is now.
+
+        `checked` is the collection that was checked, if `collection` is an overlapping share's link. The
+        repair then uses its working folder and its lock, unless the link is on another disk inside it.
         """
         self._collection = collection
         self._was_there = bool(LOCAL_DISK.stat(collection.path))
@@ -197,8 +201,12 @@ class CollectionRepair:
         self._cache = cache
         self._uri = collection.manifest.uri
         self._root = LOCAL_DISK.resolve(collection.path)
-        self._staging = _working_folder_of(collection.path)
-        self.scratch = _scratch_of(collection)
+        self._checked = (
+            checked if checked and not _is_mounted_inside(self._root, checked.path) else collection
+        )
+        self._checked_root = LOCAL_DISK.resolve(self._checked.path) if checked else self._root
+        self._staging = _working_folder_of(self._checked.path)
+        self.scratch = self._staging / _scratch_of(collection).name
 
     def salvage_intact_pieces(self) -> None:
         """Copies the intact pieces of the damaged files into the scratch folder."""
@@ -220,7 +228,7 @@ class CollectionRepair:
         hours, so the reasons for the repair are checked again under the lock. `check_premise` raises
         StoreError if one that only the caller knows no longer holds.
         """
-        with locked_for_change(self._collection.path):
+        with locked_for_change(self._checked.path):
             self._refuse_if_replaced()
             check_premise()
             return self._swap(label)
@@ -248,7 +256,7 @@ class CollectionRepair:
     def _swap(self, label: str) -> Path:
         manifest, kept = self._collection.manifest, self._staging / REPLACED_FILES_FOLDER / label
         mended = LocalCollection(join_manifest_path(self.scratch, manifest.name), manifest, self.files)
-        replaced = LocalCollection(join_manifest_path(kept, manifest.name), manifest, self.files)
+        replaced = join_manifest_path(kept, self._checked.manifest.name)
         real = replace(self._collection, path=self._root)
         files = [file for file in self.files if self._still_needs_repair(file)]
         # A mirror discards the scratch folder of a repair that holds neither of its locks.
@@ -261,7 +269,8 @@ class CollectionRepair:
         record, entries = _record_of(self._collection), {}
         for file in files:
             entries[file] = LOCAL_DISK.stat(mended.path_of(file))
-            _replace_file(real.path_of(file), mended.path_of(file), replaced.path_of(file))
+            aside = replaced / real.path_of(file).relative_to(self._checked_root)
+            _replace_file(real.path_of(file), mended.path_of(file), aside)
         if self._collection.downloaded:
             ModificationTimes(LOCAL_DISK, record, manifest).record(entries)
             LOCAL_DISK.sync(record)
@@ -395,6 +404,12 @@ def _working_folder_of(path: Path) -> Path:
     if is_mount_point(root) or (is_closed and root.is_dir() and not download_saved_at_path(root)):
         return root / STAGING_FOLDER
     return beside
+
+
+def _is_mounted_inside(root: Path, outer: Path) -> bool:
+    """Whether a real path is on a disk that is mounted somewhere below `outer`."""
+    top = LOCAL_DISK.resolve(outer)
+    return any(is_mount_point(one) for one in (root, *root.parents) if top in one.parents)
 
 
 def _record_of(collection: LocalCollection) -> Path:

@@ -51,11 +51,15 @@ from lanternfish.store import (
     LocalCollection,
     SharedPath,
     StoreError,
+    join_manifest_path,
     to_manifest_names,
 )
 from lanternfish.store.hashes import (
+    HashedFile,
     HashesByPath,
     hash_cache_path,
+    is_unmodified_since_hashing,
+    load_cached_hashes,
     outdate_cached_hashes,
     read_checksummed_cache,
     restore_cached_hashes,
@@ -122,6 +126,7 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
     else:
         _require_nothing_new(choices.paths.get(hashed_record_key(root)), earlier.values(), shared_path)
     refuse_to_share_corrupt_download(Path(path), shared_path.manifest)
+    _refuse_corruption_known_to_other_shares(library, root, shared_path, earlier.values(), overwritten)
     download = download_reached_by(Path(path))
     remarks = _omissions(shared_path)
     if shared_path.corrupted:
@@ -154,6 +159,43 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
             tell_repairs_of_new_link(Path(root), library.home.ensure_folder("fixity"))
     saved = str(download.manifest.uri) if download else None
     return ScannedPath(root, shared_path, rules, whole, excluded, saved, " ".join(remarks) or None)
+
+
+def _refuse_corruption_known_to_other_shares(
+    library: Library, root: str, found: SharedPath, earlier: Iterable[SharedPath], confirmed: Iterable[str]
+) -> None:
+    """Refuses a file that has the size and date, but not the content, that an overlapping share gave out.
+
+    Content that the owner has given out or confirmed is exempt. The other shares' disks may hang, so only the
+    home's records of them are read.
+    """
+    if not (others := [*_latest_shares_overlapping(library, Path(root))]):
+        return
+
+    def by_place(top: Path, hashes: HashesByPath) -> dict[Path, HashedFile]:
+        return {join_manifest_path(top, *filter(None, key.split("/"))): one for key, one in hashes.items()}
+
+    hashes = found.file_hashes()
+    for key in confirmed:
+        hashes.pop(key, None)
+    new, known = by_place(Path(root), hashes), []
+    for link in (*earlier, *others):
+        for place, old in by_place(link.path, link.file_hashes()).items():
+            if place in new and new[place].piece_hashes == old.piece_hashes:
+                del new[place]
+    for link in others:
+        cached = load_cached_hashes(LOCAL_DISK, library.home.ensure_folder("hashes"), link.path)
+        given = link.file_hashes()
+        # The cache also knows a file's inode, and its date after a repair.
+        given |= {k: v for k, v in cached.items() if k in given and v.piece_hashes == given[k].piece_hashes}
+        known += [(link.path, *one) for one in by_place(link.path, given).items() if one[0] in new]
+    for other, place, old in known:
+        if is_unmodified_since_hashing(LOCAL_DISK, place, old):
+            raise Refused(
+                f"{shown(place)} changed while the size and date did not, which usually means corruption, so"
+                f" {shown(root)} was not given out. Repair it with `lanternfish verify {shown(other)}`. If it"
+                " is an edit that kept the date, `touch` the file and share it again"
+            )
 
 
 def _refuse_if_overtaken(path: str, asked: FileSelectionRules, rules: FileSelectionRules) -> None:
@@ -327,13 +369,19 @@ def earlier_manifests(library: Library, path: Path) -> Iterator[Manifest]:
 
 def latest_links_overlapping(library: Library, root: Path) -> Iterator[LocalCollection]:
     """Yields the latest link of each other shared path that is inside a real path, or contains it."""
-    for known in library.database.read_snapshot().paths.values():
-        if not (known.root and known.links) or (other := Path(known.root)) == root:
+    for found in _latest_shares_overlapping(library, root):
+        _restore_cache(library, str(found.path))
+        yield LocalCollection(found.path, found.manifest, range(len(found.manifest.files)))
+
+
+def _latest_shares_overlapping(library: Library, root: Path) -> Iterator[SharedPath]:
+    """Loads those links from the home, without touching their folders."""
+    for known in library.database.read_snapshot().related_paths(str(root)).values():
+        if not (known.root and known.links):
             continue
-        if other.is_relative_to(root) or root.is_relative_to(other):
-            _restore_cache(library, known.root)
-            if found := _load(library.database, known.root, known.links[0].document):
-                yield LocalCollection(other, found.manifest, range(len(found.manifest.files)))
+        is_overlapping = Path(known.root).is_relative_to(root) or root.is_relative_to(known.root)
+        if is_overlapping and (found := _load(library.database, known.root, known.links[0].document)):
+            yield found
 
 
 def make_issued_link_record(

@@ -354,8 +354,13 @@ class FixityCheck:
             parts = to_manifest_names(place.relative_to(root).parts)
             return "/".join(parts) in changed or not (parts and rules and rules.omits_path(parts))
 
-        links = latest_links_overlapping(self._library, root)
-        if corrupted := corrupted_since_shared(links, is_recorded, self._cache):
+        links = [*latest_links_overlapping(self._library, root)]
+        corrupted = corrupted_since_shared(links, is_recorded, self._cache)
+        # The path's own link may have given out the present content, as a confirmed edit.
+        if corrupted and (shared := last_shared_manifest_and_rules(self._library, root)[0]):
+            own = LocalCollection(root, shared, range(len(shared.files)))
+            corrupted = corrupted_since_shared([own, *links], corrupted.__contains__, self._cache)
+        if corrupted:
             raise error_for_accepting_corruption(map(shown, corrupted))
 
     def _refuse_unseen_changes(self, changed: list[str]) -> None:
@@ -447,10 +452,10 @@ class FixityCheck:
         """Prepares the repair, or returns None if the collection's download has already fixed the files."""
         if not (files := check_fixity(source).damaged_or_missing_files):
             return None
-        rules = self._rules
+        rules, checked = self._rules, None
         if any(link.path == source.path for link in self._overlapping):
-            _, rules = last_shared_manifest_and_rules(self._library, source.path)
-        file_repair = CollectionRepair(source, files, self._cache, rules, self._as_checked)
+            rules, checked = last_shared_manifest_and_rules(self._library, source.path)[1], self.holding
+        file_repair = CollectionRepair(source, files, self._cache, rules, self._as_checked, checked)
         self._attempts.append(file_repair)
         file_repair.salvage_intact_pieces()
         return file_repair
