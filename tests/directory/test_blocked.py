@@ -228,3 +228,22 @@ def test_a_newcomer_is_told_of_a_block_within_20_seconds_however_long_it_has_bee
         assert not is_told_of_a_block(sim, user, 41)
         user.cut()
         assert is_told_of_a_block(sim, user, 20)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/waiting_newcomer_never_backs_off.md"
+)
+def test_a_newcomer_that_is_kept_waiting_asks_less_and_less():
+    federation = Federation().settled()
+    for machine in federation.c, *federation.relays:
+        machine.kill()
+    federation.a.restart()
+    federation.b.restart()
+    sim, user, sent = federation.sim, federation.user(), []
+    sim.taps.append(lambda sender, *_: sent.append(sim.now) if sender is user else None)
+    sim.run(60)
+    at_first = len(sent)
+    sim.run(180)
+    sent.clear()
+    sim.run(60)
+    assert len(sent) < at_first / 2
