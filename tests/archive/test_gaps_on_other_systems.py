@@ -61,7 +61,7 @@ def test_a_file_is_saved_beside_one_whose_short_name_it_has(tmp_path, imitated, 
 def test_a_download_is_not_saved_once_an_empty_file_has_truncated_another(tmp_path):
     disk = ShortNames()
     for _ in range(2):
-        with pytest.raises(StoreError, match="for the same file"):
+        with pytest.raises(StoreError, match=f"takes {LONG} and an empty file"):
             download_both_names(tmp_path, disk, b"")
         assert not disk.stat(Path("/out/maps"))
 

@@ -499,15 +499,17 @@ def share_health(shared_path: SharedPath) -> ShareHealth:
     if not changes.file_indexes:
         return ShareHealth(manifest.total_bytes, None)
     is_edited = bool(changes.missing or changes.edited)
-    verify = f"lanternfish verify {where}{' --repair' if is_edited else ''}"
+    argument = f'"{where}"' if " " in where else where
+    verify = f"lanternfish verify {argument}{' --repair' if is_edited else ''}"
     notice = (
         f"Readers cannot finish {manifest.name}: {'; '.join(_clauses(manifest, changes))}. To keep its link,"
         f" put the originals back, or fetch them from others with `{verify}`."
     )
     if is_edited:
         notice += (
-            f" To publish it as it is now, under a new link: `lanternfish share {where}`, or"
+            f" To publish it as it is now, under a new link: `lanternfish share {argument}`, or"
             " `lanternfish catalogue publish --keep` if your catalogue lists it."
+            " Add `--public` if you did before."
         )
     return ShareHealth(
         manifest.total_bytes - sum(manifest.files[f].size for f in changes.file_indexes), notice

@@ -375,8 +375,9 @@ class PieceStore:
             if files[file].size and file not in locations.at_final_path:
                 draft = self._disk.stat(locations.path_of(file))
                 if draft and not draft.size:
+                    name = shown("/".join(files[file].path))
                     raise StoreError(
-                        f"this disk takes {files[file].path!r} and an empty file of the collection for the"
+                        f"this disk takes {name} and an empty file of the collection for the"
                         " same file. Save the collection on another kind of disk"
                     )
 
