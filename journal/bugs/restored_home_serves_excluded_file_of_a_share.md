@@ -63,6 +63,9 @@ Later attacks and the list of open cases led to these additions:
   So a home that is copied back to its earlier disk is held there too (`test_a_record_left_on_another_disk_vouches_for_no_later_backup`).
   An independent tester then found that a home forgot its epoch once it had no file beside it, as on a volume of its own or after a second move.
   It now keeps the epoch that its identity file has (`test_a_moved_home_keeps_its_epoch_without_a_record`).
+- **A home that becomes a mount point,** as in a container, cannot reach its file, which went on vouching
+  (`home_used_through_a_bind_mount_is_vouched_for_by_its_old_record`, found by the tester of that fix). It now begins an epoch there, once. A backup
+  from before then is still vouched for, which is open (`test_a_record_vouches_for_no_backup_of_a_home_that_became_a_mount_point`).
 - **`catalogue publish` and the Python interface** asked nothing under rule 2, unless they had a daemon or a terminal. Both
   now do. An independent tester found that 69a7cc6f had undone this along with an unrelated question.
 - [A database restored alone](library_db_restored_alone.md), and [removed catalogues and

@@ -961,6 +961,24 @@ def test_a_moved_home_keeps_its_epoch_without_a_record(tmp_path, voices, maps, m
     assert is_held(shutil.copytree(moved, home))
 
 
+@pytest.mark.parametrize(
+    "is_backup_earlier",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="The record is out of reach."))],
+)
+def test_a_record_vouches_for_no_backup_of_a_home_that_became_a_mount_point(
+    tmp_path, voices, maps, monkeypatch, is_backup_earlier
+):
+    offer(Path(voices), home := tmp_path / "disk" / "home")
+    earlier = shutil.copytree(home, tmp_path / "earlier")
+    with monkeypatch.context() as patch:
+        patch.setattr(os.path, "ismount", lambda path: Path(path) == home)
+        offer(Path(maps), home)
+        assert not is_held(home)
+    later = shutil.copytree(home, tmp_path / "later")
+    shutil.rmtree(home)
+    assert is_held(shutil.copytree(earlier if is_backup_earlier else later, home))
+
+
 def test_a_mirror_that_is_removed_in_a_trial_copy_stays_in_the_real_home(world, owner, voices):
     id, backup = back_up_a_mirror(world, owner, voices)
     owner.kill()

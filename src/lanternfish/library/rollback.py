@@ -316,6 +316,10 @@ class RollbackGuard:
             recorded = self._recorded_identity()
             if not (is_original or recorded):
                 is_new_epoch |= self.has_stranded_removals or self._is_home_a_copy(NEW_HOME_MARKER_FILE)
+            # A home that has become a mount point cannot reach its file, which must stop vouching.
+            has_left_file = os.path.ismount(self._home.path.resolve()) and bool(choices.paths)
+            has_left_file = has_left_file and os.path.lexists(self._home.path / FOLDER_FILE)
+            is_new_epoch |= has_left_file
             # A home without its file keeps its epoch, or the file of an earlier one would vouch again.
             epoch = recorded.epoch if recorded and recorded.epoch and not is_original else old.epoch
             new = _Record(
@@ -333,6 +337,8 @@ class RollbackGuard:
                 identity = identity._replace(epoch=recorded.epoch)  # Any other epoch is that of a copy.
             if choices.paths and recorded != identity:
                 self._home.write_file_atomically(IDENTITY_FILE, json.dumps(identity))
+            if has_left_file:
+                self._home.delete_file(FOLDER_FILE)
             try:
                 if new != old or not is_original:
                     self._write(secret, new)
