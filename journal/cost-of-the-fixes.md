@@ -42,4 +42,4 @@ longer, and relays sent 8-11% more for each byte. The host disturbed the third r
 
 At ea7c35d4, seed 1 of `smoke`, `mangled`, `worst-links`, `overload` and `rekeyed` had no violation and no unfinished download.
 They ran on seven cores of an overloaded machine, so their times are not measurements.
-Nor had `ten-gigabytes` at cd019851 (1.14 times the ideal, with 121 MiB), or `home-relays` at 3e3a45b8, on the same kind of machine.
+Nor had `ten-gigabytes` at cd019851 (1.14 times the ideal, with 121 MiB), or `home-relays` and `swarm` at 3e3a45b8, on the same kind of machine.

@@ -15,6 +15,14 @@ Open: a *removal* that is shared only through another folder is still undone. Li
 from one that is older than the file, and honouring both would stop lost files from being restored. No fix has been tried, for lack of time.
 Recording the order in which links are issued should allow one.
 
+An independent tester of this fix found two more open cases with the same cause, which have the last two expected failures in the file below:
+
+- `older_overlapping_link_stops_repair_of_a_lost_file` is new with the fix. Share a folder, edit a file, share its subfolder, and lose the file.
+  `--repair` of the subfolder then refuses, and wrongly says that you have shared the change. `get` the subfolder's link elsewhere, and copy the file
+  back. The fix was kept, because undoing a redaction is worse.
+- `repair_brings_back_a_version_withdrawn_by_a_revert`: if a return to an earlier version was shared only through a subfolder, and the file is then
+  lost, `--repair` restores the later version.
+
 **Test.** `test_insisting_undoes_no_edit_that_an_overlapping_share_gave_out` in `tests/archive/test_rot_in_downloads.py`, and the two tests after it.
 `test_insisting_undoes_no_removal_that_an_overlapping_share_gave_out` is the strict expected failure.
 

@@ -436,3 +436,20 @@ def test_rot_in_an_added_file_that_a_subfolder_gave_out_is_repaired(tmp_path, li
     rot(folder / "b/mine")
     fetch_repairs(checked(library, folder), mirror)
     assert (folder / "b/mine").read_bytes() == b"mine"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The older link passes for a later one.")
+def test_an_older_overlapping_link_does_not_keep_a_lost_file_from_being_restored(library, own):
+    share(library, inner := put(own / "inner", {"tape": b"second edition"}), all_new_files=True)
+    assert checked(library, inner).holding
+    (inner / "tape").unlink()
+    assert checked(library, inner, insist=True).to_repair
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The later link passes for an older one.")
+def test_insisting_brings_back_no_version_that_an_overlapping_share_reverted(library, own):
+    share(library, put(own, {"inner/tape": b"second edition"}), all_new_files=True)
+    accept(library, own)
+    share(library, put(own / "inner", {"tape": b"private"}), all_new_files=True)
+    (own / "inner/tape").unlink()
+    assert not checked(library, own, insist=True).to_repair
