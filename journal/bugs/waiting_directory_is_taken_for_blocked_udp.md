@@ -9,14 +9,13 @@ network probably blocks UDP and that waiting would not help. `doctor` said that 
 counted only answers and recent cells as signs of life, and an idle link carries a cell only every 25 s.
 
 **Fix.** Until its first answer, a newcomer pings the directories with each repeated request. A cell within the last ten seconds proves that UDP works
-(`is_kept_waiting` in `directory/client/client.py`), and while it does, rounds stay two seconds apart.
+(`is_kept_waiting` in `directory/client/client.py`), and [it goes on pinging between rounds](waiting_newcomer_never_backs_off.md).
 Commands and `doctor` say what the directory is waiting for.
 
 **Test.** `test_a_newcomer_is_not_told_that_udp_is_blocked_while_the_directories_hold_back_their_list` and
 `test_a_newcomer_is_told_of_a_block_within_20_seconds_however_long_it_has_been_kept_waiting`.
 
-**Cost.** A newcomer that is kept waiting no longer backs off, and sends each running directory about three cells a second. A directory that says that it is
-busy still gets the full backoff. No format changed.
+**Cost.** A newcomer that is kept waiting sends one more cell with each repeated request, and a ping every five seconds between rounds. No format changed.
 
 **Failed attempts.** The first fix took any open link as proof, so a block that began during the wait was reported after up to 162 s, against the 20 s of P18
 (`block_during_a_wait_for_the_list_is_told_late`). Limiting the backoff alone still took up to 47 s, because each false alarm doubles a link's ping timeout.

@@ -230,9 +230,6 @@ def test_a_newcomer_is_told_of_a_block_within_20_seconds_however_long_it_has_bee
         assert is_told_of_a_block(sim, user, 20)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/waiting_newcomer_never_backs_off.md"
-)
 def test_a_newcomer_that_is_kept_waiting_asks_less_and_less():
     federation = Federation().settled()
     for machine in federation.c, *federation.relays:
@@ -247,3 +244,21 @@ def test_a_newcomer_that_is_kept_waiting_asks_less_and_less():
     sent.clear()
     sim.run(60)
     assert len(sent) < at_first / 2
+
+
+@pytest.mark.parametrize("has_ipv6", [False, True])
+def test_a_newcomer_that_has_backed_off_is_shown_as_offline_whenever_a_block_begins(has_ipv6):
+    federation = (DualStack() if has_ipv6 else Federation()).settled()
+    federation.blocked = None
+    for machine in federation.c, *federation.relays:
+        machine.kill()
+    federation.a.restart()
+    federation.b.restart()
+    sim = federation.sim
+    for waited_s in range(90, 125, 2):  # This covers a round, and the long pauses on both sides of it.
+        client = directory_client(user := federation.user())
+        assert not is_told_of_a_block(sim, user, waited_s)
+        user.cut()
+        sim.run(18.5)
+        assert client.is_offline
+        user.kill()

@@ -228,6 +228,12 @@ class Links:
         """Whether any open outgoing link has received a cell since the given time."""
         return any(link.is_open and link.heard_at > then for link in self._outgoing.values())
 
+    def ping_any_neighbour(self, now: float) -> None:
+        """Pings a random open outgoing link, if there is one."""
+        links = [link for link in self._outgoing.values() if link.is_open]
+        if links:
+            self.host.random.choice(links).ping(now)
+
     def queued_message_count(self, link: Link) -> int:
         """Counts the messages queued in the uplink for all the links of the source that opened `link`."""
         if isinstance(link, SealedLink) and link in self._incoming:

@@ -21,6 +21,7 @@ from typing import Any
 from lanternfish.directory.addresses import is_ipv6
 from lanternfish.directory.client.clock import NetworkClock
 from lanternfish.directory.client.request import DirectoryRequest
+from lanternfish.directory.client.silence import SilenceMeter
 from lanternfish.directory.client.unsaved_lists import UnsavedLists
 from lanternfish.directory.consensus import FURTHEST_SERIAL_EXTENSION_TYPE, Consensus, decode_relay_records
 from lanternfish.directory.messages import ConsensusPart, MessageType, register_message_handler
@@ -46,9 +47,7 @@ RELAY_POLL_SLOWDOWN_FACTOR = 3
 # handshake.
 IDLE_POLL_SLOWDOWN_FACTOR = 2
 MIN_BUSY_BACKOFF_S, MAX_BUSY_BACKOFF_S = 4.0, 2 * MINUTE
-# While a newcomer is kept waiting, its backoff stops growing after this many rounds. It notices silence only
-# during a round, so a long pause would hide a block of UDP.
-MAX_SILENT_ROUNDS_WHILE_KEPT_WAITING = 2
+SILENT_ROUNDS_WITH_SHORT_PAUSES = 2  # Later pauses could hide a block of UDP from a newcomer.
 SILENT_ROUNDS_BEFORE_AUTHORITIES = 2
 # Even then the guards have this long to answer first, because the user's own line may have come back.
 GUARDS_HEAD_START_S = 2.0
@@ -131,9 +130,7 @@ class DirectoryClient:
         # newer than ours.
         self._confirmed_by: set[bytes] = set()
         self._ever_answered = False
-        # The time since which the client has been requesting a consensus without hearing from any node.
-        self._silent_since = math.inf
-        self._silent_for = 0.0
+        self._silence = SilenceMeter(host, links, self._advance)
 
         self._requests: list[DirectoryRequest] = []
         # The requests that are fetching a large document, in the order of their first answers.
@@ -174,7 +171,7 @@ class DirectoryClient:
     @property
     def unanswered_for_s(self) -> float:
         """The seconds for which the client has been requesting a consensus without receiving any cell."""
-        return 0 if self._busy_rounds or self._hears_anybody() else self._silent_for
+        return 0 if self._busy_rounds or self._silence.is_broken else self._silence.duration_s
 
     @property
     def is_kept_waiting(self) -> bool:
@@ -208,7 +205,7 @@ class DirectoryClient:
             )
         if self.is_offline or not (self._ever_answered or self._busy_rounds):
             patience = SUSPECT_BLOCK_WITH_IPV6_AFTER_S if self._may_turn_to_ipv6 else SUSPECT_BLOCK_AFTER_S
-            if self._silent_for < patience or self.is_kept_waiting:
+            if self._silence.duration_s < patience or self.is_kept_waiting:
                 return "no directory has answered yet"
             return f"no directory has answered: {UDP_BLOCKED_ADVICE}"
         if self._busy_rounds:
@@ -371,16 +368,11 @@ class DirectoryClient:
     def _age(self, now: float) -> float:
         return self._host.unix_time(now) - self.consensus.serial
 
-    def _hears_anybody(self) -> bool:
-        return self._links.has_received_since(self._silent_since)
-
     def _advance(self, now: float) -> None:
         if not self._in_round and self.current and self._caches and self._caches(now) is None:
             self._rest(now)
             return
-        if self._silent_since > now or self._hears_anybody():
-            self._silent_since = now
-        self._silent_for = now - self._silent_since
+        self._silence.measure(now)
         if not self._in_round:
             self._begin_round(now)
         for request in [
@@ -434,11 +426,13 @@ class DirectoryClient:
 
     def _rest(self, now: float) -> None:
         """Asks nobody until the user chooses a path, and then asks every guard, as after a restart."""
-        self._silent_since, self._silent_for, self._silent_rounds, self._busy_rounds = math.inf, 0, 0, 0
+        self._silence.reset()
+        self._silent_rounds = self._busy_rounds = 0
         self._has_rested, self._due_if_used = True, now + MIN_FETCH_ROUND_INTERVAL_S
         self._timer.set(now + self.periods.follow)
 
     def _begin_round(self, now: float) -> None:
+        self._silence.stop_watching()
         self._answered_by, self._tries_both_families = [], False
         self._guards_asked, self._last_resorts = [], []
         self._sources_to_try = self._with_ipv4_addresses(self._sources(now))
@@ -578,7 +572,7 @@ class DirectoryClient:
 
     def _end_round(self, now: float) -> None:
         if self._answered_by or self._was_refused_as_busy:
-            self._silent_since, self._silent_for = math.inf, 0
+            self._silence.reset()
         if self._answered_by and self._tries_both_families:
             self._host.has_ipv4 = not all(map(is_ipv6, self._answered_by))
         if self._at_authorities and not self._answers:
@@ -595,10 +589,11 @@ class DirectoryClient:
         for listener in self.on_silence if not self._answered_by else ():
             listener(self._guards_asked, now)
         self._silent_rounds = 0 if self._answers else self._silent_rounds + 1
-        if self.is_kept_waiting:
-            self._silent_rounds = min(self._silent_rounds, MAX_SILENT_ROUNDS_WHILE_KEPT_WAITING)
         self._was_refused_as_busy &= not self._answers
         self._busy_rounds = self._busy_rounds + 1 if self._was_refused_as_busy else 0
+        is_unanswered = not (self.current or self._ever_answered or self._busy_rounds)
+        if is_unanswered and self._silent_rounds > SILENT_ROUNDS_WITH_SHORT_PAUSES and not self.is_offline:
+            self._silence.watch(now)
         pause = self._pause() * self._host.random.uniform(0.9, 1.1)
         may_rest = self._caches is not None and self.current is not None and self._answers > 0
         self._due_if_used = now + pause
