@@ -20,8 +20,12 @@ A tester also flipped one bit in a page in `relay.db`, and replayed 233 of 1,001
 missing too. It saves the next page's number together with the new key, and so does that only once for each loss. It skips a number
 before that page, so that it notices the loss again if a full disk has taken the pages but not the key.
 
-The case of a disk that refuses even writes in place is open, and with it that of a disk which has no inode for that file, or room for
-only a part of its 4,096 bytes. Its relay restarts in the same state whether a CREATE came or not. It
+The file of the latest 512 used to be created at the first CREATE, and to grow. On a tmpfs whose inodes ran out before that, 100, 300 and 700
+cells were all forgotten, with no sign of the loss. A write that stopped after 1,024 bytes hid a loss too. A relay now creates the file
+at its first start, with all of its 4,096 bytes, and empties it whenever the disk refuses any part of a write.
+
+**Open.** A disk may refuse even to overwrite or empty that file, or may have had no inode for it since this release was first started.
+A missing file cannot count as a loss, because every relay of an earlier release lacks it. Such a relay restarts in the same state whether a CREATE came or not. It
 could only refuse every circuit while its disk fails, or erase its keys after every unclean exit, which [was
 tried](replays_are_forgotten_at_a_restart.md).
 
@@ -29,6 +33,8 @@ tried](replays_are_forgotten_at_a_restart.md).
 `tests/runtime/test_reserve.py`. Its case in which nothing can be written is a strict expected failure. See also
 `test_the_reserve_for_creates_does_not_take_the_last_of_a_disk`,
 `test_a_disk_that_was_full_before_the_first_create_shows_that_it_has_lost_some`,
+`test_a_disk_without_a_free_inode_hides_no_loss_of_creates`, whose case of a disk that never had one is a strict expected failure too,
+`test_a_disk_that_takes_only_a_part_of_the_latest_creates_shows_the_loss`,
 `test_a_database_that_is_damaged_while_the_disk_is_full_does_not_cost_the_reserves_creates`,
 `test_a_relay_whose_full_disk_has_lost_creates_replaces_its_onion_key` and
 `test_a_relay_that_has_lost_a_page_of_creates_to_damage_replaces_its_onion_key_once` in `tests/directory/test_onion_keys.py`.
@@ -36,7 +42,7 @@ tried](replays_are_forgotten_at_a_restart.md).
 **Cost.** A relay's home takes 2.2 MB more, in files that earlier releases ignore. While the disk is full, each save
 writes up to 0.5 MB. A relay that has erased its keys carries no circuits until its users have the next list, which takes about a
 quarter of an hour. That also follows if it is killed while a slow disk is 512 cells behind, or if a power cut fills that file with garbage
-or, just after the first CREATE of all, leaves it empty.
+or, just after the first start of all, leaves it empty. So does a restart directly after a failed write to that file.
 
 **Failed attempts.** At first the files were made whatever was free. A tester showed that they then filled a disk with 0.9 MB
 left, and held nothing.

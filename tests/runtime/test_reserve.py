@@ -1,6 +1,7 @@
 """A node does not go back to an older relay list, or forget a CREATE, after a full disk or a power cut."""
 
 import contextlib
+import errno
 import sqlite3
 import sys
 from random import Random
@@ -417,3 +418,68 @@ def test_an_empty_file_of_creates_shows_a_loss_only_until_the_new_keys_are_saved
         state.unsynced.save(b"a CREATE", host)  # Nothing runs the job that would write it.
     assert state.save()
     assert has_gap() == has_lost_more
+
+
+def start_replay_log(path):
+    """Returns a relay's replay log, and a function that writes only its unsynced value to the disk."""
+    state = SavedState(path)
+    log = ReplayLog(host := Host(Random(1), 0, state.load()))
+
+    def write():
+        if UNSYNCED_VALUE_KEY in host.unsaved:
+            state.unsynced.save(host.unsaved.pop(UNSYNCED_VALUE_KEY), Host(Random(1)))
+            state.unsynced._write()
+
+    return log, write
+
+
+def refuse_new_file(path):
+    raise OSError(errno.ENOSPC, "No space left on device")
+
+
+@pytest.mark.parametrize("count", [100, 700])
+@pytest.mark.parametrize(
+    "had_an_inode",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bugs/full_disk_forgets_replays.md"
+            ),
+        ),
+    ],
+)
+def test_a_disk_without_a_free_inode_hides_no_loss_of_creates(tmp_path, monkeypatch, had_an_inode, count):
+    log, write = start_replay_log(tmp_path / "relay.db")
+    if had_an_inode:
+        write()
+    monkeypatch.setattr(system, "ensure_owner_only_file", lambda path: path.exists() or refuse_new_file(path))
+    creates = [b"\0" + (number << 8).to_bytes(8) for number in range(1, count + 1)]  # They end in zeros.
+    for create in creates:
+        log.append(create, 0)
+    write()
+    log, _ = start_replay_log(tmp_path / "relay.db")
+    seen = log.restore_cache()
+    assert log.has_gap == (count == 700) and all(create in seen for create in creates[-512:])
+
+
+def test_a_disk_that_takes_only_a_part_of_the_latest_creates_shows_the_loss(tmp_path):
+    resource = pytest.importorskip("resource")
+    log, write = start_replay_log(tmp_path / "relay.db")
+    for number in range(1, 301):
+        log.append(b"\0" + number.to_bytes(8), 0)
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1024, limits[1]))
+    try:
+        write()
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert start_replay_log(tmp_path / "relay.db")[0].has_gap
+
+
+def test_a_relay_that_has_seen_no_create_claims_their_room_and_keeps_its_keys(tmp_path):
+    for _ in range(2):
+        log, write = start_replay_log(tmp_path / "relay.db")
+        write()
+        assert not log.has_gap and (tmp_path / "relay.db-unsynced").stat().st_size == 4096

@@ -74,6 +74,9 @@ class ReplayLog:
             self._page = (self._page_number + 2).to_bytes(_PAGE_NUMBER_BYTES)
             self._save_page()
             host.save_value(SAVED_LAST_GAP_KEY, self._page[:_PAGE_NUMBER_BYTES])
+        if host.load_saved_value(UNSYNCED_VALUE_KEY) is None:
+            # This creates the value's file now, because the disk may later have no inode or room for it.
+            host.save_value(UNSYNCED_VALUE_KEY, b"\0")
 
     def restore_cache(self) -> ReplayCache:
         cache = ReplayCache()

@@ -23,9 +23,13 @@ class UnsyncedFile:
         self._is_writing = False
 
     def load(self) -> bytes | None:
-        """Returns the value, which is empty if the disk took none of it, or None if none was ever saved."""
+        """Returns the value, which is empty if the disk refused it, or None if none was ever saved.
+
+        Zeros at the end of the value are dropped with the padding, except for its first byte.
+        """
         with contextlib.suppress(OSError), open(self._path, "rb") as file:
-            return file.read(MAX_UNSYNCED_BYTES)
+            padded = file.read(MAX_UNSYNCED_BYTES)
+            return padded.rstrip(b"\0") or padded[:1]
         return None
 
     def save(self, value: bytes, host: Host) -> None:
@@ -47,7 +51,12 @@ class UnsyncedFile:
         with contextlib.suppress(OSError):
             system.ensure_owner_only_file(self._path)
             with open(self._path, "r+b", buffering=0) as file:
-                file.write(value)
+                written = 0
+                with contextlib.suppress(OSError):
+                    # The padding claims all the room that a later value can need.
+                    written = file.write(value.ljust(MAX_UNSYNCED_BYTES, b"\0"))
+                if written < MAX_UNSYNCED_BYTES:
+                    file.truncate(0)  # An old or partial value would hide the loss. An empty file shows it.
         return value
 
     def _on_written(self, written: bytes, host: Host) -> None:
