@@ -381,3 +381,41 @@ def test_a_new_interval_leaves_a_schedule_its_permission_to_undo_edits(world, ow
     (folder / "tape").unlink()
     world.sim.run(400)
     assert (folder / "tape").exists()
+
+
+@pytest.fixture
+def dropped(world, owner, voices):
+    """Returns a function that schedules a catalogue's checks, and then drops a folder that a friend seeds."""
+
+    def drop(**terms):
+        maps = put(owner.folder / "maps", {"sheet": b"sheet", "key": b"key"})
+        friend = SimulatedDaemon(world, owner.folder.parent / "friend")
+        friend.do("share", path=str(shutil.copytree(maps, friend.folder / "maps")))
+        owner.do("publish", paths=[voices, str(maps)], title="Harbour")
+        owner.call("verify", id="Harbour", every=100, **terms)
+        world.sim.run(5)
+        owner.do("publish", paths=[voices], title="Harbour")
+        return maps
+
+    return drop
+
+
+@pytest.mark.parametrize("keep_options", [False, True])
+def test_a_new_interval_reaches_a_transfers_former_paths(owner, dropped, keep_options):
+    maps = dropped(repair=False)
+    owner.call("verify", id="Harbour", every=200, keep_options=keep_options)
+    schedule = owner.client.choices.schedules[str(maps)]
+    assert (schedule.every, schedule.options.repair) == (200, not keep_options)
+
+
+@pytest.mark.parametrize(("before", "after"), [(True, False), (False, True), (True, True)])
+def test_a_former_path_loses_the_permission_to_undo_edits_but_never_gains_it(owner, dropped, before, after):
+    maps = dropped(insist=before)
+    owner.call("verify", id="Harbour", every=120, insist=after)
+    (maps / "sheet").write_bytes(b"redacted")
+    owner.do("publish", keep=True, paths=[str(deeds := put(owner.folder / "deeds", {"deed": b"deed"}))])
+    owner.start()
+    owner.sim.run(400)
+    assert ((maps / "sheet").read_bytes() == b"sheet") == (before and after)
+    owner.call("verify", id="Harbour", every=130, keep_options=True)
+    assert owner.client.choices.schedules[str(deeds)].options.insist == after

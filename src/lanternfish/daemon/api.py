@@ -313,7 +313,10 @@ class Api:
             raise Refused("Edits can be accepted only in a single check, and not on a schedule.")
         task = self._find(request.id) if request.id else None
         paths = [*map(absolute_path, request.paths), *(task.collection_paths if task else ())]
-        if not paths:
+        # A mirror that has given up all its copies still has a schedule to change or cancel.
+        if not (
+            paths or (task and request.every is not None and self._client.choices.paths_scheduled_by(task.id))
+        ):
             raise Refused(
                 "There is nothing to check yet. Give paths, or a collection that is saved or shared."
             )

@@ -78,8 +78,11 @@ class FixityScheduler:
         holders = [
             id for id, task in self._client.transfers.items() if not paths.isdisjoint(task.collection_paths)
         ]
-        if request.every == 0 and request.id:  # The schedule also ends for the transfer's former paths.
+        if (
+            request.id and not is_single
+        ):  # The schedule also changes, or ends, for the transfer's former paths.
             paths.update(self._client.choices.paths_scheduled_by(request.id))
+        if request.every == 0:
             request = replace(request, paths=sorted(paths))
         commit = partial(
             self._client.library.schedule_fixity_checks,
@@ -199,7 +202,10 @@ class FixityScheduler:
         """Returns the stored schedules, and one for each collection that a scheduled transfer has gained."""
         schedules = dict(self._client.choices.schedules)
         for id, model in {one.transfer: one for one in schedules.values() if one.transfer}.items():
-            for path in task.collection_paths if (task := self._client.transfers.get(id)) else ():
+            paths = task.collection_paths if (task := self._client.transfers.get(id)) else []
+            # A former path may lack the transfer's permission to undo edits, so a present one is preferred.
+            model = next((one for one in map(schedules.get, paths) if one and one.transfer == id), model)
+            for path in paths:
                 if not (own := schedules.get(path, FixityCheckSchedule())).every:
                     schedules[path] = replace(own, options=model.options, every=model.every, transfer=id)
         return schedules

@@ -293,7 +293,14 @@ class Library:
             for path, schedule in draft.schedules.items() if request.every == 0 else ():
                 if schedule.transfer in holders:
                     draft.schedules[path] = replace(schedule, transfer=None)
-            attached = request.id and draft.paths_scheduled_by(request.id)
+            attached = draft.paths_scheduled_by(request.id) if request.id else []
+            # A transfer's former paths follow its schedule, but gain no permission to undo edits.
+            for path in {*attached}.difference(request.paths) if request.every else ():
+                old = draft.schedules[path]
+                options = replace(request.to_fixity_options, insist=request.insist and old.options.insist)
+                draft.schedules[path] = replace(
+                    old, options=old.options if request.keep_options else options, every=request.every
+                )
             for path in request.paths:
                 old = draft.schedules.pop(path, FixityCheckSchedule())
                 if request.every is None:
