@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish import system
+from lanternfish.archive.repair import listen_for_acceptances, tell_repairs_of_new_link
 from lanternfish.library.contents import size_of
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
@@ -23,6 +24,7 @@ from lanternfish.library.requests import ExcludeFiles, PublishCatalogueRequest, 
 from lanternfish.library.rollback import RollbackGuard
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import FileSelectionRules, LocalDisk
+from lanternfish.store.place import Place
 from tests.client.test_other_editions import back_up, restore, roll_back
 from tests.client.test_reconciling import confirm, question, served, settle, voices  # noqa: F401
 from tests.library.rig import offer
@@ -145,6 +147,36 @@ def test_a_schedule_goes_on_undoing_edits_that_nobody_has_kept(owner, voices, sc
     scheduled.write_bytes(REDACTED)
     owner.sim.run(400)
     assert scheduled.read_bytes() != REDACTED
+
+
+class Killed(BaseException):
+    """Stands for the end of the process."""
+
+
+@pytest.mark.parametrize("is_written", [False, True])
+@pytest.mark.parametrize("step", [listen_for_acceptances, tell_repairs_of_new_link])
+def test_a_kill_while_a_mark_is_replaced_leaves_a_schedule_its_permission(
+    owner, voices, scheduled, step, is_written
+):
+    def die(place, *mark, write=Place.record_acceptance):
+        if is_written:
+            write(place, *mark)
+        raise Killed
+
+    owner.kill()
+    if step is listen_for_acceptances:  # The daemon's first start after an upgrade gives the first mark.
+        lose_the_working_folder(voices)
+        next(owner.home.glob("fixity/*.accepted")).unlink()
+    with mock.patch.object(Place, "record_acceptance", die), pytest.raises(Killed):
+        step(Path(voices), owner.home / "fixity")
+    owner.start()
+    scheduled.write_bytes(REDACTED)
+    owner.sim.run(400)
+    assert scheduled.read_bytes() != REDACTED
+    backup = back_up(owner)
+    keep_a_redaction(owner, scheduled)
+    lose_the_working_folder(voices)
+    assert survives_a_restore(owner, backup, scheduled)
 
 
 def test_a_restored_schedule_from_an_earlier_release_undoes_no_kept_edit(owner, voices, scheduled):

@@ -6,6 +6,7 @@ blocks.
 
 import contextlib
 import hashlib
+import struct
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
 from functools import partial
@@ -53,6 +54,8 @@ from lanternfish.store.hashes import (
 )
 from lanternfish.store.selection import ROOT_ANCHORED_PATTERN_PREFIX, join_truncated
 from lanternfish.store.source import FILE_DAMAGE_ERRORS, hash_pieces, read_or_empty_if_damaged
+
+_KNOWN_MARKS = struct.Struct(">QQ")
 
 
 @dataclass(frozen=True, slots=True)
@@ -424,13 +427,19 @@ def baseline_version(path: Path, baselines: Path) -> object:
     return LOCAL_DISK.stat(record), read_or_empty_if_damaged(LOCAL_DISK, record, 0, HASH_SIZE)
 
 
-def load_known_acceptances(path: Path, baselines: Path) -> int:
-    """Returns the mark of the last acceptance that this home has made or been told to overrule, or 0."""
-    return read_checksummed_cache(LOCAL_DISK, _acceptances_record(path, baselines), int) or 0
+def load_known_acceptances(path: Path, baselines: Path) -> list[int]:
+    """Returns the mark of the last acceptance that this home has made or been told to overrule, or 0.
+
+    While this home is replacing that mark, the new one follows it.
+    """
+    known = read_checksummed_cache(LOCAL_DISK, _acceptances_record(path, baselines), int | bytes)
+    return [*dict.fromkeys(_KNOWN_MARKS.unpack(known))] if isinstance(known, bytes) else [known or 0]
 
 
-def save_known_acceptances(path: Path, baselines: Path, mark: int) -> None:
-    write_checksummed_cache(LOCAL_DISK, _acceptances_record(path, baselines), mark)
+def save_known_acceptances(path: Path, baselines: Path, marks: list[int]) -> None:
+    """The record keeps its size, so that one write replaces it, even on a full disk."""
+    record = _KNOWN_MARKS.pack(marks[0], marks[-1])
+    write_checksummed_cache(LOCAL_DISK, _acceptances_record(path, baselines), record)
 
 
 def _acceptances_record(path: Path, baselines: Path) -> Path:

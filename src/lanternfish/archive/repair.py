@@ -38,7 +38,7 @@ from lanternfish.store.dates import ModificationTimes
 from lanternfish.store.disk import FileStat
 from lanternfish.store.hashes import is_unmodified_since_hashing, load_cached_hashes
 from lanternfish.store.mounts import is_mount_point
-from lanternfish.store.place import Place
+from lanternfish.store.place import Place, draw_acceptance_mark
 from lanternfish.store.removal import (
     delete_if_copy_exists,
     delete_working_files,
@@ -328,23 +328,33 @@ def place_of(path: Path) -> Place:
     return Place(LOCAL_DISK, _working_folder_of(path).with_name(LOCAL_DISK.resolve(path).name or "top"))
 
 
-def tell_repairs_of_acceptance(path: Path) -> None:
+def tell_repairs_of_acceptance(path: Path, mark: int | None = None) -> None:
     """Stops any repair that is waiting, even another home's, and tells restored homes of the decision."""
     try:
         if LOCAL_DISK.stat(_working_folder_of(path)):
-            place_of(path).record_acceptance()
+            place_of(path).record_acceptance(mark)
     except OSError as error:
         # An acceptance must work on a disk that cannot be written to.
         if error.errno not in (errno.EROFS, errno.EACCES):
             raise
 
 
-def listen_for_acceptances(path: Path) -> None:
+def listen_for_acceptances(path: Path, baselines: Path) -> None:
     """Makes the working folder and its first mark, so that a later decision, or the mark's loss, shows."""
     with contextlib.suppress(OSError):
         if LOCAL_DISK.stat(LOCAL_DISK.resolve(path)) and not place_of(path).acceptance_mark():
-            LOCAL_DISK.make_folder(_working_folder_of(path))
-            place_of(path).record_acceptance()
+            LOCAL_DISK.make_folder(folder := _working_folder_of(path))
+            place_of(path).record_acceptance(_draw_known_mark(path, baselines))
+            LOCAL_DISK.sync(folder.parent)
+
+
+def _draw_known_mark(path: Path, baselines: Path) -> int:
+    """Draws a mark. A home that is up to date notes it first, and so stays up to date if it is killed."""
+    mark = draw_acceptance_mark()
+    with contextlib.suppress(OSError):
+        if LOCAL_DISK.stat(_working_folder_of(path)) and not has_unknown_acceptances(path, baselines):
+            save_known_acceptances(path, baselines, [place_of(path).acceptance_mark(), mark])
+    return mark
 
 
 def tell_repairs_of_new_link(path: Path, baselines: Path) -> None:
@@ -353,7 +363,7 @@ def tell_repairs_of_new_link(path: Path, baselines: Path) -> None:
     It does not bring a home up to date, because the link may never be issued.
     """
     was_current = not has_unknown_acceptances(path, baselines)
-    tell_repairs_of_acceptance(path)
+    tell_repairs_of_acceptance(path, _draw_known_mark(path, baselines))
     if was_current:
         note_acceptances(path, baselines)
 
@@ -361,14 +371,14 @@ def tell_repairs_of_new_link(path: Path, baselines: Path) -> None:
 def note_acceptances(path: Path, baselines: Path) -> None:
     """Stores beside a home's baselines the mark of a path's latest acceptance."""
     with contextlib.suppress(OSError):
-        if has_unknown_acceptances(path, baselines):
-            listen_for_acceptances(path)  # A mark that has been lost is replaced.
-            save_known_acceptances(path, baselines, place_of(path).acceptance_mark())
+        if load_known_acceptances(path, baselines) != [place_of(path).acceptance_mark()]:
+            listen_for_acceptances(path, baselines)  # A mark that has been lost is replaced.
+            save_known_acceptances(path, baselines, [place_of(path).acceptance_mark()])
 
 
 def has_unknown_acceptances(path: Path, baselines: Path) -> bool:
     """Whether the mark beside a path has been replaced or lost since this home, or its backup, noted it."""
-    return load_known_acceptances(path, baselines) != place_of(path).acceptance_mark()
+    return place_of(path).acceptance_mark() not in load_known_acceptances(path, baselines)
 
 
 def _replace_file(path: Path, new: Path, aside: Path) -> None:

@@ -106,9 +106,9 @@ class FixityScheduler:
         self._client.reconcile_tasks(self._host.now)
 
     def _permit_undoing(self, path: Path) -> None:
-        listen_for_acceptances(path)
         with contextlib.suppress(OSError):
-            note_acceptances(path, self._client.library.home.ensure_folder("fixity"))
+            listen_for_acceptances(path, baselines := self._client.library.home.ensure_folder("fixity"))
+            note_acceptances(path, baselines)
 
     def _forbid_undoing(self, path: Path) -> None:
         """Changes the mark, so that no backup brings back a permission that has been withdrawn."""

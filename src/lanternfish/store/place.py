@@ -104,9 +104,12 @@ class Place:
             return int.from_bytes(self._disk.read(self._acceptances, 0, ACCEPTANCE_MARK_BYTES))
         return 0
 
-    def record_acceptance(self) -> None:
-        """Draws a new mark. Unlike a count, it cannot come round again after the file has been lost."""
-        self._disk.write(self._acceptances, 0, os.urandom(ACCEPTANCE_MARK_BYTES), ACCEPTANCE_MARK_BYTES)
+    def record_acceptance(self, mark: int | None = None) -> None:
+        """Replaces the mark with a new one, which the caller may have drawn in advance."""
+        content = (mark or draw_acceptance_mark()).to_bytes(ACCEPTANCE_MARK_BYTES)
+        self._disk.write(self._acceptances, 0, content, ACCEPTANCE_MARK_BYTES)
+        self._disk.sync(self._acceptances)
+        self._disk.sync(self._folder)
 
     def save_files(self, manifest: Manifest, locations: FileLocations, files: Sequence[int]) -> None:
         """Moves verified files into the folder, and records them as saved. The lock must be held."""
@@ -205,6 +208,11 @@ class Place:
     def _delete(self, journal: Path) -> None:
         delete_working_files(self._disk, journal)
         self._disk.sync(self._folder)
+
+
+def draw_acceptance_mark() -> int:
+    """Returns a new mark. Unlike a count, it cannot come round again after the file has been lost."""
+    return int.from_bytes(os.urandom(ACCEPTANCE_MARK_BYTES))
 
 
 def settle_places_in(folder: Path, disk: Disk = LOCAL_DISK) -> None:

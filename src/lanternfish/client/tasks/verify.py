@@ -258,7 +258,7 @@ class FixityCheck:
             Place(LOCAL_DISK, place).settle()
             settle_places_in(place.parent)
         if options.insist:  # Only such a repair undoes edits.
-            listen_for_acceptances(path)
+            listen_for_acceptances(path, baselines)
         first = not (options.accept or has_fixity_record(path, baselines))
         shared, rules = last_shared_manifest_and_rules(self._library, as_spelled_on_disk(path))
         self._rules = rules
