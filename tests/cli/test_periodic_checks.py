@@ -11,6 +11,7 @@ import pytest
 
 from lanternfish.archive.fixity_log import FixityLog
 from lanternfish.cli import preservation
+from lanternfish.daemon import remote
 from lanternfish.runtime import Home, Refused
 from tests.store.rig import put, rot
 
@@ -100,3 +101,26 @@ def test_a_repair_that_met_a_full_disk_is_repeated_soon(tmp_path, watch, monkeyp
     rot(folder / "sheet")
     monkeypatch.setattr(preservation, "run_on_in_process_node", run_node)
     assert watch(100) == ["checked", "failed"] * 2
+
+
+@pytest.mark.parametrize("fate", ["stopped", "suspended", "suspended before the check"])
+def test_the_schedule_outlasts_a_daemon_that_started_later(tmp_path, watch, monkeypatch, fate):
+    def network(*_):
+        if not (states and states.pop()):
+            raise FileNotFoundError
+        if fate == "suspended before the check":
+            raise TimeoutError
+        return ""
+
+    def check(*_):
+        raise ConnectionRefusedError if fate == "stopped" else TimeoutError
+
+    def wait_for_daemon(_):
+        raise StopWatchingError
+
+    states = [True, False]  # A daemon is there only when the command looks for the second time.
+    put(tmp_path / "maps", {"sheet": b"sheet"})
+    monkeypatch.setattr(remote, "call_api_method", network)
+    monkeypatch.setattr(remote, "call_streaming_api_method", check)
+    monkeypatch.setattr(remote, "time", SimpleNamespace(sleep=wait_for_daemon))
+    assert watch(100) == ["checked"] and not states

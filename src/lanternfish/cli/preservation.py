@@ -24,7 +24,7 @@ from lanternfish.cli.output import (
 )
 from lanternfish.cli.process import error_for_early_stop
 from lanternfish.cli.work import connect_to_running_daemon, run_on_in_process_node
-from lanternfish.daemon.remote import DaemonClient
+from lanternfish.daemon.remote import DaemonClient, DaemonSilentError
 from lanternfish.host import Event
 from lanternfish.runtime import Refused
 from lanternfish.runtime.errors import is_due_to_full_disk
@@ -140,6 +140,7 @@ class _FixityCheckRunner:
         self._common = common
         self._options = options
         self._limits = limits
+        self._is_periodic = is_periodic
         self._printer = print_event_json if common.json else EventPrinter()
         self._output = full_disk.PatientOutput(self._print)
         self._print_event = self._output if is_periodic else self._print
@@ -159,9 +160,9 @@ class _FixityCheckRunner:
             while 0 < (left := due[path] - time.time()) <= every:
                 time.sleep(min(left, MAX_SLEEP_S))
                 self._output.flush_if_there_is_room()
-            self.daemon = connect_to_running_daemon(self._common, needs_network=False)
             began, pause, last_pause = time.monotonic(), every, pauses.pop(path, 0)
             try:
+                self._look_for_daemon()
                 self.check_and_repair(path)
                 if self._is_unfinished:
                     pauses[path] = pause = pause_before_retry(last_pause, time.monotonic() - began, every)
@@ -170,7 +171,7 @@ class _FixityCheckRunner:
                 if is_due_to_full_disk(error):
                     pause = min(every, max(full_disk.RETRY_S, FULL_DISK_PAUSE_FACTOR * took))
                 # The daemon's errors come only as text, so none of them is taken to be final.
-                elif self.daemon and isinstance(error, Refused):
+                elif isinstance(error, Refused if self.daemon else DaemonSilentError):
                     pauses[path] = pause = pause_before_retry(last_pause, took, every)
                     waiting = waiting | {"stage": "daemon", "cause": str(error).removesuffix(".")}
                 else:
@@ -181,6 +182,13 @@ class _FixityCheckRunner:
             gc.unfreeze()
             gc.collect()
 
+    def _look_for_daemon(self) -> None:
+        self.daemon = None
+        try:
+            self.daemon = connect_to_running_daemon(self._common, needs_network=False)
+        except TimeoutError:
+            raise DaemonSilentError from None
+
     def check_and_repair(self, path: str) -> bool:
         """Checks one path, repairing it if allowed. Returns whether it is intact afterwards."""
         from msgspec.structs import asdict
@@ -190,7 +198,9 @@ class _FixityCheckRunner:
 
         self._passed = False
         if self.daemon:
-            for event in self.daemon.run_one_shot(CheckFixityNow(path, **asdict(self._options))):
+            # A daemon may never return, and a schedule can go on without it.
+            request = CheckFixityNow(path, **asdict(self._options))
+            for event in self.daemon.run_one_shot(request, waits=not self._is_periodic):
                 self._show(event_to_json(event), 0)
         else:
             self._inspect_here(Path(path))

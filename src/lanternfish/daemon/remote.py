@@ -28,6 +28,13 @@ LIVENESS_CHECK_INTERVAL_S = 1.0
 NO_DAEMON_ERRORS = (FileNotFoundError, NotADirectoryError, ConnectionError)
 
 
+class DaemonSilentError(Refused):
+    """The daemon has stopped or is suspended, and the caller has chosen not to wait for it."""
+
+    def __init__(self) -> None:
+        super().__init__("it has stopped, or does not answer")
+
+
 class DaemonClient:
     """Calls the API of the daemon that runs in a home."""
 
@@ -130,14 +137,14 @@ class DaemonClient:
         """Yields a transfer's events until it has done what was requested. Raises Refused if it fails."""
         return self._events("follow", {"id": id} | ({"round": round} if round else {}))
 
-    def run_one_shot(self, request: "Request") -> Iterator["Event"]:
+    def run_one_shot(self, request: "Request", *, waits: bool = True) -> Iterator["Event"]:
         """Runs a one-shot request in the daemon and yields its events.
 
-        It is resent if the daemon restarts.
+        It is resent if the daemon restarts. Unless it `waits` for that, it raises DaemonSilentError instead.
         """
-        return self._events(*_encoded(request))
+        return self._events(*_encoded(request), waits=waits)
 
-    def _events(self, method: str, params: dict[str, Any]) -> Iterator["Event"]:
+    def _events(self, method: str, params: dict[str, Any], *, waits: bool = True) -> Iterator["Event"]:
         from lanternfish.client.events import WaitingEvent, event_from_json
 
         latest: dict[type, Event] = {}
@@ -161,6 +168,8 @@ class DaemonClient:
                         if told.pop(type(event), None) != event:
                             yield event
             except (*NO_DAEMON_ERRORS, TimeoutError):
+                if not waits:
+                    raise DaemonSilentError from None
                 cause, params = "it has stopped, and will carry on when it is started again", resumed
             self._has_resumed = params is resumed
             if cause and latest.get(WaitingEvent) != (
