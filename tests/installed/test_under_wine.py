@@ -123,10 +123,15 @@ def user(dist, tmp_path):
         yield user
 
 
+# These take about half of the time of tests/store, which in one run came close to the time limit.
+UPDATE_TESTS = ["tests/store/test_editions.py", "tests/store/test_interrupted_updates.py"]
+
+
 @pytest.mark.parametrize(
     "tests",
     [
-        "tests/store",
+        pytest.param(" ".join(UPDATE_TESTS), id="updates in tests/store"),
+        pytest.param(" --ignore=".join(["tests/store", *UPDATE_TESTS]), id="the rest of tests/store"),
         "tests/system tests/runtime/test_home.py tests/runtime/test_driver.py"
         " tests/runtime/test_other_commands.py",
     ],
