@@ -1,12 +1,14 @@
 """Tests that a collection is never shown as safer than it is, whatever clocks, logs and seeders do."""
 
 import errno
+import io
 import shutil
 from datetime import datetime
 
 import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
+from lanternfish.archive import fixity_log
 from lanternfish.archive.fixity_log import FixityLog
 from lanternfish.client.tasks import verify
 from lanternfish.daemon.checks import _read_logs
@@ -301,3 +303,52 @@ def test_a_torn_end_of_the_homes_log_voids_no_later_pass_in_another_log(reader, 
         assert reader.call("summary", id=id)["fixity"]["state"] == state
         reader.stream("inspect", path=str(folder), log=str(tmp_path / "audit.log"))
     assert len([*verify.FixityLog(reader.home / verify.FIXITY_LOG_NAME).read_entries()]) == 2
+
+
+@pytest.mark.parametrize("fault", ["torn", "unreadable"])
+def test_a_schedules_damaged_log_voids_only_the_passes_before_it(reader, get, folder, tmp_path, fault):
+    def state_after_a_restart():
+        reader.start()
+        reader.sim.run(10)
+        return reader.call("summary", id=id)["fixity"]["state"]
+
+    def tear():
+        with open(log, "ab") as file:
+            file.write(b'{"event": "che')
+
+    id, log = reader.do("get", **get)["id"], tmp_path / "audit.log"
+    # The scheduled path is damaged, so its result stands, and no restart adds to its log.
+    maps = put(tmp_path / "maps", {"sheet": b"sheet"})
+    reader.stream("inspect", path=str(maps))
+    rot(maps / "sheet")
+    reader.call("verify", paths=[str(maps)], every=36500 * 86400, repair=False, log=str(log))
+    reader.call("verify", paths=[str(maps)], repair=False, log=str(log))
+    reader.sim.run(10)
+    reader.stream("inspect", path=str(folder))
+    if fault == "torn":
+        tear()
+    else:
+        log.unlink()
+        log.mkdir()
+    assert [state_after_a_restart(), state_after_a_restart()] == ["unchecked"] * 2
+    reader.stream("inspect", path=str(folder))
+    assert [state_after_a_restart(), state_after_a_restart()] == ["intact"] * 2
+    if fault == "torn":
+        tear()
+        assert state_after_a_restart() == "unchecked"
+
+
+def test_a_bad_sector_in_a_log_hides_none_of_the_entries_after_it(tmp_path, check_in, monkeypatch):
+    class WithBadSector(io.FileIO):
+        def readinto(self, buffer):
+            if 4096 <= (at := self.tell()) < 8192:
+                raise OSError(errno.EIO, "Input/output error")
+            return super().readinto(memoryview(buffer)[: 4096 - at] if at < 4096 else buffer)
+
+    early, late = (put(tmp_path / name, VOICES) for name in ("early", "late"))
+    for path in [early] * 2 + [late] * 60:
+        check_in(2020, path)
+    monkeypatch.setattr(
+        fixity_log, "open", lambda path, _: io.BufferedReader(WithBadSector(path)), raising=False
+    )
+    assert {path: one["state"] for path, one in results_in(tmp_path).items()} == {str(late): "intact"}

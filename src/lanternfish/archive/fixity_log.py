@@ -1,12 +1,13 @@
 """The log of fixity checks. Every function here blocks."""
 
 import contextlib
+import errno
 import json
 import re
 import zlib
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 import msgspec
 
@@ -18,6 +19,8 @@ UNREADABLE_EVENT = "unreadable"
 MAX_ORDER_DIGITS = 18  # An entry's `order` is about the Unix time in milliseconds. A longer one is ignored.
 _ORDER = re.compile(rb', "order": ([0-9]{1,%d})[,}]' % MAX_ORDER_DIGITS)
 _FIRST_TAIL_BYTES = 4096
+_SECTOR_BYTES = 4096
+MAX_BAD_SECTORS = 16  # Each may take the disk seconds, so a log that has more is read no further.
 
 
 class _Entry(msgspec.Struct):
@@ -50,7 +53,7 @@ class FixityLog:
     def read_entries(self, *, with_unreadable: bool = False) -> Iterator[dict[str, Any]]:
         """Yields the entries that are well-formed, oldest first."""
         with contextlib.suppress(FileNotFoundError), open(self.path, "rb") as log:
-            for line in log:
+            for line in _lines_of(log):
                 if entry := _parse(line):
                     yield entry
                 elif with_unreadable and line.strip():
@@ -86,6 +89,24 @@ class FixityLog:
                 unfinished.discard(path)
                 times[path] = entry["time"]
         return times
+
+
+def _lines_of(log: BinaryIO) -> Iterator[bytes]:
+    """Yields a log's lines, and a damaged one in the place of each stretch that the disk cannot read."""
+    offset = bad_sectors = 0
+    while True:
+        try:
+            if not (line := log.readline()):
+                return
+        except OSError as error:
+            if (
+                error.errno not in (errno.EIO, errno.EBADMSG)
+                or (bad_sectors := bad_sectors + 1) > MAX_BAD_SECTORS
+            ):
+                raise
+            log.seek(offset + len(line := bytes(_SECTOR_BYTES)))
+        offset += len(line)
+        yield line
 
 
 def _parse(line: bytes) -> dict[str, Any] | None:

@@ -5,7 +5,7 @@ import heapq
 import logging
 import math
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from datetime import UTC, datetime
 from functools import partial
 from operator import itemgetter
@@ -33,12 +33,15 @@ from lanternfish.client.tasks.verify import (
     inspect,
     logs_read_by_daemon,
     next_check_due_time,
+    next_entry_order,
     pause_before_retry,
 )
 from lanternfish.library.choices import FixityCheckSchedule
 from lanternfish.library.requests import FixityCheckOptions, ScheduleFixityChecks
 from lanternfish.runtime.errors import Refused
+from lanternfish.runtime.home import Home
 from lanternfish.store import LOCAL_DISK
+from lanternfish.store.hashes import read_checksummed_cache, write_checksummed_cache
 from lanternfish.store.selection import join_truncated
 
 log = logging.getLogger(__name__)
@@ -46,6 +49,7 @@ log = logging.getLogger(__name__)
 # Sleep for at most this many seconds at a time, because a sleep does not count time during which the machine
 # is suspended.
 MAX_SLEEP_S = 60
+FIXITY_DAMAGE_NAME = "fixity.damage"
 STATES_WORST_FIRST = ["damaged", "failed", "unchecked", "recorded", "repaired", "intact"]
 
 
@@ -214,10 +218,10 @@ class FixityScheduler:
         client, host = self._client, self._host
         if undoing := self._undoing_paths():
             await host.await_blocking_job(FIXITY_JOB_QUEUE, partial(self._give_first_marks, undoing))
-        logs = logs_read_by_daemon(client.library.home, client.choices)
-        self._results = (
-            await host.await_blocking_job(FIXITY_JOB_QUEUE, partial(_read_logs, logs)) | self._results
+        recall = partial(
+            _recall_results, home := client.library.home, logs_read_by_daemon(home, client.choices)
         )
+        self._results = await host.await_blocking_job(FIXITY_JOB_QUEUE, recall) | self._results
         while True:
             stored, schedules, unix_time = (
                 client.choices.schedules,
@@ -293,11 +297,50 @@ class FixityScheduler:
                 log.warning("A collection did not pass its check. See `lanternfish list`.")
 
 
-def _read_logs(paths: Sequence[Path]) -> dict[str, dict[str, Any]]:
+class _DamagedEnds:
+    """Remembers when each log's damaged or unreadable end was first seen, so that it voids no later pass."""
+
+    def __init__(self, home: Home, logs: Sequence[Path]) -> None:
+        self._home, self._logs = home, logs
+        self._record = home.path / FIXITY_DAMAGE_NAME
+        # For the bytes of each log's path: its size, and an `order` above that of all that it then held.
+        self._known: dict[bytes, tuple[int | None, int]] = {}
+        with contextlib.suppress(OSError):
+            kind = dict[bytes, tuple[int | None, int]]
+            self._known = read_checksummed_cache(LOCAL_DISK, self._record, kind) or {}
+        self._seen: dict[bytes, tuple[int | None, int]] = {}
+
+    def order_of(self, log: Path) -> int:
+        """Returns the latest `order` that the damaged end may have had. A log that has grown starts anew."""
+        size, key = None, os.fsencode(log)
+        with contextlib.suppress(OSError):
+            size = log.stat().st_size
+        known = self._known.get(key)
+        if not known or known[0] != size:
+            known = size, next_entry_order(self._home, self._logs)
+        self._seen[key] = known
+        return known[1]
+
+    def save(self) -> None:
+        if self._seen != self._known:
+            write_checksummed_cache(LOCAL_DISK, self._record, self._seen)
+
+
+def _recall_results(home: Home, logs: Sequence[Path]) -> dict[str, dict[str, Any]]:
+    ends = _DamagedEnds(home, logs)
+    results = _read_logs(logs, ends.order_of)
+    ends.save()
+    return results
+
+
+def _read_logs(
+    paths: Sequence[Path], order_of_damaged_end: Callable[[Path], float] = lambda _: math.inf
+) -> dict[str, dict[str, Any]]:
     results: dict[str, dict[str, Any]] = {}
     # An earlier release may still be in use. Its entries rank first, but its damage stands by its date.
     now, damaged_at = datetime.now(UTC).isoformat(), dict[str, str]()
-    for _, entry in heapq.merge(*map(_ranked_entries, paths), key=itemgetter(0)):
+    ranked = (_ranked_entries(path, order_of_damaged_end) for path in paths)
+    for _, entry in heapq.merge(*ranked, key=itemgetter(0)):
         with contextlib.suppress(KeyError, TypeError, ValueError, OverflowError):
             if entry["event"] != UNREADABLE_EVENT:
                 datetime.fromisoformat(entry["time"])
@@ -312,7 +355,9 @@ def _read_logs(paths: Sequence[Path]) -> dict[str, dict[str, Any]]:
     return results
 
 
-def _ranked_entries(path: Path) -> Iterator[tuple[tuple[float, str], FixityLogEntry]]:
+def _ranked_entries(
+    path: Path, order_of_damaged_end: Callable[[Path], float]
+) -> Iterator[tuple[tuple[float, str], FixityLogEntry]]:
     """Yields a log's entries, each with its place among those of all the logs.
 
     Dates decide only among the entries of earlier releases. What cannot be read is placed as late as it may
@@ -336,7 +381,7 @@ def _ranked_entries(path: Path) -> Iterator[tuple[tuple[float, str], FixityLogEn
     except OSError:
         is_damaged = True
     if is_damaged:
-        yield (math.inf, ""), unreadable
+        yield (order_of_damaged_end(path), ""), unreadable
 
 
 def _is_bad_news(entry: FixityLogEntry) -> bool:

@@ -23,6 +23,7 @@ daemon.log                  what the daemon has said since `open` last started i
 hashes/                     hashes of shared files, so that they need not be read again; it may be deleted
 fixity/, fixity.log         what each of one's own collections held at its first check, and the checks since
 fixity.copies               the entries that were written to other logs of checks, for the daemon to read
+fixity.damage               when the daemon first saw that a log of checks was unreadable, or had a torn end
 fixity.order                the number of the last entry in any log of checks
 edition/                    editions of catalogues, while they are being fetched
 catalogue.key               a publisher's signing key
