@@ -169,6 +169,10 @@ class MirrorCurator:
         asked = [uri for uri in (*self._offered, *self._held) if uri not in known]
         tallies = await query_tallies(self._user, Side.DOWNLOAD, asked)
         if tallies and not any(tallies.values()):
+            if not self.has_chosen:
+                cause = "none of the relays that count the collections' seeders has answered yet"
+                retry_s = CURATOR_RETRY_S if is_periodic else NEW_EDITION_DELAY_S
+                self._report(WaitingEvent("lookup", cause, retry_s, self._link))
             return False
         # An estimate without new counts stays as it is.
         tallies = {uri: [] for uri in known if uri in listed or uri in self._held} | tallies
