@@ -529,7 +529,7 @@ def test_an_acceptance_that_a_repair_could_miss_is_refused(voices, tmp_path, mon
         options = FixityCheckOptions(**{"repair": False} | options)
         return FixityCheck(Library(Home(tmp_path / "home")), Path(voices), options).verify_and_log()["intact"]
 
-    def fail(place):
+    def fail(place, mark):
         raise OSError(code, os.strerror(code))
 
     is_intact(insist=True)
