@@ -84,6 +84,7 @@ other work, so no time here is a measurement.
 | 89b0d1f8 | 41005 | first, sharing ten cores | 5 | 88 | 216 | 79 | held. `no_machine_between_both_ends` was not tried |
 | 896ad620 | 40033 | harsher, on ten cores | 5 | 45 | 280 | 155 | held, adding 27 ms (38 ms at the 99th percentile). `no_machine_between_both_ends` was not tried |
 | c1f479bf | 40034 | harsher, on ten cores | 5 | 50 | 357 | 190 | held, adding 23 ms (51 ms at the 99th percentile) |
+| b4449f90 | 40035 | harsher, on ten cores | 5 | not noted | 346 | 173 | broke `catalogue_never_goes_back` and `catalogue_is_newest`, by [a mistake in both checks](#mistakes-in-the-checks). The siege added 36 ms (47 ms at the 99th percentile) |
 
 At e2e0ed49 the first form showed three known bugs: `killed_update_hides_saved_copy`, `full_disk_makes_progress_fall`
 and `relay_changes_side_during_download`. It also showed a new one, in which `get` beside a daemon exited when the
@@ -241,6 +242,12 @@ promises named were caught. The one for P34 was not caught by that promise's tes
 - **A list's date may go back** after most directories' clocks were ahead and are corrected, now that a counter orders the
   lists. `lists_never_go_back` allows that only if the counter rose and two directories have had a wrong clock at once.
   It missed a counter that fell across a restart, and skipped homes with several processes. It now covers both.
+- **An edition's date may go back at a `rekey`.** In 40035 the publisher signed while its clock was a year ahead, lost its home, rekeyed
+  and published again. Readers moved to the new key's edition, as P47 requires, but both checks of catalogues ordered editions by their dates alone.
+  They would have passed a reader who stayed with the replaced key. They now order editions by the `rekey` that came before their publication,
+  and still require a rising date unless the publisher's clock has been wrong. The record passes them. In the same scene on real processes, a reader with a
+  planted bug that compares only dates breaks `catalogue_is_newest`, and the earlier checks did not blame that reader.
+  [The page had made the same mistake](bugs/edition_falls_after_a_rekey.md).
 
 ## Tests that had become looser
 

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.promises.machines.check_commands import requests_survive
+from tests.promises.machines.check_sharing import catalogue_is_newest, catalogue_never_goes_back
 from tests.promises.machines.record import Record
 
 
@@ -32,3 +33,48 @@ def test_a_transfer_without_requests_may_not_be_paused_beside_its_update(state):
     transfers = [{"id": id, "path": "room", "state": state} for id, state in states.items()]
     record = Record([request(0, "resume", None, "new"), request(1, "list", {"transfers": transfers})])
     assert any(requests_survive(record)) == (state == "paused")
+
+
+def record_of(story):
+    """In a story, a number is an edition that is published, and a list has those that a reader then gets."""
+    entries = [{"kind": "node", "node": one, "role": one, "address": one} for one in ("publisher", "reader")]
+
+    def run(node, command, **event):
+        common = {"node": node, "run": len(entries)}
+        entries.append(common | {"kind": "start", "argv": ["catalogue", command]})
+        entries.append(common | {"kind": "event", "event": event})
+        entries.append(common | {"kind": "exit", "status": 0})
+
+    for step in story:
+        if step == "rekey":
+            run("publisher", step, event="rekeyed")
+        elif step == "wrong clock":
+            entries.append({"kind": "fault", "node": "publisher", "fault": step})
+        elif step == "old home":
+            entries.append({"kind": "rollback", "node": "publisher", "to": 0})
+        elif isinstance(step, int):
+            run("publisher", "publish", event="published", edition=step)
+        else:
+            for edition in step:
+                run("reader", "subscribe", event="catalogue", edition=edition)
+    return Record([entry | {"t": t} for t, entry in enumerate(entries)])
+
+
+@pytest.mark.parametrize(
+    ("story", "is_broken"),
+    [
+        ([5, [5], "rekey", 9, [9]], False),
+        (["wrong clock", 9, [9], "rekey", 5, [5]], False),
+        (["wrong clock", 9, "rekey", 5, [5, 9]], True),
+        (["wrong clock", 5, "rekey", 9, [9, 5]], True),
+        (["wrong clock", 9, [9], "rekey", 5, [4]], True),
+        (["wrong clock", 9, [9], "rekey", "old home", 5, [5]], True),
+        (["wrong clock", "rekey", 9, [9], 5, [5]], True),
+        (["wrong clock", 9, [9], 5, [5]], True),
+        ([9, [9], "rekey", 5, [5]], True),
+    ],
+    ids=str,
+)
+@pytest.mark.parametrize("check", [catalogue_never_goes_back, catalogue_is_newest])
+def test_editions_are_ordered_by_their_keys_and_then_by_their_dates(check, story, is_broken):
+    assert any(check(record_of(story))) == is_broken

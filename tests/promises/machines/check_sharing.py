@@ -70,6 +70,30 @@ def editions_seen(r):
     return sorted(seen, key=lambda e: e["t"])
 
 
+def signing_key_since(r, published):
+    """When the `rekey` ended that gave the publisher the key that it had at this event, or else 0."""
+    node, t = published["node"], published["t"]
+    rekeyed = [e["t"] for e in r.events("rekeyed") if e["node"] == node and e["t"] < t]
+    return max([0, *(when for when in rekeyed if not r.forgot(node, when, when, t))])
+
+
+def is_older(r, one, other):
+    """Whether the first event names an older edition than the second.
+
+    An event's `edition` is a date by the publisher's clock. A replaced key's edition is older whatever its
+    date, and a new key's may have an earlier date, but only once that clock has been wrong.
+    """
+    dates = one["event"]["edition"], other["event"]["edition"]
+    first, second = (next((p for p in r.published() if p["event"]["edition"] == d), None) for d in dates)
+    if first and second:
+        keys = signing_key_since(r, first), signing_key_since(r, second)
+        if keys[0] < keys[1]:
+            return True
+        if keys[0] > keys[1] and r.suffered(first["node"], "wrong clock", 0, first["t"]):
+            return False
+    return dates[0] < dates[1]
+
+
 def forge_old_edition(r):
     editions_seen(r)[-1]["event"]["edition"] = 1
 
@@ -80,7 +104,7 @@ def catalogue_never_goes_back(r):
     for e in editions_seen(r):
         earlier, before[e["node"]] = before.get(e["node"]), e
         if earlier and not r.forgot(e["node"], earlier["t"], earlier["t"], e["t"]):
-            back = e["event"]["edition"] < earlier["event"]["edition"]
+            back = is_older(r, e, earlier)
             yield back and f"{at(e)}: went back from the edition that it had at {earlier['t']:.1f} s"
 
 
@@ -95,10 +119,7 @@ def catalogue_is_newest(r):
         run = r.runs[e["run"]]
         published = [p for p in r.published() if p["t"] < run["t"]]
         if published and run["argv"][1] == "subscribe" and run["exit"] and run["exit"]["status"] == 0:
-            newer = [p["t"] for p in published if p["event"]["edition"] > e["event"]["edition"]]
+            newer = [p["t"] for p in published if is_older(r, e, p)]
             yield newer and f"{at(e)}: subscribe brought an edition that was superseded at {newer[0]:.1f} s"
     for earlier, e in itertools.pairwise(r.published()):
-        yield (
-            e["event"]["edition"] < earlier["event"]["edition"]
-            and f"{at(e)}: an older edition was called published"
-        )
+        yield is_older(r, e, earlier) and f"{at(e)}: an older edition was called published"
