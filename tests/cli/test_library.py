@@ -384,3 +384,19 @@ def test_the_daemon_keeps_to_a_schedule_of_checks_across_restarts(archivist):
     archivist.transfer(at_risk=True, fixity=lambda fixity: fixity["state"] == "damaged")
     assert archivist.run("verify", folder, "--unschedule").returncode == 0
     assert archivist.transfer()["fixity"]["every_s"] is None
+
+
+def test_a_newer_edition_is_awaited_although_its_date_is_earlier(page, reader, archivist, holdings):
+    """So it is after a `rekey`, if the replaced key had signed with a date in the future."""
+
+    def alter(method, result):
+        if method == "catalogues":
+            for one in result:
+                one["newest_edition"] -= 3600
+        return result
+
+    reader.ask("catalogue", "subscribe", archivist.start(*holdings).wait_for("published")["link"])
+    Calls(page).alter = alter
+    visit(page, reader)
+    click(page, "Library")
+    expect(page.get_by_text("There is a newer edition, which has not arrived yet.")).to_be_visible()

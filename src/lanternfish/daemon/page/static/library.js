@@ -72,7 +72,7 @@ function Catalogue({ catalogue, node }) {
       <//>
     </div>
     ${!edition && error && html`<${Notice} bad><p>${sentence(error)}</p>${update}<//>`}
-    ${edition && newest_edition > edition && html`<${Notice}>${t("library.behind")}<//>`}
+    ${edition && newest_edition !== edition && html`<${Notice}>${t("library.behind")}<//>`}
     ${errorMessage} ${dialog && html`<${dialog} link=${link} node=${node} onClose=${close} />`}`;
 }
 
