@@ -64,8 +64,9 @@ Later attacks and the list of open cases led to these additions:
   An independent tester then found that a home forgot its epoch once it had no file beside it, as on a volume of its own or after a second move.
   It now keeps the epoch that its identity file has (`test_a_moved_home_keeps_its_epoch_without_a_record`).
 - **A home that becomes a mount point,** as in a container, cannot reach its file, which went on vouching
-  (`home_used_through_a_bind_mount_is_vouched_for_by_its_old_record`, found by the tester of that fix). It now begins an epoch there, once. A backup
-  from before then is still vouched for, which is open (`test_a_record_vouches_for_no_backup_of_a_home_that_became_a_mount_point`).
+  (`home_used_through_a_bind_mount_is_vouched_for_by_its_old_record`, found by the tester of that fix). It now begins an epoch there, once. If
+  it can still see its earlier folder, as with a plain bind mount, it also replaces the file there with a copy, as a moved home does. Earlier backups
+  are then held too (`test_a_record_vouches_for_no_backup_of_a_home_that_became_a_mount_point`).
 - **`catalogue publish` and the Python interface** asked nothing under rule 2, unless they had a daemon or a terminal. Both
   now do. An independent tester found that 69a7cc6f had undone this along with an unrelated question.
 - [A database restored alone](library_db_restored_alone.md), and [removed catalogues and
@@ -79,6 +80,8 @@ rule can therefore stop only the backups that are outdated, and the failed attem
 - A backup that has never shared, or is from an earlier release, is restored where no file beside it tells of withdrawals,
   such as on another computer. It passes for a new or an upgraded home.
 - The exclusion was made in a copy of the home, in another folder or on another computer.
+- The exclusion was made in a container that sees only the home, and the backup is from before the home was first used there. Such a process
+  can write only inside the home, all of which the restore replaces. One case of the test for mount points is the strict expected failure.
 - The exclusion was made by a sandboxed daemon, the backup is older than that daemon's first start, and a command outside the
   sandbox opens the restored home first.
 - Under rule 2, an unattended `share`, with neither a daemon nor a terminal, asks only if the home knows that it has excluded
@@ -103,7 +106,7 @@ path's record three more optional fields.
 
 **Failed attempts.** Two were tried, and neither was kept.
 
-- Holding every restored home closed the third and the fourth of those cases. It also stopped the unaffected links of every
+- Holding every restored home closed the cases of a copy and of a sandboxed daemon. It also stopped the unaffected links of every
   ordinary restore until somebody confirmed them, which breaks P9 and P38. Seven tests of restores failed, beginning with
   `test_only_what_was_withdrawn_after_the_backup_stops_being_served`.
 - Asking an unattended `share` too closes the last. On real processes, a seeder that had never excluded anything then exited

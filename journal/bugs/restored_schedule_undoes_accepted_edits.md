@@ -25,10 +25,11 @@ this. Such a request now neither withdraws the permission nor renews it (the cas
 
 Open: the backup is from before this release's daemon first ran, and the collection has no mark, because the working folder was lost or because the
 edits were kept before then too. The disk is then as after an ordinary upgrade. Likewise, a working folder that is restored along with the home agrees with it.
+No fix is possible for that: the home and the working folder are then as they would be if the edit had never been accepted, and the schedule must undo such an edit.
 No bytes are lost, since the edited files are kept in `.lanternfish/replaced`.
 
 **Test.** `test_a_restored_schedule_undoes_no_edit_that_was_kept_since` in `tests/client/test_restored_homes.py`, and the eight tests after it.
-`test_nor_does_it_once_the_working_folder_is_lost_too` is the strict expected failure.
+`test_nor_does_it_once_the_working_folder_is_lost_too` and `test_nor_does_it_if_the_working_folder_is_restored_too` are the strict expected failures.
 
 **Cost.** A schedule with `--repair` makes the working folder and an eight-byte file in it at once. `--repair` may have to be given again after another
 home has shared, accepted or unscheduled the folder, or after the working folder has been deleted, as when a mirror drops a collection and later

@@ -193,6 +193,16 @@ def test_nor_does_it_once_the_working_folder_is_lost_too(owner, voices, schedule
     assert survives_a_restore(owner, backup, scheduled)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No trace of the acceptance is left.")
+def test_nor_does_it_if_the_working_folder_is_restored_too(owner, voices, scheduled, tmp_path):
+    backup, working = back_up(owner), Path(voices).with_name(".lanternfish")
+    earlier = shutil.copytree(working, tmp_path / "working")
+    keep_a_redaction(owner, scheduled)
+    lose_the_working_folder(voices)
+    shutil.copytree(earlier, working)
+    assert survives_a_restore(owner, backup, scheduled)
+
+
 @pytest.mark.parametrize("is_made_again", [False, True])
 def test_a_restored_schedule_undoes_no_edit_without_its_mark(owner, voices, scheduled, is_made_again):
     backup = back_up(owner)
@@ -994,21 +1004,43 @@ def test_a_moved_home_keeps_its_epoch_without_a_record(tmp_path, voices, maps, m
 
 
 @pytest.mark.parametrize(
-    "is_backup_earlier",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="The record is out of reach."))],
+    ("is_backup_earlier", "is_in_container"),
+    [
+        (False, False),
+        (False, True),
+        (True, False),
+        pytest.param(True, True, marks=pytest.mark.xfail(strict=True, reason="The record is out of reach.")),
+    ],
 )
 def test_a_record_vouches_for_no_backup_of_a_home_that_became_a_mount_point(
-    tmp_path, voices, maps, monkeypatch, is_backup_earlier
+    tmp_path, voices, maps, monkeypatch, is_backup_earlier, is_in_container
 ):
     offer(Path(voices), home := tmp_path / "disk" / "home")
     earlier = shutil.copytree(home, tmp_path / "earlier")
     with monkeypatch.context() as patch:
-        patch.setattr(os.path, "ismount", lambda path: Path(path) == home)
-        offer(Path(maps), home)
-        assert not is_held(home)
+        seen = home
+        if is_in_container:  # The home's own folder is not visible from there.
+            seen = home.parent.rename(tmp_path / "container") / "home"
+        patch.setattr(os.path, "ismount", lambda path: Path(path) == seen)
+        offer(Path(maps), seen)
+        assert not is_held(seen)
+        seen.parent.rename(home.parent)
     later = shutil.copytree(home, tmp_path / "later")
     shutil.rmtree(home)
     assert is_held(shutil.copytree(earlier if is_backup_earlier else later, home))
+
+
+def test_a_home_that_was_a_mount_point_for_a_while_is_not_held(tmp_path, voices, maps, monkeypatch):
+    offer(Path(voices), home := tmp_path / "disk" / "home")
+    beside = sorted(home.parent.iterdir())
+    with monkeypatch.context() as patch:
+        patch.setattr(os.path, "ismount", lambda path: Path(path) == home)
+        offer(Path(maps), home)
+    assert sorted(home.parent.iterdir()) == beside and not is_held(home)
+    offer(put(tmp_path / "letters", {"letter": b"letter"}), home)
+    later = shutil.copytree(home, tmp_path / "later")
+    shutil.rmtree(home)
+    assert not is_held(shutil.copytree(later, home))
 
 
 def test_a_mirror_that_is_removed_in_a_trial_copy_stays_in_the_real_home(world, owner, voices):

@@ -316,7 +316,7 @@ class RollbackGuard:
             recorded = self._recorded_identity()
             if not (is_original or recorded):
                 is_new_epoch |= self.has_stranded_removals or self._is_home_a_copy(NEW_HOME_MARKER_FILE)
-            # A home that has become a mount point cannot reach its file, which must stop vouching.
+            # A home that has become a mount point may be unable to reach its file, which must stop vouching.
             has_left_file = os.path.ismount(self._home.path.resolve()) and bool(choices.paths)
             has_left_file = has_left_file and os.path.lexists(self._home.path / FOLDER_FILE)
             is_new_epoch |= has_left_file
@@ -410,15 +410,17 @@ class RollbackGuard:
             _replace_file(marker, lambda _: place.name.encode())
 
     def _leave_earlier_folder(self, secret: bytes, *, was_copied: bool) -> None:
-        """Stops the file in the folder from which the home was moved from vouching for a backup."""
-        place, earlier = self._place(secret), None
+        """Stops the file that a home has left, by a move or by becoming a mount point, from vouching."""
+        home, earlier = self._home.path.resolve(), None
+        folder = None if os.path.ismount(home) else str(home.parent)
         with contextlib.suppress(OSError, ValueError):
             earlier = str(json.loads((self._home.path / FOLDER_FILE).read_bytes()))
-        if earlier != str(place.parent):
+        if earlier != folder:
             # A copy's earlier folder may be on a disk that hangs, and its original may still be in use there.
             if earlier and not was_copied:
-                _replace_with_copy(Path(earlier, place.name))
-            self._home.write_file_atomically(FOLDER_FILE, json.dumps(str(place.parent)))
+                _replace_with_copy(Path(earlier, _record_name(secret)))
+            if folder:
+                self._home.write_file_atomically(FOLDER_FILE, json.dumps(folder))
 
     def _load_or_replace_secret(self) -> bytes:
         try:
@@ -428,8 +430,7 @@ class RollbackGuard:
             return self._home.load_or_create_secret(SECRET_NAME)
 
     def _place(self, secret: bytes) -> Path:
-        name = derive_key(secret, b"rollback record name", 8).hex()
-        return self._real_home().parent / f".lanternfish-{name}"
+        return self._real_home().parent / _record_name(secret)
 
     def _place_marker(self) -> Path:
         home = self._real_home()
@@ -490,6 +491,10 @@ def hold_published_paths(choices: LibrarySnapshot) -> None:
     for key, path in [*choices.paths.items()]:
         if path.root and not listed.isdisjoint([path.root, *choices.related_paths(path.root)]):
             choices.paths[key] = replace(path, copy_hold="found")
+
+
+def _record_name(secret: bytes) -> str:
+    return ".lanternfish-" + derive_key(secret, b"rollback record name", 8).hex()
 
 
 def _version(pointer: bytes | None) -> bytes:
