@@ -175,13 +175,23 @@ def _read(path: Path) -> Any:
     """Opens a bag, accepting both escaped and unescaped percent signs in file names.
 
     RFC 8493 writes `%` in a name as `%25`, but neither the `bagit` library nor some other bag writers do.
+    A name that this system forbids is looked for under its substitute.
     """
     import bagit
 
+    def on_disk(name: str) -> str:
+        stored = os.sep.join(map(system.to_disk_file_name, name.split(os.sep)))
+        # A bag that was made on this system lists the substitutes themselves.
+        return stored if stored != name and (path / stored).exists() else name
+
     bag = bagit.Bag(str(path))
-    if bag.version_info >= (1, 0) and not all((path / name).exists() for name in bag.entries):
+    if bag.version_info >= (1, 0) and not all((path / on_disk(name)).exists() for name in bag.entries):
         bag.entries = {name.replace("%25", "%"): sums for name, sums in bag.entries.items()}
-        bag.normalized_manifest_names = {bagit.normalize_unicode(name): name for name in bag.entries}
+    entries = {on_disk(name): sums for name, sums in bag.entries.items()}
+    if len(entries) < len(bag.entries):
+        raise ValueError("it lists one file under two names")
+    bag.entries = entries
+    bag.normalized_manifest_names = {bagit.normalize_unicode(name): name for name in entries}
     return bag
 
 
