@@ -1,4 +1,4 @@
-"""The open bugs in journal/bugs/gaps_on_other_systems.md, on imitations of Windows and macOS.
+"""The bugs in journal/bugs/gaps_on_other_systems.md, on imitations of Windows and macOS.
 
 Each test also runs without its imitation, and must then pass, so that nothing else explains the failure.
 """
@@ -38,7 +38,10 @@ class ShortNames(MemoryDisk):
 
 
 def download_both_names(tmp_path, disk, content):
-    files = {LONG: b"the file with the long name", SHORT: content}
+    download(tmp_path, disk, {LONG: b"the file with the long name", SHORT: content})
+
+
+def download(tmp_path, disk, files):
     source = SharedPath.open(put(tmp_path / "maps", files))
     destination = DownloadDestination(source.manifest.uri, Path("/out"), disk=disk)
     store, saved = destination.open_piece_store(source.manifest, None), None
@@ -53,7 +56,7 @@ def download_both_names(tmp_path, disk, content):
 
 
 @fails_when_imitated((AssertionError, StoreError), "Both names lead to one file.")
-@pytest.mark.parametrize("content", [b"another file", b""], ids=["never finishes", "is refused"])
+@pytest.mark.parametrize("content", [b"another file", b""], ids=["with content", "empty"])
 def test_a_file_is_saved_beside_one_whose_short_name_it_has(tmp_path, imitated, content):
     download_both_names(tmp_path, ShortNames() if imitated else MemoryDisk(), content)
 
@@ -64,6 +67,23 @@ def test_a_download_is_not_saved_once_an_empty_file_has_truncated_another(tmp_pa
         with pytest.raises(StoreError, match=f"takes {LONG} and an empty file"):
             download_both_names(tmp_path, disk, b"")
         assert not disk.stat(Path("/out/maps"))
+
+
+@pytest.mark.parametrize(
+    "files",
+    [{LONG: b"long", SHORT: b"short"}, {LONG: b"same", SHORT: b"same"}],
+    ids=["would never finish", "would lack a file"],
+)
+def test_a_download_is_refused_if_one_name_is_the_short_form_of_another(tmp_path, files):
+    disk = ShortNames()
+    for _ in range(2):
+        with pytest.raises(StoreError, match=f"takes {SHORT} for the short form"):
+            download(tmp_path, disk, files)
+        assert not disk.stat(Path("/out/maps"))
+
+
+def test_a_name_that_only_looks_like_a_short_one_is_saved(tmp_path):
+    download(tmp_path, ShortNames(), {SHORT: b"short", "PROGRA~1/a~1.txt": b"text"})
 
 
 def refusing_long_paths(call):
@@ -92,7 +112,7 @@ def test_a_path_of_more_than_1024_bytes_is_saved(tmp_path, monkeypatch, imitated
     assert contents(fetch.final) == files
 
 
-@fails_when_imitated(StoreError, "The `bagit` library knows nothing of the substitutes.")
+@pytest.mark.parametrize("imitated", [False, True])
 def test_a_bag_with_a_substituted_name_can_be_shared(tmp_path, monkeypatch, imitated):
     bag = put(tmp_path / "bag", {"why?": b"because"})
     bagit.make_bag(str(bag), checksums=["sha256"])
@@ -104,3 +124,15 @@ def test_a_bag_with_a_substituted_name_can_be_shared(tmp_path, monkeypatch, imit
     assert SharedPath.open(bag).manifest.uri == link
     (cache := tmp_path / "cache").mkdir()
     assert bags.open_shared_path_validating_bag(bag, cache).manifest.uri == link
+
+
+@pytest.mark.parametrize("listed", ["why?", escape_windows_file_name("why?")])
+def test_a_file_with_a_substituted_name_is_checked_against_its_bag(tmp_path, monkeypatch, listed):
+    bag = put(tmp_path / "bag", {listed: b"because"})
+    bagit.make_bag(str(bag), checksums=["sha256"])
+    stored = (bag / "data" / listed).rename(bag / "data" / escape_windows_file_name("why?"))
+    monkeypatch.setattr(system, "to_disk_file_name", escape_windows_file_name)
+    bags.validate_bag(bag)
+    stored.write_bytes(b"BECAUSE")
+    with pytest.raises(StoreError, match="sha256 validation failed"):
+        bags.validate_bag(bag)

@@ -6,13 +6,14 @@ is moved to `.lanternfish/replaced`, and a copy of it becomes the draft that the
 """
 
 import contextlib
+import functools
 import re
 from collections.abc import Collection, Container, Iterable, Sequence
 from pathlib import Path
 
 from lanternfish import system
 from lanternfish.manifest import PIECE_SIZE, Manifest, shown
-from lanternfish.store.disk import Disk, EntryKind, FileStat, walk_folder_tree
+from lanternfish.store.disk import Disk, EntryKind, FileStat, join_manifest_path, walk_folder_tree
 from lanternfish.store.removal import delete_if_copy_exists, delete_working_files
 from lanternfish.store.retrying_reader import RetryingReader
 from lanternfish.store.saved import download_saved_at_path
@@ -24,6 +25,7 @@ _LEAVING_MARKER_PREFIX = "leaving-"
 # This marker exists from when a damaged file leaves the folder until the download is saved again.
 _MENDING_MARKER = "mending"
 NAMELESS_FOLDER = "nameless"
+_SHORT_NAME = re.compile(r"(?=.{2,12}\Z)[!-}]+~[!-}]+")  # What Windows may give a long name as its alias.
 
 
 class FileLocations:
@@ -101,6 +103,32 @@ class FileLocations:
                 if file not in sizes and (found := self._expect(root.joinpath(*parts), EntryKind.FILE)):
                     sizes[file] = found.size
         return sizes, unrelated
+
+    def require_no_aliased_draft(self, files: Iterable[int]) -> None:
+        """Raises StoreError if a name leads to another file or folder, as a short name can on Windows."""
+        if not self._possible_short_names:
+            return
+        disk = self._disk
+        suspects = {names for file in files for names in self._possible_short_names.get(file, ())}
+        # The folders are listed afterwards, since another thread may be creating drafts.
+        present = [names for names in sorted(suspects) if disk.stat(join_manifest_path(self.draft, *names))]
+        listed = functools.cache(lambda folder: {name.casefold() for name in disk.list_folder(folder)})
+        for names in present:
+            path = join_manifest_path(self.draft, *names)
+            if path.name.casefold() not in listed(path.parent) and disk.stat(path):
+                raise StoreError(
+                    f"this disk takes {shown('/'.join(names))} for the short form of another name in the"
+                    " collection. Save the collection on another kind of disk"
+                )
+
+    @functools.cached_property
+    def _possible_short_names(self) -> dict[int, list[tuple[str, ...]]]:
+        found: dict[int, list[tuple[str, ...]]] = {}
+        for index, file in enumerate(self._manifest.files if self._manifest.is_folder else ()):
+            for depth, name in enumerate(file.path):
+                if "~" in name and _SHORT_NAME.fullmatch(name):
+                    found.setdefault(index, []).append(file.path[: depth + 1])
+        return found
 
     def _expect(self, path: Path, kind: EntryKind) -> FileStat | None:
         if (found := self._disk.stat(path)) and found.kind is not kind:

@@ -249,6 +249,9 @@ class PieceStore:
         self._refuse_if_superseded()
         files = {span.file for piece in pieces for span in self.manifest.file_spans(piece)}
         with self._move_lock:
+            self._locations.require_no_aliased_draft(
+                f for f, one in enumerate(self.manifest.files) if one.size
+            )
             leaving = [
                 f for f in sorted(files & self._locations.at_final_path) if not self._is_small_and_intact(f)
             ]
@@ -361,6 +364,7 @@ class PieceStore:
                     self._disk.write(locations.path_of(file), 0, b"", 0)
                 locations.sync([*map(locations.path_of, empty), *folders])
                 self._require_no_emptied_draft()
+            locations.require_no_aliased_draft(self._files)
             ModificationTimes(self._disk, self._staging, self.manifest).record(entries)
             self._disk.sync(self._staging)
             self._move_into_place()
