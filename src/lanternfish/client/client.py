@@ -115,7 +115,7 @@ class Client:
         # The tasks that are not allowed to run, each with the `stage` of its `WaitingEvent` event.
         self._wait_stages: dict[Task, str] = {}
         self._queue = DownloadQueue(DownloadTask.is_stalled)
-        self._rechecks = DownloadQueue(DownloadTask.is_stalled, MAX_CONCURRENT_RECHECKS)
+        self._rechecks: dict[str | None, DownloadQueue[DownloadTask]] = {}  # By disk, since one may hang.
         self._timer = host.timer(self._periodic_reconcile, now)
         if network:
             self.connect_to_network(network, now)
@@ -403,9 +403,14 @@ class Client:
         downloads = [task for task in downloads if task not in being_replaced]
         fetching = [task for task in downloads if task.needs_download_guards]
         queued = self._queue.update_and_list_waiting(fetching, now)
-        queued |= self._rechecks.update_and_list_waiting(
-            [task for task in downloads if task.needs_reverification], now
-        )
+        rechecked = [task for task in downloads if task.needs_reverification]
+        for mount in dict.fromkeys([*self._rechecks, *(task.resume_data.mount for task in rechecked)]):
+            queue = self._rechecks.setdefault(
+                mount, DownloadQueue(DownloadTask.is_stalled, MAX_CONCURRENT_RECHECKS)
+            )
+            queued |= queue.update_and_list_waiting(
+                [task for task in rechecked if task.resume_data.mount == mount], now
+            )
         wanted: set[Task] = {task for task in ready if task not in being_replaced and task not in queued}
         self.one_shot_tasks = {
             id: one for id, one in self.one_shot_tasks.items() if one.is_running or not one.abandoned

@@ -8,8 +8,8 @@ from collections.abc import Callable
 from typing import Generic, TypeVar
 
 MAX_ACTIVE_DOWNLOADS = 32
-# The number of saved downloads that may be re-verified at once after a restart. Each holds three file
-# descriptors until its check is done.
+# The number of saved downloads that may be re-verified at once on one disk after a restart. Each holds
+# three file descriptors until its check is done.
 MAX_CONCURRENT_RECHECKS = 16
 QUEUE_STALL_TIMEOUT_S = 60  # A download that has been stalled for this long moves to the back of the queue.
 

@@ -4,8 +4,11 @@ Each servable link includes the exclusion rules that currently apply. When those
 being served at once, and is served again only after its list of files has been checked against the new rules.
 """
 
-from collections.abc import Mapping
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from functools import partial
+from pathlib import Path
 from typing import TYPE_CHECKING
 
 from lanternfish.client.task import close_on_exit, user_message_for_error
@@ -14,15 +17,16 @@ from lanternfish.library.choices import ServableLink
 from lanternfish.library.requests import PublishCatalogueRequest
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
-from lanternfish.store import SharedPath
+from lanternfish.store import SharedPath, disk_name
 from lanternfish.swarm.upload import Seeding
 
 if TYPE_CHECKING:
     from lanternfish.client.client import Client
 
 SEED_RETRY_INTERVAL_S = 30
-# Further seeds wait their turn to be opened. Otherwise one turn of the event loop could start thousands.
+# Further seeds on one disk wait to be opened. Otherwise one turn of the event loop could start thousands.
 MAX_SEEDS_OPENING = 8
+WARN_OF_SILENT_DISK_AFTER_S = 120
 
 # A shared link's files are checked for changes at this interval. The interval is lengthened for each file in
 # the link and for each seeded link, which bounds the load on the disk.
@@ -42,6 +46,7 @@ class Seed:
         self.intact_bytes: int | None = None
         # A message saying which of the link's files cannot be served, and what the user should do.
         self.file_warning: str | None = None
+        self._disk = ""  # Each disk has its own job queues, so that one which hangs stops no other's seeds.
         self._client = client
         self._host = client.host
         self.coroutine = client.host.spawn(self._run())
@@ -50,6 +55,29 @@ class Seed:
     def is_announced(self) -> bool:
         return bool(self.seeding and self.seeding.findable)
 
+    @property
+    def check_queue(self) -> str:
+        """The job queue for work that looks at this link's files."""
+        return f"share checks {self._disk}"
+
+    async def _find_disk(self) -> None:
+        self._disk = await self._host.await_blocking_job("mounts", partial(disk_name, Path(self.offer.root)))
+
+    @contextmanager
+    def _warning_if_disk_hangs(self) -> Iterator[None]:
+        def warn(now: float) -> None:
+            self.file_warning = (
+                f"The disk that holds {shown(self.offer.root)} has not answered for minutes, so readers may"
+                " get nothing. Check that disk; it is served again as soon as it is back."
+            )
+            self._client.seeds.notify_path_watchers(self.offer.root)
+
+        timer = self._host.timer(warn, self._host.now + WARN_OF_SILENT_DISK_AFTER_S)
+        try:
+            yield
+        finally:
+            timer.close()
+
     async def _run(self) -> None:
         await self._client.seeds.wait_for_edition_lookup(self.offer.root)
         while True:
@@ -57,7 +85,7 @@ class Seed:
                 with await self._client.lock_seeding_roles("public" if self.offer.public else "hidden"):
                     await self._serve()
             except Exception as error:
-                self.shared_path = self.seeding = None
+                self.shared_path = self.seeding = self.file_warning = None
                 self.refusal = user_message_for_error(error)
                 self._client.seeds.notify_path_watchers(self.offer.root)
             await self._host.sleep(SEED_RETRY_INTERVAL_S)
@@ -71,9 +99,10 @@ class Seed:
             return links.share_health(shared_path)
 
         host, seeds, database = self._host, self._client.seeds, self._client.library.database
-        with await seeds.opening_slots.acquire():
+        await self._find_disk()
+        with self._warning_if_disk_hangs(), await seeds.opening_slots[self._disk].acquire():
             shared_path = await host.await_blocking_job(
-                "links", partial(links.open_servable_link, database, self.offer)
+                f"links {self._disk}", partial(links.open_servable_link, database, self.offer)
             )
         if name := self._client.choices.find_withdrawn_file(shared_path.manifest):
             raise Refused(f"its link would give out {shown(name)}, the same as a file that you have excluded")
@@ -85,11 +114,14 @@ class Seed:
             self.refusal = None
             seeds.notify_path_watchers(self.offer.root)
             while True:
-                self.intact_bytes, file_warning = await host.await_blocking_job("file checks", check_files)
+                with self._warning_if_disk_hangs():
+                    health = await host.await_blocking_job(self.check_queue, check_files)
+                self.intact_bytes, file_warning = health
                 if file_warning != self.file_warning:
                     self.file_warning = file_warning
                     seeding.recheck_damaged_pieces(host.now)
                     seeds.notify_path_watchers(self.offer.root)
+                    await self._find_disk()  # The files may have come back because their disk was mounted.
                 files = len(shared_path.manifest.files)
                 await host.sleep(
                     SHARED_FILE_CHECK_INTERVAL_S
@@ -103,7 +135,7 @@ class SeedManager:
 
     def __init__(self, client: "Client") -> None:
         self._client = client
-        self.opening_slots = Semaphore(client.host, MAX_SEEDS_OPENING)
+        self.opening_slots = defaultdict[str, Semaphore](lambda: Semaphore(client.host, MAX_SEEDS_OPENING))
         self._seeds: dict[tuple[str, str], Seed] = {}
         self._roots: dict[str, list[str]] = {}  # The shared paths from which each link is served.
         self._links: dict[str, list[str]] = {}  # The links that are served from each shared path.

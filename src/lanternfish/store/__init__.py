@@ -14,7 +14,7 @@ from lanternfish.store.disk import (
     to_manifest_names,
     walk_folder_tree,
 )
-from lanternfish.store.mounts import mount_point
+from lanternfish.store.mounts import disk_name, mount_point
 from lanternfish.store.pieces import PieceStore
 from lanternfish.store.pieceset import PieceSet
 from lanternfish.store.saved import (
@@ -54,6 +54,7 @@ __all__ = [
     "PieceStore",
     "SharedPath",
     "StoreError",
+    "disk_name",
     "download_saved_at_path",
     "downloads_saved_in_folder",
     "join_manifest_path",

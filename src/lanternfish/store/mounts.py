@@ -32,6 +32,23 @@ def contains_mount_point(path: Path) -> bool:
     return False
 
 
+def disk_name(real: Path) -> str:
+    """Names the disk that holds a real path, without touching that disk, which may hang.
+
+    A path that has other disks mounted inside it gets a name of its own. Where the system lists no mounts,
+    only drives, network shares and macOS's volumes are told apart.
+    """
+    points: set[str] = set()
+    with contextlib.suppress(OSError):
+        points = _listed()
+    inside = os.path.join(real, "")
+    if any(point.startswith(inside) for point in points):
+        return f"all of {real}"
+    if real.parts[1:2] == ("Volumes",):
+        points.add(str(Path(*real.parts[:3])))
+    return str(next((above for above in (real, *real.parents) if str(above) in points), real.anchor))
+
+
 def _listed() -> set[str]:
     """The mount points that Linux lists, since `ismount` cannot see a bind mount within one file system."""
     try:

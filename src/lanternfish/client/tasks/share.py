@@ -7,7 +7,7 @@ import contextlib
 from abc import abstractmethod
 from collections.abc import Callable, Collection, Iterator
 from functools import partial
-from pathlib import PurePath
+from pathlib import Path, PurePath
 from typing import TYPE_CHECKING, Any
 
 from lanternfish.client.events import (
@@ -25,6 +25,7 @@ from lanternfish.library import links
 from lanternfish.library.choices import LibrarySnapshot, ResumeData, Transfer
 from lanternfish.library.roles import seeding_roles_of
 from lanternfish.manifest import Manifest, shown
+from lanternfish.store import disk_name
 from lanternfish.store.selection import join_truncated
 
 if TYPE_CHECKING:
@@ -80,7 +81,7 @@ class SeedingTask(TransferTask):
             await self.news.wait_until(partial(self._is_opened, root, link))
             if (seed := self.client.seeds.get(root, link)) and seed.shared_path:
                 work = partial(links.unshared_file_warnings, seed.shared_path, self.client.choices)
-                warnings.append(await self.host.await_blocking_job("file checks", work))
+                warnings.append(await self.host.await_blocking_job(seed.check_queue, work))
         self._warnings = _joined(warnings)
 
     async def _read_and_issue(self) -> None:
@@ -104,8 +105,9 @@ class SeedingTask(TransferTask):
                 continue
             self.emit_event(HashingStarted(f"Reading {path}"))
             reading = partial(links.scan_path, self.client.library, self.id, transfer, path)
-            # All hashing shares one job queue, because a disk is fastest when it is read sequentially.
-            readings[path] = await host.await_blocking_job("hashing", reading)
+            # Each disk has one job queue for hashing, because it is fastest when it is read sequentially.
+            disk = await host.await_blocking_job("mounts", partial(disk_name, Path(transfer.roots[path])))
+            readings[path] = await host.await_blocking_job(f"hashing {disk}", reading)
         warning = await self._issue(transfer, readings)
         # Issuing a link again repairs its stored record, so retry any link that could not be served.
         for root, link in self._main_links():

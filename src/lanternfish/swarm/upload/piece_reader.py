@@ -44,6 +44,8 @@ class PieceReader:
         self._on_damage = on_damage
         self.manifest = source.manifest
         self._hash = source.manifest.uri.info_hash
+        # Each collection has its own job queue, so that a disk which hangs stops no other collection.
+        self._queue = f"read {self._hash.hex()[:16]}"
         self.parts = manifest_parcel_count(source.manifest.uri)
         self.everything = bits.lowest_n_bits(self.parts + source.manifest.piece_count)
         self.held = pieces << self.parts | bits.lowest_n_bits(self.parts)
@@ -96,7 +98,7 @@ class PieceReader:
         if number not in self._waiting:
             self._waiting[number] = []
             read = partial(self._read, number)
-            self._host.run("read", read, partial(self._loaded, number), partial(self._failed, number))
+            self._host.run(self._queue, read, partial(self._loaded, number), partial(self._failed, number))
         self._waiting[number].append(then)
 
     def close(self) -> None:

@@ -1,0 +1,23 @@
+# One hung disk stopped a home from serving any collection
+
+**Found by.** An independent tester of the network's core.
+
+**How it showed.** A daemon shared one folder from a network disk, and another from a healthy one. The first stopped answering. Once a reader had
+asked for its collection, a reader of the other got nothing for 120 s, while `list` showed both as `seeding`. After a restart, neither was offered.
+
+**Cause.** All collections shared one job queue for reading pieces, one for opening links, one for checking files and one for hashing. Each queue
+has one thread. They also shared the limits on links that are being opened, and on downloads that are rechecked after a restart.
+
+**Fix.** Each collection has its own queue for reading, and each disk has its own other queues and limits. A share's disk is found from the
+system's list of mounts, without touching it (`disk_name` in `store/mounts.py`). A share whose disk has not answered for two minutes says so.
+
+**Open.** Only Linux's list is read. Elsewhere, drives, network shares and folders in `/Volumes` are told apart by their paths, and a disk that is mounted
+on another folder counts as a part of the disk around it. If it hangs, that disk's shares are not hashed, checked or reopened, though
+those that are open go on being served. Reading the other systems' lists was not attempted.
+
+**Test.** `tests/client/test_hung_disks.py`. One case of `test_a_daemon_that_starts_while_a_disk_hangs_serves_its_other_disks` is the strict expected failure.
+
+**Cost.** One thread for each collection that was read in the last ten seconds, and up to three for each disk. Several disks may now be hashed
+at once, which takes more memory. No format changed.
+
+**Failed attempts.** None.

@@ -1,0 +1,136 @@
+"""A disk that hangs does not stop a home from serving the collections on its other disks."""
+
+from pathlib import Path
+
+import pytest
+
+from lanternfish.client.seeds import MAX_SEEDS_OPENING
+from lanternfish.library import links
+from lanternfish.store import LocalDisk, disk_name, mounts
+from tests.store.rig import put
+
+
+class Hung(BaseException):
+    """Stands for a call that never returns."""
+
+
+@pytest.fixture
+def hang(owner, monkeypatch):
+    """Mounts a disk at `nas`, and returns a function after which any job that touches it blocks its queue."""
+    nas, finish = owner.folder / "nas", owner.machine._finish_job
+    monkeypatch.setattr(mounts, "_listed", lambda: {"/", str(nas)})
+
+    def hanging(real):
+        def call(disk, path, *rest, **named):
+            if Path(path).is_relative_to(nas):
+                raise Hung
+            return real(disk, path, *rest, **named)
+
+        return call
+
+    def finish_unless_hung(queue):
+        job = queue[0]
+        try:
+            finish(queue)
+        except Hung:
+            # Later jobs wait behind this one in a queue that is never served.
+            owner.machine._queues[job.queue] = type(queue)([job, *queue])
+
+    monkeypatch.setattr(owner.machine, "_finish_job", finish_unless_hung)
+
+    def begin():
+        for name in "read", "stat", "resolve":
+            monkeypatch.setattr(LocalDisk, name, hanging(getattr(LocalDisk, name)))
+
+    return begin
+
+
+def share(owner, path):
+    return owner.do("share", path=str(put(owner.folder / path, {"tape": path.encode() * 9000})))
+
+
+def test_a_read_that_hangs_does_not_stop_another_collection(owner, reader, hang):
+    films, maps = share(owner, "nas/films"), share(owner, "maps")
+    hang()
+    reader.call("get", link=films["link"], to=str(reader.folder / "films"))
+    owner.sim.run(20)
+    reader.do("get", link=maps["link"], to=str(reader.folder / "maps"))
+
+
+@pytest.mark.parametrize(
+    "lists_mounts",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=TimeoutError, reason="journal/bugs/hung_disk_stops_all_seeding.md"
+            ),
+        ),
+    ],
+)
+def test_a_daemon_that_starts_while_a_disk_hangs_serves_its_other_disks(
+    owner, reader, hang, monkeypatch, lists_mounts
+):
+    if not lists_mounts:
+        monkeypatch.setattr(mounts, "_listed", set)
+    for number in range(MAX_SEEDS_OPENING + 1):
+        share(owner, f"nas/films{number}")
+    maps = share(owner, "tapes")
+    hang()
+    owner.start()
+    reader.do("get", link=maps["link"], to=str(reader.folder / "maps"))
+
+
+def test_a_lost_file_is_noticed_while_another_disk_hangs(owner, hang):
+    share(owner, "nas/films")
+    maps = share(owner, "maps")
+    hang()
+    owner.sim.run(20)
+    (owner.folder / "maps" / "tape").unlink()
+    owner.sim.run(20)
+    assert owner.client.seeds.get(str(owner.folder / "maps"), maps["link"]).file_warning
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_share_whose_disk_hangs_says_so(owner, hang, is_restarted):
+    films, maps = share(owner, "nas/films"), share(owner, "maps")
+    hang()
+    if is_restarted:
+        owner.start()
+    owner.sim.run(150)
+    assert "has not answered" in str(owner.call("summary", id=films["id"]))
+    assert "has not answered" not in str(owner.call("summary", id=maps["id"]))
+
+
+def test_a_disk_that_hangs_while_it_is_hashed_does_not_hold_up_a_new_share(owner, hang, monkeypatch):
+    def scan(*given):
+        hang()
+        monkeypatch.setattr(links, "scan_path", real)
+        return real(*given)
+
+    real = links.scan_path
+    monkeypatch.setattr(links, "scan_path", scan)
+    owner.call("share", path=str(put(owner.folder / "nas" / "films", {"tape": b"film"})))
+    owner.sim.run(5)
+    share(owner, "maps")
+
+
+def test_disks_are_named_without_touching_them(monkeypatch):
+    monkeypatch.setattr(mounts, "_listed", lambda: {"/", "/srv/nas"})
+    paths = "/home/a", "/home/b", "/srv/nas", "/srv/nas/a", "/srv", "/Volumes/nas/a"
+    names = [disk_name(Path(path)) for path in paths]
+    assert names[0] == names[1] and names[2] == names[3] and len(set(names)) == 4
+
+
+def test_seeding_downloads_on_a_hung_disk_do_not_take_every_place_for_rechecks(
+    owner, reader, hang, monkeypatch
+):
+    monkeypatch.setattr("lanternfish.client.client.MAX_CONCURRENT_RECHECKS", 2)
+    for folder in "nas/films0", "nas/films1", "nas/films2", "tapes":
+        link = share(reader, folder)["link"]
+        last = owner.do("get", link=link, to=str(owner.folder / folder), seed=True)
+    hang()
+    owner.start()
+    owner.sim.run(60)
+    assert owner.call("summary", id=last["id"])["state"] == "seeding"
