@@ -12,4 +12,4 @@ exception is a shared subfolder on another disk, because files cannot be renamed
 
 **Test.** `test_a_repair_from_an_overlapping_link_keeps_its_files_beside_the_checked_folder`.
 
-**Cost.** None.
+**Cost.** The fix caused [the opposite bug](repair_of_a_bags_subfolder_from_the_bags_link_spoils_it.md), which has been fixed since.

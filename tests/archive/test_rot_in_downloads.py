@@ -5,9 +5,11 @@ import shutil
 from pathlib import Path
 from types import SimpleNamespace
 
+import bagit
 import click.testing
 import pytest
 
+from lanternfish.archive.repair import place_of
 from lanternfish.cli import transfers
 from lanternfish.client.tasks.verify import FixityCheck
 from lanternfish.library import links
@@ -453,3 +455,33 @@ def test_insisting_brings_back_no_version_that_an_overlapping_share_reverted(lib
     share(library, put(own / "inner", {"tape": b"private"}), all_new_files=True)
     (own / "inner/tape").unlink()
     assert not checked(library, own, insist=True).to_repair
+
+
+def make_bag(path):
+    bagit.make_bag(str(put(path, {"keep": b"keep", "sub/tape": b"a tape"})))
+    return path
+
+
+@pytest.mark.parametrize("insist", [False, True])
+@pytest.mark.parametrize("shared", [".", "data/sub"])
+@pytest.mark.parametrize("name", ["data/sub", "data/sub/tape"])
+def test_a_repair_of_part_of_a_bag_leaves_the_bag_valid(tmp_path, library, name, shared, insist):
+    bag = make_bag(tmp_path / "room/bag")
+    accept(library, bag / name)
+    share(library, bag / shared, all_new_files=True)
+    mirror = edition_of(shutil.copytree(bag / shared, tmp_path / "mirror" / (bag / shared).name))
+    rot(bag / "data/sub/tape")
+    repaired, failure = fetch_repairs(checked(library, bag / name, insist=insist), mirror)
+    assert not failure and bagit.Bag(str(bag)).is_valid() and not [*bag.rglob(".lanternfish")]
+    assert Path(repaired["kept_in"]).parent == tmp_path / "room/.lanternfish/replaced"
+
+
+def test_folders_of_one_name_in_two_bags_are_accepted_separately(tmp_path, library):
+    one, other = (make_bag(tmp_path / "room" / name) / "data/sub" for name in ("one", "other"))
+    checked(library, one, insist=True)
+    mark = place_of(one).acceptance_mark()
+    accept(library, other)
+    accept(library, put(tmp_path / "room/sub", {"a": b"a"}))
+    assert mark and place_of(one).acceptance_mark() == mark
+    accept(library, one)
+    assert place_of(one).acceptance_mark() != mark

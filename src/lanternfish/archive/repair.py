@@ -7,6 +7,7 @@ been edited is replaced only on request. Every function here blocks.
 
 import contextlib
 import errno
+import hashlib
 import shutil
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
@@ -14,6 +15,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from lanternfish import system
+from lanternfish.archive.bags import is_bag
 from lanternfish.archive.downloads import files_with_saved_size_and_mtime, find_download_at_path, real_path_of
 from lanternfish.archive.fixity import check_fixity, load_known_acceptances, save_known_acceptances
 from lanternfish.manifest import MerkleTree, ShareUri, shown
@@ -325,7 +327,11 @@ def locked_for_change(path: Path) -> Iterator[None]:
 
 
 def place_of(path: Path) -> Place:
-    return Place(LOCAL_DISK, _working_folder_of(path).with_name(LOCAL_DISK.resolve(path).name or "top"))
+    root, folder = LOCAL_DISK.resolve(path), _working_folder_of(path)
+    name = root.name or "top"
+    if folder.parent not in (root, root.parent):  # Folders in several bags may have the same name.
+        name = hashlib.sha256(bytes(root.relative_to(folder.parent))).hexdigest()
+    return Place(LOCAL_DISK, folder.with_name(name))
 
 
 def tell_repairs_of_acceptance(path: Path, mark: int | None = None) -> None:
@@ -413,7 +419,18 @@ def _working_folder_of(path: Path) -> Path:
     # A download's lock stays beside it, where its updates take it.
     if is_mount_point(root) or (is_closed and root.is_dir() and not download_saved_at_path(root)):
         return root / STAGING_FOLDER
+    # Any new file in a bag's payload makes the bag invalid. A working folder that is there has its own users.
+    if not LOCAL_DISK.stat(beside) and (bag := _bag_around(root)):
+        outside = _working_folder_of(bag)
+        if LOCAL_DISK.permits(outside if LOCAL_DISK.stat(outside) else outside.parent, writing=True):
+            return outside
     return beside
+
+
+def _bag_around(root: Path) -> Path | None:
+    """Returns the nearest bag whose payload folder contains a real path, if both are on one disk."""
+    bag = next((one.parent for one in root.parents if one.name == "data" and is_bag(one.parent)), None)
+    return bag if bag and not _is_mounted_inside(root, bag) else None
 
 
 def _is_mounted_inside(root: Path, outer: Path) -> bool:
