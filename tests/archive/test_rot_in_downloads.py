@@ -485,3 +485,22 @@ def test_folders_of_one_name_in_two_bags_are_accepted_separately(tmp_path, libra
     assert mark and place_of(one).acceptance_mark() == mark
     accept(library, one)
     assert place_of(one).acceptance_mark() != mark
+
+
+@pytest.mark.parametrize("witness", ["parent", "download", "bag"])
+def test_a_share_that_is_refused_for_rot_does_not_take_it_for_the_original(tmp_path, library, witness):
+    if witness == "download":
+        get(tmp_path / "room", TWO)
+        tape = (folder := tmp_path / "room/maps/b") / "tape"
+    elif witness == "bag":
+        tape = (folder := make_bag(tmp_path / "bag")) / "data/sub/tape"
+    else:
+        share(library, put(tmp_path / "own", {"sub/tape": b"a tape"}))
+        tape = (folder := tmp_path / "own/sub") / "tape"
+    original = edition_of(folder).manifest.uri
+    rot(tape)
+    with pytest.raises(Refused, match=r"size and date did not|not a valid bag"):
+        share(library, folder, all_new_files=True)
+    rot(tape)  # This restores the bit in place, as `cp -p` from a backup would.
+    assert not share(library, folder, all_new_files=True)[1]
+    assert library.database.choices.issued_links_of_path(str(folder))[0].link == str(original)

@@ -54,14 +54,14 @@ logging.getLogger("bagit").setLevel(logging.CRITICAL)
 
 
 def open_shared_path_validating_bag(
-    path: Path, cache: Path, rules: FileSelectionRules | None = None
+    path: Path, cache: Path, rules: FileSelectionRules | None = None, *, is_provisional: bool = False
 ) -> SharedPath:
     """Like `SharedPath.open`, but raises StoreError if the path is a BagIt bag that is not valid.
 
     Each bag is validated only once. After that the collection's own piece hashes protect it, so a restart is
     quick, and corruption takes only the damaged pieces offline rather than the whole collection.
     """
-    shared_path = SharedPath.open(path, cache, rules=rules)
+    shared_path = SharedPath.open(path, cache, rules=rules, is_provisional=True)
     mark = cache / f"valid-bag-{staging_folder_name(shared_path.manifest.uri)}"
     if is_bag(shared_path.path) and not mark.exists():
         validate_bag(shared_path.path)
@@ -73,6 +73,8 @@ def open_shared_path_validating_bag(
             )
         with contextlib.suppress(OSError):
             mark.touch()
+    if not is_provisional:
+        shared_path.save_hashes()
     return shared_path
 
 

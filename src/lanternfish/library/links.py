@@ -113,20 +113,21 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
     if str(LOCAL_DISK.resolve(Path(path))) != root:
         raise StoreError(f"{shown(path)} no longer leads to {shown(root)}; share it again")
     cache = library.home.ensure_folder("hashes")
-    shared_path = open_shared_path_validating_bag(Path(path), cache, rules)
+    shared_path = open_shared_path_validating_bag(Path(path), cache, rules, is_provisional=True)
     if overwritten := find_approved_overwrites(shared_path, transfer.approvals.get(root, b"")):
         outdate_cached_hashes(LOCAL_DISK, cache, Path(root), overwritten)
-        shared_path = open_shared_path_validating_bag(Path(path), cache, rules)
+        shared_path = open_shared_path_validating_bag(Path(path), cache, rules, is_provisional=True)
         if find_approved_overwrites(shared_path, transfer.approvals[root]):
             raise Refused(
                 f"Cannot record the new content of {shown(path)}. See that the home's disk has room"
             )
+    refuse_to_share_corrupt_download(Path(path), shared_path.manifest)
+    _refuse_corruption_known_to_other_shares(library, root, shared_path, earlier.values(), overwritten)
+    shared_path.save_hashes()  # Any sooner, and the cache would vouch for corruption that was refused.
     if root in transfer.approvals:
         require_files_unchanged_since_review(Path(root), shared_path.file_hashes(), transfer.approvals[root])
     else:
         _require_nothing_new(choices.paths.get(hashed_record_key(root)), earlier.values(), shared_path)
-    refuse_to_share_corrupt_download(Path(path), shared_path.manifest)
-    _refuse_corruption_known_to_other_shares(library, root, shared_path, earlier.values(), overwritten)
     download = download_reached_by(Path(path))
     remarks = _omissions(shared_path)
     if shared_path.corrupted:

@@ -42,12 +42,12 @@ def load_cached_hashes(disk: Disk, cache: Path, root: Path) -> HashesByPath:
 
 def hash_files(
     disk: Disk, root: Path, entries: Mapping[tuple[str, ...], FileStat], cache: Path | None
-) -> tuple[HashesByPath, list[tuple[str, ...]]]:
-    """Hashes the files that are new, edited or replaced, and updates the cache.
+) -> tuple[HashesByPath, list[tuple[str, ...]], HashesByPath | None]:
+    """Hashes the files that are new, edited or replaced.
 
-    Returns the hashes of all files, and the paths of files found to be corrupted. A file counts as corrupted
-    if its contents have changed while its size and date have not, unless another file has taken its place.
-    A corrupted file keeps its earlier hashes.
+    Returns the hashes of all files, the paths of files found to be corrupted, and the cache's new content if
+    it has changed. A file counts as corrupted if its contents have changed while its size and date have not,
+    unless another file has taken its place. A corrupted file keeps its earlier hashes.
     """
     known = load_cached_hashes(disk, cache, root) if cache else {}
     familiar = {old.piece_hashes for old in known.values()}
@@ -71,9 +71,7 @@ def hash_files(
         for key in known
         if key and key not in hashes and disk.stat(join_manifest_path(root, *key.split("/")))
     }
-    if cache and hashes | left_out != known:
-        write_checksummed_cache(disk, hash_cache_path(cache, root, ".files"), hashes | left_out)
-    return hashes, corrupted
+    return hashes, corrupted, hashes | left_out if cache and hashes | left_out != known else None
 
 
 def refresh_cached_mtimes(disk: Disk, root: Path, cache: Path) -> None:

@@ -9,7 +9,13 @@ from pathlib import Path
 from lanternfish import system
 from lanternfish.manifest import PIECE_SIZE, BadManifest, Manifest, ManifestFile, MerkleTree, merkle, shown
 from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, join_manifest_path
-from lanternfish.store.hashes import HashedFile, HashesByPath, hash_files
+from lanternfish.store.hashes import (
+    HashedFile,
+    HashesByPath,
+    hash_cache_path,
+    hash_files,
+    write_checksummed_cache,
+)
 from lanternfish.store.selection import (
     INCLUDE_ALL_FILES_RULES,
     FileSelection,
@@ -50,6 +56,7 @@ class SharedPath:
         self.left_out = FileSelection()
         self.corrupted: list[tuple[str, ...]] = []  # The files that `open` found to be corrupted.
         self._disk = disk
+        self._unsaved: tuple[Path, HashesByPath] | None = None  # The cache's file, and its new content.
         # The Merkle trees of files larger than one piece, keyed by root hash.
         self._trees: dict[bytes, MerkleTree] = {}
         files = []
@@ -74,11 +81,15 @@ class SharedPath:
         *,
         disk: Disk = LOCAL_DISK,
         rules: FileSelectionRules | None = None,
+        is_provisional: bool = False,
     ) -> "SharedPath":
         """Hashes the files under `path`, using the hashes in the `cache` folder for unchanged files.
 
         An edited file gets new hashes, and so produces a new collection. A corrupted file keeps its old
         hashes, and is reported as damaged. Without `rules`, every file is included.
+
+        The cache decides later what counts as corruption. A caller that may yet find the files corrupted
+        passes `is_provisional`, which leaves the cache alone until `save_hashes` is called.
         """
         root, name = disk.resolve(path), system.from_disk_file_name(os.path.basename(os.path.abspath(path)))
         rules = rules or INCLUDE_ALL_FILES_RULES
@@ -90,12 +101,22 @@ class SharedPath:
         _build_manifest(
             root, name, [ManifestFile(parts or (name,), 0, b"") for parts in entries], () not in entries
         )
-        hashes, corrupted = hash_files(disk, root, entries, cache)
+        hashes, corrupted, to_cache = hash_files(disk, root, entries, cache)
         del entries  # With 100,000 files, keeping this mapping would raise peak memory use.
         shared_path = cls(disk, root, name, hashes)
+        if cache and to_cache is not None:
+            shared_path._unsaved = hash_cache_path(cache, root, ".files"), to_cache
+        if not is_provisional:
+            shared_path.save_hashes()
         shared_path.left_out = selection
         shared_path.corrupted = [parts or (name,) for parts in corrupted]
         return shared_path
+
+    def save_hashes(self) -> None:
+        """Writes what `open` has hashed to the cache."""
+        if self._unsaved:
+            write_checksummed_cache(self._disk, *self._unsaved)
+            self._unsaved = None
 
     def file_hashes(self) -> HashesByPath:
         """Returns the file hashes from which this object can be rebuilt without reading the files."""
