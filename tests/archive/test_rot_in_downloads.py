@@ -1,7 +1,9 @@
 """Corruption of a downloaded file is repaired and never accepted, whatever has happened to its folder."""
 
 import os
+import re
 import shutil
+import subprocess
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -504,3 +506,23 @@ def test_a_share_that_is_refused_for_rot_does_not_take_it_for_the_original(tmp_p
     rot(tape)  # This restores the bit in place, as `cp -p` from a backup would.
     assert not share(library, folder, all_new_files=True)[1]
     assert library.database.choices.issued_links_of_path(str(folder))[0].link == str(original)
+
+
+@pytest.mark.skipif(not shutil.which("sh"), reason="The advice is tried in a POSIX shell.")
+@pytest.mark.parametrize("name", ["Bob's", "maps(1920)", "a $b & c;", "Oral histories"])
+def test_advice_that_names_a_folder_runs_as_typed(tmp_path, library, name):
+    share(library, folder := put(tmp_path / name / "own", {"a": b"a", "sub/c": b"first"}))
+    source = edition_of(folder).source
+    rot(folder / "sub/c")
+    with pytest.raises(Refused) as refusal:
+        share(library, folder / "sub")
+    edit(folder / "a")
+    get(tmp_path / name, TWO)
+    edit(tmp_path / name / "maps/edition")
+    with pytest.raises(StoreError) as edited:
+        get(tmp_path / name, TWO)
+    advice = f"{refusal.value} {links.share_health(source).notice} {edited.value}"
+    commands = re.findall(r"`lanternfish ((?:verify|share) [^`]*)`", advice)
+    for command, path in zip(commands, [folder] * 3 + [tmp_path / name / "maps"], strict=True):
+        words = subprocess.check_output(["sh", "-c", f"printf '%s\\n' {command}"], text=True)
+        assert str(path) in words.splitlines()

@@ -14,6 +14,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from lanternfish import system
 from lanternfish.archive.bags import open_shared_path_validating_bag
 from lanternfish.archive.downloads import download_reached_by, refuse_to_share_corrupt_download
 from lanternfish.archive.repair import tell_repairs_of_new_link
@@ -194,8 +195,9 @@ def _refuse_corruption_known_to_other_shares(
         if is_unmodified_since_hashing(LOCAL_DISK, place, old):
             raise Refused(
                 f"{shown(place)} changed while the size and date did not, which usually means corruption, so"
-                f" {shown(root)} was not given out. Repair it with `lanternfish verify {shown(other)}`. If it"
-                " is an edit that kept the date, `touch` the file and share it again"
+                f" {shown(root)} was not given out. Repair it with"
+                f" `lanternfish verify {system.quote_for_shell(shown(other))}`. If it is an edit that kept"
+                " the date, `touch` the file and share it again"
             )
 
 
@@ -500,7 +502,7 @@ def share_health(shared_path: SharedPath) -> ShareHealth:
     if not changes.file_indexes:
         return ShareHealth(manifest.total_bytes, None)
     is_edited = bool(changes.missing or changes.edited)
-    argument = f'"{where}"' if " " in where else where
+    argument = system.quote_for_shell(where)
     verify = f"lanternfish verify {argument}{' --repair' if is_edited else ''}"
     notice = (
         f"Readers cannot finish {manifest.name}: {'; '.join(_clauses(manifest, changes))}. To keep its link,"

@@ -15,6 +15,7 @@ import threading
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 
+from lanternfish import system
 from lanternfish.manifest import PIECE_SIZE, Manifest, MerkleTree, merkle, shown
 from lanternfish.store.dates import ModificationTimes
 from lanternfish.store.disk import Disk, EntryKind, FileStat
@@ -305,7 +306,8 @@ class PieceStore:
     def _edited_error(self, path: Path) -> StoreError:
         return StoreError(
             f"{shown(path)} has changed since it was saved, and was left as it is. To fetch the original"
-            f" again, move your version away, or run `lanternfish verify --repair {shown(self.path)}`"
+            " again, move your version away, or run"
+            f" `lanternfish verify --repair {system.quote_for_shell(shown(self.path))}`"
         )
 
     def _is_small_and_intact(self, index: int) -> bool:

@@ -49,6 +49,7 @@ restrict_to_owner = _this.restrict_to_owner
 is_owner_only = _this.is_owner_only
 command_to_restrict_to_owner = _this.command_to_restrict_to_owner
 
+quote_for_shell = _this.quote_for_shell
 SHELL_EXPANDS_WILDCARDS = sys.platform != "win32"
 STOP_SIGNALS = _this.STOP_SIGNALS
 DETACHED_PROCESS_OPTIONS = _this.DETACHED_PROCESS_OPTIONS

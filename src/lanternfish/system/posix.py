@@ -8,6 +8,7 @@ import hashlib
 import os
 import pwd
 import resource
+import shlex
 import signal
 import stat
 import struct
@@ -330,7 +331,12 @@ def is_owner_only(path: Path) -> bool:
 
 
 def command_to_restrict_to_owner(folder: Path) -> str:
-    return f"chmod 700 {folder}"
+    return f"chmod 700 {quote_for_shell(str(folder))}"
+
+
+def quote_for_shell(argument: str) -> str:
+    """Returns an argument as the user must type it, for a message that advises a command."""
+    return shlex.quote(argument)
 
 
 def show_error_dialog(message: str) -> None:

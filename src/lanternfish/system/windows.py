@@ -12,6 +12,7 @@ import hashlib
 import io
 import mmap
 import os
+import re
 import signal
 import stat
 import sys
@@ -299,6 +300,10 @@ def is_owner_only(path: Path) -> bool:
 
 def command_to_restrict_to_owner(folder: Path) -> str:
     return f'icacls "{folder}" /inheritance:r /grant:r "{os.getlogin()}:(OI)(CI)F"'
+
+
+def quote_for_shell(argument: str) -> str:
+    return argument if re.fullmatch(r"[\w.:\\/-]+", argument) else f'"{argument}"'
 
 
 def release_free_memory() -> None:
