@@ -7,24 +7,25 @@ earlier text back, so the folder's link served it again, and nobody could finish
 
 **Cause.** A repair consulted only the links of the very path that it was given.
 
-**Fix.** `--repair` leaves a file alone if the latest link of an overlapping share has another version of it than the baseline. A version that
-the checked path has itself shared and then replaced is outdated, and counts only while the file has that content. Such a repair also stops if
-an overlapping path gets a new link before the files are swapped in.
+**Fix.** The latest link of an overlapping share protects a changed file from `--repair` if it has another version than the record, or lacks
+a file that its rules do not leave out, unless that link is known to be outdated. It is outdated if it existed when a check last found the
+path as recorded, or if a link with a higher serial number has the recorded version. A link's number is drawn when its scan begins, so no
+clock is involved. Even an outdated link protects a file that has its content now. Where the order is unknown, the repair refuses and names the other share. A parent's link that has none of the
+path's files protects nothing, since the path's disk may have been absent. Such a repair also stops if an overlapping path gets a new link
+before the files are swapped in. The rule is in `library/link_order.py`.
 
-Open: a *removal* that is shared only through another folder is still undone. Links have no dates, so a link without the file cannot be told
-from one that is older than the file, and honouring both would stop lost files from being restored. No fix has been tried, for lack of time.
-Recording the order in which links are issued should allow one.
+**Test.** `test_insisting_undoes_no_edit_that_an_overlapping_share_gave_out` and the other tests of insisting in
+`tests/archive/test_rot_in_downloads.py`, and `tests/archive/test_link_order.py`.
 
-An independent tester of this fix found two more open cases with the same cause, which have the last two expected failures in the file below:
+**Cost.** A link's record gains a `serial`, and a checked path that overlaps a share gains a file `fixity/*.outdated`. Earlier releases
+ignore both. The order is unknown among the links of an earlier release, and between a link and a later download or update, until the path has
+passed one check. If a file is lost or edited before that, and an overlapping link has another version of it or none, `--repair` reports
+it instead of restoring it. Corruption is still repaired.
 
-- `older_overlapping_link_stops_repair_of_a_lost_file` is new with the fix. Share a folder, edit a file, share its subfolder, and lose the file.
-  `--repair` of the subfolder then refuses, and wrongly says that you have shared the change. `get` the subfolder's link elsewhere, and copy the file
-  back. The fix was kept, because undoing a redaction is worse.
-- `repair_brings_back_a_version_withdrawn_by_a_revert`: if a return to an earlier version was shared only through a subfolder, and the file is then
-  lost, `--repair` restores the later version.
+**Failed attempts.** 557ca540 guessed the order from the checked path's earlier links, and took a version that was in none of them for a
+later one. It still undid a removal, and an independent tester showed that it guessed wrongly in both directions:
 
-**Test.** `test_insisting_undoes_no_edit_that_an_overlapping_share_gave_out` in `tests/archive/test_rot_in_downloads.py`, and the two tests after it.
-`test_insisting_undoes_no_removal_that_an_overlapping_share_gave_out` is the strict expected failure.
-
-**Cost.** If an overlapping link has an old version that is in none of the checked path's links, `--repair` reports a change to that file
-instead of undoing it. Corruption is still repaired.
+- `older_overlapping_link_stops_repair_of_a_lost_file`: a folder was shared, a file was edited, its subfolder was shared, and the file was lost.
+  `--repair` of the subfolder refused, and said that the loss had been shared.
+- `repair_brings_back_a_version_withdrawn_by_a_revert`: a return to an earlier version was shared only through a subfolder, and the file was
+  lost. `--repair` restored the withdrawn version.

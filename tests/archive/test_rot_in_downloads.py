@@ -364,7 +364,6 @@ def test_a_repair_under_way_undoes_no_edit_that_a_subfolder_then_gives_out(tmp_p
     assert contents(own / "inner")["tape"] == b"redacted since"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The link may be older than the file.")
 def test_insisting_undoes_no_removal_that_an_overlapping_share_gave_out(library, own):
     (own / "inner/tape").unlink()
     share(library, own / "inner", all_new_files=True)
@@ -442,7 +441,6 @@ def test_rot_in_an_added_file_that_a_subfolder_gave_out_is_repaired(tmp_path, li
     assert (folder / "b/mine").read_bytes() == b"mine"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The older link passes for a later one.")
 def test_an_older_overlapping_link_does_not_keep_a_lost_file_from_being_restored(library, own):
     share(library, inner := put(own / "inner", {"tape": b"second edition"}), all_new_files=True)
     assert checked(library, inner).holding
@@ -450,7 +448,6 @@ def test_an_older_overlapping_link_does_not_keep_a_lost_file_from_being_restored
     assert checked(library, inner, insist=True).to_repair
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The later link passes for an older one.")
 def test_insisting_brings_back_no_version_that_an_overlapping_share_reverted(library, own):
     share(library, put(own, {"inner/tape": b"second edition"}), all_new_files=True)
     accept(library, own)

@@ -442,6 +442,17 @@ def save_known_acceptances(path: Path, baselines: Path, marks: list[int]) -> Non
     write_checksummed_cache(LOCAL_DISK, _acceptances_record(path, baselines), record)
 
 
+def load_outdated_links(path: Path, baselines: Path) -> frozenset[str]:
+    """Returns the marks of the overlapping links that existed when a check last found a path as recorded."""
+    record = _baseline(path, baselines).with_suffix(".outdated")
+    return read_checksummed_cache(LOCAL_DISK, record, frozenset[str]) or frozenset()
+
+
+def save_outdated_links(path: Path, baselines: Path, marks: frozenset[str]) -> None:
+    if marks and marks != load_outdated_links(path, baselines):
+        write_checksummed_cache(LOCAL_DISK, _baseline(path, baselines).with_suffix(".outdated"), marks)
+
+
 def _acceptances_record(path: Path, baselines: Path) -> Path:
     return _key(LOCAL_DISK.resolve(path), baselines).with_suffix(".accepted")
 

@@ -106,6 +106,8 @@ class IssuedLink(StoredRecord, frozen=True):
     download: str | None = None
     listed: bool = False  # Whether any edition of the user's catalogue has listed this link.
     whole: bool = True  # Whether all of the link's files were still present when the path was last scanned.
+    # Higher than that of every link that the home had when the path was scanned. 0 in earlier releases.
+    serial: int = 0
 
 
 class PendingExclusionRules(StoredRecord, frozen=True):
@@ -401,6 +403,10 @@ class LibrarySnapshot:
     def issued_links_of_path(self, root: str) -> tuple[IssuedLink, ...]:
         path = self.paths.get(hashed_record_key(root))
         return path.links if path else ()
+
+    @cached_property
+    def next_link_serial(self) -> int:
+        return 1 + max((link.serial for path in self.paths.values() for link in path.links), default=0)
 
     def own_exclusion_patterns(self, root: str) -> set[str]:
         """Returns a path's own exclusion patterns, without those of folders above or inside it."""

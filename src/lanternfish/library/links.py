@@ -92,6 +92,7 @@ class ScannedPath:
     excluded: frozenset[str]  # The earlier links that contain a file which is now excluded.
     download: str | None  # The link of the download that is saved at the path, if any.
     notice: str | None
+    serial: int  # The new link's place in the order of links. Scans may be committed in another order.
 
     def is_current(self) -> bool:
         """Whether none of the files that were hashed has gone or changed since. This blocks."""
@@ -109,7 +110,9 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
     refuse_if_excluded_by_parent(root, rules)
     _refuse_if_overtaken(path, exclusion_rules_for_path(transfer.request, path), rules)
     links = choices.issued_links_of_path(root)
-    earlier = {one.link: found for one in links if (found := _load(library.database, root, one.document))}
+    earlier = {
+        one.link: found for one in links if (found := load_issued_link(library.database, root, one.document))
+    }
     excluded = frozenset(link for link, one in earlier.items() if _excluded_from(one.manifest, rules))
     if str(LOCAL_DISK.resolve(Path(path))) != root:
         raise StoreError(f"{shown(path)} no longer leads to {shown(root)}; share it again")
@@ -160,7 +163,8 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
         with contextlib.suppress(OSError):  # This must never hold up a share.
             tell_repairs_of_new_link(Path(root), library.home.ensure_folder("fixity"))
     saved = str(download.manifest.uri) if download else None
-    return ScannedPath(root, shared_path, rules, whole, excluded, saved, " ".join(remarks) or None)
+    notice = " ".join(remarks) or None
+    return ScannedPath(root, shared_path, rules, whole, excluded, saved, notice, choices.next_link_serial)
 
 
 def _refuse_corruption_known_to_other_shares(
@@ -234,7 +238,7 @@ def issue_share_link(library: Library, draft: LibrarySnapshot, id: str, reading:
         raise Refused(f"{shown(reading.root)} was not given out, since {COPIED_HOME_REASON}. Ask again")
     path = withdrawals.with_files_given_out(library, path, reading.shared_path.file_hashes())
     new = make_issued_link_record(reading.shared_path, request.public, library.database.add_document)
-    new, earlier = replace(new, download=reading.download), path.links
+    new, earlier = replace(new, download=reading.download, serial=reading.serial), path.links
     was_listed = any(one.listed for one in path.links if one.link == new.link)
     others = [
         replace(one, whole=reading.whole.get(one.link, one.whole))
@@ -330,7 +334,7 @@ def open_servable_link(database: Database, offer: ServableLink) -> SharedPath:
     for outer, _ in offer.exclusions.barred_by:
         raise Refused(f"you have excluded all of it from {shown(outer)}")
     require_path_not_redirected(offer.root)
-    shared_path = _load(database, offer.root, offer.document)
+    shared_path = load_issued_link(database, offer.root, offer.document)
     if shared_path is None:
         raise Refused("the home's record of its link is damaged")
     if excluded := _excluded_from(shared_path.manifest, offer.exclusions):
@@ -356,7 +360,7 @@ def last_shared_manifest_and_rules(
     if not (known := choices.paths.get(hashed_record_key(root))):
         return None, None
     _restore_cache(library, root)
-    shared_path = _load(library.database, root, known.links[0].document) if known.links else None
+    shared_path = load_issued_link(library.database, root, known.links[0].document) if known.links else None
     return shared_path.manifest if shared_path else None, choices.effective_rules(
         root, known.rules or KEEP_STORED_RULES
     )
@@ -366,7 +370,7 @@ def earlier_manifests(library: Library, path: Path) -> Iterator[Manifest]:
     """Yields the manifests of a path's links other than the latest, newest first."""
     root = str(LOCAL_DISK.resolve(path))
     for issued in library.database.choices.issued_links_of_path(root)[1:]:
-        if shared_path := _load(library.database, root, issued.document):
+        if shared_path := load_issued_link(library.database, root, issued.document):
             yield shared_path.manifest
 
 
@@ -379,12 +383,19 @@ def latest_links_overlapping(library: Library, root: Path) -> Iterator[LocalColl
 
 def _latest_shares_overlapping(library: Library, root: Path) -> Iterator[SharedPath]:
     """Loads those links from the home, without touching their folders."""
-    for known in library.database.read_snapshot().related_paths(str(root)).values():
-        if not (known.root and known.links):
-            continue
-        is_overlapping = Path(known.root).is_relative_to(root) or root.is_relative_to(known.root)
-        if is_overlapping and (found := _load(library.database, known.root, known.links[0].document)):
+    for other, issued in overlapping_link_records(library.database.read_snapshot(), root).items():
+        if found := load_issued_link(library.database, other, issued.document):
             yield found
+
+
+def overlapping_link_records(choices: LibrarySnapshot, root: Path) -> dict[str, IssuedLink]:
+    """Returns the records of those links, by real path."""
+    return {
+        known.root: known.links[0]
+        for known in choices.related_paths(str(root)).values()
+        if known.root and known.links
+        if Path(known.root).is_relative_to(root) or root.is_relative_to(known.root)
+    }
 
 
 def make_issued_link_record(
@@ -426,7 +437,7 @@ def _restore_cache(library: Library, root: str) -> None:
         restore_cached_hashes(LOCAL_DISK, library.home.ensure_folder("hashes"), Path(root), hashes)
 
 
-def _load(database: Database, root: str, digest: str) -> SharedPath | None:
+def load_issued_link(database: Database, root: str, digest: str) -> SharedPath | None:
     content = database.load_document(digest)
     return (
         SharedPath(LOCAL_DISK, Path(root), *msgspec.msgpack.decode(content, type=LinkNameAndFileHashes))

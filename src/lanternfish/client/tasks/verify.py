@@ -22,6 +22,8 @@ from lanternfish.archive.fixity import (
     files_differing_from_latest_link,
     has_fixity_record,
     load_expected_collection,
+    load_outdated_links,
+    save_outdated_links,
 )
 from lanternfish.archive.fixity_log import MAX_ORDER_DIGITS, FixityLog
 from lanternfish.archive.repair import (
@@ -45,6 +47,7 @@ from lanternfish.host import no_op_callback
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
+from lanternfish.library.link_order import Objection, find_objections, overlapping_link_marks
 from lanternfish.library.links import (
     earlier_manifests,
     last_shared_manifest_and_rules,
@@ -232,6 +235,7 @@ class FixityCheck:
         self._rules: FileSelectionRules | None = None
         self._accepted: list[str] = []
         self._left_alone: list[int] = []
+        self._objections: dict[int, Objection] = {}  # Those of them that overlapping shares protect.
         self._versions: dict[int, FileVersion] = {}  # The version that a repair restores, for each file.
         # Damaged files that cannot be downloaded, because the latest link does not include them.
         self._unlinked: list[int] = []
@@ -262,6 +266,7 @@ class FixityCheck:
         first = not (options.accept or has_fixity_record(path, baselines))
         shared, rules = last_shared_manifest_and_rules(self._library, as_spelled_on_disk(path))
         self._rules = rules
+        overlapping = overlapping_link_marks(self._library.database.choices, root)
         saved = self._saved_download()
         issued = self._library.database.choices.issued_links_of_path(str(root))
         is_current = not (saved and issued) or issued[0].download == _link_of(saved)
@@ -286,6 +291,8 @@ class FixityCheck:
         if download := self.holding if self.holding.downloaded else saved:
             self._subject["download"] = staging_folder_name(download.manifest.uri)
         findings = check_fixity(self.holding)
+        if not findings.damaged_or_missing_files:
+            save_outdated_links(path, baselines, overlapping)
         if shared and is_current and not self.holding.downloaded:
             self._uncovered = damaged_files_outside_baseline(self.holding, shared)
         own = [name for name in findings.added if not (rules and rules.omits_path(tuple(name.split("/"))))]
@@ -384,7 +391,9 @@ class FixityCheck:
             self._refuse_unseen_changes(self._names(self._left_alone))
             changed = [file for file in self._left_alone if shared and files[file] not in latest]
             kept = {file for file in changed if not (rules and rules.omits_path(files[file].path))}
-            self._left_alone = sorted(kept | self._edits_in_overlapping_shares(self._left_alone))
+            outdated = load_outdated_links(self._path, self._library.home.ensure_folder("fixity"))
+            self._objections = find_objections(self._library, holding, {*self._left_alone} - kept, outdated)
+            self._left_alone = sorted(kept.union(self._objections))
         self._versions = {file: expected[file] for file in sorted({*damaged}.difference(self._left_alone))}
         # An edit that has been corrupted since it was shared is restored to the shared version. The edit
         # itself is still reported, until the owner accepts it.
@@ -408,31 +417,6 @@ class FixityCheck:
         linked = _versions_held_by(self._sources, {*self._versions.values()})
         self._unlinked = sorted(file for file, version in self._versions.items() if version not in linked)
         self.to_repair = sorted(self._versions.keys() - self._unlinked)
-
-    def _edits_in_overlapping_shares(self, changed: list[int]) -> set[int]:
-        """Returns the files of which an overlapping link has another version than the baseline.
-
-        A version that this path has shared and then replaced is outdated, unless the file has it again.
-        """
-        if not (changed and self._overlapping):
-            return set()
-        expected = versions_in(self.holding, changed)
-        files = {version.place: file for file, version in expected.items()}
-        outdated: set[FileVersion] = set()
-        for manifest in earlier_manifests(self._library, self.holding.path):
-            link = LocalCollection(self.holding.path, manifest, range(len(manifest.files)))
-            outdated.update(one for one in versions_in(link, link.files).values() if one.place in files)
-        edits: set[int] = set()
-        for link in self._overlapping:
-            for index, version in versions_in(link, link.files).items():
-                if (file := files.get(version.place)) is None or version == expected[file]:
-                    continue
-                if (
-                    version not in outdated
-                    or not check_fixity(replace(link, files=[index])).damaged_or_missing_files
-                ):
-                    edits.add(file)
-        return edits
 
     def repair_attempts(self) -> Iterator[tuple[LocalCollection, float]]:
         """Yields each link with those of its files that are still to be repaired, and how long to wait."""
@@ -530,7 +514,15 @@ class FixityCheck:
                 " corruption; repair that by verifying without --accept, or `touch` the file and accept again"
             )
             return self._record("failed", message=message)
-        if self.options.insist:
+        if doubted := {file: one for file, one in self._objections.items() if not one.is_shared_since}:
+            other = doubted[min(doubted)].shared_path
+            refused = self._names(sorted(file for file, one in doubted.items() if one.shared_path == other))
+            message = (
+                f"{join_truncated(refused, 3)} was not restored, because the link of {shown(other)} has"
+                " another version of it, or none, and may be your later decision; `get` the link that has the"
+                " version you want into another folder and copy it back, or accept the change with --accept"
+            )
+        elif self.options.insist:
             message = (
                 f"{join_truncated(names, 3)} changed and you have shared it since, so the change was not"
                 " undone; keep it with --accept"

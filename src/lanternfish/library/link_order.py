@@ -1,0 +1,90 @@
+"""Decides whether the share of a parent or a subfolder has overruled a checked path's record of a file.
+
+Each shared path's latest link says which version of a file its owner wants, or that the file has gone. The
+record stands against such a link only if the link is known to be outdated, in one of two ways:
+
+- The link existed when a check last found the path as recorded.
+- A link with a higher serial number has the recorded version.
+
+Neither depends on a clock. Even an outdated link protects a file that has its content, since it is serving
+that file. Every function here blocks.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection
+from pathlib import Path
+from typing import NamedTuple
+
+from lanternfish.archive.repair import FileVersion, versions_in
+from lanternfish.library.choices import IssuedLink, LibrarySnapshot, hashed_record_key
+from lanternfish.library.library import Library
+from lanternfish.library.links import load_issued_link, overlapping_link_records
+from lanternfish.store import KEEP_STORED_RULES, LOCAL_DISK, LocalCollection, to_manifest_names
+from lanternfish.store.source import matches_merkle_root
+
+
+class Objection(NamedTuple):
+    """An overlapping link that has another version of a file than the record, or none."""
+
+    shared_path: Path
+    is_shared_since: bool  # Whether the link is later than the record, and has the file's present content.
+
+
+def overlapping_link_marks(choices: LibrarySnapshot, root: Path) -> frozenset[str]:
+    """Identifies the latest links of the overlapping shares. A link that is issued again gets a new mark."""
+    return frozenset(_mark(*one) for one in overlapping_link_records(choices, root).items())
+
+
+def find_objections(
+    library: Library, recorded: LocalCollection, changed: Collection[int], outdated: Collection[str]
+) -> dict[int, Objection]:
+    """Returns an objection for each `changed` file that must not be put back as it is `recorded`.
+
+    `outdated` has the marks of the links that existed when a check last found the path as recorded.
+    """
+    choices, root = library.database.read_snapshot(), LOCAL_DISK.resolve(recorded.path)
+    if not (changed and (others := overlapping_link_records(choices, root))):
+        return {}
+    expected = versions_in(recorded, changed)
+    issued_by_path = {str(root): one for one in choices.issued_links_of_path(str(root))[:1]} | others
+    files_by_path = defaultdict[str, list[int]](list)
+    for file, version in expected.items():
+        for path in issued_by_path.keys() & map(str, (version.place, *version.place.parents)):
+            files_by_path[path].append(file)
+    agreed = dict.fromkeys(expected, 0)  # The highest serial number of a link with the recorded version.
+    differing: list[tuple[str, int, FileVersion | None]] = []
+    for path in sorted(files_by_path, key=lambda path: (issued_by_path[path].serial, path)):
+        linked = _versions_by_place(library, path, issued_by_path[path])
+        # A parent that was shared while the path's disk was absent says nothing about the path's files.
+        if not any(place.is_relative_to(root) for place in linked):
+            continue
+        rules = choices.effective_rules(
+            path, choices.paths[hashed_record_key(path)].rules or KEEP_STORED_RULES
+        )
+        for file in files_by_path[path]:
+            place = expected[file].place
+            if (given := linked.get(place)) == expected[file]:
+                agreed[file] = issued_by_path[path].serial
+            elif path in others and (
+                given or not rules.omits_path(to_manifest_names(place.relative_to(path).parts))
+            ):
+                differing.append((path, file, given))
+    objections = {}
+    for path, file, given in differing:
+        is_present = given is not None and matches_merkle_root(LOCAL_DISK, *given)
+        serial = others[path].serial
+        is_outdated = serial < agreed[file] or _mark(path, others[path]) in outdated
+        if is_present or not is_outdated:
+            objections[file] = Objection(Path(path), is_present and not is_outdated and serial > agreed[file])
+    return objections
+
+
+def _versions_by_place(library: Library, root: str, issued: IssuedLink) -> dict[Path, FileVersion]:
+    if not (shared := load_issued_link(library.database, root, issued.document)):
+        return {}
+    link = LocalCollection(shared.path, shared.manifest, range(len(shared.manifest.files)))
+    return {one.place: one for one in versions_in(link, link.files).values()}
+
+
+def _mark(root: str, issued: IssuedLink) -> str:
+    return hashed_record_key(f"{issued.serial} {issued.document} {root}")

@@ -1,0 +1,111 @@
+"""`--repair` follows the latest of the overlapping links, and refuses where their order is unknown."""
+
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfish.library import links
+from lanternfish.library.library import Library
+from lanternfish.library.requests import ShareRequest
+from lanternfish.runtime import Home
+from lanternfish.store import FileSelectionRules
+from tests.archive.test_rot_in_downloads import accept, checked
+from tests.library import rig
+from tests.store.rig import put, rot
+
+
+@pytest.fixture
+def library(tmp_path):
+    return Library(Home(tmp_path / "home"))
+
+
+@pytest.fixture
+def own(tmp_path):
+    put(tmp_path / "room", {"beside": b"beside"})
+    return put(tmp_path / "room/own", {"keep": b"keep", "inner/notes": b"notes"})
+
+
+def share(library, path, **rules):
+    rig.share(library, path, rules=FileSelectionRules(**rules), all_new_files=True)
+
+
+def restores(library, folder, name="inner/tape"):
+    """Whether `--repair` would fetch a file if it were lost."""
+    (folder / name).unlink(missing_ok=True)
+    return bool(checked(library, folder, insist=True).to_repair)
+
+
+OTHERS = pytest.mark.parametrize("other", ["inner", ".."])
+
+
+@OTHERS
+@pytest.mark.parametrize("earlier", [{}, {"inner/tape": b"first"}])
+@pytest.mark.parametrize("decide", [share, accept, checked])
+def test_a_link_from_before_the_record_does_not_stop_a_repair(library, own, other, earlier, decide):
+    share(library, (put(own, earlier) / other).resolve())
+    decide(library, put(own, {"inner/tape": b"second edition"}))
+    assert restores(library, own)
+
+
+@OTHERS
+def test_a_removal_stands_until_the_file_is_shared_or_seen_again(library, own, other):
+    share(library, other := (own / other).resolve())
+    share(library, put(own, tape := {"inner/tape": b"a tape"}))
+    for bring_back in lambda: share(library, other), lambda: checked(library, own):
+        (own / "inner/tape").unlink(missing_ok=True)
+        share(library, other)  # This is the first link again.
+        assert not (check := checked(library, own, insist=True)).to_repair
+        assert (
+            f"the link of {other} has another version of it, or none"
+            in check.log_unrepaired_files()["message"]
+        )
+        put(own, tape)
+        bring_back()
+        assert restores(library, own)
+
+
+@pytest.mark.parametrize("name", ["inner/.tape", "inner/draft"])
+def test_a_file_that_a_link_merely_leaves_out_is_restored(library, own, name):
+    accept(library, put(own, {"inner/.tape": b"a tape", "inner/draft": b"a draft"}))
+    share(library, own / "inner", exclude=("draft",))
+    assert restores(library, own, name)
+
+
+def test_a_parent_that_was_shared_without_the_folder_does_not_stop_a_repair(tmp_path, library, own):
+    share(library, put(own, {"inner/tape": b"a tape"}))
+    own.rename(tmp_path / "unmounted")
+    share(library, own.parent)
+    shutil.move(tmp_path / "unmounted", own)
+    assert restores(library, own)
+
+
+def test_a_scan_that_is_committed_late_does_not_overrule_a_later_one(library, own):
+    [id] = library.add_transfers(ShareRequest(str(put(own, {"inner/tape": b"private"}))))
+    reading = links.scan_path(library, id, transfer := library.database.choices.transfers[id], str(own))
+    share(library, put(own / "inner", {"tape": b"redacted since"}))
+    links.commit_share(library, id, transfer, reading)
+    assert not checked(library, own, insist=True).to_repair
+
+
+@pytest.mark.parametrize("was_checked", [False, True])
+def test_the_links_of_an_earlier_release_are_ordered_by_the_first_check_that_passes(
+    library, own, was_checked
+):
+    share(library, own / "inner")
+    share(library, put(own, {"inner/tape": b"a tape"}))
+    with library.database.transaction() as draft:
+        for key, path in [*draft.paths.items()]:
+            draft.paths[key] = replace(path, links=tuple(replace(one, serial=0) for one in path.links))
+    if was_checked:
+        checked(library, own)
+    rot(own / "inner/tape")
+    assert checked(library, own).to_repair
+    assert restores(library, own) == was_checked
+
+
+def test_a_shared_redaction_is_not_undone_although_the_original_was_back_for_one_check(library, own):
+    share(library, put(own, original := {"inner/tape": b"private"}))
+    share(library, put(own, redacted := {"inner/tape": b"redacted since"}) / "inner")
+    checked(library, put(own, original))
+    assert not checked(library, put(own, redacted), insist=True).to_repair
