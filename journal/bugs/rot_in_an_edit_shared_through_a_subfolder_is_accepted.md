@@ -9,7 +9,7 @@ name the download. That check took the rot for an edit, and after `--accept` it 
 
 **Fix.** A changed or added file is judged against the latest link of every shared path that contains it, and files are matched by
 their real paths. If it has a link's size and date but no link's content, `--accept` refuses, and a changed file is repaired from
-that link. An added file is reported as damaged, but [is not fetched](rotten_added_file_is_not_fetched.md).
+that link. So is an added file, since [a later fix](rotten_added_file_is_not_fetched.md).
 
 At first `--accept` left the path's own latest link out of that comparison, and so refused a confirmed edit that had kept its size and
 date (`overlapping_share_blocks_accepting_a_confirmed_edit`). It now consults that link too.

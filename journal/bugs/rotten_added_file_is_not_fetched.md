@@ -1,12 +1,15 @@
-# A rotten file that was added to a download, and shared only through a subfolder, is reported but not fetched
+# A rotten file that was added to a download, and shared only through a subfolder, was reported but not fetched
 
 **Found by.** A developer, while fixing [rot in a shared edit](rot_in_an_edit_shared_through_a_subfolder_is_accepted.md).
 
-**How it showed.** A file was added to a download, its subfolder was shared, and the file rotted. `verify` of the download reports it
-as damaged, and `--accept` refuses it. It says to restore the file from a backup, although the subfolder's link may have seeders.
+**How it showed.** A file was added to a download, its subfolder was shared, and the file rotted. `verify` of the download reported it
+as damaged, and `--accept` refused it. It said to restore the file from a backup, although the subfolder's link may have seeders.
 
-**Cause.** A repair is planned by the files of the checked path's record, which has no place for an added file.
+**Cause.** A repair was planned by the files of the checked path's record, which has no place for an added file.
 
-**Fix.** Open. No fix has been attempted. `get` the subfolder's link into another folder, and copy the file back.
+**Fix.** The plan also has each added file that an overlapping link shows to be corrupted, and fetches it from that link. The file still
+does not become part of the record, so an edit or a removal of it is never undone.
 
-**Test.** `test_rot_in_an_added_file_that_a_subfolder_gave_out_is_repaired` is a strict expected failure.
+**Test.** `test_rot_in_an_added_file_that_a_subfolder_gave_out_is_repaired`.
+
+**Cost.** Such a check now waits for a seeder, as any repair does, instead of failing at once.

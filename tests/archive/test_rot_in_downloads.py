@@ -274,7 +274,8 @@ def test_rot_in_an_added_file_that_a_subfolder_gave_out_is_reported_and_not_acce
     share(library, (folder := put(tmp_path / "room/maps", {"b/mine": b"mine"})) / "b", all_new_files=True)
     assert verify(library, folder)
     rot(folder / "b/mine")
-    assert not verify(library, folder)
+    entry = (check := FixityCheck(library, folder, FixityCheckOptions(repair=False))).verify_and_log()
+    assert entry["intact"] is False and entry["damaged"] == ["b/mine"] and not check.to_repair
     with pytest.raises(StoreError, match="mine changed although"):
         accept(library, folder)
 
@@ -431,14 +432,21 @@ def test_a_confirmed_edit_that_kept_its_date_is_shared_and_accepted_despite_an_o
     assert accept(library, own) == ["sub/c"]
 
 
-@pytest.mark.xfail(strict=True, reason="The checked folder's record has no place for an added file.")
 def test_rot_in_an_added_file_that_a_subfolder_gave_out_is_repaired(tmp_path, library):
     get(tmp_path / "room", TWO)
     share(library, (folder := put(tmp_path / "room/maps", {"b/mine": b"mine"})) / "b", all_new_files=True)
     mirror = edition_of(shutil.copytree(folder / "b", tmp_path / "mirror/b"))
     rot(folder / "b/mine")
-    fetch_repairs(checked(library, folder), mirror)
-    assert (folder / "b/mine").read_bytes() == b"mine"
+    for _ in range(2):
+        repaired, failure = fetch_repairs(checked(library, folder), mirror)
+        assert (folder / "b/mine").read_bytes() == b"mine"
+        assert repaired["files"] == ["b/mine"] and not failure
+        rot(folder / "b/mine")
+    check = checked(library, folder)
+    put(folder, {"b/mine": b"my later work"})
+    with pytest.raises(StoreError, match="was changed meanwhile"):
+        fetch_repairs(check, mirror)
+    assert not checked(library, folder, insist=True).to_repair
 
 
 def test_an_older_overlapping_link_does_not_keep_a_lost_file_from_being_restored(library, own):

@@ -242,6 +242,8 @@ class FixityCheck:
         self._superseded: list[int] = []  # Files that match the baseline, but not the latest link.
         self._uncovered: list[str] = []  # Damaged files of the latest link that the baseline cannot hold.
         self._forgotten: list[str] = []  # Damaged files that are in neither the baseline nor any link.
+        # The names of the added files that are to be repaired, by numbers beyond the baseline's indexes.
+        self._added: dict[int, str] = {}
         # The links that have some of the files to repair, in the order in which they are tried.
         self._sources: list[LocalCollection] = []
         # The latest links of the shares inside and around the path. They are loaded only if it has changed.
@@ -297,11 +299,13 @@ class FixityCheck:
             self._uncovered = damaged_files_outside_baseline(self.holding, shared)
         own = [name for name in findings.added if not (rules and rules.omits_path(tuple(name.split("/"))))]
         self._forgotten = corrupted_added_files(root, sorted({*own}.difference(self._uncovered)), self._cache)
+        repairable: dict[str, FileVersion] = {}
         if own or findings.damaged_or_missing_files:
             self._overlapping = [*latest_links_overlapping(self._library, root)]
             added = {join_manifest_path(root, *name.split("/")): name for name in own}
             corrupted = corrupted_since_shared(self._overlapping, added.__contains__, self._cache)
-            self._forgotten = sorted({*self._forgotten, *(added[place] for place in corrupted)})
+            repairable = {added[at]: one for at, one in corrupted.items() if added[at] not in self._uncovered}
+            self._forgotten = sorted({*self._forgotten, *repairable})
         if _link_of(self._saved_download()) != _link_of(saved):
             raise StoreError("the collection was updated or removed during the check; verify again")
         if not is_current and issued[0].download is not None:
@@ -310,8 +314,8 @@ class FixityCheck:
         self._superseded = sorted({*superseded}.difference(findings.damaged_or_missing_files))
         if options.accept:
             self._left_alone = findings.damaged_or_missing_files
-        elif options.repair and findings.damaged_or_missing_files:
-            self._plan_repair(findings.damaged_or_missing_files, shared, saved)
+        elif options.repair and (findings.damaged_or_missing_files or repairable):
+            self._plan_repair(findings.damaged_or_missing_files, repairable, shared, saved)
             if self.to_repair:  # The repair may fail, and the check then goes no further.
                 self._refresh_dates()
         # The first check of files that were never shared has no earlier hashes to compare with, so it cannot
@@ -378,13 +382,22 @@ class FixityCheck:
             )
 
     def _plan_repair(
-        self, damaged: list[int], shared: Manifest | None, saved: LocalCollection | None
+        self,
+        damaged: list[int],
+        added: dict[str, FileVersion],
+        shared: Manifest | None,
+        saved: LocalCollection | None,
     ) -> None:
-        """Decides which damaged files to repair, and from which links to download them."""
+        """Decides which damaged files to repair, and from which links to download them.
+
+        `added` has the corrupted files that are not in the baseline, but in an overlapping share's link.
+        """
         holding, files, rules = self.holding, self.holding.manifest.files, self._rules
         latest = {file: index for index, file in enumerate(shared.files)} if shared else {}
         expected = versions_in(holding, damaged)
-        self._as_checked = {one.place: LOCAL_DISK.stat(one.place) for one in expected.values()}
+        self._as_checked = {
+            one.place: LOCAL_DISK.stat(one.place) for one in (*expected.values(), *added.values())
+        }
         self._left_alone = files_possibly_edited_by_user(holding, damaged, self._cache, saved)
         # Even when the user insists on a repair, a change that the user has since shared is not undone.
         if self.options.insist:
@@ -402,6 +415,8 @@ class FixityCheck:
         edited = {expected[file].place: file for file in self._left_alone}
         corrupted = corrupted_since_shared(own + self._overlapping, edited.__contains__, self._cache)
         self._versions |= {edited[place]: version for place, version in corrupted.items()}
+        self._added = dict(enumerate(sorted(added), len(files)))
+        self._versions |= {number: added[name] for number, name in self._added.items()}
         wanted = {*self._versions.values()}
         # Prefer the link from which the files were downloaded, because it has more seeders.
         links = [holding] if holding.downloaded else [saved] if saved else []
@@ -502,7 +517,7 @@ class FixityCheck:
                 " while its name conflicts with an earlier file's; restore it from a backup"
             )
             return self._record("failed", message=message, changed=self._uncovered)
-        if names := self._names(self._unlinked) + self._forgotten:
+        if names := self._names(self._unlinked) + sorted({*self._forgotten} - {*self._added.values()}):
             listed = join_truncated(names, 3)
             message = f"{listed} is not part of its latest link, so it must be restored from a backup"
             return self._record("failed", message=message, changed=names + self._names(self._left_alone))
@@ -552,7 +567,7 @@ class FixityCheck:
         return partial_copy_size(holding.manifest, holding.files)
 
     def _names(self, files: list[int]) -> list[str]:
-        return ["/".join(self.holding.manifest.files[file].path) for file in files]
+        return [self._added.get(file) or "/".join(self.holding.manifest.files[file].path) for file in files]
 
     def _record(self, event: str, *, is_unfinished: bool = False, **fields: Any) -> FixityLogEntry:
         """Logs an entry. One that leaves reading or a repair still to be done does not satisfy a schedule."""
