@@ -1,4 +1,4 @@
-# With room for a link but not for its hash cache, a removed share forgets its hashes
+# With room for a link but not for its hash cache, a removed share forgot its hashes
 
 **Found by.** An independent tester of the fixes to checking.
 
@@ -8,7 +8,10 @@ the cache was cut short. The share was later removed with no check in between, a
 
 **Cause.** `write_checksummed_cache` ignores a failure, and nothing tries again before `remove` forgets the link and its hashes.
 
-**Fix.** Open. No fix has been attempted. A removal could complete the cache from the link's record, but it must neither wait for the
-collection's disk nor spend the reserve that lets it work on a full disk. A `verify` with room to spare, before the removal, completes the cache.
+**Fix.** A removal keeps the stored hashes of the path's latest link, until the path gets another. The next check or share completes the
+cache from them, as it does for a link that is still there. The removal itself writes no cache, and does not touch the collection's disk.
 
-**Test.** `test_a_removed_share_remembers_the_hashes_whose_cache_was_cut_short` is a strict expected failure.
+**Test.** `test_a_removed_share_remembers_the_hashes_whose_cache_was_cut_short`.
+
+**Cost.** A path's record gains `removed_document`, which earlier releases ignore. A removed share keeps about as much room in the database as
+its hash cache takes. Its files' names were already kept, in the record of what the path has given out.

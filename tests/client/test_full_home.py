@@ -186,7 +186,6 @@ def test_a_removed_share_remembers_the_hashes_that_had_found_no_room(owner, voic
     assert checked(owner, voices).get("changed") == ["new"]
 
 
-@pytest.mark.xfail(strict=True, reason="Nothing writes the cache again before a removal forgets the link.")
 def test_a_removed_share_remembers_the_hashes_whose_cache_was_cut_short(owner, voices):
     owner.do("share", path=voices)
     checked(owner, voices)

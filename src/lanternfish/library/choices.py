@@ -129,6 +129,8 @@ class SharedPathRecord(StoredRecord, frozen=True):
     doubted: bool = False
     proposal: PendingExclusionRules | None = None
     links: tuple[IssuedLink, ...] = ()  # The links that have been issued for this path, most recent first.
+    # The document of the latest link, if a removal has forgotten that link. It can complete the hash cache.
+    removed_document: str | None = None
     # The hashes of all links ever issued for this path, including links that are no longer served.
     past_links: tuple[str, ...] = ()
     # Those of them in which an earlier release found a file that had been excluded since.
@@ -353,6 +355,7 @@ class LibrarySnapshot:
         holders += [listing for edition in self.editions.values() for listing in edition.listings]
         holders += [link for path in self.paths.values() for link in path.links]
         digests = [holder.document for holder in holders] + [path.given_out for path in self.paths.values()]
+        digests += [path.removed_document for path in self.paths.values()]
         return {*filter(None, digests), *(mark.document for mark in self.withheld.values())}
 
     @property

@@ -256,7 +256,9 @@ def issue_share_link(library: Library, draft: LibrarySnapshot, id: str, reading:
         one for one in path.withdrawn_links if one in past and one != hashed_record_key(new.link)
     )
     path = replace(path, withdrawn_links=withdrawn, past_links=tuple(past)[:MAX_PAST_LINKS], copy_hold=None)
-    draft.paths[hashed_record_key(reading.root)] = replace(path.with_pending_rules_of(id), agreed=None)
+    draft.paths[hashed_record_key(reading.root)] = replace(
+        path.with_pending_rules_of(id), agreed=None, removed_document=None
+    )
     return new.link
 
 
@@ -288,7 +290,7 @@ def request_completion_transaction(
         draft.release_withdrawn(released if readings else ())
         draft.transfers[id] = replace(latest, answered=latest.round, approvals={}, released=b"", supersedes=0)
         yield draft
-    # The disk may have been full when the files were hashed, and removing a share forgets its links.
+    # The disk may have been full when the files were hashed.
     for reading in readings:
         with contextlib.suppress(OSError, Refused):
             cache, hashes = library.home.ensure_folder("hashes"), reading.shared_path.file_hashes()
@@ -431,8 +433,9 @@ def _restore_cache(library: Library, root: str) -> None:
     The cache may have been lost, or its disk may have been full when that link's files were hashed. Without a
     file's earlier modification time, corruption could not be distinguished from an edit.
     """
-    links = library.database.read_snapshot().issued_links_of_path(root)
-    if links and (content := library.database.load_document(links[0].document)):
+    path = library.database.read_snapshot().paths.get(hashed_record_key(root), SharedPathRecord())
+    document = path.removed_document or next((one.document for one in path.links), None)
+    if document and (content := library.database.load_document(document)):
         _, hashes = msgspec.msgpack.decode(content, type=LinkNameAndFileHashes)
         restore_cached_hashes(LOCAL_DISK, library.home.ensure_folder("hashes"), Path(root), hashes)
 
