@@ -15,7 +15,11 @@ were read from the link.
 **Fix.** The record is looked for beside every name that the path leads through, and files are matched by their real paths. Sizes and
 dates are those of the real file. `share` and `--accept` use one function, `unedited_downloads`.
 
-**Open.** A download that is named only by its new place is taken for the user's own folder. So is one that is named `.` from inside,
+A first `verify .` from inside a moved download used to record its rot as the baseline. It is now refused, with the name to use, if the
+shell's `PWD` leads through the link. `PWD` only ever causes that refusal, and never becomes the name of a path, unlike in the failed attempt
+below (`test_a_first_check_from_inside_a_moved_download_does_not_record_its_rot`).
+
+**Open.** A download that is named only by its new place is taken for the user's own folder. So is one that is shared as `.` from inside,
 because the system gives the working folder's real path. The strict expected failures
 `test_rot_in_a_moved_download_is_not_given_out_from_its_new_place` and `test_a_share_from_inside_a_moved_download_does_not_give_out_its_rot`
 show that. A move leaves the record behind, a symbolic link cannot be found from its target, and the home keeps no list of past

@@ -12,7 +12,7 @@ import click.testing
 import pytest
 
 from lanternfish.archive.repair import place_of
-from lanternfish.cli import transfers
+from lanternfish.cli import preservation, transfers
 from lanternfish.client.tasks.verify import FixityCheck
 from lanternfish.library import links
 from lanternfish.library.library import Library
@@ -531,3 +531,36 @@ def test_advice_that_names_a_folder_runs_as_typed(tmp_path, library, name):
     for command, path in zip(commands, [folder] * 3 + [tmp_path / name / "maps"], strict=True):
         words = subprocess.check_output(["sh", "-c", f"printf '%s\\n' {command}"], text=True)
         assert str(path) in words.splitlines()
+
+
+def verify_from_shell(library, monkeypatch, folder, *argv):
+    monkeypatch.chdir(folder)
+    monkeypatch.setenv("PWD", str(folder))
+    asked = []
+    runner = SimpleNamespace(daemon=None, check_and_repair=lambda path: asked.append(path) or True)
+    monkeypatch.setattr(preservation, "_FixityCheckRunner", lambda *_, **__: runner)
+    argv = [*argv, "--home", str(library.home.path)]
+    click.testing.CliRunner().invoke(preservation.verify, argv, catch_exceptions=False)
+    return asked
+
+
+@pytest.mark.parametrize("options", [[], ["--accept"]])
+@pytest.mark.parametrize(("entered", "typed"), [("maps", "."), ("maps", "b"), ("maps/b", "..")])
+def test_a_first_check_from_inside_a_moved_download_does_not_record_its_rot(
+    tmp_path, library, monkeypatch, entered, typed, options
+):
+    get(tmp_path / "room", TWO)
+    rot(move(folder := tmp_path / "room/maps") / "b/tape")
+    with pytest.raises(Refused, match=f"against its link, name {re.escape(str(folder))}$"):
+        verify_from_shell(library, monkeypatch, tmp_path / "room" / entered, typed, *options)
+    assert verify_from_shell(library, monkeypatch, folder, str(folder)) == [str(folder)]
+
+
+def test_other_checks_from_inside_a_linked_folder_go_ahead(tmp_path, library, monkeypatch):
+    get(tmp_path / "room", TWO)
+    link(tmp_path / "shortcut", folder := tmp_path / "room/maps")
+    link(tmp_path / "mine", own := put(tmp_path / "own", {"a": b"a"}))
+    assert verify_from_shell(library, monkeypatch, tmp_path / "shortcut", ".") == [str(folder)]
+    assert verify_from_shell(library, monkeypatch, tmp_path / "mine", ".") == [str(own)]
+    accept(library, real := move(folder))
+    assert verify_from_shell(library, monkeypatch, folder, ".") == [str(real)]

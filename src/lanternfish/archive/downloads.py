@@ -226,6 +226,13 @@ def refuse_path_overlapping_download(path: Path) -> None:
             _refuse_if_contains_downloads(path.joinpath(*parts))
 
 
+def moved_download_entered_as(logical: Path, path: Path) -> LocalCollection | None:
+    """Returns the download that contains a path, if only its other name, `logical`, leads to the record."""
+    if LOCAL_DISK.resolve(logical) != LOCAL_DISK.resolve(path) or any(_downloads_containing(path)):
+        return None
+    return next(_downloads_containing(logical), None)
+
+
 def _refuse_if_record_damaged(place: Path) -> None:
     for record in download_records_in_folder(place.parent):
         if not record.manifest():

@@ -1,5 +1,6 @@
 """The `verify` and `bag` commands, which check collections for damage and export them as BagIt bags."""
 
+import contextlib
 import gc
 import os
 import time
@@ -107,6 +108,7 @@ def verify(
     if unschedule:
         DaemonClient(common.home).send_request(ScheduleFixityChecks(paths=places, every=0))
         return
+    _refuse_first_check_inside_moved_download(common, paths)
     record = (full_disk.waits_for_room(_open_log) if every else _open_log)(common, options)
     checker = _FixityCheckRunner(common, options, limits, is_periodic=bool(every))
     if every and checker.daemon:
@@ -121,6 +123,29 @@ def verify(
         checker.check_periodically(places, every, record.last_check_times())
     elif unsound := sum(not checker.check_and_repair(path) for path in places):
         raise Refused(f"{unsound} of {len(places)} did not pass the check. The details are in {record.path}.")
+
+
+def _refuse_first_check_inside_moved_download(common: CommonOptions, paths: Sequence[Path]) -> None:
+    """Keeps a download's rot from becoming a baseline, if the shell came into it through a symbolic link.
+
+    The system gives the working folder's real path, from which the download's record cannot be found.
+    """
+    from lanternfish.archive.downloads import moved_download_entered_as
+    from lanternfish.archive.fixity import has_fixity_record
+    from lanternfish.manifest import shown
+    from lanternfish.store import StoreError
+
+    for typed in paths:
+        path = Path(os.path.abspath(typed))
+        logical = Path(os.path.abspath(os.path.join(os.environ.get("PWD", ""), typed)))
+        with contextlib.suppress(OSError, StoreError):  # The check itself reports these.
+            if logical == path or has_fixity_record(path, common.home.path / "fixity"):
+                continue
+            if download := moved_download_entered_as(logical, path):
+                raise Refused(
+                    f"{shown(path)} belongs to a download that has been moved, so nothing was checked. To"
+                    f" check that download against its link, name {shown(download.path)}"
+                )
 
 
 def _open_log(common: CommonOptions, options: "FixityCheckOptions") -> "FixityLog":
