@@ -564,3 +564,15 @@ def test_other_checks_from_inside_a_linked_folder_go_ahead(tmp_path, library, mo
     assert verify_from_shell(library, monkeypatch, tmp_path / "mine", ".") == [str(own)]
     accept(library, real := move(folder))
     assert verify_from_shell(library, monkeypatch, folder, ".") == [str(real)]
+
+
+@pytest.mark.parametrize(("shared", "name"), [(".", "sub"), ("sub", "."), (".", "sub/tape")])
+def test_a_first_check_does_not_record_rot_that_an_overlapping_share_can_tell(
+    tmp_path, library, shared, name
+):
+    share(library, (own := put(tmp_path / "own", {"a": b"a", "sub/tape": b"a tape"})) / shared)
+    rot(own / "sub/tape")
+    with pytest.raises(StoreError, match="tape changed while the size and date did not"):
+        checked(library, own / name)
+    rot(own / "sub/tape")
+    assert verify(library, own / name) and verify(library, own / name)

@@ -82,6 +82,7 @@ def load_expected_collection(
     earlier: Iterable[Manifest] = (),
     rules: FileSelectionRules | None = None,
     before_accepting: Callable[[list[str]], object] = lambda _: None,
+    before_first_record: Callable[[SharedPath], object] = lambda _: None,
 ) -> LocalCollection:
     """Returns the manifest and files against which a path should be verified.
 
@@ -95,7 +96,8 @@ def load_expected_collection(
 
     With `accept`, a new baseline is recorded that includes all edits, additions and removals. New files that
     the `rules` exclude are not added to it. `before_accepting` is first given the names of the edited and
-    removed files, and may raise an error to keep the old baseline.
+    removed files, and may raise an error to keep the old baseline. `before_first_record` is likewise given
+    the present contents, before they become the baseline of a path that has no link.
     """
     record, path = _baseline(path, baselines), as_spelled_on_disk(path)
     baseline, notes = LOCAL_DISK.stat(record), _load_notes(record)
@@ -130,7 +132,7 @@ def load_expected_collection(
         stored, changed = _accepted_baseline(path, record, cache, new_files, rules)
         before_accepting(changed)
     elif not download:
-        stored = _own_baseline(path, record, cache, shared, rules)
+        stored = _own_baseline(path, record, cache, shared, rules, before_first_record)
     elif download.manifest.is_folder and {file.path for file in new_files} - {
         file.path for file in saved_files
     }:
@@ -190,7 +192,12 @@ def _accepted_baseline(
 
 
 def _own_baseline(
-    path: Path, record: Path, cache: Path, shared: Manifest | None, rules: FileSelectionRules | None
+    path: Path,
+    record: Path,
+    cache: Path,
+    shared: Manifest | None,
+    rules: FileSelectionRules | None,
+    vet: Callable[[SharedPath], object],
 ) -> Manifest:
     """Returns the reference hashes for a path that was not downloaded, computing them if none are stored."""
     # Early releases recorded baselines for downloads that they failed to recognise, so a baseline without
@@ -202,7 +209,7 @@ def _own_baseline(
         refuse_path_overlapping_download(path)
     if LOCAL_DISK.stat(record):
         return _load_baseline(record)
-    return shared or _present_manifest(path, cache, rules)
+    return shared or _present_manifest(path, cache, rules, vet)
 
 
 def files_differing_from_latest_link(
@@ -381,7 +388,12 @@ def error_for_accepting_corruption(names: Iterable[str]) -> StoreError:
     )
 
 
-def _present_manifest(path: Path, cache: Path, rules: FileSelectionRules | None) -> Manifest:
+def _present_manifest(
+    path: Path,
+    cache: Path,
+    rules: FileSelectionRules | None,
+    vet: Callable[[SharedPath], object] = lambda _: None,
+) -> Manifest:
     """Hashes a path as it is now. The `lost+found` at the top of a disk is left out if it is root's alone."""
     if (
         not rules
@@ -389,7 +401,9 @@ def _present_manifest(path: Path, cache: Path, rules: FileSelectionRules | None)
         and not LOCAL_DISK.permits(path / "lost+found", writing=False)
     ):
         rules = FileSelectionRules(hidden=True, exclude=(f"{ROOT_ANCHORED_PATTERN_PREFIX}lost+found",))
-    return SharedPath.open(path, cache, rules=rules).manifest
+    vet(found := SharedPath.open(path, cache, rules=rules, is_provisional=True))
+    found.save_hashes()
+    return found.manifest
 
 
 def _unchanged_but_unknown(old: LocalCollection, known: HashesByPath, made_at: int) -> Iterator[int]:

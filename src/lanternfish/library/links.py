@@ -126,7 +126,10 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
                 f"Cannot record the new content of {shown(path)}. See that the home's disk has room"
             )
     refuse_to_share_corrupt_download(Path(path), shared_path.manifest)
-    _refuse_corruption_known_to_other_shares(library, root, shared_path, earlier.values(), overwritten)
+    if corruption := describe_corruption_known_to_other_shares(
+        library, shared_path, earlier.values(), overwritten
+    ):
+        raise Refused(f"{shown(root)} was not given out: {corruption} and share it again")
     shared_path.save_hashes()  # Any sooner, and the cache would vouch for corruption that was refused.
     if root in transfer.approvals:
         require_files_unchanged_since_review(Path(root), shared_path.file_hashes(), transfer.approvals[root])
@@ -167,16 +170,16 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
     return ScannedPath(root, shared_path, rules, whole, excluded, saved, notice, choices.next_link_serial)
 
 
-def _refuse_corruption_known_to_other_shares(
-    library: Library, root: str, found: SharedPath, earlier: Iterable[SharedPath], confirmed: Iterable[str]
-) -> None:
-    """Refuses a file that has the size and date, but not the content, that an overlapping share gave out.
+def describe_corruption_known_to_other_shares(
+    library: Library, found: SharedPath, earlier: Iterable[SharedPath] = (), confirmed: Iterable[str] = ()
+) -> str | None:
+    """Describes a file that has the size and date, but not the content, that an overlapping share gave out.
 
     Content that the owner has given out or confirmed is exempt. The other shares' disks may hang, so only the
     home's records of them are read.
     """
-    if not (others := [*_latest_shares_overlapping(library, Path(root))]):
-        return
+    if not (others := [*_latest_shares_overlapping(library, found.path)]):
+        return None
 
     def by_place(top: Path, hashes: HashesByPath) -> dict[Path, HashedFile]:
         return {join_manifest_path(top, *filter(None, key.split("/"))): one for key, one in hashes.items()}
@@ -184,7 +187,7 @@ def _refuse_corruption_known_to_other_shares(
     hashes = found.file_hashes()
     for key in confirmed:
         hashes.pop(key, None)
-    new, known = by_place(Path(root), hashes), []
+    new, known = by_place(found.path, hashes), []
     for link in (*earlier, *others):
         for place, old in by_place(link.path, link.file_hashes()).items():
             if place in new and new[place].piece_hashes == old.piece_hashes:
@@ -197,12 +200,12 @@ def _refuse_corruption_known_to_other_shares(
         known += [(link.path, *one) for one in by_place(link.path, given).items() if one[0] in new]
     for other, place, old in known:
         if is_unmodified_since_hashing(LOCAL_DISK, place, old):
-            raise Refused(
-                f"{shown(place)} changed while the size and date did not, which usually means corruption, so"
-                f" {shown(root)} was not given out. Repair it with"
-                f" `lanternfish verify {system.quote_for_shell(shown(other))}`. If it is an edit that kept"
-                " the date, `touch` the file and share it again"
+            return (
+                f"{shown(place)} changed while the size and date did not, which usually means corruption."
+                f" Repair it with `lanternfish verify {system.quote_for_shell(shown(other))}`. If it is an"
+                " edit that kept the date, `touch` the file"
             )
+    return None
 
 
 def _refuse_if_overtaken(path: str, asked: FileSelectionRules, rules: FileSelectionRules) -> None:

@@ -49,6 +49,7 @@ from lanternfish.library.database import Database
 from lanternfish.library.library import Library
 from lanternfish.library.link_order import Objection, find_objections, overlapping_link_marks
 from lanternfish.library.links import (
+    describe_corruption_known_to_other_shares,
     earlier_manifests,
     last_shared_manifest_and_rules,
     latest_links_overlapping,
@@ -63,6 +64,7 @@ from lanternfish.store import (
     FileSelectionRules,
     LocalCollection,
     PartialCopySize,
+    SharedPath,
     StoreError,
     download_saved_at_path,
     join_manifest_path,
@@ -284,6 +286,7 @@ class FixityCheck:
                 earlier=earlier_manifests(self._library, as_spelled_on_disk(path)),
                 rules=rules,
                 before_accepting=self._before_accepting,
+                before_first_record=self._refuse_to_record_corruption,
             )
         if options.accept or options.insist:
             note_acceptances(path, baselines)
@@ -349,6 +352,10 @@ class FixityCheck:
 
     def _saved_download(self) -> LocalCollection | None:
         return download_reached_by(self._path)
+
+    def _refuse_to_record_corruption(self, found: SharedPath) -> None:
+        if corruption := describe_corruption_known_to_other_shares(self._library, found):
+            raise StoreError(f"nothing was recorded: {corruption} and verify again")
 
     def _before_accepting(self, changed: list[str]) -> None:
         self._refuse_unseen_changes(changed)
