@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish import system
 from lanternfish.archive.repair import listen_for_acceptances, tell_repairs_of_new_link
+from lanternfish.archive.copies import MirrorFolder
 from lanternfish.library.contents import size_of
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
@@ -1041,6 +1042,59 @@ def test_a_home_that_was_a_mount_point_for_a_while_is_not_held(tmp_path, voices,
     later = shutil.copytree(home, tmp_path / "later")
     shutil.rmtree(home)
     assert not is_held(shutil.copytree(later, home))
+
+
+@pytest.fixture
+def enlarged(owner, reader, request):
+    """Gives a mirror more space, or no limit, after a backup. Returns its request and the backup."""
+    paths = [str(put(owner.folder / f"box{n}", {"reel": bytes([n]) * 500_000})) for n in range(4)]
+    asked = {"link": owner.do("publish", paths=paths, title="Boxes")["link"], "to": str(reader.folder / "m")}
+    reader.do("mirror", **asked, disk=SMALL_DISK_BYTES)
+    assert copies_in(reader) == 1
+    backup = back_up(reader)
+    reader.do("mirror", **asked, disk=getattr(request, "param", 10**9))
+    reader.sim.run_until(lambda: copies_in(reader) == 4, 300, step=1)
+    reader.sim.run(10)
+    return asked, backup
+
+
+SMALL_DISK_BYTES = 800_000
+
+
+def copies_in(daemon):
+    return len([*daemon.folder.glob("m/*/box*/reel")])
+
+
+@pytest.mark.parametrize("enlarged", [10**9, None], indirect=True)
+def test_a_restored_home_does_not_shrink_a_mirror_to_its_earlier_limit(reader, enlarged):
+    asked, backup = enlarged
+    [before] = reader.call("list")["transfers"]
+    assert "Keeping 1 of" not in (before["notice"] or "")
+    restore(reader, backup)
+    reader.sim.run(100)
+    for method in "pause", "resume":
+        reader.call(method, id=before["id"])
+        reader.sim.run(100)
+    after = reader.call("summary", id=before["id"])
+    assert copies_in(reader) == 4 and "Nothing is deleted" in after["notice"]
+    assert (after["state"], after["verified_bytes"]) == ("seeding", before["verified_bytes"])
+    reader.do("mirror", **asked, disk=SMALL_DISK_BYTES)
+    assert copies_in(reader) < 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a limit that has been lowered.")
+def test_nor_does_it_if_an_earlier_release_raised_the_limit(reader, enlarged):
+    for limit in reader.folder.glob("m/.mirror/*.limit"):
+        limit.write_text(f"{SMALL_DISK_BYTES}\n")  # That release leaves it as it was.
+    restore(reader, enlarged[1])
+    reader.sim.run(100)
+    assert copies_in(reader) == 4
+
+
+def test_a_mirror_shrinks_although_its_new_limit_cannot_be_recorded(reader, enlarged):
+    with mock.patch.object(MirrorFolder, "record_limit", side_effect=OSError(errno.ENOSPC, "full")):
+        reader.do("mirror", **enlarged[0], disk=SMALL_DISK_BYTES)
+    assert copies_in(reader) == 1
 
 
 def test_a_mirror_that_is_removed_in_a_trial_copy_stays_in_the_real_home(world, owner, voices):

@@ -6,6 +6,7 @@
     DIR/.mirror/CATALOGUE-ID.keep      this mirror serves DIR/ID and may not delete it, so no other may either
     DIR/.mirror/CATALOGUE-ID.leaving   another seeder has served every piece, and deletion has begun
     DIR/.mirror/CATALOGUE-ID-repaired  this mirror has deleted the copy, and lists the damaged files it left
+    DIR/.mirror/CATALOGUE.limit        the disk limit that was last requested, which outlasts a home's restore
 
 A marker file is created before its collection's folder and removed after it, so a crash never leaves a copy
 unaccounted for.
@@ -18,6 +19,7 @@ the folder, to DIR/ID.withdrawn/.lanternfish/apart. Every function here blocks.
 
 import contextlib
 import hashlib
+import math
 import os
 import re
 from collections.abc import Callable, Iterator, Mapping
@@ -121,6 +123,21 @@ class MirrorFolder:
         self._marks = folder / _MARKS
         self.name = hashlib.sha256(catalogue.key).hexdigest()[:12]
         self._quota = DiskQuota(limit)
+        self._limit, self._limit_file = limit, self._marks / f"{self.name}.limit"
+
+    def record_limit(self) -> None:
+        """Notes that the operator has just asked for this mirror's limit, or for none."""
+        content = f"{self._limit or math.inf}\n".encode()
+        self._disk.make_folder(self._marks)
+        self._disk.write(self._limit_file, 0, content, len(content))
+        for path in self._limit_file, self._marks, self._folder:
+            self._disk.sync(path)
+
+    def has_larger_recorded_limit(self) -> bool:
+        with contextlib.suppress(ValueError):
+            if self._limit and self._disk.stat(self._limit_file):
+                return float(self._disk.read(self._limit_file, 0, 64)) > float(self._limit)
+        return False
 
     def folder_of_copy(self, uri: ShareUri) -> Path:
         return mirrored_copy_folder(uri, self._folder)

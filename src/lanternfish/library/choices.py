@@ -60,6 +60,8 @@ class Transfer(StoredRecord, frozen=True):
     # For an update, the edition that was saved when it was requested (see `store.place.edition_saved_as`).
     # For any other download, the edition that had already replaced it by then (see `successor_of` there).
     replaces_edition: str | None = None
+    # For a mirror, the last round that a request began, and not a `resume`. Earlier releases left it 0.
+    limit_set_in: int = 0
     # The remaining fields apply only to shares and published catalogues.
     roots: dict[str, str] = {}
     # For each real path, fingerprints of the files that existed when the pending request was made. Only those
@@ -83,7 +85,8 @@ class Transfer(StoredRecord, frozen=True):
 class ResumeData(StoredRecord, frozen=True):
     """The stored progress of a download or mirror. It is only a cache, which the task can rebuild."""
 
-    round: int = 0  # The transfer's request number at the time when its destination folder was last locked.
+    # The transfer's round when its destination was last locked, or when a mirror's limit was noted there.
+    round: int = 0
     name: str | None = None
     verified_bytes: int = 0
     total_bytes: int | None = None

@@ -471,11 +471,8 @@ class Library:
                     return Transfer(get, replaces_edition=edition_saved_as(Path(get.to), get.replace))
                 return Transfer(get, replaces_edition=successor_of(ShareUri.parse(get.link), Path(get.to)))
             case MirrorCatalogueRequest():
-                return Transfer(
-                    replace(
-                        request, link=normalise_catalogue_link(request.link), to=absolute_path(request.to)
-                    )
-                )
+                link, to = normalise_catalogue_link(request.link), absolute_path(request.to)
+                return Transfer(replace(request, link=link, to=to), limit_set_in=1)
             case ShareRequest():
                 request = self._validated_share(request)
             case PublishCatalogueRequest():

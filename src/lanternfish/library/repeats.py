@@ -27,7 +27,8 @@ def asked_again(id: str, old: Transfer, new: Transfer, progress: ResumeData, sta
             replaced_in = old.replaced_in if is_repeated else old.round + 1
             return replace(new, round=old.round + 1, answered=old.answered, replaced_in=replaced_in)
         case MirrorCatalogueRequest() as before, MirrorCatalogueRequest() as again if before.to == again.to:
-            return replace(new, round=old.round + 1)  # A new round checks every copy again.
+            # A new round checks every copy again.
+            return replace(new, round=old.round + 1, limit_set_in=old.round + 1)
         case DownloadRequest() as before, DownloadRequest() as again if before.to == again.to:
             # An update that was refused, and so paused, passes nothing on to a later request.
             if old.refusal and old.paused and before.replace:

@@ -77,7 +77,11 @@ class MirrorCurator:
         copies: MirrorFolder,
         disk: int,
         report: Callable[[Event], object],
+        is_limit_recorded: bool = False,
     ) -> None:
+        """If this limit has been recorded in the folder, then a larger one there is from a later request."""
+        self._is_limit_recorded = is_limit_recorded
+        self._is_limit_outdated = False
         self.has_chosen = False  # Whether a choice has been made that considered all that is now listed.
         self._link = link
         self._user = user
@@ -155,6 +159,9 @@ class MirrorCurator:
             found = await self._host.await_blocking_job(
                 MIRROR_JOB_QUEUE, partial(self._copies.list_copies, self._offered)
             )
+            self._is_limit_outdated = self._is_limit_recorded and await self._host.await_blocking_job(
+                MIRROR_JOB_QUEUE, self._copies.has_larger_recorded_limit
+            )
         except (OSError, StoreError) as error:
             self._report(WaitingEvent("disk", user_message_for_error(error), CURATOR_RETRY_S, self._link))
             return False
@@ -181,7 +188,7 @@ class MirrorCurator:
         offered = {uri: size for uri, size in self._offered.items() if uri in tallies}
         held = {uri: copy.size for uri, copy in self._held.items()}
         upload = (self._user.links.uplink.ceiling or math.inf) * self._period
-        if is_periodic:
+        if is_periodic and not self._is_limit_outdated:
             kept = {uri for uri, copy in self._held.items() if uri in self._kept_until or not copy.ours}
             plan = self._policy.plan_downloads_and_deletions(offered, held, kept, upload)
         else:
@@ -282,6 +289,11 @@ class MirrorCurator:
         if unlisted:
             message += (
                 f" That includes the space used by {unlisted} more, which the catalogue no longer lists."
+            )
+        if self._is_limit_outdated:
+            message += (
+                " Nothing is deleted, since the mirror was later given more space than this home remembers."
+                " Run `lanternfish catalogue mirror` again, with the size that you want."
             )
         if self.is_empty_handed:
             message += (

@@ -82,6 +82,7 @@ class CatalogueMirror:
         disk: Disk,
         public: bool = False,
         limit: int | None = None,
+        is_limit_recorded: bool = False,
         is_private: Callable[[str], bool] = lambda link: False,
         has_private_file: Callable[[Manifest], bool] = lambda manifest: False,
         make_room: Callable[[int], None] = lambda collections: None,
@@ -120,7 +121,9 @@ class CatalogueMirror:
         self._copies = MirrorFolder(disk, folder, uri, limit=limit)
         self._editions = MirrorEditionDeduplicator(disk, folder, uri)
         self._curator = (
-            None if limit is None else MirrorCurator(user, self._link, self, self._copies, limit, report)
+            None
+            if limit is None
+            else MirrorCurator(user, self._link, self, self._copies, limit, report, is_limit_recorded)
         )
         self._subscriber = CatalogueSubscriber(
             user, uri, subscriptions, folder, report, disk=disk, seed=True, public=public
@@ -380,6 +383,7 @@ class MirrorTask(TransferTask):
             real_folder = await self.host.await_blocking_job(MIRROR_JOB_QUEUE, make_folder)
             if real_folder != self._real_folder:
                 self._real_folder, self._verdicts = real_folder, {}
+            self._holdings, is_limit_recorded = None, await self._record_limit()
             self._mirror = CatalogueMirror(
                 client.user_node,
                 self._uri,
@@ -389,6 +393,7 @@ class MirrorTask(TransferTask):
                 disk=MountCheckingDisk(home),
                 public=request.public,
                 limit=request.disk,
+                is_limit_recorded=is_limit_recorded,
                 is_private=self._is_private,
                 has_private_file=self._has_private_file,
                 make_room=self._make_room,
@@ -396,6 +401,23 @@ class MirrorTask(TransferTask):
             with TaskGroup(self.host) as group:
                 group.spawn("counting", self._refresh_summary_periodically())
                 await self._mirror.run()
+
+    async def _record_limit(self) -> bool:
+        """Notes each request's limit in the folder once, so that a restored home does not note it again.
+
+        Returns False if that has failed. A full disk must not keep the operator from lowering the limit.
+        """
+        transfer, request = self.transfer, self.request
+        if self.resume_data.round < transfer.limit_set_in:
+            disk = MountCheckingDisk(self.client.library.home)
+            copies = MirrorFolder(disk, Path(request.to), self._uri, request.disk)
+            try:
+                await self.host.await_blocking_job(MIRROR_JOB_QUEUE, copies.record_limit)
+            except OSError:
+                return False
+            self.update_resume_data(round=transfer.round)
+            await self.client.save_resume_data()
+        return True
 
     def _make_room(self, collections: int) -> None:
         """Ends the longest mirrors until the rest fit. Raises Refused if this is one of them."""
