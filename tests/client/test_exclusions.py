@@ -14,6 +14,7 @@ from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.cli.options import refuse_expanded_wildcards
 from lanternfish.library.choices import hashed_record_key
 from lanternfish.library.library import Library
+from lanternfish.library.requests import PublishCatalogueRequest
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import LOCAL_DISK, FileSelectionRules
 from lanternfish.store.hashes import hash_cache_path, write_checksummed_cache
@@ -549,6 +550,29 @@ def test_a_folder_that_was_left_out_comes_back_only_once_that_is_confirmed(owner
     assert f"{name}/addresses" in question(owner, "publish", **request)[0]
     confirm(owner, "publish", **request)
     owner.do("publish", **request)
+
+
+@pytest.mark.parametrize("next_by", ["command", "daemon"])
+def test_keep_does_not_restore_a_folder_that_a_failed_command_left_out(owner, voices, next_by):
+    def asked_by_a_command(**request):
+        library = Library(Home(owner.home))
+        [id] = library.add_transfers(PublishCatalogueRequest(keep=True, **request))
+        return library.database.choices.transfers[id].request  # It then fails, and signs nothing.
+
+    donors = str(put(owner.folder / "donors", {"addresses": b"secret"}))
+    owner.do("publish", paths=[voices, donors], title="Harbour")
+    owner.kill()
+    asked_by_a_command(without=[donors], descriptions={voices: "Not for reuse"})
+    if next_by == "command":
+        again = asked_by_a_command()
+        assert again.paths == [voices] and again.descriptions[voices].description == "Not for reuse"
+    owner.start()
+    owner.do("publish", keep=True)
+    assert "addresses" not in settle(owner)
+    assert not owner.client.choices.current_settings.unsigned_publication
+    confirm(owner, "publish", keep=True, paths=[donors])
+    owner.kill()
+    assert asked_by_a_command().paths == [voices, donors]
 
 
 def test_files_can_be_excluded_without_a_new_edition(owner, voices):

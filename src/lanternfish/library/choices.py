@@ -259,6 +259,9 @@ class Settings(StoredRecord, frozen=True):
     # The digest of the joined network, and the federation's name from the first invitation to it.
     invited_by: tuple[bytes, str] | None = None
     key_backup: str | None = None  # The file to which the catalogue's secret key was last backed up.
+    # A command's publication that has not been signed, after the `number` of the edition that it follows.
+    # Only the daemon stores its transfers, and the next attempt must not restore what this one left out.
+    unsigned_publication: tuple[int, PublishCatalogueRequest] | None = None
 
     def federation_name_for_network(self, network_digest: bytes) -> str | None:
         return self.invited_by[1] if self.invited_by and self.invited_by[0] == network_digest else None
@@ -314,6 +317,15 @@ class LibrarySnapshot:
     @property
     def _path_table(self) -> PathTable:
         return self.paths if isinstance(self.paths, PathTable) else PathTable(self.paths)
+
+    def remember_unsigned_publication(self, transfer: Transfer | None) -> None:
+        """Stores a command's request to publish, or forgets the one that is stored."""
+        request = transfer and transfer.request
+        unsigned = None
+        if transfer and isinstance(request, PublishCatalogueRequest):
+            unsigned = transfer.follows, request
+        if unsigned != self.current_settings.unsigned_publication:
+            self.settings[SINGLE_ROW_KEY] = replace(self.current_settings, unsigned_publication=unsigned)
 
     def copy(self) -> Self:
         return type(self)(*(dict(getattr(self, table.name)) for table in fields(self)))

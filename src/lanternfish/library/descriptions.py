@@ -128,6 +128,9 @@ def _unsigned_request(
 ) -> PublishCatalogueRequest | None:
     """Returns the last publish request if it is pending or failed, so that its metadata can be kept."""
     number = choices.published_edition.number if choices.published_edition else 0
+    # The daemon's requests erase a command's, so one that is stored is the later.
+    follows, stored = choices.current_settings.unsigned_publication or (None, None)
+    stored = stored if follows == number else None
     for transfer in choices.transfers.values():
         if isinstance(transfer.request, PublishCatalogueRequest) and transfer.follows == number:
             if request.keep and transfer.has_pending_request and not choices.outdating_version:
@@ -135,8 +138,8 @@ def _unsigned_request(
                     "The edition that you asked for last has not been signed yet. Let the daemon finish it,"
                     " or remove it."
                 )
-            return transfer.request
-    return None
+            return stored or transfer.request
+    return stored
 
 
 def _without(unwanted: Sequence[str], by_root: Mapping[Path, str], known: Collection[Path]) -> list[Path]:

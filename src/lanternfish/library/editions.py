@@ -145,6 +145,7 @@ def commit_published_edition(
             seeder_visibility_of(transfer.request) == "public",
             draft.published_edition.number + 1 if draft.published_edition else 1,
         )
+        draft.remember_unsigned_publication(None)
         subscriptions.store_if_newer_in_transaction(draft, pointer, catalogue)
 
 

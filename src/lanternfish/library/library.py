@@ -183,6 +183,9 @@ class Library:
                 ids = [self._add(draft, *pair) for pair in zip(validated, staged, strict=True)]
                 if review:
                     review.record_approval(self, draft, ids)
+                for transfer in (draft.transfers[id] for id in ids):
+                    if isinstance(transfer.request, PublishCatalogueRequest):
+                        draft.remember_unsigned_publication(None if self.database.for_daemon else transfer)
             return ids
 
     def exclude_files(self, request: ExcludeFiles) -> None:
