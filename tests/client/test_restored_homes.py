@@ -15,11 +15,14 @@ import pytest
 from msgspec.structs import replace
 
 from lab.rigs.daemon import SimulatedDaemon
+from lab.rigs.directory import NETWORK as ANOTHER_NETWORK
 from lanternfish import system
-from lanternfish.archive.repair import listen_for_acceptances, tell_repairs_of_new_link
 from lanternfish.archive.copies import MirrorFolder
+from lanternfish.archive.invitation import Invitation
+from lanternfish.archive.repair import listen_for_acceptances, tell_repairs_of_new_link
 from lanternfish.library.contents import size_of
 from lanternfish.library.database import Database
+from lanternfish.library.joining import join_by_invitation
 from lanternfish.library.library import Library
 from lanternfish.library.requests import ExcludeFiles, PublishCatalogueRequest, RemoveTransfer
 from lanternfish.library.rollback import RollbackGuard
@@ -1095,6 +1098,47 @@ def test_a_mirror_shrinks_although_its_new_limit_cannot_be_recorded(reader, enla
     with mock.patch.object(MirrorFolder, "record_limit", side_effect=OSError(errno.ENOSPC, "full")):
         reader.do("mirror", **enlarged[0], disk=SMALL_DISK_BYTES)
     assert copies_in(reader) == 1
+
+
+def move_to(network, daemon):
+    daemon.kill()
+    join_by_invitation(Library(Home(daemon.home)), Invitation.create("", network, {}), leave=True)
+
+
+@pytest.mark.parametrize("is_backup_earlier", [False, True])
+@pytest.mark.parametrize("seeds", ["share", "mirror"])
+def test_a_restored_home_seeds_nothing_on_a_network_that_it_has_left(
+    world, owner, voices, seeds, is_backup_earlier
+):
+    if seeds == "share":
+        owner.do("share", path=voices)
+    else:
+        shutil.rmtree(back_up_a_mirror(world, owner, voices)[1])
+    move_to(world.network, owner)
+    earlier = back_up(owner)
+    move_to(ANOTHER_NETWORK, owner)
+    assert not is_held(owner.home)
+    later = shutil.copytree(owner.home, owner.folder / "later", ignore=shutil.ignore_patterns("run"))
+    for _ in range(2):
+        shutil.rmtree(owner.home)
+        shutil.copytree(earlier if is_backup_earlier else later, owner.home)
+        database = Library(Home(owner.home), for_daemon=True).database
+        [transfer] = database.choices.transfers.values()
+        assert (is_held(owner.home) if seeds == "share" else transfer.paused) == is_backup_earlier
+        assert ("left its network" in (database.warning or "")) == is_backup_earlier
+    move_to(ANOTHER_NETWORK, owner)
+    if seeds == "share":
+        offer(Path(voices), owner.home)
+        assert not is_held(owner.home)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A reader keeps nothing beside its home.")
+def test_a_restored_reader_is_warned_of_a_network_that_it_has_left(world, owner):
+    move_to(world.network, owner)
+    backup = back_up(owner)
+    move_to(ANOTHER_NETWORK, owner)
+    shutil.rmtree(owner.home)
+    assert Library(Home(shutil.copytree(backup, owner.home)), for_daemon=True).database.warning
 
 
 def test_a_mirror_that_is_removed_in_a_trial_copy_stays_in_the_real_home(world, owner, voices):

@@ -131,6 +131,12 @@ class Database:
             with contextlib.suppress(OSError), self.transaction():
                 pass
 
+    def record_change_of_network(self, digest: bytes) -> None:
+        """Tells the home's backups, if the disk allows, that their network has been left."""
+        self._rollback_guard.note_change_of_network(digest)
+        with contextlib.suppress(OSError), self.transaction():
+            pass
+
     def add_document(self, content: bytes) -> str:
         """Stores a large value in the current transaction, and returns the digest that refers to it."""
         self._documents[digest := document_digest(content)] = content
@@ -277,6 +283,11 @@ class Database:
             self.warning = (
                 f"Mirrors and seeding downloads have been paused, since {COPIED_HOME_REASON}. Repeat any"
                 " such exclusions, and then resume them."
+            )
+        if self._rollback_guard.is_on_left_network:
+            self.warning = (
+                "This home has been restored from before it left its network, so its seeding has been"
+                " stopped. Stop Lanternfish, and run `lanternfish join --leave-network` again."
             )
 
     @contextlib.contextmanager

@@ -17,12 +17,8 @@ from lanternfish.library.choices import SINGLE_ROW_KEY
 from lanternfish.library.library import Library, add_subscription
 from lanternfish.library.validation import errors_as_refusals, format_as_sentence
 from lanternfish.runtime.errors import Refused
-from lanternfish.runtime.network_file import (
-    NETWORK_FILE_NAME,
-    is_same_network,
-    load_network_file,
-    remembered_network,
-)
+from lanternfish.runtime.home import NETWORK_FILE_NAME
+from lanternfish.runtime.network_file import is_same_network, load_network_file, remembered_network
 
 OTHER_NETWORK_MESSAGE = (
     "This invitation is to another network than the one that you have joined, so nothing was changed."
@@ -82,4 +78,6 @@ def join_by_invitation(
                     NETWORK_FILE_NAME, before.to_toml()
                 ) if before else home.delete_file(NETWORK_FILE_NAME)
         raise
+    if leave:
+        library.database.record_change_of_network(network.digest)
     return network

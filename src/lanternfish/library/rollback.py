@@ -38,6 +38,7 @@ from msgspec.structs import replace
 from lanternfish import system
 from lanternfish.archive.pointer import EDITION_VERSION_BYTES
 from lanternfish.crypto import derive_key
+from lanternfish.directory import Network
 from lanternfish.library.choices import (
     ExcludedFilesRecord,
     ExclusionOverride,
@@ -56,7 +57,7 @@ from lanternfish.library.requests import (
     seeder_visibility_of,
 )
 from lanternfish.runtime.errors import Refused
-from lanternfish.runtime.home import Home
+from lanternfish.runtime.home import NETWORK_FILE_NAME, Home
 from lanternfish.store import KEEP_STORED_RULES, LOCAL_DISK, FileSelectionRules
 from lanternfish.store.hashes import HashesByPath
 
@@ -122,6 +123,7 @@ class _Record(msgspec.Struct, frozen=True):
     paths: dict[str, tuple[int, _Restrictions]] = {}  # With their revisions, by the keys of their records.
     # The seeding transfers that have been removed, by id, oldest first.
     removed: dict[str, _Removal] = {}
+    network: str | None = None  # The digest of the network for which the home last left another.
 
 
 class RollbackGuard:
@@ -133,6 +135,8 @@ class RollbackGuard:
         self._for_daemon = for_daemon
         self._is_age_unknown = False  # As `caught_up` last found it.
         self._key_id: str | None = None  # Likewise.
+        self.is_on_left_network = False  # Likewise, whether a restore has undone `join --leave-network`.
+        self._new_network: str | None = None  # A change of network that has yet to be copied to the file.
         self._is_name_recorded = False
         self.has_stranded_removals = False  # Whether the home has removals, but no file of its own beside it.
         self._key_file = home.path / f"{SECRET_NAME}.key"
@@ -175,6 +179,8 @@ class RollbackGuard:
         if is_keyless := self._is_keyless_backup(stored):
             choices.mark_as_having_excluded()
         self._is_age_unknown = is_keyless or self._is_of_unknown_age(stored, record, is_original=is_original)
+        self.is_on_left_network = self._has_missed_change_of_network(record)
+        self._is_age_unknown |= self.is_on_left_network
         self._key_id, self._removed_subjects = record.key_id, {one.subject for one in record.removed.values()}
         for key in stored.paths if self._is_age_unknown else ():
             choices.paths[key] = replace(choices.paths[key], copy_hold="found", agreed=None)
@@ -229,6 +235,21 @@ class RollbackGuard:
         vouches = is_original and not (is_other_epoch or (self._home.path / UNKEPT_MARKER_FILE).exists())
         return not vouches and self._is_home_a_copy()
 
+    def _has_missed_change_of_network(self, record: _Record) -> bool:
+        if record.network and not self._new_network and self._was_copied():
+            with contextlib.suppress(OSError, ValueError):
+                own = Network.parse((self._home.path / NETWORK_FILE_NAME).read_text("utf-8"))
+                return own.digest.hex() != record.network
+        return False
+
+    def note_change_of_network(self, digest: bytes) -> None:
+        """Makes the next commit record it. A home that has never seeded leaves nothing beside itself."""
+        if any(os.path.lexists(self._home.path / name) for name in (IDENTITY_FILE, SEEDING_IDENTITY_FILE)):
+            self._new_network = digest.hex()
+
+    def _was_copied(self) -> bool:
+        return self._is_home_a_copy(IDENTITY_FILE if self._recorded_identity() else SEEDING_IDENTITY_FILE)
+
     def _is_earlier_database_of_another_home(self, stored: LibrarySnapshot, record: _Record) -> bool:
         """Whether an earlier release's database, which names no key, has been put into a home that shares."""
         paths = stored.paths.values()
@@ -272,9 +293,7 @@ class RollbackGuard:
         A failure is ignored, since nothing may block a withdrawal. The next commit tries again.
         """
         self._note_transfers(earlier, choices)
-        was_copied = self._is_home_a_copy(
-            IDENTITY_FILE if self._recorded_identity() else SEEDING_IDENTITY_FILE
-        )
+        was_copied = self._was_copied()
         if self._for_daemon and not self._is_name_recorded:
             self._record_name_if_seeding(choices)
         before = self._saved
@@ -282,7 +301,8 @@ class RollbackGuard:
         is_saved = is_saved and before and before.editions == choices.editions
         # A home that only mirrors cannot tell a move from a restore, so its new file begins an epoch.
         needs_epoch = self._is_age_unknown or (self.has_stranded_removals and not choices.paths)
-        if (is_saved or not choices.paths) and not (needs_epoch or self._removed or self._added):
+        has_news = self._removed or self._added or self._new_network
+        if (is_saved or not choices.paths) and not (needs_epoch or has_news):
             return
         with contextlib.suppress(OSError, Refused):
             if self._is_age_unknown and self._for_daemon:
@@ -330,6 +350,7 @@ class RollbackGuard:
                 _later_edition(old.edition, choices),
                 old.paths | revised,
                 dict(removed[-MAX_REMOVED_TRANSFERS:]),
+                self._new_network or old.network,
             )
             # A home that has never shared has nothing to confirm, and so may be moved freely.
             identity = _Identity(*_identity(self._key_file), new.epoch)
@@ -356,7 +377,7 @@ class RollbackGuard:
                 self._home.write_file_atomically(
                     REMOVALS_FILE, _sealed(secret, _Record(removed=new.removed)).hex()
                 )
-            self._saved, self._removed, self._added = choices, {}, set()
+            self._saved, self._removed, self._added, self._new_network = choices, {}, set(), None
 
     def _note_transfers(self, before: LibrarySnapshot, after: LibrarySnapshot) -> None:
         """Notes the removals that a backup would undo, and those that the owner has undone.

@@ -51,6 +51,7 @@ from lanternfish.wire.stamps import (
 
 HOME_FORMAT_VERSION = 3  # The library may hold restrictions that format 2 lacks, such as withdrawn content.
 FIRST_FORMAT_WITH_LIBRARY = 2
+NETWORK_FILE_NAME = "network.toml"
 FORMAT_WITHOUT_LIBRARY = 1
 SECRET_BYTES = 32
 # One file would not do, since another thread's temporary file may have taken the last inode for a moment.

@@ -9,10 +9,9 @@ from pathlib import Path
 
 from lanternfish.directory import Network
 from lanternfish.runtime.errors import Refused, describe_os_error
-from lanternfish.runtime.home import Home
+from lanternfish.runtime.home import NETWORK_FILE_NAME, Home
 from lanternfish.runtime.udp import has_route
 
-NETWORK_FILE_NAME = "network.toml"
 # The network file shipped with an installer, used when the home folder has none.
 BUNDLED_NETWORK_FILE_PATH = Path(sys.prefix, NETWORK_FILE_NAME)
 MAX_NETWORK_FILE_BYTES = 1 << 16
