@@ -131,6 +131,10 @@ class Database:
             with contextlib.suppress(OSError), self.transaction():
                 pass
 
+    def has_seeded_hidden(self) -> bool:
+        """Whether the home has, perhaps only after the backup from which it has been restored."""
+        return self._rollback_guard.has_seeded_hidden()
+
     def record_change_of_network(self, digest: bytes) -> None:
         """Tells the home's backups, if the disk allows, that their network has been left."""
         self._rollback_guard.note_change_of_network(digest)

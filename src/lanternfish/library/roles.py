@@ -75,10 +75,13 @@ def _visibility_so_far(choices: LibrarySnapshot) -> SeederVisibility | None:
 class SeedingRoleLocks:
     """Holds the role locks of one node. Each lock is held while any of the node's transfers claims it."""
 
-    def __init__(self, home: Home, read_choices: Callable[[], LibrarySnapshot]) -> None:
+    def __init__(
+        self, home: Home, read_choices: Callable[[], LibrarySnapshot], has_seeded_hidden: Callable[[], bool]
+    ) -> None:
         """`read_choices` returns the stored choices, including the transfers of a daemon that is stopped."""
         self._home = home
         self._read_choices = read_choices
+        self._has_seeded_hidden = has_seeded_hidden
         self._name = os.urandom(LOCK_NAME_BYTES).hex()
         self._claims: Counter[SeedingRole] = Counter()
         self._locks: dict[SeedingRole, contextlib.ExitStack] = {}
@@ -155,6 +158,7 @@ class SeedingRoleLocks:
         files = {kind: self._home.path / f"seeds-{kind}" for kind in (wanted, other)}
         if not any(file.exists() for file in files.values()):
             kind = _visibility_so_far(choices := self._read_choices())
+            kind = kind or ("hidden" if self._has_seeded_hidden() else None)
             for id, transfer in choices.transfers.items() if kind is None else ():
                 if seeder_visibility_of(transfer.request) == other:
                     raise Refused(

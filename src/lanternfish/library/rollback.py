@@ -124,6 +124,7 @@ class _Record(msgspec.Struct, frozen=True):
     # The seeding transfers that have been removed, by id, oldest first.
     removed: dict[str, _Removal] = {}
     network: str | None = None  # The digest of the network for which the home last left another.
+    is_hidden: bool = False  # Whether the home seeds hidden, and so must not begin to seed publicly.
 
 
 class RollbackGuard:
@@ -247,6 +248,9 @@ class RollbackGuard:
         if any(os.path.lexists(self._home.path / name) for name in (IDENTITY_FILE, SEEDING_IDENTITY_FILE)):
             self._new_network = digest.hex()
 
+    def has_seeded_hidden(self) -> bool:
+        return self._load()[0].is_hidden
+
     def _was_copied(self) -> bool:
         return self._is_home_a_copy(IDENTITY_FILE if self._recorded_identity() else SEEDING_IDENTITY_FILE)
 
@@ -342,6 +346,7 @@ class RollbackGuard:
             is_new_epoch |= has_left_file
             # A home without its file keeps its epoch, or the file of an earlier one would vouch again.
             epoch = recorded.epoch if recorded and recorded.epoch and not is_original else old.epoch
+            has_hidden_link = any(not one.public for path in choices.paths.values() for one in path.links)
             new = _Record(
                 old.inode,
                 derive_key(secret, b"rollback key id", 8).hex(),
@@ -351,6 +356,7 @@ class RollbackGuard:
                 old.paths | revised,
                 dict(removed[-MAX_REMOVED_TRANSFERS:]),
                 self._new_network or old.network,
+                (old.is_hidden or has_hidden_link) and not (self._home.path / "seeds-public").exists(),
             )
             # A home that has never shared has nothing to confirm, and so may be moved freely.
             identity = _Identity(*_identity(self._key_file), new.epoch)
