@@ -29,6 +29,15 @@ def test_search_wants_every_word_in_any_case_and_puts_titles_first(query, found)
     assert [hit.item for hit in INDEX.search(query)] == found
 
 
+@pytest.mark.parametrize(
+    ("query", "title"),
+    [("\u0131ş\u0131k", "Iş\u0131k"), ("lodz", "Łódź"), ("tromso", "Tromsø"), ("किताब", "मेरी किताबें")],
+)
+def test_search_finds_only_the_right_title_in_other_languages(query, title):
+    items = tuple(CatalogueEntry(name, LINK, 1, 1) for name in (title, "बंगाल का तालाब"))
+    assert [hit.item.name for hit in SearchIndex([Catalogue("", "", items)]).search(query)] == [title]
+
+
 def test_a_result_names_the_files_that_match():
     assert file_names_matching_query(SONGS, "songs NOTES") == ["notes.txt"]
     assert file_names_matching_query(SONGS, "songs") == [*SONGS.names]

@@ -41,7 +41,10 @@ _SLICE = 1024  # Text is normalised in slices of this many characters.
 # Scripts that are written without spaces, such as Chinese and Thai, are indexed one character at a time and
 # searched for as phrases.
 _UNSPACED = re.compile("[\u0e00-\u0eff\u1000-\u109f\u1780-\u17ff\u3040-\u30ff\u3400-\u9fff]")
-_WORD = re.compile(r"[^\W_]+")
+# A word includes the vowel signs of Indic scripts. The index cuts words there, so the parts are one phrase.
+_WORD = re.compile(r"[^\W_](?:[^\W_]|[\u0900-\u0963\u0966-\u0dff])*")
+# Letters that normalisation does not split from their marks, and the Turkish lower case of `I`.
+_PLAIN_LETTERS = str.maketrans("\u0131\u0142\u00f8\u0111\u0127", "ilodh")
 
 
 _SCHEMA = (
@@ -272,7 +275,9 @@ def _plain(text: str) -> str:
     room = len(text.encode(errors="replace")) + MAX_NORMALISATION_GROWTH
     slices = []
     for start in range(0, len(text), _SLICE):
-        folded = unicodedata.normalize("NFKD", text[start : start + _SLICE]).casefold()
+        folded = (
+            unicodedata.normalize("NFKD", text[start : start + _SLICE]).casefold().translate(_PLAIN_LETTERS)
+        )
         slices.append("".join(c for c in folded if not unicodedata.combining(c))[:room])
         room -= len(slices[-1])
         if not room:

@@ -158,8 +158,8 @@ def publish(
 
     typed = PublishCatalogueRequest(
         paths=[*map(os.path.abspath, paths)],
-        title=title and replace_control_characters(title),
-        publisher=publisher and replace_control_characters(publisher),
+        title=title and _signable(title),
+        publisher=publisher and _signable(publisher),
         descriptions=_descriptions([*((path, "description", text) for path, text in describe), *elements]),
         public=public,
         confirm=confirm,
@@ -186,6 +186,11 @@ def publish(
         )
 
 
+def _signable(text: str) -> str:
+    """Replaces control characters, but keeps the soft hyphens and direction marks that pasted text has."""
+    return re.sub("[^\u00ad\u200e\u200f]+", lambda run: replace_control_characters(run[0]), text)
+
+
 def _descriptions(elements: Sequence[tuple[str, str, str]]) -> "dict[str, str | CollectionDescription]":
     from lanternfish.library.requests import CollectionDescription
 
@@ -200,10 +205,10 @@ def _descriptions(elements: Sequence[tuple[str, str, str]]) -> "dict[str, str | 
         if name == "subject":
             fields[name] = (
                 *fields.get(name, ()),
-                *filter(None, map(str.strip, replace_control_characters(text).split(";"))),
+                *filter(None, map(str.strip, _signable(text).split(";"))),
             )
         else:
-            fields[name] = re.sub(r"[^\r\n\t]+", lambda run: replace_control_characters(run[0]), text)
+            fields[name] = re.sub(r"[^\r\n\t]+", lambda run: _signable(run[0]), text)
     return {path: CollectionDescription(**fields) for path, fields in stated.items()}
 
 

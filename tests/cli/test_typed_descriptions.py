@@ -1,0 +1,8 @@
+"""What `catalogue publish --set` makes of the text that it is given."""
+
+from lanternfish.cli.catalogue import _descriptions
+
+
+def test_soft_hyphens_and_direction_marks_are_kept_but_control_characters_are_not():
+    [stated] = _descriptions([("maps", "title", "Stadt\u00adplan\u200f\x1b")]).values()
+    assert stated.title == "Stadt\u00adplan\u200f\ufffd"
