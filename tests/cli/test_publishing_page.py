@@ -5,6 +5,7 @@ import os
 import pytest
 from playwright.sync_api import expect
 
+from lanternfish.daemon.remote import DaemonClient
 from lanternfish.library.database import Database
 from lanternfish.runtime import Home
 from tests.cli.browser import PHONE_WIDTH, Calls, button, click, look, page, pick, picture, visit  # noqa: F401
@@ -314,3 +315,32 @@ def test_an_imported_value_replaces_a_typed_one_although_it_is_already_published
     expect(page.locator("#altered h3")).to_contain_text("A mistake")
     import_title(b"Post")
     expect(page.get_by_text("1 unchanged collection")).to_be_visible()
+
+
+def test_a_share_that_is_removed_elsewhere_is_no_longer_shown_as_shared(page, archivist):
+    visit(page, archivist)
+    archivist.ask("share", put(archivist.folder / "letters", {"letter": os.urandom(8)}))
+    click(page, "My collections")
+    click(page, "letters")
+    expect(page.locator("#state")).to_have_text("Sharing")
+    archivist.run("remove", "letters")
+    expect(page.locator("#state")).to_have_count(0)
+
+
+def test_describing_a_collection_leaves_a_field_with_two_lines_alone(page, archivist):
+    visit(page, archivist)
+    voices = put(archivist.folder / "voices", {"tape": os.urandom(8)})
+    archivist.run("catalogue", "publish", voices, "--title", "Harbour", "--set", voices, "creator", "Ann\nBo")
+    click(page, "Publish")
+    page.get_by_text("1 unchanged collection").click()
+    click(page, "Describe voices")
+    page.get_by_label("Date").fill("1974")
+    click(page, "Save")
+    expect(page.locator("#altered h3")).to_be_visible()
+    click(page, "Publish the new edition")
+
+    def about():
+        return DaemonClient(Home(archivist.home)).call("search")["collections"][0]["about"]
+
+    archivist.wait_for(lambda: about().get("date"))
+    assert about()["creator"] == "Ann\nBo"

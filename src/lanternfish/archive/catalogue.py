@@ -4,6 +4,7 @@ All text in a catalogue comes from its publisher, and is untrusted. Every limit 
 `Catalogue.decode`, so code that holds a `Catalogue` need not check them again.
 """
 
+from collections import Counter
 from collections.abc import Iterable
 from typing import Annotated
 
@@ -86,18 +87,20 @@ class Catalogue(msgspec.Struct, frozen=True, weakref=True):
         return msgspec.json.format(msgspec.json.encode(self), indent=1) + b"\n"
 
     def changes_since(self, earlier: "Catalogue") -> EditionChanges:
-        names = {item.name for item in earlier.collections}
         known = {(item.link, item.description, item.about) for item in earlier.collections}
-        different = {
-            at: item.name in names
-            for at, item in enumerate(self.collections)
-            if (item.link, item.description, item.about) not in known
-        }
-        return EditionChanges(
-            tuple(at for at, was_listed in different.items() if not was_listed),
-            tuple(at for at, was_listed in different.items() if was_listed),
-            len(names - {item.name for item in self.collections}),
-        )
+        # Several collections may have one name, so each earlier one accounts for only one that is listed now.
+        unmatched = Counter(item.name for item in earlier.collections)
+        different, new, changed = [], list[int](), list[int]()
+        for at, item in enumerate(self.collections):
+            if (item.link, item.description, item.about) in known:
+                unmatched[item.name] -= 1
+            else:
+                different.append(at)
+        for at in different:
+            name = self.collections[at].name
+            (changed if unmatched[name] > 0 else new).append(at)
+            unmatched[name] -= 1
+        return EditionChanges(tuple(new), tuple(changed), sum(max(0, left) for left in unmatched.values()))
 
     @classmethod
     def decode(cls, document: bytes) -> "Catalogue":

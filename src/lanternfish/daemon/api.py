@@ -39,6 +39,7 @@ from lanternfish.library.validation import (
 from lanternfish.manifest.share_uri import SHARE_URI_SCHEME
 from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.traffic_meter import TrafficMeter
+from lanternfish.swarm.download import disk_job_queue_name
 
 
 class ListTransfers(Request, tag="list", frozen=True):
@@ -385,8 +386,10 @@ class Api:
             contents = TransferSnapshot(manifest, frozenset(), ())
         if contents is None:
             raise Refused(NO_MANIFEST_MESSAGE)
+        # A share's disk may hang, which must not hold up the views of other transfers.
+        queue = disk_job_queue_name(contents.manifest.uri) if contents.shared_path else "views"
         return await self._host.await_blocking_job(
-            "views", partial(list_files, contents, query.indices, query.search, query.offset, query.limit)
+            queue, partial(list_files, contents, query.indices, query.search, query.offset, query.limit)
         )
 
     async def _preview(self, query: PreviewShare) -> dict[str, Any]:

@@ -1,5 +1,6 @@
 """Builds the API's descriptions of transfers. Work proportional to a collection's size runs off the loop."""
 
+import os
 from collections import deque
 from collections.abc import Collection
 from dataclasses import dataclass, field
@@ -8,6 +9,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from lanternfish import system
 from lanternfish.client.client import FAILED_TRANSFER_RETRY_S, Client
 from lanternfish.client.events import Event, NodeNotice, event_to_json
 from lanternfish.client.task import TransferTask
@@ -80,6 +82,7 @@ class TransferSnapshot:
     chosen: frozenset[int] | None
     held: Collection[int]
     staging: Path | None = None  # A download's staging folder, whose record says which files are saved.
+    shared_path: Path | None = None  # For a share, the file or folder.
 
 
 @dataclass(slots=True)
@@ -202,7 +205,11 @@ class TransferStatusViews:
         chosen = None if files is None else frozenset(files)
         staging = transfer.staging if isinstance(transfer, DownloadTask) else None
         return TransferSnapshot(
-            transfer.manifest, chosen, held.copy() if isinstance(held, PieceSet) else held, staging
+            transfer.manifest,
+            chosen,
+            held.copy() if isinstance(held, PieceSet) else held,
+            staging,
+            None if isinstance(transfer, DownloadTask) else Path(transfer.path),
         )
 
     def _activity(self, transfer: TransferTask, now: float) -> dict[str, Any]:
@@ -287,7 +294,10 @@ def _saved_files(contents: TransferSnapshot, received: list[int]) -> set[int]:
     """Returns those of the received files that are in their folder now."""
     manifest, staging = contents.manifest, contents.staging
     if staging is None:
-        return {*received}
+        if contents.shared_path is None:
+            return {*received}
+        shared = LocalCollection(contents.shared_path, manifest, received)
+        return {i for i in received if os.path.exists(system.to_long_path_form(shared.path_of(i)))}
     collection = LocalCollection(join_manifest_path(staging.parent.parent, manifest.name), manifest, received)
     try:
         marks = DownloadRecord(LOCAL_DISK, staging, None).saved_file_flags(manifest)

@@ -33,7 +33,7 @@ def apply_settings_change(library: Library, request: ChangeSettings) -> None:
         with errors_as_refusals(), library.database.transaction() as draft:
             old = draft.current_settings
             draft.settings[SINGLE_ROW_KEY] = new = replace(old, **changes)
-            for id, transfer in draft.transfers.items() if old.seed and not new.seed else ():
+            for id, transfer in draft.transfers.items() if request.seed is False else ():
                 if isinstance(transfer.request, DownloadRequest) and transfer.request.seed:
                     draft.transfers[id] = replace(transfer, request=replace(transfer.request, seed=False))
             if "at_login" in changes:

@@ -558,9 +558,9 @@ class MirrorTask(TransferTask):
         wait = self._latest.get(WaitingEvent)
         return {
             "state": "seeding" if self._outcome else "downloading" if following else "looking",
-            # Only a wait that blocks the whole node is shown. Any other may concern a single collection while
-            # the rest are downloading.
+            # Once there is an edition, only a wait that blocks the whole node is shown. Any other may concern
+            # a single collection while the rest are downloading.
             "waiting": wait.summary_fields()
-            if isinstance(wait, WaitingEvent) and wait.stage == "blocked"
+            if isinstance(wait, WaitingEvent) and (wait.stage == "blocked" or not following)
             else None,
         }

@@ -103,14 +103,15 @@ def unmatched_pattern_message(manifest: Manifest, matches: dict[str, list[int]])
 def match_patterns(manifest: Manifest, patterns: list[str]) -> dict[str, list[int]]:
     """Returns the indexes of the files that each pattern matches.
 
-    A pattern names a file or a folder inside the collection, and may contain wildcards.
+    A pattern names a file or a folder inside the collection. If none has that very name, it may contain
+    wildcards.
     """
     paths = ["/".join(file.path) for file in manifest.files]
-    return {
-        pattern: [
-            index
-            for index, path in enumerate(paths)
-            if f"{path}/".startswith(f"{pattern.rstrip('/')}/") or fnmatchcase(path, pattern)
+
+    def matches(pattern: str) -> list[int]:
+        named = f"{pattern.rstrip('/')}/"
+        return [index for index, path in enumerate(paths) if f"{path}/".startswith(named)] or [
+            index for index, path in enumerate(paths) if fnmatchcase(path, pattern)
         ]
-        for pattern in patterns
-    }
+
+    return {pattern: matches(pattern) for pattern in patterns}

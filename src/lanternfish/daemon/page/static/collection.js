@@ -40,7 +40,7 @@ export function CollectionPage({ here, node }) {
     if (looked?.yours) return html`<${Notice}>${t("collection.notShared")}<//>`;
     return html`<${Busy}>${t("collection.fetching")} ${waiting && waiting.stage !== "transfer" && waitingFor(waiting)}<//>`;
   }
-  if (lost && !named) return html`<${Notice} bad>${lost}<//>`;
+  if (lost) return html`<${Notice} bad>${lost}<//>`;
   return html`
     <${Description} title=${title} listed=${listed}>
       ${link && !isWhole && html`<button class="primary" onClick=${download.begin(null)}>${t("collection.download")}</button>`}

@@ -234,7 +234,9 @@ function Describe({ collection: { path, name, about, cover }, rules, onSave, onC
     <${Field} label=${t(`about.${key}`)} name=${key} defaultValue=${before[key] ?? ""} ...${attributes} />`;
   // Unchanged fields are not sent, so that they keep following the metadata in the collection's BagIt bag.
   function save(fields) {
-    const changed = Object.entries(fields).filter(([key, value]) => value !== (before[key] ?? ""));
+    // A one-line field drops line breaks, and a text area normalises them.
+    const shown = (key) => (before[key] ?? "").replace(/\r\n?|\n/g, key === "description" ? "\n" : "");
+    const changed = Object.entries(fields).filter(([key, value]) => value !== shown(key));
     return onSave(Object.fromEntries(changed.map(([key, value]) => [key, key === "subject" ? split(value, ";") : value.trim()])));
   }
   return html`
