@@ -150,6 +150,31 @@ def test_a_reader_takes_the_newest_edition_and_never_goes_back(world):
     assert reader.role.newest_on_ring.version == 100
 
 
+@pytest.fixture
+def mirror_that_is_behind(world):
+    """A mirror has the first edition, and has heard of a second, which nobody seeds or announces any more."""
+    publisher = Person(world).announce(*signed(100, listing()))
+    mirror = Person(world).mirror()
+    world.sim.run_until(lambda: mirror.machine.reported("mirrored"), 90)
+    publisher.announce(signed(200, listing(TALK))[0])
+    world.sim.run_until(lambda: not mirror.subscriptions.get(URI).has_newest_edition, 90)
+    publisher.machine.kill()
+    world.sim.run(240)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A mirror announces only what it can serve.")
+def test_a_new_reader_hears_of_an_edition_that_only_a_mirror_knows_of(world, mirror_that_is_behind):
+    reader = Person(world).subscribe()
+    world.sim.run(90)
+    assert reader.subscriptions.get(URI).newest.version == 200
+
+
+def test_a_new_reader_gets_the_edition_of_a_mirror_whose_publisher_has_gone(world, mirror_that_is_behind):
+    reader = Person(world).subscribe()
+    world.sim.run(90)
+    assert reader.subscriptions.get(URI).catalogue == listing()
+
+
 def test_a_pointer_alone_is_enough_to_rule_out_older_editions(world):
     old, (new, _) = signed(100, listing(MAPS)), signed(200, listing(TALK))
     publisher, reader = Person(world).announce(new), Person(world).subscribe()
