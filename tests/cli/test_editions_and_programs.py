@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 import zipfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 from unittest.mock import Mock
@@ -110,6 +111,17 @@ def test_a_remote_file_reads_like_a_local_one(archivist, reader, network_file, m
         left_open = node.open(link, "a")
     with pytest.raises(Refused, match="closed"):
         left_open.read()
+
+
+def test_threads_that_share_a_remote_file_read_each_byte_once(archivist, reader, network_file):
+    link = archivist.offer("tapes", {"tape": (content := Random("threads").randbytes(4 * PIECE_SIZE))})
+    with (
+        Lanternfish(reader.home, network_file) as node,
+        node.open(link) as file,
+        ThreadPoolExecutor(4) as pool,
+    ):
+        parts = [*pool.map(file.read, 4 * [PIECE_SIZE])]
+    assert b"".join(sorted(parts, key=content.index)) == content
 
 
 def test_a_program_is_told_why_it_gets_nothing(reader, network_file):

@@ -1,6 +1,7 @@
 """One file of a collection, read from the network as if it were on disk."""
 
 import io
+import threading
 from functools import partial
 from typing import TYPE_CHECKING
 
@@ -33,6 +34,7 @@ class RemoteFile(io.RawIOBase):
         self._bridge = bridge
         self._timeout_s = timeout_s
         self._position = 0
+        self._lock = threading.Lock()  # Threads take turns, so that each byte is read once.
         # The most recently fetched piece, and its offset in the file.
         self._content, self._content_at = memoryview(b""), 0
         self._read_ahead = 0
@@ -55,16 +57,21 @@ class RemoteFile(io.RawIOBase):
 
     def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
         self._require_open()
-        origins = {io.SEEK_SET: 0, io.SEEK_CUR: self._position, io.SEEK_END: self.size}
-        if whence not in origins or origins[whence] + offset < 0:
-            raise ValueError("cannot seek before the start of the file, or with an unknown `whence`")
-        self._position = origins[whence] + offset
-        return self._position
+        with self._lock:
+            origins = {io.SEEK_SET: 0, io.SEEK_CUR: self._position, io.SEEK_END: self.size}
+            if whence not in origins or origins[whence] + offset < 0:
+                raise ValueError("cannot seek before the start of the file, or with an unknown `whence`")
+            self._position = origins[whence] + offset
+            return self._position
 
     def readinto(self, buffer: "WriteableBuffer") -> int:
         """Fills the buffer, unless the file ends first. If the call raises, the position is unchanged."""
+        with self._lock:
+            return self._fill(memoryview(buffer).cast("B"))
+
+    def _fill(self, target: memoryview) -> int:
         self._require_open()
-        target, start = memoryview(buffer).cast("B"), self._position
+        start = self._position
         at, stop = start, min(self.size, start + len(target))
         while at < stop:
             if not self._content_at <= at < self._content_at + len(self._content):
