@@ -16,7 +16,7 @@ from lanternfish.daemon.page.playback import (
     MediaRequestHandler,
     read_ahead_piece_count,
 )
-from lanternfish.daemon.player import ON_DEMAND_FETCHER_IDLE_TIMEOUT_S
+from lanternfish.daemon.player import MAX_ON_DEMAND_FETCHERS, ON_DEMAND_FETCHER_IDLE_TIMEOUT_S
 from lanternfish.manifest import PIECE_SIZE, ShareUri
 from lanternfish.runtime import Refused
 from tests.store.rig import put
@@ -62,6 +62,20 @@ def test_files_that_were_looked_at_are_downloaded_in_one_request(reader, link):
     assert not reader.client.transfers
     reader.do("get", link=link, to=str(to), files=[1])
     assert [path.name for path in (to / "voices").iterdir()] == ["b.pdf"]
+
+
+def test_viewing_more_collections_cuts_off_no_read(owner, reader):
+    player, endings, manifests = reader.api.player, [], {}
+    for n in range(MAX_ON_DEMAND_FETCHERS + 2):
+        box = put(owner.folder / f"box{n}", {"reel": bytes([n]) * 100_000})
+        link = owner.do("share", path=str(box))["link"]
+        manifests[link] = reader.run(player.fetch_manifest(link))
+    for link, manifest in manifests.items():
+        reader.client.host.spawn(player.fetch_piece(link, manifest, 0, [0]), lambda *end: endings.append(end))
+    reader.call("look", link=str(ShareUri(bytes(32), 100)), patience=1)
+    reader.sim.run_until(lambda: len(endings) == len(manifests), 120)
+    assert all(parcel and not error for parcel, error in endings)
+    assert len(player._viewers) <= MAX_ON_DEMAND_FETCHERS
 
 
 def test_looking_says_what_it_waits_for(reader):

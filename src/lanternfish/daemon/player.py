@@ -24,7 +24,7 @@ POLL_INTERVAL_S = 0.1
 # A viewer keeps its connections to seeders for this many seconds after its last read.
 ON_DEMAND_FETCHER_IDLE_TIMEOUT_S = 60
 # The most collections previewed at once. Each viewer holds pieces in memory, so the least recently read is
-# closed.
+# closed. While all are in use, a request for another collection waits.
 MAX_ON_DEMAND_FETCHERS = 4
 # The most manifests cached from previews, which outlive their viewers. The oldest is evicted first.
 MAX_CACHED_MANIFESTS = 4
@@ -44,6 +44,7 @@ class PlaybackPieceReader:
             str, OnDemandPieceFetcher
         ] = {}  # The open viewers by link, least recently read first.
         self._read_at: dict[str, float] = {}  # When each viewer was last used, by link.
+        self._in_use: list[OnDemandPieceFetcher] = []  # The viewer of each request in progress.
         self._manifests: dict[str, Manifest] = {}  # The manifests fetched for previews by link, oldest first.
         self._timer = client.host.timer(self._close_viewers)
 
@@ -98,8 +99,13 @@ class PlaybackPieceReader:
                 await self._host.await_blocking_job(disk_job_queue_name(ShareUri.parse(link)), no_op_callback)
         if self.manifest_if_known(link) or self._is_own(link) or any(task.is_running for task in tasks):
             return await self._client.news.wait_until(partial(self.manifest_if_known, link), patience)
+        deadline = self._host.now + patience
+        while not self._has_room_for(link):
+            if self._host.now >= deadline:
+                return None
+            await self._host.sleep(POLL_INTERVAL_S)
         with contextlib.suppress(TimeoutError), self._viewing(link, None) as viewer:
-            self._manifests[link] = await viewer.fetch_manifest(patience)
+            self._manifests[link] = await viewer.fetch_manifest(max(0, deadline - self._host.now))
             if len(self._manifests) > MAX_CACHED_MANIFESTS:
                 del self._manifests[next(iter(self._manifests))]
         return self._manifests.get(link)
@@ -119,7 +125,7 @@ class PlaybackPieceReader:
                         "playback", look
                     ):
                         raise
-        if not self._is_own(link):
+        if not self._is_own(link) and self._has_room_for(link):
             with contextlib.suppress(TimeoutError), self._viewing(link, manifest) as viewer:
                 return await viewer.fetch_piece(coming, ON_DEMAND_FETCHER_IDLE_TIMEOUT_S / 2)
         return None
@@ -139,27 +145,37 @@ class PlaybackPieceReader:
             or any(not isinstance(task, DownloadTask) for task in self.transfers_of_link(link))
         )
 
+    def _idle_links(self) -> list[str]:
+        return [link for link, viewer in self._viewers.items() if viewer not in self._in_use]
+
+    def _has_room_for(self, link: str) -> bool:
+        return (
+            link in self._viewers or len(self._viewers) < MAX_ON_DEMAND_FETCHERS or bool(self._idle_links())
+        )
+
     @contextlib.contextmanager
     def _viewing(self, link: str, manifest: Manifest | None) -> Iterator[OnDemandPieceFetcher]:
         """Yields the viewer for a link. A viewer that fails is closed, so the next request gets a new one."""
         viewer = self._viewers.pop(link, None) or OnDemandPieceFetcher(self._client, link, manifest)
+        if len(self._viewers) >= MAX_ON_DEMAND_FETCHERS:
+            self._close_viewer(self._idle_links()[0], self._host.now)
         self._viewers[link] = viewer
         self._read_at[link] = self._host.now
         self._close_viewers(self._host.now)
+        self._in_use.append(viewer)
         try:
             yield viewer
         except Refused:
             if self._viewers.get(link) is viewer:
                 self._close_viewer(link, self._host.now)
             raise
+        finally:
+            self._in_use.remove(viewer)
 
     def _close_viewers(self, now: float) -> None:
-        """Closes idle and surplus viewers, and sets the timer for the next viewer to expire."""
+        """Closes idle viewers, and sets the timer for the next viewer to expire."""
         for link in list(self._viewers):
-            if (
-                len(self._viewers) <= MAX_ON_DEMAND_FETCHERS
-                and (expiry := self._read_at[link] + ON_DEMAND_FETCHER_IDLE_TIMEOUT_S) > now
-            ):
+            if (expiry := self._read_at[link] + ON_DEMAND_FETCHER_IDLE_TIMEOUT_S) > now:
                 self._timer.set(expiry)
                 return
             self._close_viewer(link, now)
