@@ -38,6 +38,30 @@ was slower on every seed. Relays used 1-13% more processor time there. Nothing w
 No run had a violation. **When the relays are full, the fixes are expensive:** the median download took 31%, 45% and 61%
 longer, and relays sent 8-11% more for each byte. The host disturbed the third run of 373fba53 most. Nothing was tuned to win that back.
 
+## With nearly all the fixes
+
+The same comparison was repeated at b4449f90, with the same commands, seeds and kind of machine. No run had a violation.
+
+| workload | figure | e2e0ed49 | b4449f90 |
+|---|---|---|---|
+| `single-hidden` | time ÷ ideal | 1.07, 1.07, 1.07 | 1.08, 1.07, 1.08 |
+| `storm` | median download, in seconds | 157, 180, 184 | 176, 178, 179 |
+| | 95th percentile, in seconds | 209, 226, 235 | 214, 206, 244 |
+| | longest stall, in seconds | 14.0, 9.9, 13.2 | 18.5, 9.8, 8.2 |
+| | relays' processor seconds for each GB | 328, 341, 348 | 426, 438, 442 |
+| | largest client, in MiB | 111, 112, 113 | 113, 116, 113 |
+| `peak` | time ÷ ideal, median | 1.53, 1.45, 1.50 | 1.98, 1.97, 2.03 |
+| | time ÷ ideal, 95th percentile | 2.12, 2.00, 2.30 | 2.71, 2.61, 2.82 |
+| | median download, in seconds | 181, 185, 185 | 247, 266, 242 |
+| | longest stall, in seconds | 39, 28, 34 | 25, 23, 26 |
+| | relayed bytes for each verified byte | 5.74, 5.82, 5.86 | 6.31, 6.42, 6.45 |
+| | relays' processor seconds for each GB | 330, 309, 308 | 454, 460, 439 |
+| | largest client, in MiB | 141, 131, 134 | 120, 129, 114 |
+
+A lone download, and downloads under faults, take about as long as before. **At the busiest hour the median download takes
+31-43% longer,** and relays use 38-49% more processor time for each byte, or 27-30% more in `storm`. The extra processor time has
+not been traced to particular fixes. The commits after b4449f90 were not timed on these workloads.
+
 ## Other workloads
 
 At ea7c35d4, seed 1 of `smoke`, `mangled`, `worst-links`, `overload` and `rekeyed` had no violation and no unfinished download.
