@@ -23,6 +23,10 @@ The second fix, 3fab6629, took the page's change of interval for the end of a sc
 this. Such a request now neither withdraws the permission nor renews it (the case `new interval` of
 `test_a_schedule_goes_on_undoing_edits_that_nobody_has_kept`).
 
+A tester of a later fix found that a link to a subfolder or a parent left the checked folder's mark as it was
+(`restored_schedule_undoes_an_edit_shared_through_a_subfolder`). A new link now draws a mark for each of the home's shared paths that it overlaps
+(`test_a_restored_schedule_undoes_no_edit_that_was_shared_through_another_folder`). By reading, that does not cover a folder that the home checks but has never shared.
+
 Open: the backup is from before this release's daemon first ran, and the collection has no mark, because the working folder was lost or because the
 edits were kept before then too. The disk is then as after an ordinary upgrade. Likewise, a working folder that is restored along with the home agrees with it.
 No fix is possible for that: the home and the working folder are then as they would be if the edit had never been accepted, and the schedule must undo such an edit.

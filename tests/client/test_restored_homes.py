@@ -183,6 +183,19 @@ def test_a_kill_while_a_mark_is_replaced_leaves_a_schedule_its_permission(
     assert survives_a_restore(owner, backup, scheduled)
 
 
+@pytest.mark.parametrize("through", ["subfolder", "parent"])
+def test_a_restored_schedule_undoes_no_edit_that_was_shared_through_another_folder(
+    owner, voices, scheduled, through
+):
+    backup, names = back_up(owner), Path(voices, "interviews", "names.csv")
+    names.write_bytes(REDACTED)
+    owner.do("share", path=str(names.parent if through == "subfolder" else Path(voices).parent))
+    scheduled.write_bytes(REDACTED)
+    owner.sim.run(400)
+    assert scheduled.read_bytes() != REDACTED  # The home that shared it still undoes other edits.
+    assert survives_a_restore(owner, backup, names)
+
+
 def test_a_restored_schedule_from_an_earlier_release_undoes_no_kept_edit(owner, voices, scheduled):
     backup = upgrade(owner, voices)
     keep_a_redaction(owner, scheduled)

@@ -163,8 +163,9 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
     if any(not set(earlier[link].manifest.files) <= set(manifest.files) for link in served):
         remarks.append("An earlier link still gives out hidden files. To end it, add --exclude '.*'.")
     if not links or links[0].link != str(manifest.uri):
-        with contextlib.suppress(OSError):  # This must never hold up a share.
-            tell_repairs_of_new_link(Path(root), library.home.ensure_folder("fixity"))
+        for path in root, *_overlapping_paths(choices, root, manifest):
+            with contextlib.suppress(OSError):  # This must never hold up a share.
+                tell_repairs_of_new_link(Path(path), library.home.ensure_folder("fixity"))
     saved = str(download.manifest.uri) if download else None
     notice = " ".join(remarks) or None
     return ScannedPath(root, shared_path, rules, whole, excluded, saved, notice, choices.next_link_serial)
@@ -302,6 +303,18 @@ def request_completion_transaction(
         # The link is committed, so this must not fail. Its seed records the kind too, before it serves.
         with contextlib.suppress(OSError, Refused):
             library.roles.acquire(*filter(None, [seeder_visibility_of(transfer.request)]))()
+
+
+def _overlapping_paths(choices: LibrarySnapshot, root: str, manifest: Manifest) -> list[str]:
+    """Returns the other shared paths with files of this link. Any other may be on a hung disk."""
+
+    def has_files(other: Path) -> bool:
+        if not other.is_relative_to(root):
+            return Path(root).is_relative_to(other)
+        inner = to_manifest_names(other.relative_to(root).parts)
+        return any(file.path[: len(inner)] == inner for file in manifest.files)
+
+    return [other for other in choices.related_paths(root) if has_files(Path(other))]
 
 
 def commit_share(library: Library, id: str, transfer: Transfer, reading: ScannedPath) -> None:
