@@ -141,6 +141,28 @@ def test_disk_trouble_pauses_the_download_and_loses_nothing(trouble):
     world.sim.run_until(lambda: reader.saved_at, 10)
 
 
+@pytest.mark.parametrize(("trouble", "most_bytes"), [("full", 10_000_000), ("slow", 20_000_000)])
+def test_a_download_does_not_fetch_far_ahead_of_its_disk(trouble, most_bytes):
+    world, films = World(1, LOSSY), Original.make("films", [30_000_000])
+    for _ in range(2):
+        world.seeder(films, public=True, up=5 * MBIT)
+    world.settle()
+    reader = world.downloader(films)
+    world.sim.run_until(lambda: reader.verified)
+    queue = reader.download._disk_queue
+    world.sim.run_until(lambda: not queue.busy, step=0.001)
+    reader.disk.full, queue.busy = trouble == "full", trouble == "slow"
+    world.sim.run(400)
+    fetch = reader.download.fetch
+    assert fetch.table.received_chunks * CHUNK_SIZE - reader.verified < most_bytes
+    assert not (fetch.pool._stall_recovery.searching or fetch.pool._stall_recovery.alarmed)
+    reader.disk.full = False
+    if trouble == "slow":
+        queue.busy = False
+        reader.download._piece_writer.start_next_disk_job(world.sim.now)
+    world.sim.run_until(lambda: reader.saved_at, 60)
+
+
 @pytest.mark.parametrize("who", ["seeder", "reader"])
 def test_a_link_that_vanishes_for_minutes(who):
     world, seeder, reader = halfway(4)

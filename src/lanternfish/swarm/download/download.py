@@ -75,7 +75,7 @@ class Download:
         self._set_aside = 0
         self._piece_writer: PieceWriter | None = None
         self._disk_queue = DiskQueue(host, disk_job_queue_name(uri), self._fail)
-        self._new_fetch = partial(
+        self._make_fetch = partial(
             PieceFetcher,
             host,
             uri,
@@ -178,6 +178,11 @@ class Download:
             self._stop_fetching(now)
         else:
             self._disk_queue.run(partial(self._open, manifest), self._on_open)
+
+    def _new_fetch(self, now: float) -> PieceFetcher:
+        fetch = self._make_fetch(now)
+        fetch.table.waits_for_disk = lambda: self._piece_writer is not None and self._piece_writer.is_behind()
+        return fetch
 
     def _open(self, manifest: Manifest) -> tuple[PieceStore, PieceSet, PieceSet]:
         store = self._destination.open_piece_store(manifest, self._files)

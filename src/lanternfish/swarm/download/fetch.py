@@ -198,7 +198,9 @@ class PieceFetcher:
             picker.count_availability([s.has for s in peers], [s.taken for s in peers])
             for peer in peers:
                 peer.set_irreplaceable(picker.has_unique_pieces(peer.has))
-            if self._manifest and not self.table.parcels_left:
+            # A pause for the disk is no fault of the peers, and must not count as a stall.
+            is_paused = self.table.waits_for_disk() and not self.table.open
+            if self._manifest and (is_paused or not self.table.parcels_left):
                 self.pool.maintain_while_idle(now)
             else:
                 self.pool.adjust_connections(self.table.parcels_left * MAX_PARCEL_BYTES // CHUNK_SIZE, now)

@@ -21,6 +21,8 @@ PIECE_COMMIT_INTERVAL_S = 0.25
 # One commit writes at most this many pieces. On a slow disk, committing the whole backlog at once would show
 # no progress for seconds.
 MAX_PIECES_PER_COMMIT = 24
+# No new piece is requested while this many wait for a commit, which is how a slow disk slows the download.
+MAX_PIECES_AWAITING_COMMIT = 32
 
 # Between commits, stored pieces are read back and verified in batches of this size.
 AUDIT_BATCH_PIECES = 64
@@ -80,6 +82,10 @@ class PieceWriter:
         self._saved = False
         self._committed_at = -math.inf
         self._timer = host.timer(self.start_next_disk_job)
+
+    def is_behind(self) -> bool:
+        """Whether further pieces would only pile up in memory, because the disk is failing or slow."""
+        return bool(self._disk_queue.trouble) or len(self._checked) >= MAX_PIECES_AWAITING_COMMIT
 
     def queue_verified_piece(self, piece: int, parcel: bytes, now: float) -> None:
         self._checked[piece] = parcel

@@ -16,7 +16,7 @@ from lanternfish.swarm.messages import CHUNKS_IN_PARCEL, FULL_BITSET
 from lanternfish.wire.sizes import CHUNK_SIZE
 
 # At most this many parcels are in memory, counted from their first request until they are on disk. At the
-# limit no new parcel is started, which is also how a slow disk slows the download.
+# limit no new parcel is started.
 MAX_PARTIAL_PIECES = 640
 # This many peers may each keep what they have sent of one parcel that failed verification, for their next
 # turn. That takes at most 16 MiB.
@@ -44,6 +44,7 @@ class RequestTable:
         self.with_unrequested_chunks: dict[int, PartialPiece] = {}
         self.received_chunks = 0
         self.wasted_chunks = 0
+        self.waits_for_disk: Callable[[], bool] = lambda: False  # While it does, no new parcel is started.
         self._size_of = size_of
         self._in_memory = 0
         self._unfinished: dict[PeerState, _UnfinishedCopy] = {}
@@ -54,7 +55,7 @@ class RequestTable:
 
     @property
     def has_room(self) -> bool:
-        return self._in_memory < MAX_PARTIAL_PIECES
+        return self._in_memory < MAX_PARTIAL_PIECES and not self.waits_for_disk()
 
     def start(self, number: int) -> PartialPiece:
         self.picker.unstarted ^= 1 << number
