@@ -1,6 +1,7 @@
 """Seeders that lie, trickle or rot, beside an honest one. `World` checks every saved byte."""
 
 import copy
+import errno
 from collections.abc import Callable
 
 import pytest
@@ -216,4 +217,20 @@ def test_pieces_that_were_damaged_are_offered_again_once_they_are_sound():
     assert not reader.saved_at
     seeder.disk.rot(path, 10)  # which flips it back
     world.sim.run_until(lambda: reader.saved_at, 90)
+    assert seeder.seedings[0].status(world.sim.now)["damaged_pieces"] == 0
+
+
+def test_a_disk_that_failed_every_read_for_a_while_is_served_from_again_within_a_minute(monkeypatch):
+    def fail(*_):
+        raise OSError(errno.EIO, "Input/output error")
+
+    world, films = World(4, LOSSY), Original.make("films", [40_000_000])
+    seeder = world.seeder(films, public=True)
+    world.settle()
+    monkeypatch.setattr(seeder.disk, "read", fail)
+    reader = world.downloader(films)
+    world.sim.run(50)
+    assert seeder.seedings[0].status(world.sim.now)["damaged_pieces"] > 150
+    monkeypatch.undo()
+    world.sim.run_until(lambda: reader.verified, 60)
     assert seeder.seedings[0].status(world.sim.now)["damaged_pieces"] == 0

@@ -20,7 +20,7 @@ UNREADABLE_PIECE_RETRY_S = 30.0
 
 # Damaged pieces are reread periodically and offered again if they verify, because their file may have been
 # repaired or their disk remounted. To spare the disk, each piece that is still damaged delays the next round
-# by this long.
+# by this long. Meanwhile one piece is reread at each retry interval, and starts a round if it verifies.
 RECHECK_DELAY_PER_PIECE_S = 1.0
 
 ParcelCache = OrderedDict[tuple[bytes, int], bytes]
@@ -63,6 +63,7 @@ class PieceReader:
         self._unchecked = 0
         self._rechecking = False
         self._recheck_timer = host.timer(self.recheck_damaged_pieces)
+        self._sample_timer = host.timer(self._recheck_one)
         self._scrubbed = False
         self._closed = False
 
@@ -105,6 +106,7 @@ class PieceReader:
         self._closed = True
         self._retry.cancel()
         self._recheck_timer.cancel()
+        self._sample_timer.cancel()
 
     def _read(self, number: int) -> bytes:
         if number >= PARITY_PARCEL_OFFSET:
@@ -156,6 +158,19 @@ class PieceReader:
             self._recheck_timer.set(
                 now + max(UNREADABLE_PIECE_RETRY_S, self._damaged.bit_count() * RECHECK_DELAY_PER_PIECE_S)
             )
+            self._sample_timer.set(now + UNREADABLE_PIECE_RETRY_S)
+
+    def _recheck_one(self, now: float) -> None:
+        """Rereads a random damaged piece, because a disk that was failing every read may have recovered."""
+
+        def on_read(parcel: bytes | None, now: float) -> None:
+            if parcel is not None and not self._closed:
+                self.recheck_damaged_pieces(now)
+
+        if self._damaged and not self._rechecking and self._recheck_timer.due > now:
+            self._sample_timer.set(now + UNREADABLE_PIECE_RETRY_S)
+            start = self._host.random.randrange(self._damaged.bit_length())
+            self.load(start + bits.lowest_set_bit(self._damaged >> start), on_read)
 
     def _rechecked(self, number: int, parcel: bytes | None, now: float) -> None:
         if parcel is not None and self._damaged >> number & 1:
