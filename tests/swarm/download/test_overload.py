@@ -77,3 +77,14 @@ def test_one_guard_that_refuses_everything_does_not_slow_a_download(monkeypatch)
     world, reader, _ = builds_while_refused(monkeypatch, 1)
     world.sim.run_until(lambda: reader.saved_at, 20)
     assert all(event["stage"] != "busy" for event in reader.machine.reported("waiting"))
+
+
+def test_a_user_whose_relays_have_died_is_not_told_that_they_refuse_circuits():
+    world = slow_network(1)
+    reader = world.downloader(NOTE)
+    world.sim.run(5)
+    for relay in world.relays[2:]:
+        relay.kill()
+    world.sim.run(60)
+    causes = [event["cause"] for event in reader.machine.reported("waiting") if event["stage"] == "busy"]
+    assert causes and all("do not answer" in cause for cause in causes)

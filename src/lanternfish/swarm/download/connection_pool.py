@@ -164,7 +164,7 @@ class ConnectionPool:
             cause = self._directory_client.wait_reason or "asking the directories"
             return WaitReason("relay list", cause, self._directory_client.next_request_in_s(now))
         if self._circuits.budget.is_backing_off(now):
-            cause = "the network is busy, and relays are refusing new circuits for now"
+            cause = "relays are busy or do not answer, so new circuits are tried more slowly for now"
             return WaitReason("busy", cause, self._circuits.build_delay_s(now))
         if not self._peer_list.peers:
             return WaitReason("lookup", self._finder.wait_reason, self._finder.poll_interval_s)
