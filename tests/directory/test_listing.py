@@ -343,3 +343,30 @@ def test_with_every_authority_down_a_download_survives_restarts_and_a_dead_guard
     next(relay for relay in world.relays if relay.address == guard.address).kill()
     assert not reader.saved_at
     world.sim.run_until(lambda: reader.saved_at, 120)
+
+
+def test_a_relay_that_is_cut_off_says_so_and_is_ready_again_only_once_it_is_listed():
+    federation = Federation().settled()
+    sim, relay = federation.sim, federation.relays[0]
+    sim.run_until(lambda: relay.reported("ready"))
+    relay.cut()
+    sim.run(60)
+    status = relay.node.publisher.status(sim.now)
+    assert not status["listed"] and status["directories"] == ["no answer"] * 3
+    assert "no directory answers" in status["waiting"] == relay.reported("waiting")[-1]["cause"]
+    relay.heal()
+    sim.run_until(lambda: len(relay.reported("ready")) == 2)
+    assert listing(relay, federation.a) and relay.node.publisher.status(sim.now)["listed"]
+
+
+def test_a_relay_that_users_still_reach_stays_listed_while_every_authority_is_down():
+    federation = Federation().settled()
+    sim, user = federation.sim, federation.user()
+    sim.run_until(lambda: directory_client(user).current and federation.relays[0].reported("ready"))
+    for authority in federation.a, federation.b, federation.c:
+        authority.kill()
+    sim.run(60)
+    relay = federation.relays[0]
+    user.node.links.connect(relay.address, listing(relay, user).key, sim.now).ping(sim.now)
+    sim.run(2)
+    assert relay.node.publisher.status(sim.now)["listed"]

@@ -228,6 +228,10 @@ class Links:
         """Whether any open outgoing link has received a cell since the given time."""
         return any(link.is_open and link.heard_at > then for link in self._outgoing.values())
 
+    def has_heard_anybody_since(self, then: float) -> bool:
+        """Like `has_received_since`, but incoming links count too."""
+        return self.has_received_since(then) or any(link.heard_at > then for link in self._incoming)
+
     def ping_any_neighbour(self, now: float) -> None:
         """Pings a random open outgoing link, if there is one."""
         links = [link for link in self._outgoing.values() if link.is_open]

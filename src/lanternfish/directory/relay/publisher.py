@@ -45,6 +45,8 @@ SAVED_SERVED_SIDE_KEY = "served-on-side"
 
 # After this many probe intervals without a probe, the relay assumes that the authority has forgotten it.
 FORGOTTEN_AFTER_PROBE_INTERVALS = 3
+# After this many without a message from any authority, it reports that none answers. It has knocked by then.
+SILENT_AFTER_PROBE_INTERVALS = 8
 # The first delay between a relay's requests to be listed. It doubles with each request, up to the limit
 # below.
 INITIAL_KNOCK_BACKOFF_S = 1.0
@@ -162,6 +164,8 @@ class RelayPublisher:
         self._told_outbound_only = False
         self._was_told_address = False
         self._listed_since = math.inf
+        self._heard_at = now  # The time of the latest probe or ruling from any authority.
+        self._has_fallen_silent = False  # Whether the relay is not ready only because no authority is heard.
         self._explain_at = now + LISTING_REPORT_DELAY_S
         self._cause: str | None = None
         self._timer = host.timer(self._on_timer, now)
@@ -192,7 +196,10 @@ class RelayPublisher:
                 self.request_relisting(now)
 
     def status(self, now: float) -> dict[str, Any]:
-        listed = self._listing()
+        # Somebody else's traffic shows that the authorities are down, rather than this relay's line.
+        since = self._silence_began_before(now)
+        is_cut_off = self._heard_at < since and not self._links.has_heard_anybody_since(since)
+        listed = None if is_cut_off else self._listing()
         return {
             "listed": listed is not None,
             "outbound_only": listed is not None and listed.outbound_only,
@@ -271,11 +278,15 @@ class RelayPublisher:
     def _is_probed_by(self, contact: AuthorityContact, now: float) -> bool:
         return now - contact.probed_at < FORGOTTEN_AFTER_PROBE_INTERVALS * self._interval()
 
+    def _silence_began_before(self, now: float) -> float:
+        return now - SILENT_AFTER_PROBE_INTERVALS * self._interval()
+
     def _on_timer(self, now: float) -> None:
         if self._withdrawn:
             return
         listed = self._listing()
-        self._timer.set(now + (self._periods.probe if listed and self._ready else INITIAL_KNOCK_BACKOFF_S))
+        is_settled = listed and (self._ready or self._has_fallen_silent)
+        self._timer.set(now + (self._periods.probe if is_settled else INITIAL_KNOCK_BACKOFF_S))
         self._follow_side_of_subnet(now)
         self._choose_role(listed, now)
         for member in self._authorities():
@@ -357,6 +368,10 @@ class RelayPublisher:
         # The relay is ready only once it has fetched a current consensus. A consensus loaded from disk does
         # not show what a new client would see.
         watchers = sum(self._is_probed_by(contact, now) for contact in self._all_contacts())
+        is_silent = self._heard_at < self._silence_began_before(now)
+        self._has_fallen_silent = is_silent and (self._ready or self._has_fallen_silent)
+        if self._ready and is_silent:  # The relay is knocking already, and should not do so any faster.
+            self._ready, self._explain_at = False, now
         if (
             listed
             and self._directory_client.caught_up
@@ -395,6 +410,8 @@ class RelayPublisher:
 
     def _ruling_of(self, contact: AuthorityContact) -> ListingRuling | None:
         """Returns an authority's ruling on the application being pursued: outbound-only, or else ordinary."""
+        if self._has_fallen_silent:
+            return None
         return (self._standing_links.active and contact.outbound_ruling) or contact.ruling
 
     def _explain(self, now: float) -> str:
@@ -424,6 +441,7 @@ class RelayPublisher:
         contact = next((contact for contact in self._contacts.values() if contact.knock_link is link), None)
         if contact is None:
             return
+        self._heard_at = now
         ruling = LISTING_RULINGS_BY_CODE[min(reader.uint(1), len(LISTING_RULINGS_BY_CODE) - 1)]
         # An authority of an older release sends only the ruling, without the addresses.
         if not reader.remaining:
@@ -462,6 +480,7 @@ class RelayPublisher:
         self._describe(link, now, reader.take(min(NONCE_SIZE, reader.remaining)))
         if member and contact:
             contact.probe_link, contact.probed_at = link, now
+            self._heard_at = now
             if contact.ruling is ListingRuling.UNREACHABLE and not link.outgoing:
                 contact.ruling = ListingRuling.CHECKING
             # The side is saved, because the authority will not let the relay change sides from now on.
