@@ -2,12 +2,15 @@
 
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
 
 from lanternfish.archive.invitation import Invitation
+from lanternfish.cli.process import NodeProcess
 from lanternfish.directory import Network
 from lanternfish.directory.keys import public_key_text
+from lanternfish.host import SAVED_CONSENSUS_KEY
 from lanternfish.library.joining import join_by_invitation
 from lanternfish.library.library import Library
 from lanternfish.runtime import Home, Refused
@@ -37,10 +40,33 @@ def test_a_file_with_one_directory_replaced_names_the_same_network_and_replaces_
 
 
 def test_a_file_in_which_the_directories_have_added_addresses_names_the_same_network(home):
+    state = home.open_saved_state("user")
+    state.queue_for_saving({SAVED_CONSENSUS_KEY: b"a list, which leads to the new addresses"})
+    assert state.save()
     members = network([1, 2, 3]).authorities
     later = Network.create([f"{member},[2001:db8::{n}]:7400" for n, member in enumerate(members)], True)
     assert network_for_user(home, later) == network([1, 2, 3])
     assert join_by_invitation(Library(home), Invitation.create("Driftwood", later, {})) == network([1, 2, 3])
+
+
+@pytest.mark.parametrize("is_invited", [False, True])
+def test_a_home_that_has_never_had_a_list_takes_new_addresses_of_its_own_directories(home, is_invited):
+    members = network([1, 2, 3]).authorities
+    later = Network.create([f"{member},[2001:db8::{n}]:7400" for n, member in enumerate(members)], True)
+    if is_invited:
+        join_by_invitation(Library(home), Invitation.create("Driftwood", later, {}))
+    else:
+        assert remember_network(home, network_for_user(home, later))
+    assert load_network_file(home) == later
+
+
+@pytest.mark.parametrize("role", ["user", "relay", "directory"])
+def test_only_a_user_takes_a_missing_ipv4_route_for_lasting(home, monkeypatch, role):
+    monkeypatch.setattr("lanternfish.cli.process.reaches_by_ipv4", lambda _: False)
+    own = load_network_file(home)
+    common = SimpleNamespace(home=home, named_network=own, network_if_configured=own, json=True)
+    with NodeProcess(common, role, role, ("127.0.0.1", 0)) as process:
+        assert process.host.has_ipv4 == (role != "user")
 
 
 @pytest.mark.parametrize("other", [network([1, 4, 5]), network([1, 2, 4, 5, 6]), network([1, 2, 3], False)])

@@ -74,7 +74,8 @@ class NodeProcess(contextlib.ExitStack):
             undo.callback(self.driver.close)
             self.enter_context(undo.pop_all())
         self.host = self.driver.host
-        self.host.has_ipv4 = network is None or reaches_by_ipv4(network)
+        # Only a user can turn to IPv6, and back. Others may merely have started before their IPv4 route.
+        self.host.has_ipv4 = role != "user" or network is None or reaches_by_ipv4(network)
         self.show: Callable[[Event, float], object] = print_event_json if common.json else EventPrinter()
         self.driver.listeners.append(lambda event, now: self.show(event, now))
         self.signalled = False

@@ -8,8 +8,10 @@ import sys
 from pathlib import Path
 
 from lanternfish.directory import Network
+from lanternfish.host import SAVED_CONSENSUS_KEY
 from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.home import NETWORK_FILE_NAME, Home
+from lanternfish.runtime.saved_state import SavedState
 from lanternfish.runtime.udp import has_route
 
 # The network file shipped with an installer, used when the home folder has none.
@@ -34,6 +36,17 @@ def is_same_network(one: Network, other: Network) -> bool:
     return one.testing == other.testing and shared >= max(one.majority_size, other.majority_size)
 
 
+def corrects_addresses(home: Home, own: Network, named: Network) -> bool:
+    """Whether `named` differs from the home's file only in addresses, and the home has never had a list.
+
+    Only a list could lead such a home to the new addresses. The keys are the same, so no trust is added.
+    """
+    same_keys = [each.key for each in own.authorities] == [each.key for each in named.authorities]
+    if own == named or own.testing != named.testing or not same_keys:
+        return False
+    return not SavedState(home.path / "user.db").read_value(SAVED_CONSENSUS_KEY)
+
+
 def network_for_user(home: Home, named: Network) -> Network:
     """Returns the network that a user of this home runs on. Raises Refused if `named` is a different one.
 
@@ -46,7 +59,7 @@ def network_for_user(home: Home, named: Network) -> Network:
             "This home is on another network than the one that was named. Use another home for that one,"
             " with --home, or move this one with `lanternfish join --leave-network INVITATION`."
         )
-    return own
+    return named if corrects_addresses(home, own, named) else own
 
 
 def remember_network(home: Home, network: Network, *, repair: bool = False) -> bool:
@@ -58,7 +71,7 @@ def remember_network(home: Home, network: Network, *, repair: bool = False) -> b
     if (own := remembered_network(home)) == network:
         return True
     is_kept = own or (not repair and (home.path / NETWORK_FILE_NAME).exists())
-    if is_kept and home.has_had_a_user():
+    if is_kept and home.has_had_a_user() and not (own and corrects_addresses(home, own, network)):
         return False
     home.write_file_atomically(NETWORK_FILE_NAME, network.to_toml())
     return True

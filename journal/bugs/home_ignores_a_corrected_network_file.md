@@ -1,0 +1,20 @@
+# A home that had never connected ignored a corrected network file
+
+**Found by.** An independent tester of the operator's tools.
+
+**How it showed.** A reader with only IPv6 ran `doctor` with a file that had only IPv4 addresses. The founders then added IPv6, and gave out a new
+file and invitation. The reader's home ignored both, and blamed UDP. It had worked in e2e0ed49.
+
+**Cause.** Since a85d69a1, a home keeps its own file, and relies on the signed lists to lead it to new addresses. This home could not get a first
+list.
+
+**Fix.** A home that has never had a list takes a file or an invitation with exactly the same keys (`corrects_addresses` in
+`runtime/network_file.py`). A daemon that is already running uses it from its next start. Any other change of file still needs `join --leave-network`.
+
+**Test.** `test_a_home_that_has_never_had_a_list_takes_new_addresses_of_its_own_directories`. The home in
+`test_a_file_in_which_the_directories_have_added_addresses_names_the_same_network` now has a list, because that test required the bug of a home
+without one.
+
+**Cost.** None.
+
+**Failed attempts.** None.
