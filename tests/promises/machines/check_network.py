@@ -237,6 +237,11 @@ def forge_own_guard(r):
         e["packets"]["household"]["relay0"] = 1
 
 
+def had_process(r, node, start, end):
+    runs = (run for run in r.runs.values() if run["node"] == node)
+    return any(run["t"] <= end and (not run["exit"] or run["exit"]["t"] >= start) for run in runs)
+
+
 @check("P7", forge_own_guard)
 def own_guard_meets_no_seeder(r):
     """Only the household downloads from the lender, so whatever the lender feeds is in its transfer."""
@@ -245,10 +250,12 @@ def own_guard_meets_no_seeder(r):
     lent = {e["link"] for e in r.all("original", source="lender")}
     for run in r.runs.values():
         if run["node"] == "household" and run.get("link") in lent and run["exit"]:
-            during = samples[bisect.bisect(times, run["t"]) + 2 : bisect.bisect(times, run["exit"]["t"])]
+            during = range(bisect.bisect(times, run["t"]) + 2, bisect.bisect(times, run["exit"]["t"]))
             for relay in (e["node"] for e in r.all("node", role="relay")):
-                if sum(carried(e, "lender", relay) for e in during) > CARRIED_PACKETS:
-                    sent = sum(e["packets"]["household"].get(relay, 0) for e in during)
+                # Retries to a relay that has no process look like data, but nobody is there to see them.
+                seen = (n for n in during if had_process(r, relay, samples[n - 1]["began"], times[n]))
+                if sum(carried(samples[n], "lender", relay) for n in seen) > CARRIED_PACKETS:
+                    sent = sum(samples[n]["packets"]["household"].get(relay, 0) for n in during)
                     yield sent and f"{at(run)}: sent {sent} packets to {relay}, which its seeder was feeding"
 
 
