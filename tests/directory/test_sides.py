@@ -162,3 +162,22 @@ def test_a_relay_that_never_moved_is_told_to_check_its_side_option():
     relay.restart()
     sim.run_until(lambda: "other side" in relay.reported("reach")[-1]["message"], 120)
     assert "--side" in relay.reported("reach")[-1]["message"]
+
+
+@pytest.mark.parametrize("nat", ["", "firewall"])
+@pytest.mark.parametrize("number", [0, 1])
+def test_a_key_that_is_restored_in_a_subnet_of_the_other_side_serves_as_outbound_only(number, nat):
+    federation = Federation().settled()
+    sim, relay, neighbour = federation.sim, federation.relays[number], federation.relays[1 - number]
+    side, identity = listing(relay, federation.a).side, relay.memory["identity"]
+    for machine in relay, neighbour:
+        machine.kill()
+    sim.run(60)
+    neighbour.wipe()  # Its machine and its address now get the other relay's key.
+    neighbour.memory["identity"] = identity
+    neighbour.hide(nat)
+    neighbour.events.clear()
+    federation.run_relay(neighbour, None)
+    sim.run_until(lambda: neighbour.reported("ready"), 240)
+    status = neighbour.node.publisher.status(sim.now)
+    assert status["outbound_only"] and status["side"] == side.value

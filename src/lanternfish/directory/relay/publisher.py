@@ -147,6 +147,7 @@ class RelayPublisher:
         self._family = family
         # Whether the relay is free to take the other side, if the authorities refuse its first choice.
         self._may_switch_side = side is None
+        self._side_switches = 0
         if side:
             host.save_value(SAVED_SIDE_KEY, side.value.encode())
         if ip_address(address[0]).is_unspecified:
@@ -294,14 +295,21 @@ class RelayPublisher:
         self._report(listed, now)
 
     def _follow_side_of_subnet(self, now: float) -> None:
-        """Switches a relay that picked its own side, and has never served, if its subnet is on the other."""
+        """Switches a relay that picked its own side, and knows of no service on it, if that is refused.
+
+        The subnet can cause one switch. If the key or the family is on the other side from the subnet, the
+        relay can be only outbound-only, and the refusal of that application causes a second switch.
+        """
+        refusals = sum(each.outbound_ruling is ListingRuling.OTHER_SIDE for each in self._all_contacts())
+        if not self._side_switches:
+            refusals = max(refusals, len(self._refusals({ListingRuling.OTHER_SIDE})))
         if (
             self._may_switch_side
-            and len(self._refusals({ListingRuling.OTHER_SIDE}))
-            >= self._directory_client.network.majority_size
+            and refusals >= self._directory_client.network.majority_size
             and self._host.load_saved_value(SAVED_SERVED_SIDE_KEY) is None
         ):
-            self._may_switch_side = False
+            self._side_switches += 1
+            self._may_switch_side = self._side_switches < 2
             other = next(side for side in Side if side is not self._relay.side)
             self._set_own_record(replace(self._relay, side=other))
             self._remember_side(SAVED_SIDE_KEY)
@@ -319,8 +327,9 @@ class RelayPublisher:
     def _address_is_refused(self) -> bool:
         """Whether a majority refuse the relay's own address, for a reason other than misconfiguration."""
         reasons = {ListingRuling.UNREACHABLE, *WRONG_ADDRESS_RULINGS}
-        if self._host.load_saved_value(SAVED_SERVED_SIDE_KEY) == self._relay.side.value.encode():
-            # The relay has served on its side, so it cannot change sides. Usually it has moved since.
+        has_served = self._host.load_saved_value(SAVED_SERVED_SIDE_KEY) == self._relay.side.value.encode()
+        if has_served or self._side_switches:
+            # The relay cannot change sides, or has been refused on both. Usually it has moved.
             reasons.add(ListingRuling.OTHER_SIDE)
         believed = sum(
             contact.knocks >= KNOCKS_BEFORE_TRUSTING_REFUSAL for contact in self._refusals(reasons)
