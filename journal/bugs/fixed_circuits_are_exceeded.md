@@ -39,3 +39,7 @@ Three more attempts kept the number during a stall, by turning away a peer that 
   the bound of 120 s at one circuit, beside 16 idle peers and four slow or trickling keys, when the honest seeder returned from being cut off
   for a minute. In six such scenes, it was reached after 26, 45, 55, 128, 136 and 173 s, instead of 3 to 52 s. The likely cause is that a
   seeder which is turned away then waits behind all the other peers, who are tried one at a time.
+
+A sixth attempt added to the fifth that a peer which is turned away goes to the front of its line, the fastest first. In the same six scenes, the seeder was
+then reached after 20, 22, 26, 58, 94 and 109 s. But five more seeds with trickling keys gave 6, 22, 109, 120 and 122 s, so the bound was still missed. The other peers
+are turned away too, and so get the same favour. It was not kept.

@@ -46,7 +46,9 @@ failing, and a test of the lock whenever a claim is looked for. On Windows, the 
 `tests/system/test_folder_marks.py` and `tests/runtime/test_other_commands.py` test both, and pass under Wine.
 
 **Open.** The gap remains on macOS, and between two logons of one account on Windows. It is likely to matter only in a network with at most six
-`seed` relays. An ordinary POSIX lock would end at each sync of the folder, and we have no Mac on which to try another kind. On Windows, a name
+`seed` relays. An ordinary POSIX lock would end at each sync of the folder, and we have no Mac on which to try another kind, so that was not attempted.
+macOS does have the kind that Linux uses (`F_OFD_SETLK`, 90 in its headers). But BSD systems let such locks conflict with `flock`, and `rename_exclusively` waits for an `flock` on the home's
+folder where there are no hard links. An untested mark could therefore hang a command. On Windows, a name
 that every logon sees could also be listed or created by other accounts. The expected failure is one case of
 `test_a_claim_that_could_not_be_shown_holds_from_the_moment_that_the_disk_recovers`.
 

@@ -24,3 +24,13 @@ that may seed then prints a warning, but a hidden seeder still says `sharing`.
 **Failed attempts.** The first fix refused a lower limit everywhere. An independent tester showed that a home with `upload-limit = "64kbit"`, which
 had downloaded 2 MB in 38 s, could no longer run `get`, `verify`, `files` or its daemon after the upgrade (`old_home_with_a_low_upload_limit_is_refused`).
 That broke P23, and was worse than the bug.
+
+The seeder's upkeep was also cut, at 50 kbit/s, with round trips of 80-300 ms and 1-5% loss. The table gives the seconds that 300 kB took on four seeds,
+where the test allows 240. No change was enough, and the last two would slow the discovery of a dead guard, so none was kept.
+
+| change | seconds |
+|---|---|
+| none | all over 400 |
+| It asks for the list only once a minute | 337, and three over 400 |
+| Its links wait 4 s longer before they ping a silent neighbour | 267, 317, 358, 369 |
+| Both | 221, 233, 299, and one over 400 |

@@ -192,7 +192,7 @@ def mark_folder(folder: Path, mark: bytes) -> Callable[[], None]:
     """Lets `has_folder_mark` find a mark, until the returned function is called or the process ends.
 
     This creates no file. It is a shared lock on one byte of the folder, of a kind that belongs to its own
-    descriptor and is independent of `flock`. Only Linux has those, so on macOS nothing is marked.
+    descriptor and is independent of `flock`. That is so only on Linux, so macOS marks nothing.
     """
     if sys.platform != "linux":
         return lambda: None
