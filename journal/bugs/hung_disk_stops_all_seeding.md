@@ -8,7 +8,7 @@ asked for its collection, a reader of the other got nothing for 120 s, while `li
 **Cause.** All collections shared one job queue for reading pieces, one for opening links, one for checking files and one for hashing. Each queue
 has one thread. They also shared the limits on links that are being opened, and on downloads that are rechecked after a restart.
 
-**Fix.** Each collection has its own queue for reading, and each disk has its own other queues and limits. A share's disk is found from the
+**Fix.** Each seeded copy has its own queue for reading, and each disk has its own other queues and limits. A share's disk is found from the
 system's list of mounts, without touching it (`disk_name` in `store/mounts.py`). A share whose disk has not answered for two minutes says so.
 
 **Open.** Only Linux's list is read. Elsewhere, drives, network shares and folders in `/Volumes` are told apart by their paths, and a disk that is mounted
@@ -20,4 +20,5 @@ those that are open go on being served. Reading the other systems' lists was not
 **Cost.** One thread for each collection that was read in the last ten seconds, and up to three for each disk. Several disks may now be hashed
 at once, which takes more memory. No format changed.
 
-**Failed attempts.** None.
+**Failed attempts.** At first the queue for reading was named after the link. A tester showed that a spare copy on a healthy disk then waited
+behind the hung read of the share that it replaced.

@@ -134,3 +134,14 @@ def test_seeding_downloads_on_a_hung_disk_do_not_take_every_place_for_rechecks(
     owner.start()
     owner.sim.run(60)
     assert owner.call("summary", id=last["id"])["state"] == "seeding"
+
+
+def test_a_spare_copy_is_served_while_a_read_of_the_removed_one_hangs(owner, reader, hang):
+    films = share(owner, "nas/films")
+    spare = put(owner.folder / "spare" / "films", {"tape": b"nas/films" * 9000})
+    hang()
+    wanted = reader.call("get", link=films["link"], to=str(reader.folder / "films"))
+    owner.sim.run(20)
+    owner.call("remove", id=films["id"])
+    assert owner.do("share", path=str(spare))["link"] == films["link"]
+    reader.follow(wanted["id"])

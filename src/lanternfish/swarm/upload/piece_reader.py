@@ -44,8 +44,8 @@ class PieceReader:
         self._on_damage = on_damage
         self.manifest = source.manifest
         self._hash = source.manifest.uri.info_hash
-        # Each collection has its own job queue, so that a disk which hangs stops no other collection.
-        self._queue = f"read {self._hash.hex()[:16]}"
+        # Each reader has its own job queue, so that a disk which hangs stops no other collection or copy.
+        self._queue = f"read {id(self)}"
         self.parts = manifest_parcel_count(source.manifest.uri)
         self.everything = bits.lowest_n_bits(self.parts + source.manifest.piece_count)
         self.held = pieces << self.parts | bits.lowest_n_bits(self.parts)
