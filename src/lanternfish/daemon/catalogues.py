@@ -44,7 +44,7 @@ from lanternfish.library.validation import normalise_catalogue_link, normalise_s
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 
-UPDATE_TIMEOUT_S = 120  # Seconds to wait for a catalogue's newest edition before reporting a failure.
+UPDATE_TIMEOUT_S = 120  # An update fails once nothing of the newest edition has arrived for this long.
 # The most catalogue updates at once, including failed ones that are still displayed. Further ones are
 # refused.
 MAX_CONCURRENT_UPDATES = 64
@@ -105,6 +105,7 @@ class CatalogueService:
         self._client = client
         self._host = client.host
         self._updates: dict[str, OneShotTask] = {}  # The most recent update task of each catalogue, by link.
+        self._update_began_at: dict[str, float] = {}
         self._counts: dict[Side, OneShotTask] = {}
         self._counted_at: dict[tuple[Side, str], float] = {}
         self._headings: dict[str, dict[str, Any]] = {}  # The last result of `_refresh`.
@@ -234,13 +235,19 @@ class CatalogueService:
         return self._host.now >= self._counted_at.get((side, link), -math.inf) + wait
 
     def _begin_update(self, link: str) -> None:
+        # An update that has outlasted its timeout is receiving an edition, which a restart would discard.
+        earlier = self._unfinished_updates().get(link)
+        if earlier and not earlier.error and self._host.now > self._update_began_at[link] + UPDATE_TIMEOUT_S:
+            return
         self._end_update(link)
+        self._update_began_at[link] = self._host.now
         self._updates[link] = self._client.start_one_shot(
             partial(update_catalogues, [link], UPDATE_TIMEOUT_S)
         )
 
     def _end_update(self, link: str) -> None:
         if one_shot := self._updates.pop(link, None):
+            del self._update_began_at[link]
             self._client.release_one_shot(one_shot, self._host.now)
 
     def _unfinished_updates(self) -> dict[str, OneShotTask]:

@@ -93,6 +93,13 @@ class CatalogueSubscriber:
         self._requested: SignedEditionPointer | None = None
         self._seeded: SignedEditionPointer | None = None
         self._fetching: dict[int, AwaitableDownload] = {}  # The editions being downloaded, by version.
+        self._storing = 0  # The number of downloaded editions that are being stored.
+
+    def is_receiving(self, within_s: float, now: float) -> bool:
+        """Whether some of an edition has arrived lately, or a whole one is being stored."""
+        if self._storing and not self._storage_error:
+            return True
+        return any(one.download.silent_s(now) < within_s for one in self._fetching.values())
 
     def has_finished_updating(self, now: float) -> bool:
         """Returns whether the ring has had time to answer, and no newer edition remains to be downloaded."""
@@ -218,7 +225,11 @@ class CatalogueSubscriber:
                                 await host.await_blocking_job(
                                     CATALOGUE_JOB_QUEUE, partial(self._cache.store_pointer, pointer)
                                 )
-                        await self._remember(pointer, path)
+                        self._storing += 1
+                        try:
+                            await self._remember(pointer, path)
+                        finally:
+                            self._storing -= 1
                         if not self._seed:
                             return
                         self._seeded = pointer
@@ -290,7 +301,10 @@ class CatalogueSubscriber:
 async def update_catalogues(
     links: Sequence[str], patience: float | None, one_shot: OneShotTask, *, only_followed: bool = False
 ) -> None:
-    """Downloads the newest edition of each catalogue, using a temporary folder inside the home folder."""
+    """Downloads the newest edition of each catalogue, using a temporary folder inside the home folder.
+
+    It gives up once it has lasted for `patience` seconds, and no edition's data has arrived for as long.
+    """
     host, user, library = one_shot.host, one_shot.client.user_node, one_shot.client.library
     scratch = (
         await host.await_blocking_job(CATALOGUE_JOB_QUEUE, partial(library.home.ensure_folder, "edition"))
@@ -303,13 +317,18 @@ async def update_catalogues(
         )
         for link in links
     ]
-    deadline = host.now + (math.inf if patience is None else patience)
+    patience = math.inf if patience is None else patience
+    deadline = host.now + patience
     explain_at = host.now + WAIT_REPORT_INTERVAL_S
     try:
         with TaskGroup(host) as group:
             for subscriber in subscribers:
                 group.spawn(subscriber, subscriber.run())
-            while host.now < deadline and not all(one.has_finished_updating(host.now) for one in subscribers):
+            while any(
+                host.now < deadline or one.is_receiving(patience, host.now)
+                for one in subscribers
+                if not one.has_finished_updating(host.now)
+            ):
                 await host.sleep(UPDATE_POLL_INTERVAL_S)
                 if host.now >= explain_at:
                     explain_at += WAIT_REPORT_INTERVAL_S

@@ -300,6 +300,10 @@ class Download:
         assert self.manifest
         return sum(self.manifest.piece_bytes(piece) for piece in pieces if piece in self._wanted)
 
+    def silent_s(self, now: float) -> float:
+        """Returns the time since any data arrived, even if our own disk or limits are the reason."""
+        return now - self._moved_at
+
     def _progress(self, gained: int) -> None:
         self.verified_bytes += gained
         self._report("progress", verified_bytes=self.verified_bytes, total_bytes=self.total_bytes)

@@ -1,0 +1,44 @@
+"""An update of a catalogue gives up only when nothing has arrived for the whole of its patience."""
+
+from random import Random
+
+import pytest
+
+from lanternfish.daemon import catalogues
+from lanternfish.runtime import Refused
+from tests.store.rig import put
+
+PATIENCE_S = 10
+
+
+@pytest.fixture
+def link(owner, reader):
+    """Returns the link of an edition that takes the reader several times its patience to fetch."""
+    random = Random(0)
+    boxes = [
+        put(owner.folder / f"box{box}", {random.randbytes(100).hex(): b"x" for _ in range(1000)})
+        for box in range(3)
+    ]
+    reader.call("configure", download_limit=10_000)
+    return owner.do("publish", paths=[*map(str, boxes)], title="Boxes")["link"]
+
+
+def test_an_update_goes_on_while_its_edition_is_arriving(reader, link):
+    began = reader.sim.now
+    reader.stream("update_catalogues", timeout=300, links=[link], patience=PATIENCE_S)
+    assert reader.sim.now > began + 3 * PATIENCE_S
+    assert reader.call("catalogues")[0]["collections"] == 3
+
+
+def test_it_still_gives_up_once_the_seeder_has_gone(owner, reader, link):
+    reader.client.host.timer(lambda _: owner.kill(), reader.sim.now + 2 * PATIENCE_S)
+    with pytest.raises(Refused, match="has not arrived"):
+        reader.stream("update_catalogues", timeout=4 * PATIENCE_S, links=[link], patience=PATIENCE_S)
+
+
+def test_opening_the_page_again_does_not_restart_a_slow_update(reader, link, monkeypatch):
+    monkeypatch.setattr(catalogues, "UPDATE_TIMEOUT_S", PATIENCE_S)
+    for _ in range(10):
+        reader.call("subscribe", link=link)
+        reader.sim.run(2 * PATIENCE_S)
+    assert reader.call("catalogues")[0]["collections"] == 3
