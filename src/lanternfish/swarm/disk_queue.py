@@ -2,6 +2,7 @@
 
 import errno
 from collections.abc import Callable
+from functools import partial
 from typing import TypeVar
 
 from lanternfish.host import Host, no_op_callback
@@ -44,6 +45,7 @@ class DiskQueue:
         self.busy = False
         self.trouble: str | None = None
         self.refusal: StoreError | None = None  # The store's own reason for failing a job, if any.
+        self.waited_s = 0.0  # The sum of the pauses before failed jobs were retried.
         self._host = host
         self._queue = queue
         self._on_refused = on_refused
@@ -76,7 +78,11 @@ class DiskQueue:
                 self.trouble = (
                     f"{cause}. Nothing is lost: {_PASSING_ERRORS.get(code, 'it will be tried again')}"
                 )
-                self._host.timer(lambda now: self.run(work, done), now + DISK_RETRY_INTERVAL_S)
+                self._host.timer(partial(retry, now), now + DISK_RETRY_INTERVAL_S)
+
+        def retry(failed_at: float, now: float) -> None:
+            self.waited_s += now - failed_at
+            self.run(work, done)
 
         if not self._closed:
             self.busy = True

@@ -77,6 +77,7 @@ class PieceWriter:
         self._audited = False
         # The time at which the last audit of stored pieces expires. It is infinite while an audit is running.
         self._fresh_until = -math.inf
+        self._waited_before_audit_s = disk_queue.waited_s
         self._fetched = 0  # The number of pieces committed since this download started or resumed.
         self._began_at = math.inf
         self._saved = False
@@ -124,7 +125,7 @@ class PieceWriter:
             # Every stored piece is audited again near the end, because a download can take days and the disk
             # may corrupt data meanwhile.
             self._audited, self._fresh_until = False, math.inf
-            self._disk_queue.run(self._store.mark_all_for_audit, lambda _, now: self.start_next_disk_job(now))
+            self._disk_queue.run(self._mark_all_for_audit, lambda _, now: self.start_next_disk_job(now))
         elif not self._audited:
             self._disk_queue.run(self._audit, self._on_audited)
         elif self._checked:
@@ -138,6 +139,10 @@ class PieceWriter:
     @property
     def _reading_time(self) -> float:
         return (len(self._wanted) - len(self._lacking)) / SLOW_DISK_PIECES_PER_S
+
+    @property
+    def _audit_validity_s(self) -> float:
+        return AUDIT_VALIDITY_S + 2 * self._reading_time
 
     def _is_ending(self, now: float) -> bool:
         if self._saved or not self._fetched:
@@ -171,6 +176,10 @@ class PieceWriter:
             self._owner.on_found_intact(sound, now)
         self._on_damaged(damaged, now)
 
+    def _mark_all_for_audit(self) -> None:
+        self._waited_before_audit_s = self._disk_queue.waited_s
+        self._store.mark_all_for_audit()
+
     def _audit(self) -> tuple[list[int], bool]:
         pieces = self._store.pieces_awaiting_audit(AUDIT_BATCH_PIECES + 1)
         return self._store.reverify_pieces(pieces[:AUDIT_BATCH_PIECES]), len(pieces) <= AUDIT_BATCH_PIECES
@@ -178,7 +187,7 @@ class PieceWriter:
     def _on_audited(self, result: tuple[list[int], bool], now: float) -> None:
         damaged, self._audited = result
         if self._audited and self._fresh_until == math.inf:
-            self._fresh_until = now + AUDIT_VALIDITY_S + 2 * self._reading_time
+            self._fresh_until = now + self._audit_validity_s
         self._on_damaged(damaged, now)
 
     def _on_damaged(self, pieces: list[int], now: float) -> None:
@@ -189,6 +198,9 @@ class PieceWriter:
         self.start_next_disk_job(now)
 
     def _publish(self) -> list[int]:
+        # The disk may hold up the audit or this job for days, and the audit expires meanwhile too.
+        if self._disk_queue.waited_s - self._waited_before_audit_s > self._audit_validity_s:
+            self._mark_all_for_audit()
         try:
             self._store.verify_and_move_into_place()
         except DamagedPiecesError as damage:
