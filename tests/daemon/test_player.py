@@ -248,3 +248,20 @@ def test_readers_who_jump_about_get_the_right_bytes_while_relays_and_the_seeder_
     world.sim.run_until(lambda: len(endings) == 8, 600)
     assert endings == [None] * 8
     assert [(reader.client.choices, sorted(reader.folder.iterdir())) for reader in readers] == before
+
+
+@pytest.mark.parametrize(
+    "is_paused",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="Only a running mirror is asked.")),
+    ],
+)
+def test_a_mirrors_own_copy_is_read_from_its_disk(owner, reader, link, is_paused):
+    catalogue = owner.do("publish", paths=[str(owner.folder / "voices")], title="Harbour")["link"]
+    id = reader.do("mirror", link=catalogue, to=str(reader.folder / "mirror"))["id"]
+    if is_paused:
+        reader.call("pause", id=id)
+    owner.kill()
+    reader.machine.cut()
+    assert read(reader, link, 2) == FILES["c.wav"]

@@ -13,11 +13,19 @@ from typing import Any
 from lanternfish.client.client import Client
 from lanternfish.client.task import TransferTask
 from lanternfish.client.tasks.download import DownloadTask
+from lanternfish.client.tasks.mirror import MirrorTask
 from lanternfish.client.tasks.one_shots import OnDemandPieceFetcher
 from lanternfish.host import no_op_callback
 from lanternfish.manifest import Manifest, ShareUri, verify_piece
 from lanternfish.runtime.errors import Refused
-from lanternfish.store import LOCAL_DISK, DamagedPiecesError, LocalCollection, StoreError, join_manifest_path
+from lanternfish.store import (
+    LOCAL_DISK,
+    DamagedPiecesError,
+    LocalCollection,
+    PieceStore,
+    StoreError,
+    join_manifest_path,
+)
 from lanternfish.swarm.download import disk_job_queue_name
 
 POLL_INTERVAL_S = 0.1
@@ -87,8 +95,15 @@ class PlaybackPieceReader:
     def manifest_if_known(self, link: str) -> Manifest | None:
         if shared_path := self._client.seeds.served_files(link):
             return shared_path.manifest
+        if store := self._mirrored_store(link):
+            return store.manifest
         manifests = (task.manifest for task in self.transfers_of_link(link))
         return next(filter(None, manifests), self._manifests.get(link))
+
+    def _mirrored_store(self, link: str) -> PieceStore | None:
+        mirrors = [task for task in self._client.transfers.values() if isinstance(task, MirrorTask)]
+        stores = (one.store_of(ShareUri.parse(link)) for one in mirrors if one.may_write_to_collection(link))
+        return next(filter(None, stores), None)
 
     async def _find_manifest(self, link: str, patience: float) -> Manifest | None:
         tasks = self.transfers_of_link(link)
@@ -114,6 +129,11 @@ class PlaybackPieceReader:
         link = str(manifest.uri)
         if shared_path := self._client.seeds.served_files(link):
             return await self._host.await_blocking_job("playback", partial(shared_path.read_piece, coming[0]))
+        if store := self._mirrored_store(link):
+            # The store is closed on this queue. A piece that the mirror has lost is fetched like any other.
+            with contextlib.suppress(DamagedPiecesError, StoreError, OSError):
+                read = partial(store.read_piece, coming[0])
+                return await self._host.await_blocking_job(disk_job_queue_name(manifest.uri), read)
         for task in self.transfers_of_link(link):
             if isinstance(task, DownloadTask) and task.can_supply_piece(file, coming[0]):
                 try:

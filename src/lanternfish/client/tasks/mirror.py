@@ -44,6 +44,7 @@ from lanternfish.store import (
     LOCAL_DISK,
     Disk,
     DownloadDestination,
+    PieceStore,
     StoreError,
     downloads_saved_in_folder,
     join_manifest_path,
@@ -101,6 +102,7 @@ class CatalogueMirror:
         self.public = public
         self.started: set[ShareUri] = set()  # The collections that are being downloaded or seeded.
         self.saved: dict[ShareUri, Path] = {}  # The paths of the complete collections that are being seeded.
+        self.stores: dict[ShareUri, PieceStore] = {}  # The stores of the same collections.
         # The paths of the wanted collections that have been complete at some time, including any now under
         # repair.
         self.places: dict[ShareUri, Path] = {}
@@ -254,6 +256,7 @@ class CatalogueMirror:
                 self.started.discard(uri)
                 self._unchecked.discard(uri)
                 self.saved.pop(uri, None)
+                self.stores.pop(uri, None)
             await self._host.sleep(MIRROR_STALL_TIMEOUT_S if has_failed else MIRROR_REVIEW_INTERVAL_S)
 
     async def _fetch_and_seed(self, uri: ShareUri) -> bool:
@@ -302,7 +305,8 @@ class CatalogueMirror:
             download = fetching.download
             # If seeding finds damaged pieces, the download fetches them again and the loop repeats.
             while path and not download.closed:
-                assert download.manifest
+                assert download.manifest and download.store
+                self.stores[uri] = download.store
                 self._sizes[uri] = download.manifest.total_bytes
                 self.saved[uri] = self.places[uri] = path
                 self._unchecked.discard(uri)
@@ -320,7 +324,7 @@ class CatalogueMirror:
                 ):
                     if not await host.await_blocking_job(MIRROR_JOB_QUEUE, partial(self._disk.stat, path)):
                         return False  # The copy has been deleted, or its disk has gone.
-                del self.saved[uri]
+                del self.saved[uri], self.stores[uri]
                 await fetching.news.wait_until(lambda: download.closed or download.saved)
             return download.closed
 
@@ -519,6 +523,10 @@ class MirrorTask(TransferTask):
     @property
     def seeded_links(self) -> Collection[str]:
         return [*map(str, self._places)] if self._outcome else []
+
+    def store_of(self, uri: ShareUri) -> PieceStore | None:
+        """Returns the store of a complete copy that is being seeded."""
+        return self._mirror.stores.get(uri) if self._mirror and self.is_running else None
 
     def _is_private(self, link: str) -> bool:
         choices = self.client.choices
