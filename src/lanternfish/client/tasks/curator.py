@@ -78,8 +78,13 @@ class MirrorCurator:
         disk: int,
         report: Callable[[Event], object],
         is_limit_recorded: bool = False,
+        shared_among: Callable[[Iterable[ShareUri]], Collection[ShareUri]] = lambda uris: (),
     ) -> None:
-        """If this limit has been recorded in the folder, then a larger one there is from a later request."""
+        """If this limit has been recorded in the folder, then a larger one there is from a later request.
+
+        `shared_among` picks the copies that the home also shares or publishes, which are never deleted.
+        """
+        self._shared_among = shared_among
         self._is_limit_recorded = is_limit_recorded
         self._is_limit_outdated = False
         self.has_chosen = False  # Whether a choice has been made that considered all that is now listed.
@@ -190,6 +195,7 @@ class MirrorCurator:
         upload = (self._user.links.uplink.ceiling or math.inf) * self._period
         if is_periodic and not self._is_limit_outdated:
             kept = {uri for uri, copy in self._held.items() if uri in self._kept_until or not copy.ours}
+            kept.update(self._shared_among(self._held))
             plan = self._policy.plan_downloads_and_deletions(offered, held, kept, upload)
         else:
             plan = self._policy.plan_downloads_into_free_space(offered, held, upload)
@@ -207,12 +213,16 @@ class MirrorCurator:
         # Use the download's own job queue, so that the copy is moved only after the download has closed its
         # files.
         queue = disk_job_queue_name(uri)
+        if self._shared_among([uri]):  # It has been shared while other copies were being deleted.
+            return
         self._withdrawn = uri
         self._update_keeper()
         try:
             manifest = await host.await_blocking_job(queue, partial(self._copies.mark_for_deletion, uri))
             if not await host.await_callback(partial(self._user.check_availability, manifest, host.now)):
                 raise StoreError("no other seeder proved to have a complete copy")
+            if self._shared_among([uri]):
+                raise StoreError("you share or publish it")
             await host.await_blocking_job(queue, partial(self._copies.delete_marked_copy, uri))
             del self._held[uri]
             event: Event = MirrorCopyDeleted(

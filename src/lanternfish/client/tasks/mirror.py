@@ -87,6 +87,7 @@ class CatalogueMirror:
         is_private: Callable[[str], bool] = lambda link: False,
         has_private_file: Callable[[Manifest], bool] = lambda manifest: False,
         make_room: Callable[[int], None] = lambda collections: None,
+        shared_among: Callable[[Iterable[ShareUri]], Collection[ShareUri]] = lambda uris: (),
     ) -> None:
         """Collections whose links `is_private` accepts are neither downloaded nor seeded.
 
@@ -125,7 +126,9 @@ class CatalogueMirror:
         self._curator = (
             None
             if limit is None
-            else MirrorCurator(user, self._link, self, self._copies, limit, report, is_limit_recorded)
+            else MirrorCurator(
+                user, self._link, self, self._copies, limit, report, is_limit_recorded, shared_among
+            )
         )
         self._subscriber = CatalogueSubscriber(
             user, uri, subscriptions, folder, report, disk=disk, seed=True, public=public
@@ -401,6 +404,7 @@ class MirrorTask(TransferTask):
                 is_private=self._is_private,
                 has_private_file=self._has_private_file,
                 make_room=self._make_room,
+                shared_among=self._shared_among,
             )
             with TaskGroup(self.host) as group:
                 group.spawn("counting", self._refresh_summary_periodically())
@@ -422,6 +426,16 @@ class MirrorTask(TransferTask):
             self.update_resume_data(round=transfer.round)
             await self.client.save_resume_data()
         return True
+
+    def _shared_among(self, uris: Iterable[ShareUri]) -> list[ShareUri]:
+        """Returns the collections whose copies overlap a path that this home shares or publishes."""
+        choices, roots = self.client.choices, set[Path]()
+        for transfer in choices.transfers.values():
+            roots.update(map(Path, transfer.roots.values()))
+            roots.update(Path(root) for root, _ in choices.current_paths_and_links(transfer))
+        around = {folder for root in roots for folder in root.parents}
+        places = ((uri, mirrored_copy_folder(uri, self._real_folder)) for uri in uris)
+        return [uri for uri, place in places if place in around or roots & {place, *place.parents}]
 
     def _make_room(self, collections: int) -> None:
         """Ends the longest mirrors until the rest fit. Raises Refused if this is one of them."""
