@@ -41,6 +41,17 @@ class EditionCache:
     def open_destination(self, edition: ShareUri) -> DownloadDestination:
         return DownloadDestination(edition, self._place_of(edition), disk=self._disk)
 
+    def restore(self, edition: ShareUri, document: bytes) -> None:
+        """Stores the pieces of an edition that are missing or damaged, if `document` is that edition."""
+        path, source = self._place_of(edition) / CATALOGUE_FILE_NAME, InMemoryEditionSource(document)
+        if source.manifest.uri != edition:
+            return
+        if read_or_empty_if_damaged(self._disk, path, 0, len(document)) != document:
+            with contextlib.closing(self.open_destination(edition)) as destination:
+                store = destination.open_piece_store(source.manifest)
+                store.reverify_pieces(store.pieces_awaiting_audit())
+                store.write_pieces({piece: source.read_piece(piece) for piece in source.pieces()})
+
     def store_pointer(self, pointer: SignedEditionPointer) -> None:
         """Keeps a saved edition's pointer beside it, so that it can be offered whatever the home knows."""
         path, encoded = mirrored_copy_folder(pointer.edition, self._cache) / POINTER_FILE, pointer.encode()

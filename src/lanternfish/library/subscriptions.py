@@ -85,6 +85,11 @@ class SubscriptionTable:
             if subscribes or str(CatalogueUri(pointer.key)) in draft.catalogues:
                 self.store_if_newer_in_transaction(draft, pointer, catalogue)
 
+    def stored_document(self, uri: CatalogueUri) -> bytes | None:
+        """Returns the stored edition's bytes. They were encoded anew, so they may differ from its file."""
+        followed = self._database.read_snapshot().catalogues.get(str(uri))
+        return self._database.load_document(followed.document) if followed and followed.document else None
+
     def is_followed(self, uri: CatalogueUri) -> bool:
         return str(uri) in self._database.read_snapshot().catalogues
 

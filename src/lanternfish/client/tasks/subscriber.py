@@ -34,7 +34,7 @@ from lanternfish.host import ConditionVariable, TaskGroup, no_op_callback
 from lanternfish.library.subscriptions import WHOLE_EDITIONS_LOCK, Subscription, SubscriptionTable
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.errors import Refused
-from lanternfish.store import LOCAL_DISK, Disk, EntryKind, StoreError
+from lanternfish.store import LOCAL_DISK, Disk, DownloadDestination, EntryKind, StoreError
 from lanternfish.swarm.disk_queue import DISK_RETRY_INTERVAL_S
 from lanternfish.wire import Malformed
 
@@ -120,6 +120,8 @@ class CatalogueSubscriber:
         known, heard = self.subscription, self.newest_on_ring
         if not (self._has_asked_ring and known) or (heard and heard.version > known.newest.version):
             return False
+        if self._seed and not (self._seeded and self._seeded.version >= (known.version or 0)):
+            return False  # The home has an edition that the mirror cannot serve.
         fetching = self._fetching.get(known.newest.version)
         is_unobtainable = fetching is not None and fetching.idle_s() > NEWEST_EDITION_PATIENCE_S
         return known.has_newest_edition or self.refusal is not None or is_unobtainable
@@ -205,7 +207,14 @@ class CatalogueSubscriber:
 
     async def _fetch(self, pointer: SignedEditionPointer, editions: TaskGroup) -> None:
         host, uri = self._host, pointer.edition
-        claim = partial(self._cache.open_destination, uri)
+
+        def claim() -> DownloadDestination:
+            # The home's copy of an edition may be the only one left. The download reports any trouble.
+            with contextlib.suppress(OSError, StoreError, Refused):
+                if self._seed and (document := self._subscriptions.stored_document(self.uri)):
+                    self._cache.restore(uri, document)
+            return self._cache.open_destination(uri)
+
         while True:
             try:
                 if uri.manifest_size > MAX_EDITION_MANIFEST_BYTES:
@@ -233,6 +242,7 @@ class CatalogueSubscriber:
                         if not self._seed:
                             return
                         self._seeded = pointer
+                        self.news.notify()
                         editions.cancel_all_except([pointer, self._requested])
                         with close_on_exit(
                             host, CataloguePointerAnnouncer(self._user, pointer, host.now, no_op_callback)

@@ -1,0 +1,53 @@
+"""A mirror serves the catalogue that it reports as mirrored, and keeps what its own home gives out."""
+
+import shutil
+
+import pytest
+
+from lab.rigs.daemon import SimulatedDaemon
+from tests.store.rig import put, rot
+
+
+@pytest.fixture
+def request_to_mirror(owner, reader):
+    film = put(owner.folder / "film", {"reel": bytes(500_000)})
+    link = owner.do("publish", paths=[str(film)], title="Films")["link"]
+    return {"link": link, "to": str(reader.folder / "mirror")}
+
+
+@pytest.mark.parametrize("method", ["share", "publish"])
+def test_a_mirror_keeps_a_copy_for_as_long_as_its_home_gives_it_out(reader, request_to_mirror, method):
+    reader.do("mirror", **request_to_mirror, disk=3_000_000)
+    [copy] = reader.folder.glob("mirror/*/film")
+    terms = {"path": str(copy)} if method == "share" else {"paths": [str(copy)], "title": "Mine"}
+    id = reader.do(method, **terms)["id"]
+    reader.call("mirror", **request_to_mirror, disk=300_000)
+    for _ in range(60):
+        reader.sim.run(1)
+        assert (copy / "reel").exists()
+    reader.call("remove", id=id)
+    reader.sim.run_until(lambda: any(one["event"] == "released" for one in reader.events), 300, step=1)
+
+
+@pytest.mark.parametrize("fate", ["lost", "rotten"])
+def test_a_mirror_restores_its_edition_from_its_home(world, owner, reader, request_to_mirror, tmp_path, fate):
+    reader.do("mirror", **request_to_mirror)
+    owner.kill()
+    reader.kill()
+    [edition] = reader.folder.glob("mirror/.catalogues/*/*/catalogue.json")
+    shutil.rmtree(edition.parents[2]) if fate == "lost" else rot(edition)
+    reader.start()
+    newcomer = SimulatedDaemon(world, tmp_path / "newcomer")
+    newcomer.stream("update_catalogues", links=[request_to_mirror["link"]], patience=60)
+
+
+def test_a_mirror_that_cannot_serve_its_edition_is_not_called_mirrored(owner, reader, request_to_mirror):
+    reader.do("mirror", **request_to_mirror)
+    owner.kill()
+    reader.kill()
+    [edition] = reader.folder.glob("mirror/.catalogues/*/*/catalogue.json")
+    edition.write_text("An edit, which is never undone.")
+    reader.events.clear()
+    reader.start()
+    reader.sim.run(90)
+    assert {"mirrored", "waiting"} & {one["event"] for one in reader.events} == {"waiting"}
