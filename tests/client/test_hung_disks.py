@@ -145,3 +145,18 @@ def test_a_spare_copy_is_served_while_a_read_of_the_removed_one_hangs(owner, rea
     owner.call("remove", id=films["id"])
     assert owner.do("share", path=str(spare))["link"] == films["link"]
     reader.follow(wanted["id"])
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bugs/hung_disk_stops_all_checks.md")
+def test_a_check_that_hangs_does_not_stop_the_checks_of_another_disk(owner, hang):
+    def checks_of_maps():
+        return sum(one["event"] == "fixity" and one["entry"]["path"] == paths[1] for one in owner.events)
+
+    paths = [str(put(owner.folder / name, {"tape": b"tape"})) for name in ("nas/films", "maps")]
+    owner.call("verify", paths=paths, every=10)
+    owner.sim.run(25)
+    assert checks_of_maps() >= 2
+    hang()
+    owner.sim.run(30)
+    before = checks_of_maps()
+    owner.sim.run_until(lambda: checks_of_maps() > before, 300, step=1)
