@@ -575,6 +575,27 @@ def test_keep_does_not_restore_a_folder_that_a_failed_command_left_out(owner, vo
     assert asked_by_a_command().paths == [voices, donors]
 
 
+def test_keep_drops_no_folder_that_an_unfinished_command_merely_did_not_name(owner, voices):
+    def asked_by_a_command(**request):
+        library = Library(Home(owner.home))
+        [id] = library.add_transfers(PublishCatalogueRequest(all_new_files=True, **request))
+        return library.database.choices.transfers[id].request.paths  # It then ends, and signs nothing.
+
+    maps, donors, new = (str(put(owner.folder / name, {"f": b"f"})) for name in ("maps", "donors", "new"))
+    owner.do("publish", paths=[voices, maps, donors], title="Harbour")
+    owner.kill()
+    asked_by_a_command(paths=[new])
+    assert asked_by_a_command(paths=[new], keep=True) == [voices, maps, donors, new]
+    asked_by_a_command(paths=[maps])
+    assert asked_by_a_command(paths=[maps], keep=True) == [voices, maps, donors]
+    asked_by_a_command(paths=[voices])
+    with pytest.raises(Refused, match=r"did not finish, left out .*donors, .*maps"):
+        asked_by_a_command(keep=True)
+    assert asked_by_a_command(keep=True, paths=[maps], without=[donors]) == [voices, maps]
+    for paths in [], [], [voices, maps]:
+        assert asked_by_a_command(keep=True, paths=paths) == [voices, maps]
+
+
 def test_files_can_be_excluded_without_a_new_edition(owner, voices):
     owner.do("publish", paths=[voices], title="Harbour", exclude=["notes"])
     owner.call("exclude", path=voices, exclude=["", "*.csv"])

@@ -24,6 +24,7 @@ from lanternfish.library.choices import (
     SharedPathRecord,
     hashed_record_key,
 )
+from lanternfish.library.links import MAX_NAMES_SHOWN
 from lanternfish.library.requests import (
     CollectionDescription,
     PublishCatalogueRequest,
@@ -34,7 +35,7 @@ from lanternfish.library.validation import absolute_path, require_readable_path
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import LOCAL_DISK, STAGING_FOLDER, EntryKind
-from lanternfish.store.selection import is_hidden_file
+from lanternfish.store.selection import is_hidden_file, join_truncated
 
 # Unless the user names another file, a collection's cover is the first of these files that it contains.
 DEFAULT_COVER_FILES = [
@@ -67,13 +68,14 @@ def expand_publish_request(
             "This home has no record of the folders in a last edition, so --keep would keep none of them."
             " Name every folder to list instead."
         )
-    # A collection that the last request left out stays out, even if that request failed.
-    kept = [path for path in listed if request.keep and (not unsigned or path in unsigned.paths)]
     inner = [
         path for folder in request.subfolders for path in _subfolders(require_readable_path(folder), listed)
     ]
+    named = [*map(absolute_path, request.paths), *inner]
+    still_out = _still_left_out(request, named, listed, unsigned, choices) if request.keep else set()
+    kept = [path for path in listed if request.keep and path not in still_out]
     by_root: dict[Path, str] = {}
-    for path in *kept, *map(absolute_path, request.paths), *inner:
+    for path in *kept, *named:
         by_root.setdefault(_root_of(path), path)
     known = {*by_root, *map(_root_of, listed if request.keep else ())}
     by_root = {root: by_root[root] for root in _without(request.without, by_root, known)}
@@ -111,7 +113,11 @@ def expand_publish_request(
         publisher=unsigned.publisher if unsigned and request.publisher is None else request.publisher,
         descriptions=descriptions,
         choices=rules,
-        left_out=[str(_root_of(path)) for path in (*request.left_out, *request.without)],
+        # If this request fails too, the next one must know what was left out on purpose.
+        left_out=[
+            *(str(_root_of(path)) for path in (*request.left_out, *request.without)),
+            *sorted(str(root) for root in map(_root_of, still_out) if root not in by_root),
+        ],
         keep=False,
         subfolders=[],
         without=[],
@@ -140,6 +146,39 @@ def _unsigned_request(
                 )
             return stored or transfer.request
     return stored
+
+
+def _still_left_out(
+    request: PublishCatalogueRequest,
+    named: Collection[str],
+    listed: Sequence[str],
+    unsigned: PublishCatalogueRequest | None,
+    choices: LibrarySnapshot,
+) -> set[str]:
+    """Returns the `listed` paths that `--keep` does not restore, as the `unsigned` request left them out.
+
+    The daemon shows a failed request until it is removed. A command may have been cancelled for the very
+    reason that it lacked `--keep`, so of its omissions only those made with `--without` are certain.
+    """
+    if unsigned is None:
+        return set()
+    asked = {*unsigned.paths}
+    omitted = {path for path in listed if path not in asked}
+    _, of_a_command = choices.current_settings.unsigned_publication or (None, None)
+    if unsigned is not of_a_command:
+        return omitted
+    unwanted = {*unsigned.left_out}
+    certain = {path for path in omitted if str(_root_of(path)) in unwanted}
+    settled = {*map(_root_of, (*named, *request.without))}
+    unsure = [path for path in sorted(omitted - certain) if _root_of(path) not in settled]
+    # Unless `--keep` has some other folder to keep, it can only have been added for the omitted ones.
+    if unsure and any(path in asked and _root_of(path) not in settled for path in listed):
+        raise Refused(
+            "An earlier `publish`, which did not finish, left out these folders of the last edition:"
+            f" {join_truncated([shown(path) for path in unsure], MAX_NAMES_SHOWN)}."
+            " Name each one to keep it, or give it to --without."
+        )
+    return certain
 
 
 def _without(unwanted: Sequence[str], by_root: Mapping[Path, str], known: Collection[Path]) -> list[Path]:
