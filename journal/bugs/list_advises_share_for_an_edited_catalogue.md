@@ -8,7 +8,7 @@ edition went on listing the old link. It also advised a plain `verify` to fetch 
 **Cause.** The notice was worded for a share with rot, whoever listed the collection and whatever had changed.
 
 **Fix.** After an edit or a deletion, it advises `verify --repair`, and names `catalogue publish --keep` as well. A tester of that
-fix showed that a public home needs `--public` too, and a path with spaces needs quotes (`edit_advice_fails_as_typed`), so it has both.
+fix showed that a public home needs `--public` too, and a path with spaces needs quotes (`edit_advice_fails_as_typed`), so the commands have both.
 
 **Test.** `test_the_owner_is_told_which_files_changed_and_how`.
 

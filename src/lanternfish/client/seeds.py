@@ -96,7 +96,7 @@ class Seed:
 
         def check_files() -> links.ShareHealth:
             links.require_path_not_redirected(self.offer.root)
-            return links.share_health(shared_path)
+            return links.share_health(shared_path, public=self.offer.public)
 
         host, seeds, database = self._host, self._client.seeds, self._client.library.database
         await self._find_disk()

@@ -522,7 +522,7 @@ class ShareHealth(NamedTuple):
     notice: str | None
 
 
-def share_health(shared_path: SharedPath) -> ShareHealth:
+def share_health(shared_path: SharedPath, *, public: bool = False) -> ShareHealth:
     manifest, where = shared_path.manifest, shown(shared_path.path)
     try:
         changes = shared_path.find_changed_files()
@@ -539,10 +539,10 @@ def share_health(shared_path: SharedPath) -> ShareHealth:
         f" put the originals back, or fetch them from others with `{verify}`."
     )
     if is_edited:
+        flag = " --public" if public else ""
         notice += (
-            f" To publish it as it is now, under a new link: `lanternfish share {argument}`, or"
-            " `lanternfish catalogue publish --keep` if your catalogue lists it."
-            " Add `--public` if you did before."
+            f" To publish it as it is now, under a new link: `lanternfish share {argument}{flag}`, or"
+            f" `lanternfish catalogue publish --keep{flag}` if your catalogue lists it."
         )
     return ShareHealth(
         manifest.total_bytes - sum(manifest.files[f].size for f in changes.file_indexes), notice
