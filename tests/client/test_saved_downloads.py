@@ -511,3 +511,20 @@ def test_the_mark_of_a_cancelled_schedule_leaves_a_mirrors_next_copy_deletable(o
     reader.call("mirror", **request, disk=3_000_000)
     reader.sim.run_until(copy.exists, 3600, step=1)
     shrink()
+
+
+@pytest.mark.parametrize("steps", [["choose"], ["resume", "choose"], ["resume", "get"]])
+def test_choosing_or_resuming_does_not_carry_out_a_refused_update(owner, voices, reader, get, folder, steps):
+    reader.do("get", **get)
+    put(owner.folder / "holdings" / "voices", {"tape": b"recorded again"})
+    before, later = contents(folder), later_edition(owner, voices, get)
+    with pytest.raises(Refused, match="typo"):
+        reader.do("get", only=["typo"], replace="voices", seed=True, **later)
+    params = {"resume": {"id": later["link"]}, "choose": {"id": later["link"], "files": None}, "get": later}
+    for step in steps:
+        reader.call(step, **params[step])
+        reader.sim.run(150)
+    assert contents(folder) == before
+    assert not any(task.request.seed for task in reader.client.transfers.values())
+    reader.do("get", replace="voices", **later)
+    assert contents(folder)["tape"] == b"recorded again"

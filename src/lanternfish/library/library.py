@@ -30,7 +30,13 @@ from lanternfish.library.choices import (
 )
 from lanternfish.library.database import EXCLUSIONS_LOST_MARKER_FILE, Database
 from lanternfish.library.moves import follow_moves, locate_inner_paths
-from lanternfish.library.repeats import asked_again, find_repeated_transfer, union_of_files, widened
+from lanternfish.library.repeats import (
+    asked_again,
+    find_repeated_transfer,
+    union_of_files,
+    widened,
+    without_refused_terms,
+)
 from lanternfish.library.requests import (
     AddFilesToDownload,
     DownloadRequest,
@@ -260,6 +266,8 @@ class Library:
         ):
             if (transfer := draft.transfers.get(request.id)) is None:
                 raise Refused(NO_SUCH_TRANSFER_MESSAGE)
+            if isinstance(request, ResumeTransfer | AddFilesToDownload):
+                transfer = without_refused_terms(transfer)
             match request, transfer.request:
                 case PauseTransfer(), _:
                     transfer = replace(transfer, paused=True)
@@ -276,9 +284,8 @@ class Library:
                 case RemoveTransfer(), _:
                     self._remove(draft, request.id, places)
                     return
-            is_asked_again = isinstance(transfer.request, DownloadRequest) and not isinstance(
-                request, PauseTransfer
-            )
+            # An update that was paused by a refusal stays marked, so that a later `get` does not inherit it.
+            is_asked_again = isinstance(transfer.request, DownloadRequest) and not transfer.paused
             draft.transfers[request.id] = replace(transfer, refusal=None) if is_asked_again else transfer
 
     def schedule_fixity_checks(

@@ -36,8 +36,7 @@ def asked_again(id: str, old: Transfer, new: Transfer, progress: ResumeData, sta
             # The new request asks only for the file list, which the existing download already covers.
             if again.files == [] and not again.only:
                 return old
-            # A request that was refused whole passes on neither its update nor its seeding.
-            if old.refusal and before.files == [] and not before.only:
+            if _was_refused_whole(old):
                 return replace(new, round=old.round + 1)
             files, only = union_of_files(before.files, again.files), before.only + again.only
             merged = replace(again, files=files, only=only, seed=before.seed or again.seed)
@@ -97,6 +96,20 @@ def widened(transfer: Transfer, request: DownloadRequest) -> Transfer:
         replace(before, files=request.files) if before.files == [] and not before.only else before
     )
     return replace(transfer, request=request, round=transfer.round + (not goes_on))
+
+
+def without_refused_terms(transfer: Transfer) -> Transfer:
+    """Returns a transfer that is to be resumed or widened, without what a refused request asked for."""
+    if not (isinstance(get := transfer.request, DownloadRequest) and _was_refused_whole(transfer)):
+        return transfer
+    return replace(transfer, request=replace(get, replace=None, seed=False), round=transfer.round + 1)
+
+
+def _was_refused_whole(transfer: Transfer) -> bool:
+    """Whether a refusal has left a download with no files. Its update and its seeding are then void."""
+    get = transfer.request
+    assert isinstance(get, DownloadRequest)
+    return bool(transfer.refusal and get.files == [] and not get.only)
 
 
 def _without_consent(request: TransferRequest) -> TransferRequest:
