@@ -1,5 +1,6 @@
 """A request whose place another has taken is never reported as a success."""
 
+import shutil
 from pathlib import Path
 
 import pytest
@@ -41,3 +42,22 @@ def test_a_first_share_that_will_be_tried_again_is_not_reported_as_a_plain_failu
     away.rename(voices)
     owner.sim.run(200)
     assert "tape" in served(owner)
+
+
+@pytest.mark.parametrize("method", ["get", "share"])
+def test_a_follower_is_not_given_an_earlier_result_by_a_restored_home(
+    owner, reader, voices, tmp_path, method
+):
+    link = owner.do("share", path=voices)["link"]
+    mine = put(reader.folder / "letters", {"first": b"first"})
+    get = {"link": link, "to": str(reader.folder / "room")}
+    reader.do(method, **(get | {"only": ["tape"]} if method == "get" else {"path": str(mine)}))
+    reader.client.library.save_resume_data()
+    backup = shutil.copy(reader.home / "library.db", tmp_path / "backup")
+    put(mine, {"second": b"second"})
+    later = reader.call(method, **(get if method == "get" else {"path": str(mine)}))
+    reader.kill()
+    shutil.copy(backup, reader.home / "library.db")
+    reader.start()
+    with pytest.raises(Refused, match="no longer has this request"):
+        reader.stream("follow", id=later["id"], round=later["round"])

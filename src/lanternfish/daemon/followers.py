@@ -54,6 +54,11 @@ class EventStream:
         task = self._task
         if task.id not in self._client.one_shot_tasks and self._client.transfers.get(task.id) is not task:
             return {"error": "The transfer has been removed from the daemon."}
+        if isinstance(task, TransferTask) and task.transfer.round < self._round:
+            return {
+                "error": "The daemon no longer has this request, probably because its home was restored from"
+                " a backup. Run the command again."
+            }
         if isinstance(task, TransferTask) and task.transfer.replaced_in > self._round:
             if isinstance(task, PublishTask) and task.transfer.answered < self._round:
                 return {"error": "A later `publish` has taken this one's place, so this list was not signed."}

@@ -1,0 +1,15 @@
+# A waiting command succeeded with an earlier request's result, once its home had been restored
+
+**Found by.** An independent tester of the clients.
+
+**How it showed.** A `get` and a `share` were waiting for a daemon, whose home was restored from a backup. When the daemon came back, both
+exited with 0. The `get` lacked files that would never be fetched, and the `share` printed the old link.
+
+**Cause.** A command follows its transfer by id and round. The daemon noticed a later round, but not an earlier one.
+
+**Fix.** `follow` ends with an error if the transfer has not reached the follower's round. Rounds are only counted, so this does not notice a
+restored transfer that other requests bring up to that round before the command has connected again, which it tries to do every few seconds.
+
+**Test.** `test_a_follower_is_not_given_an_earlier_result_by_a_restored_home`.
+
+**Cost.** None.
