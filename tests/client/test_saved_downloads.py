@@ -528,3 +528,28 @@ def test_choosing_or_resuming_does_not_carry_out_a_refused_update(owner, voices,
     assert not any(task.request.seed for task in reader.client.transfers.values())
     reader.do("get", replace="voices", **later)
     assert contents(folder)["tape"] == b"recorded again"
+
+
+@pytest.mark.parametrize(
+    "requests",
+    [
+        [[], ["typo"]],
+        [["typo"], []],
+        [["tape"], ["typo"]],
+        [[], ["typo"], []],
+        [["typo"], ["tape"], ["tape", "typo"]],
+        [["typo"], ["mistake"]],
+    ],
+)
+def test_only_the_request_with_a_mistyped_pattern_fails(owner, reader, get, folder, requests):
+    owner.kill()
+    added = [reader.call("get", only=only, **get) for only in requests]
+    reader.start()
+    owner.start()
+    for only, one in zip(requests, added, strict=True):
+        if {*only} - {"tape"}:
+            with pytest.raises(Refused, match="no file of voices matches"):
+                reader.stream("follow", 600, id=one["id"], round=one["round"])
+        else:
+            assert reader.stream("follow", 600, id=one["id"], round=one["round"])[-1]["event"] == "saved"
+            assert (folder / "tape").exists()

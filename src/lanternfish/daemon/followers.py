@@ -70,7 +70,8 @@ class EventStream:
                 "error": f"{task.failure.rstrip('.')}. The daemon keeps trying, so this may yet be given out."
                 f" To prevent that, run: lanternfish remove {task.id}"
             }
-        if task.refusal_reason:
+        refused = task.transfer.refused_rounds if isinstance(task, TransferTask) and not task.error else ()
+        if task.refusal_reason and (self._round in refused or not refused):
             return {"error": task.refusal_reason}
         return {"over": True} if task.goal_reached else None
 

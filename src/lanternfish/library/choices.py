@@ -62,6 +62,10 @@ class Transfer(StoredRecord, frozen=True):
     replaces_edition: str | None = None
     # For a mirror, the last round that a request began, and not a `resume`. Earlier releases left it 0.
     limit_set_in: int = 0
+    # The `only` patterns that have yet to be matched, each after the round of the request that gave it.
+    patterns_by_round: tuple[tuple[int, str], ...] = ()
+    # The rounds whose requests the `refusal` is for, if the download goes on for others. Otherwise empty.
+    refused_rounds: tuple[int, ...] = ()
     # The remaining fields apply only to shares and published catalogues.
     roots: dict[str, str] = {}
     # For each real path, fingerprints of the files that existed when the pending request was made. Only those

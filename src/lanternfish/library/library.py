@@ -372,23 +372,33 @@ class Library:
         """Pauses an update and records why, unless it has been requested again meanwhile."""
         with self.using_reserve(), self.database.transaction(transfers_only=True) as draft:
             if (transfer := draft.transfers.get(id)) and transfer.round == round:
-                draft.transfers[id] = replace(transfer, paused=True, refusal=refusal)
+                draft.transfers[id] = replace(transfer, paused=True, refusal=refusal, refused_rounds=())
 
     def replace_patterns_with_files(
-        self, id: str, patterns: Collection[str], files: Sequence[int], refusal: str | None = None
+        self,
+        id: str,
+        patterns: Collection[str],
+        files: Sequence[int],
+        refusal: str | None = None,
+        void: Collection[str] = (),
     ) -> None:
         """Replaces a download's `--only` patterns with the indexes of the files that they match.
 
-        `refusal` is the message for a pattern that matched nothing.
+        `refusal` is the message for a pattern that matched nothing. It is for the requests that gave any of
+        the `void` patterns, or for all if no file is left to download.
         """
         with self.database.transaction(transfers_only=True) as draft:
             if (transfer := draft.transfers.get(id)) and isinstance(get := transfer.request, DownloadRequest):
                 only = [pattern for pattern in get.only if pattern not in patterns]
-                draft.transfers[id] = replace(
-                    transfer,
-                    request=replace(get, files=union_of_files(get.files, files), only=only),
-                    refusal=refusal or transfer.refusal,
-                )
+                get = replace(get, files=union_of_files(get.files, files), only=only)
+                asked = transfer.patterns_by_round
+                if refusal:
+                    rounds = sorted(
+                        {round for round, pattern in asked if pattern in void and get.files != []}
+                    )
+                    transfer = replace(transfer, refusal=refusal, refused_rounds=tuple(rounds))
+                pending = tuple(one for one in asked if one[1] in only)
+                draft.transfers[id] = replace(transfer, request=get, patterns_by_round=pending)
 
     def record_edition_update(self, id: str, round: int, superseded: Collection[str]) -> None:
         """Records that a new edition has been saved, and removes the replaced editions' transfers."""
@@ -574,6 +584,10 @@ class Library:
         else:
             merged = asked_again(id, draft.transfers[id], new, self.resume_data.get(id, ResumeData()), staged)
             draft.transfers[id] = replace(merged, paused=False, refusal=None)
+        if isinstance(request, DownloadRequest) and request.only:
+            added = draft.transfers[id]
+            patterns = (*added.patterns_by_round, *((added.round, one) for one in request.only))
+            draft.transfers[id] = replace(added, patterns_by_round=patterns)
         if new.roots:
             self._propose_all(draft, id, new)
         return id

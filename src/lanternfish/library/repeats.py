@@ -53,7 +53,8 @@ def asked_again(id: str, old: Transfer, new: Transfer, progress: ResumeData, sta
             if is_new_update or not merged.replace:
                 old = replace(old, replaces_edition=new.replaces_edition)
             # Restart the task, which also verifies again any files that were saved.
-            if is_new_update or not staged or progress.saved:
+            # A request that has a round of its own cannot be blamed for another's mistyped pattern.
+            if is_new_update or not staged or progress.saved or before.only:
                 return replace(old, request=merged, round=old.round + 1)
             return widened(old, merged)
     place = (

@@ -278,13 +278,16 @@ class DownloadTask(TransferTask):
                 [file for files in matches.values() for file in files],
                 unmatched_pattern_message(manifest, matches),
             )
+            void = [pattern for pattern, matched in matches.items() if not matched]
             # A refused request changes nothing. In a later round, some patterns may be an earlier request's.
             if refusal and (self.transfer.round == 1 or self.request.replace):
-                files = []
+                files, void = [], patterns
             if refusal and (files or self.request.files != []):
                 refusal += ". The download goes on with the other files that were chosen"
             await self.client.run_library_transaction(
-                partial(self.client.library.replace_patterns_with_files, self.id, patterns, files, refusal)
+                partial(
+                    self.client.library.replace_patterns_with_files, self.id, patterns, files, refusal, void
+                )
             )
             if refusal and self.request.files == []:
                 raise Refused(refusal)
