@@ -553,3 +553,15 @@ def test_only_the_request_with_a_mistyped_pattern_fails(owner, reader, get, fold
         else:
             assert reader.stream("follow", 600, id=one["id"], round=one["round"])[-1]["event"] == "saved"
             assert (folder / "tape").exists()
+
+
+def test_a_get_that_failed_for_want_of_update_passes_nothing_on_to_the_update(
+    owner, voices, reader, get, folder
+):
+    reader.do("get", only=["tape"], **get)
+    put(owner.folder / "holdings" / "voices", {"tape": b"recorded again"})
+    later = later_edition(owner, voices, get)
+    with pytest.raises(Refused, match="--update"):
+        reader.do("get", seed=True, **later)
+    assert not reader.do("get", only=["tape"], replace="voices", **later)["seed"]
+    assert contents(folder) == {"tape": b"recorded again"}

@@ -12,8 +12,9 @@ from lanternfish.library.requests import (
     ShareRequest,
     TransferRequest,
 )
-from lanternfish.manifest import shown
+from lanternfish.manifest import ShareUri, shown
 from lanternfish.runtime.errors import Refused
+from lanternfish.store import staging_folder_name
 
 
 def asked_again(id: str, old: Transfer, new: Transfer, progress: ResumeData, staged: bool) -> Transfer:
@@ -46,6 +47,9 @@ def asked_again(id: str, old: Transfer, new: Transfer, progress: ResumeData, sta
                     f"This link is to {name}, and not to an edition of {shown(again.replace)}."
                     " Check the link, or download it without --update or --replace."
                 )
+            # A plain download fails where another edition is saved, so it passes nothing on to an update.
+            if not (before.replace or progress.saved) and _replaces_another_edition(new):
+                return replace(new, round=old.round + 1, replaced_in=old.round + 1)
             # A repeated request without `replace` does not cancel an update that is in progress.
             if not again.replace and name in (None, before.replace):
                 merged = replace(merged, replace=before.replace)
@@ -104,6 +108,12 @@ def without_refused_terms(transfer: Transfer) -> Transfer:
     if not (isinstance(get := transfer.request, DownloadRequest) and _was_refused_whole(transfer)):
         return transfer
     return replace(transfer, request=replace(get, replace=None, seed=False), round=transfer.round + 1)
+
+
+def _replaces_another_edition(transfer: Transfer) -> bool:
+    get, saved = transfer.request, transfer.replaces_edition
+    assert isinstance(get, DownloadRequest)
+    return bool(get.replace and saved and not saved.startswith(staging_folder_name(ShareUri.parse(get.link))))
 
 
 def _was_refused_whole(transfer: Transfer) -> bool:
