@@ -1,6 +1,7 @@
 """How a daemon behaves, and what it reports, when a saved download's folder or request changes."""
 
 import contextlib
+import errno
 import itertools
 import os
 import shutil
@@ -565,3 +566,28 @@ def test_a_get_that_failed_for_want_of_update_passes_nothing_on_to_the_update(
         reader.do("get", seed=True, **later)
     assert not reader.do("get", only=["tape"], replace="voices", **later)["seed"]
     assert contents(folder) == {"tape": b"recorded again"}
+
+
+def test_a_last_copy_that_was_unreadable_for_a_while_comes_back_by_itself(owner, reader, monkeypatch):
+    reel = {"reel": bytes(range(256)) * 4000}
+    get = {
+        "link": owner.do("share", path=str(put(owner.folder / "film", reel)))["link"],
+        "to": str(reader.folder),
+    }
+    id = reader.do("get", **get)["id"]
+    owner.kill()
+    inode, read = (reader.folder / "film/reel").stat().st_ino, LocalDisk.read
+
+    def fail(disk, path, *args):
+        if path.exists() and path.stat().st_ino == inode:
+            raise OSError(errno.EIO, "Input/output error")
+        return read(disk, path, *args)
+
+    with monkeypatch.context() as patched:
+        patched.setattr(LocalDisk, "read", fail)
+        reader.call("get", **get)
+        reader.sim.run(90)
+    assert not (reader.folder / "film/reel").exists()
+    reader.follow(id)
+    assert contents(reader.folder / "film") == reel
+    assert reader.call("summary", id=id)["verified_bytes"] == len(reel["reel"])

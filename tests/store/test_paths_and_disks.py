@@ -199,3 +199,44 @@ def test_a_download_starts_although_another_tidies_up_their_folder_just_then(fet
 
     others = [DownloadDestination(ShareUri(bytes(32), 100), fetch.out)]
     assert contents(fetch.fill(fetch.start(disk=Tidied())).verify_and_move_into_place()) == FILES
+
+
+def test_failed_reads_for_peers_do_not_use_up_the_attempts_of_a_recheck(fetch):
+    fetch.fill(fetch.start()).verify_and_move_into_place()
+    store = fetch.start(disk=(disk := Faulty()))
+    disk.fails = lambda path, *_: path.name == "large"
+    for piece in 1, 2, 3:
+        with pytest.raises((OSError, DamagedPiecesError)):
+            store.read_piece(piece)
+    with pytest.raises(OSError, match="could not be read"):
+        store.drop_damaged_pieces(3)
+    disk.fails = lambda *_: False
+    assert not store.drop_damaged_pieces(3) and not store.set_aside
+
+
+def search_set_aside(store):
+    while store.recover_from_set_aside() is not None:
+        pass
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("names", [["b/large"], ["a", "d"], ["a", "b/c", "b/large", "d"]])
+def test_files_that_were_set_aside_while_unreadable_supply_their_pieces_again(fetch, names, is_restarted):
+    saved = fetch.fill(fetch.start()).verify_and_move_into_place()
+    inodes, store = {(saved / name).stat().st_ino for name in names}, fetch.start(disk=(disk := Faulty()))
+    disk.fails = lambda path, *_: path.exists() and path.stat().st_ino in inodes
+    with pytest.raises(DamagedPiecesError):
+        patiently(store.verify_and_move_into_place, 40)
+    search_set_aside(store)
+    assert store.may_recover and store.wanted_pieces() - store.pieces()
+    disk.fails = lambda *_: False
+    search_set_aside(store := fetch.start() if is_restarted else store)
+    assert not store.may_recover and contents(store.verify_and_move_into_place()) == FILES
+
+
+def test_a_rotten_file_that_was_set_aside_is_searched_only_once(fetch):
+    rot(fetch.fill(fetch.start()).verify_and_move_into_place() / "b/large")
+    with pytest.raises(DamagedPiecesError):
+        (store := fetch.start()).verify_and_move_into_place()
+    search_set_aside(store)
+    assert not store.may_recover and [*(store.wanted_pieces() - store.pieces())] == [1]

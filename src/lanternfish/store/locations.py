@@ -253,6 +253,13 @@ class FileLocations:
                 delete_working_files(disk, copy)
             raise
 
+    def write_small_draft(self, file: int, content: bytes) -> None:
+        self._disk.write(self.path_under_root(self.draft, file), 0, content, len(content))
+
+    def copies_set_aside(self, file: int) -> list[Path]:
+        """Returns the versions of a file that have been moved aside as damaged, newest first."""
+        return [self.path_under_root(root, file) for root in reversed(self._replaced_folders(file)[:-1])]
+
     def _replaced_folders(self, file: int) -> list[Path]:
         """Returns the folders that hold replaced versions of this file, followed by the first unused one."""
         staging = self.draft.parent

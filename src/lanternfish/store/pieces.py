@@ -12,7 +12,7 @@ was taken is checked again.
 
 import itertools
 import threading
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from lanternfish import system
@@ -24,6 +24,7 @@ from lanternfish.store.locations import FileLocations
 from lanternfish.store.pieceset import PieceSet
 from lanternfish.store.place import Place
 from lanternfish.store.removal import delete_working_files
+from lanternfish.store.retrying_reader import RetryingReader
 from lanternfish.store.saved import (
     DownloadRecord,
     PartialCopySize,
@@ -31,6 +32,7 @@ from lanternfish.store.saved import (
     partial_copy_size,
 )
 from lanternfish.store.selection import is_hidden_file
+from lanternfish.store.set_aside import RecoveryStep, recover_pieces
 from lanternfish.store.source import (
     FILE_DAMAGE_ERRORS,
     REFUSED_NAME_ERRORS,
@@ -90,6 +92,13 @@ class PieceStore:
         self._held = PieceSet(
             piece for piece in ledger.load_piece_numbers() if 0 <= piece < manifest.piece_count
         )
+        # Peers ask for many pieces at once, so their failed reads must not use up an audit's spaced attempts.
+        self._serving_reader = RetryingReader(disk, self._staging / "manifest")
+        # Whether files that were set aside may supply missing pieces. See `recover_from_set_aside`.
+        self.may_recover = locations.is_mending
+        self._recoveries: list[tuple[int, Iterator[RecoveryStep]]] | None = None
+        self._waiting_recoveries: list[tuple[int, Iterator[RecoveryStep]]] = []
+        self._recovered: dict[int, bytes] = {}  # Kept until they have been written, which may fail at first.
         locations.recover_interrupted_moves()
         if (
             self._held
@@ -126,20 +135,20 @@ class PieceStore:
 
     def read_piece(self, piece: int) -> bytes:
         """Returns a verified piece with its Merkle proof. Raises DamagedPieces if verification fails."""
-        parcel = self._parcel(piece)
+        parcel = self._parcel(piece, self._serving_reader)
         if parcel is None:
             # Another thread may have renamed the file during the read, so read again while holding the lock.
             with self._move_lock:
-                parcel = self._parcel(piece)
+                parcel = self._parcel(piece, self._serving_reader)
         if parcel is None:
             require_disk_present(self._disk, self._staging)
             raise DamagedPiecesError([piece])
         return parcel
 
-    def _parcel(self, piece: int) -> bytes | None:
+    def _parcel(self, piece: int, reader: RetryingReader | None = None) -> bytes | None:
         proof = self._ledger.merkle_proof(piece) if self.manifest.proof_size(piece) else b""
         return read_piece_with_proof(
-            self._locations.reader, self.manifest, piece, proof, self._locations.path_of
+            reader or self._locations.reader, self.manifest, piece, proof, self._locations.path_of
         )
 
     def write_pieces(self, parcels: Mapping[int, bytes]) -> None:
@@ -180,6 +189,39 @@ class PieceStore:
         self._ledger.add({piece: parcels[piece][: self.manifest.proof_size(piece)] for piece in pieces})
         self._held.update(pieces)
         self._mark_large_for_audit(pieces)
+
+    def recover_from_set_aside(self) -> list[int] | None:
+        """Takes one step in searching the files that were set aside, and returns the pieces that it stored.
+
+        None ends a round. If some file still cannot be read, `may_recover` stays true, for a later round.
+        """
+        if self._recoveries is None:
+            disk, manifest, locations = self._disk, self.manifest, self._locations
+            missing = self.wanted_pieces() - self._held
+            self._recoveries = [
+                (file, recover_pieces(disk, manifest, locations, file, copy, self._held))
+                for file in sorted({span.file for piece in missing for span in manifest.file_spans(piece)})
+                for copy in reversed(locations.copies_set_aside(file))
+            ]
+        if not (self._recovered or self._recoveries):
+            self._recoveries, self._waiting_recoveries = self._waiting_recoveries, []
+            self.may_recover = bool(self._recoveries)
+            return None
+        if not self._recovered:
+            file, steps = self._recoveries[-1]
+            try:
+                is_needed = any(piece not in self._held for piece in self.manifest.pieces_of_file(file))
+                step = next(steps if is_needed else iter(()))
+            except StopIteration:
+                self._recoveries.pop()
+            else:
+                if step is None:
+                    self._waiting_recoveries.append(self._recoveries.pop())
+                self._recovered = step or {}
+        if pieces := [piece for piece in self._recovered if piece not in self._held]:
+            self.write_pieces(self._recovered)
+        self._recovered = {}
+        return pieces
 
     def pieces_awaiting_audit(self, most: int | None = None) -> list[int]:
         """Returns up to `most` stored pieces that still have to be read back and verified."""
@@ -272,6 +314,8 @@ class PieceStore:
         self._ledger.remove(pieces)
         self._held.difference_update(pieces)
         self._unaudited.difference_update(pieces)
+        if self.set_aside or self.may_recover:
+            self.may_recover, self._recoveries, self._waiting_recoveries = True, None, []
 
     def _awaits_earlier_edition(self) -> bool:
         """Whether an earlier edition still occupies the final path, as it does until this one is complete."""

@@ -244,7 +244,15 @@ class Download:
         if step.stored:
             self._gain(step.stored, now)
 
+    def on_recovered(self, pieces: list[int], now: float) -> None:
+        """Handles pieces that were taken back from a file that had been set aside."""
+        if self.fetch:  # Those that have been requested may still arrive.
+            self.fetch.drop_unrequested_pieces(bits.bitset_of(pieces))
+        self._moved_at = self.active_at = now
+        self._gain(pieces, now)
+
     def _gain(self, pieces: list[int], now: float) -> None:
+        pieces = [piece for piece in pieces if piece not in self.held]
         self.held.update(pieces)
         self._progress(self._size(pieces))
         if self.seeding:

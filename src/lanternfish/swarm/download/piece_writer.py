@@ -35,6 +35,9 @@ SLOW_DISK_PIECES_PER_S = 400
 # the time that a slow disk needs to read them.
 AUDIT_VALIDITY_S = 5.0
 
+# While pieces are missing, a file that was set aside but could not be read is tried again at this interval.
+RECOVERY_INTERVAL_S = 15.0
+
 
 class PieceWriterOwner(Protocol):
     """The callbacks through which a `PieceWriter` reports stored, damaged and published pieces."""
@@ -42,6 +45,8 @@ class PieceWriterOwner(Protocol):
     def on_durable(self, pieces: list[int], now: float) -> None: ...
 
     def on_reused(self, step: PieceReuseBatchResult, now: float) -> None: ...
+
+    def on_recovered(self, pieces: list[int], now: float) -> None: ...
 
     def on_damaged(self, pieces: list[int], now: float) -> None: ...
 
@@ -82,6 +87,7 @@ class PieceWriter:
         self._began_at = math.inf
         self._saved = False
         self._committed_at = -math.inf
+        self._recover_at = -math.inf  # The earliest time at which files that were set aside are searched.
         self._timer = host.timer(self.start_next_disk_job)
 
     def is_behind(self) -> bool:
@@ -130,6 +136,11 @@ class PieceWriter:
             self._disk_queue.run(self._audit, self._on_audited)
         elif self._checked:
             self._timer.set_no_later_than(commit_at)
+        elif self._lacking and self._store.may_recover:
+            if now < self._recover_at:
+                self._timer.set_no_later_than(self._recover_at)
+            else:
+                self._disk_queue.run(self._store.recover_from_set_aside, self._on_recovered)
         elif not self._lacking and not self._saved:
             self._disk_queue.run(self._publish, self._on_published)
 
@@ -160,6 +171,14 @@ class PieceWriter:
     def _on_reused(self, step: PieceReuseBatchResult, now: float) -> None:
         self._lacking.difference_update(step.stored)
         self._owner.on_reused(step, now)
+        self.start_next_disk_job(now)
+
+    def _on_recovered(self, pieces: list[int] | None, now: float) -> None:
+        if pieces is None:
+            self._recover_at = now + RECOVERY_INTERVAL_S
+        elif pieces:
+            self._lacking.difference_update(pieces)
+            self._owner.on_recovered(pieces, now)
         self.start_next_disk_job(now)
 
     def _forget(self, suspects: list[int]) -> tuple[list[int], list[int]]:
@@ -193,6 +212,7 @@ class PieceWriter:
     def _on_damaged(self, pieces: list[int], now: float) -> None:
         if pieces:
             self._saved = False
+            self._recover_at = now + RECOVERY_INTERVAL_S  # A seeder usually makes the search needless.
             self._lacking.update(self._wanted.filter_members(pieces))
             self._owner.on_damaged(pieces, now)
         self.start_next_disk_job(now)
@@ -211,5 +231,6 @@ class PieceWriter:
     def _on_published(self, damaged: list[int], now: float) -> None:
         if not damaged:
             self._saved = True
+            self._checked.clear()  # A piece that was recovered may also have arrived.
             self._owner.on_saved(self._store.path, now)
         self._on_damaged(damaged, now)
