@@ -1,5 +1,6 @@
 """Tests the store against hard links, case-insensitive file systems and transient read errors."""
 
+import contextlib
 import errno
 import os
 import sqlite3
@@ -18,7 +19,7 @@ from lanternfish.store import (
     mounts,
 )
 from lanternfish.store.retrying_reader import MAX_READ_ATTEMPTS
-from tests.store.rig import FILES, contents, link, linux_only, posix_only, put, rot
+from tests.store.rig import FILES, Fetch, contents, link, linux_only, posix_only, put, rot
 
 LARGE = 3  # The index of the file "b/large" in the manifest.
 
@@ -240,3 +241,23 @@ def test_a_rotten_file_that_was_set_aside_is_searched_only_once(fetch):
         (store := fetch.start()).verify_and_move_into_place()
     search_set_aside(store)
     assert not store.may_recover and [*(store.wanted_pieces() - store.pieces())] == [1]
+
+
+@pytest.mark.parametrize(
+    "errors",
+    [2, pytest.param(4, marks=pytest.mark.xfail(strict=True, reason="It passes for a bad sector.")), 1000],
+)
+@pytest.mark.parametrize("record", ["*/updating-1", "replaced/*/.lanternfish/*/manifest"])
+def test_an_update_waits_out_read_errors_on_its_records(fetch, tmp_path, record, errors):
+    put(fetch.fill(fetch.start()).verify_and_move_into_place(), notes := {"notes": b"mine"})
+    fetch.destination.close()
+    later, left = Fetch(tmp_path, files := FILES | {"a": b"corrected"}), iter(range(errors))
+    store = later.fill(later.start(replace="maps", disk=(disk := Faulty())))
+    disk.fails = lambda path, *_: path.match(f".lanternfish/{record}") and next(left, None) is not None
+    if errors < 1000:
+        assert contents(patiently(store.verify_and_move_into_place)) == files | notes
+    else:  # Errors that last end the attempts, but the next download completes the update.
+        with contextlib.suppress(StoreError):
+            patiently(store.verify_and_move_into_place)
+        assert contents(later.fill(later.start(replace="maps")).verify_and_move_into_place()) == files | notes
+    later.destination.close()

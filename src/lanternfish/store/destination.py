@@ -35,7 +35,7 @@ from lanternfish.store.pieces import PieceStore
 from lanternfish.store.pieceset import PieceSet
 from lanternfish.store.place import Place, edition_saved_as, settle_places_in
 from lanternfish.store.removal import delete_working_files, remove_if_empty
-from lanternfish.store.retrying_reader import RetryingReader
+from lanternfish.store.retrying_reader import RetryingReader, with_retried_reads
 from lanternfish.store.reuse import EarlierEditionPieceCopier
 from lanternfish.store.saved import (
     STAGING_FORMAT_VERSION,
@@ -110,6 +110,8 @@ class DownloadDestination:
         # While the lock is released, a hash of the ledger's piece list, to detect changes by other processes.
         self._ledger_hash_at_release: int | None = None
         self._reader = RetryingReader(disk)
+        # An update takes a record that it cannot read for another edition's, so it must not give up at once.
+        self._update_disk = with_retried_reads(disk)
         self._place: Place | None = None
         settle_places_in(self.directory, disk)
         if replace and replaces_edition is None:
@@ -196,12 +198,12 @@ class DownloadDestination:
         disk, path = self._disk, self._staging / "manifest"
         locations = FileLocations(disk, manifest, self._staging / "draft", place.path)
         if self.replace:
-            permitted = "", edition_identity(disk, self._staging), self._replaces_edition
-            if edition_saved_as(self.directory, self.replace, disk) not in permitted:
+            permitted = "", edition_identity(self._update_disk, self._staging), self._replaces_edition
+            if edition_saved_as(self.directory, self.replace, self._update_disk) not in permitted:
                 raise overtaken_error(place.path)
-        update = EditionUpdate.resume(disk, manifest, self._staging, wanted=bool(self.replace))
+        update = EditionUpdate.resume(self._update_disk, manifest, self._staging, wanted=bool(self.replace))
         if self.replace and not update:
-            update = EditionUpdate.begin(disk, manifest, self._staging)
+            update = EditionUpdate.begin(self._update_disk, manifest, self._staging)
         if files is not None:
             files = {*files, *self._inherited_files(manifest, update)}
         if update and update.earlier_edition():

@@ -6,6 +6,7 @@ a bad sector as transient would stall a download for ever.
 
 import errno
 from pathlib import Path
+from typing import Any, cast
 
 from lanternfish.store.disk import Disk
 
@@ -51,3 +52,17 @@ class RetryingReader:
         except OSError as error:
             return error.errno not in _UNREADABLE
         return True
+
+
+class _RetryingDisk:
+    def __init__(self, disk: Disk) -> None:
+        self._disk = disk
+        self.read = RetryingReader(disk).read
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._disk, name)
+
+
+def with_retried_reads(disk: Disk) -> Disk:
+    """Returns the same disk, read through a `RetryingReader`. Use it only in jobs that are retried."""
+    return cast(Disk, _RetryingDisk(disk))

@@ -168,9 +168,11 @@ class EditionUpdate:
         pending = EditionUpdate.resume(self._disk, earlier.manifest, staging, wanted=False)
         return pending.finish(earlier.files) if pending else None
 
-    def merge(self, saved_files: Collection[int]) -> None:
+    def merge(self, saved_files: Collection[int]) -> bool:
+        """Gives the user's own files back. Returns False if the earlier edition's record cannot be read."""
         if earlier := download_saved_at_path(self.aside, self._disk):
             self._merge_earlier_edition(earlier, saved_files)
+        return bool(earlier)
 
     def finish(self, saved_files: Collection[int]) -> Path | None:
         """Cleans up after the new edition is saved.
@@ -178,7 +180,8 @@ class EditionUpdate:
         Returns the folder that keeps the earlier edition's remaining files, or None if no files remain.
         """
         disk, root = self._disk, self.aside.parent
-        self.merge(saved_files)
+        if not self.merge(saved_files) and disk.stat(self.aside):
+            return self.aside  # The marker stays, so that the next `get` tries again.
         if not (kept := disk.stat(self.aside)) and disk.stat(root):
             disk.sync(root)
             for record in download_records_in_folder(root, disk):
