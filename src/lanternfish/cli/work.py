@@ -122,6 +122,8 @@ def _perform_transfers(
 
     # Scripts have been promised the status 1 for a `get` that is interrupted.
     stopped = Refused if command == "get" else error_for_early_stop
+    if command == "get" and not _show_all(_waits_for_disks(requests), show):
+        raise stopped("Stopped before the end. Run the same command again to resume.")
     if (daemon := connect_to_running_daemon(common)) is None:
         # An exclusion that cannot be recorded is refused. Its owner might take a wait for acceptance.
         excludes = any(map(_keeps_something_back, requests))
@@ -140,6 +142,26 @@ def _perform_transfers(
         print_notice(f"Lanternfish does this in the background. To end it, run: lanternfish remove {id}")
     if not _show_all(itertools.chain.from_iterable(map(daemon.stream_transfer_events, ids, rounds)), show):
         raise stopped("Stopped waiting, while the daemon carries on. Run the same command again to resume.")
+
+
+def _waits_for_disks(requests: "Sequence[TransferRequest]") -> "Iterator[Event]":
+    """Waits while a destination's disk is disconnected, since a request records what is saved there."""
+    from lanternfish.client.events import WaitingEvent
+    from lanternfish.library.requests import DownloadRequest
+    from lanternfish.store import LOCAL_DISK, STAGING_FOLDER
+    from lanternfish.store.source import DISCONNECTED_DISK_ERRORS
+
+    for request in requests:
+        while isinstance(request, DownloadRequest):
+            try:
+                LOCAL_DISK.stat(Path(request.to, STAGING_FOLDER))
+                break
+            except (OSError, ValueError) as error:
+                if not (isinstance(error, OSError) and error.errno in DISCONNECTED_DISK_ERRORS):
+                    break  # The request itself reports any other error.
+                cause = f"{error.strerror}. Nothing is lost: check the disk and its connection"
+            yield WaitingEvent("disk", cause, full_disk.RETRY_S)
+            time.sleep(full_disk.RETRY_S)
 
 
 def _keeps_something_back(request: "TransferRequest") -> bool:

@@ -23,6 +23,10 @@ REPLACED_FILES_FOLDER = "replaced"
 FILE_DAMAGE_ERRORS = frozenset(
     {errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.ELOOP, errno.EIO, errno.EBADMSG}
 )
+# A disk or a network mount that has gone away gives these until it is back.
+DISCONNECTED_DISK_ERRORS = frozenset(
+    {errno.EIO, errno.ENXIO, errno.ESTALE, errno.ENOTCONN, errno.ETIMEDOUT, errno.EHOSTDOWN}
+)
 
 
 class StoreError(Exception):

@@ -8,7 +8,7 @@ from typing import TypeVar
 from lanternfish.host import Host, no_op_callback
 from lanternfish.manifest import shown
 from lanternfish.store import StoreError
-from lanternfish.store.source import REFUSED_NAME_ERRORS
+from lanternfish.store.source import DISCONNECTED_DISK_ERRORS, REFUSED_NAME_ERRORS
 
 ResultT = TypeVar("ResultT")
 DISK_RETRY_INTERVAL_S = 3.0
@@ -20,10 +20,7 @@ MAX_ATTEMPTS_AFTER_OTHER_ERRORS = 3
 # The errors that can pass while the download waits, with what the user can do about each.
 _PASSING_ERRORS = {
     **dict.fromkeys([errno.ENOSPC, errno.EDQUOT], "make room or reconnect the disk"),
-    **dict.fromkeys(
-        [errno.EIO, errno.ENXIO, errno.ESTALE, errno.ENOTCONN, errno.ETIMEDOUT, errno.EHOSTDOWN],
-        "check the disk and its connection",
-    ),
+    **dict.fromkeys(DISCONNECTED_DISK_ERRORS, "check the disk and its connection"),
     **dict.fromkeys([errno.EACCES, errno.EROFS], "make the folder writable"),
     errno.ENODEV: "reconnect the disk. If the folder was emptied on purpose, `get` it again",
     **dict.fromkeys(

@@ -1,6 +1,7 @@
 """The task for a download that the user requested: it locks the folder, chooses the files and saves them."""
 
 import contextlib
+import errno
 import math
 from collections.abc import Collection
 from functools import partial
@@ -45,7 +46,7 @@ from lanternfish.store import (
 )
 from lanternfish.store.place import settle_places_in
 from lanternfish.store.saved import DownloadRecord
-from lanternfish.store.source import FULL_DISK_ERRORS
+from lanternfish.store.source import DISCONNECTED_DISK_ERRORS, FULL_DISK_ERRORS
 from lanternfish.store.update import UpdateRefusedError
 from lanternfish.swarm.download import Download, disk_job_queue_name
 from lanternfish.swarm.wait import TRICKLING
@@ -191,9 +192,13 @@ class DownloadTask(TransferTask):
                     await self._remove_as_superseded(self.transfer)
                 raise
             except OSError as error:
-                if error.errno not in FULL_DISK_ERRORS:
+                if not (
+                    advice := await self.host.await_blocking_job(
+                        self._queue, partial(_advice_for_waiting, error, self.request)
+                    )
+                ):
                     raise
-                found = f"{error.strerror}. Nothing is lost: make room"
+                found = f"{error.strerror}. Nothing is lost: {advice}"
             if isinstance(found, _Claim):
                 break
             if (
@@ -621,6 +626,16 @@ class DownloadTask(TransferTask):
         if self._contents_requested or self._playback_timer.armed or self._playback_store.is_open:
             self._playback_timer.cancel()
             self.host.run(self._queue, self._playback_store.close, no_op_callback, no_op_callback)
+
+
+def _advice_for_waiting(error: OSError, request: DownloadRequest) -> str | None:
+    """Returns what will end an error in locking a destination, or None if the download is not to wait."""
+    if error.errno in FULL_DISK_ERRORS:
+        return "make room"
+    if error.errno in DISCONNECTED_DISK_ERRORS:
+        return "check the disk and its connection"
+    # A read-only folder in which nothing has been begun is more likely to be the wrong folder.
+    return "make the folder writable" if error.errno == errno.EROFS and has_staging_folder(request) else None
 
 
 def _release_claim(found: _Claim | str) -> None:
