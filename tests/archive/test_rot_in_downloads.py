@@ -576,3 +576,26 @@ def test_a_first_check_does_not_record_rot_that_an_overlapping_share_can_tell(
         checked(library, own / name)
     rot(own / "sub/tape")
     assert verify(library, own / name) and verify(library, own / name)
+
+
+def test_a_refused_acceptance_does_not_take_the_rot_for_the_original(tmp_path, library):
+    share(library, own := put(tmp_path / "own", {"a": b"a", "sub/tape": b"a tape"}))
+    rot(own / "sub/tape")
+    with pytest.raises(StoreError, match="tape changed although the size and date did not"):
+        accept(library, own / "sub")
+    rot(own / "sub/tape")
+    assert not accept(library, own / "sub") and verify(library, own / "sub")
+
+
+def test_a_repair_does_not_take_the_rot_in_another_file_for_the_original(tmp_path, library):
+    share(library, own := put(tmp_path / "own", {"a": b"a", "sub/b": b"b"}))
+    mirror = edition_of(shutil.copytree(own, tmp_path / "mirror/own"))
+    share(library, put(own / "sub", {"tape": b"a tape"}), all_new_files=True)
+    rot(own / "a")
+    rot(own / "sub/tape")
+    check = checked(library, own)
+    source, _ = next(check.repair_attempts())
+    assert source.manifest.uri == mirror.manifest.uri and check.prepare_repair(source)
+    rot(own / "a")
+    rot(own / "sub/tape")
+    assert verify(library, own) and not accept(library, own)

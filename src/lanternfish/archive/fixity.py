@@ -129,8 +129,7 @@ def load_expected_collection(
     if not download and not system.to_long_path_form(path).exists():
         raise StoreError("this path is not there; check its spelling, and that its disk is connected")
     if accept:
-        stored, changed = _accepted_baseline(path, record, cache, new_files, rules)
-        before_accepting(changed)
+        stored = _accepted_baseline(path, record, cache, new_files, rules, before_accepting)
     elif not download:
         stored = _own_baseline(path, record, cache, shared, rules, before_first_record)
     elif download.manifest.is_folder and {file.path for file in new_files} - {
@@ -175,20 +174,27 @@ def _download_since_baseline(path: Path, record: Path) -> LocalCollection | None
 
 
 def _accepted_baseline(
-    path: Path, record: Path, cache: Path, new_files: Iterable[ManifestFile], rules: FileSelectionRules | None
-) -> tuple[Manifest, list[str]]:
-    """Returns a baseline of a path's present contents, and the names of the files that differ from before.
+    path: Path,
+    record: Path,
+    cache: Path,
+    new_files: Iterable[ManifestFile],
+    rules: FileSelectionRules | None,
+    vet: Callable[[list[str]], object],
+) -> Manifest:
+    """Returns a baseline of a path's present contents, once `vet` has passed the names of the changed files.
 
     `new_files` have been shared since the previous baseline was stored.
     """
     old = _expected_before_accepting(path, record, cache, rules)
-    manifest = _present_manifest(path, cache, rules)
-    manifest = _extended(manifest, _left_out_as_they_are(old, rules) if old and rules else ())
+    found = _hash_provisionally(path, cache, rules)
+    manifest = _extended(found.manifest, _left_out_as_they_are(old, rules) if old and rules else ())
     before = {file.path: file for file in new_files if not (rules and rules.omits_path(file.path))}
     if old:
         indices = old.files if old.downloaded else range(len(old.manifest.files))
         before |= {old.manifest.files[index].path: old.manifest.files[index] for index in indices}
-    return manifest, sorted("/".join(file.path) for file in {*before.values()}.difference(manifest.files))
+    vet(sorted("/".join(file.path) for file in {*before.values()}.difference(manifest.files)))
+    found.save_hashes()
+    return manifest
 
 
 def _own_baseline(
@@ -209,7 +215,11 @@ def _own_baseline(
         refuse_path_overlapping_download(path)
     if LOCAL_DISK.stat(record):
         return _load_baseline(record)
-    return shared or _present_manifest(path, cache, rules, vet)
+    if shared:
+        return shared
+    vet(found := _hash_provisionally(path, cache, rules))
+    found.save_hashes()
+    return found.manifest
 
 
 def files_differing_from_latest_link(
@@ -388,12 +398,7 @@ def error_for_accepting_corruption(names: Iterable[str]) -> StoreError:
     )
 
 
-def _present_manifest(
-    path: Path,
-    cache: Path,
-    rules: FileSelectionRules | None,
-    vet: Callable[[SharedPath], object] = lambda _: None,
-) -> Manifest:
+def _hash_provisionally(path: Path, cache: Path, rules: FileSelectionRules | None) -> SharedPath:
     """Hashes a path as it is now. The `lost+found` at the top of a disk is left out if it is root's alone."""
     if (
         not rules
@@ -401,9 +406,7 @@ def _present_manifest(
         and not LOCAL_DISK.permits(path / "lost+found", writing=False)
     ):
         rules = FileSelectionRules(hidden=True, exclude=(f"{ROOT_ANCHORED_PATTERN_PREFIX}lost+found",))
-    vet(found := SharedPath.open(path, cache, rules=rules, is_provisional=True))
-    found.save_hashes()
-    return found.manifest
+    return SharedPath.open(path, cache, rules=rules, is_provisional=True)
 
 
 def _unchanged_but_unknown(old: LocalCollection, known: HashesByPath, made_at: int) -> Iterator[int]:

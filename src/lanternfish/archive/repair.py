@@ -300,7 +300,7 @@ class CollectionRepair:
                 destination = DownloadDestination(self._uri, collection.path.parent, repair=True)
                 stack.callback(destination.close)
                 return destination.open_piece_store(collection.manifest, collection.files)
-            source = SharedPath.open(collection.path, self._cache, rules=self._rules)
+            source = SharedPath.open(collection.path, self._cache, rules=self._rules, is_provisional=True)
         return source if source and source.manifest.uri == self._uri else None
 
 
