@@ -1,6 +1,8 @@
 """`--repair` follows the latest of the overlapping links, and refuses where their order is unknown."""
 
+import os
 import shutil
+from contextlib import nullcontext
 
 import pytest
 from msgspec.structs import replace
@@ -9,8 +11,8 @@ from lanternfish.library import links
 from lanternfish.library.library import Library
 from lanternfish.library.requests import ShareRequest
 from lanternfish.runtime import Home
-from lanternfish.store import FileSelectionRules
-from tests.archive.test_rot_in_downloads import accept, checked
+from lanternfish.store import FileSelectionRules, StoreError
+from tests.archive.test_rot_in_downloads import accept, checked, edition_of, fetch_repairs
 from tests.library import rig
 from tests.store.rig import put, rot
 
@@ -109,3 +111,62 @@ def test_a_shared_redaction_is_not_undone_although_the_original_was_back_for_one
     share(library, put(own, redacted := {"inner/tape": b"redacted since"}) / "inner")
     checked(library, put(own, original))
     assert not checked(library, put(own, redacted), insist=True).to_repair
+
+
+def share_confirming_overwrites(library, path):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(links, "find_approved_overwrites", lambda found, _: [*map("/".join, found.corrupted)])
+        patch.setattr(links, "require_files_unchanged_since_review", lambda *_: None)
+        share(library, path)
+
+
+def overwrite(path, content):
+    """Changes a file in place, keeping its size and date."""
+    before = path.stat()
+    path.write_bytes(content)
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+@pytest.fixture(params=["inner", ".."])
+def overlapping(request, library, own):
+    """A share that overlaps `own`, and has the same tape."""
+    share(library, put(own, {"inner/tape": b"Jane Doe"}))
+    share(library, overlapping := (own / request.param).resolve())
+    checked(library, own)
+    return overlapping
+
+
+@pytest.mark.parametrize("insist", [False, True])
+def test_a_confirmed_edit_that_kept_its_date_is_not_undone_as_corruption(library, own, overlapping, insist):
+    overwrite(own / "inner/tape", b"XXXX XXX")
+    share_confirming_overwrites(library, overlapping)
+    assert not (check := checked(library, own, insist=insist)).to_repair
+    assert f"you have shared the change through {overlapping}" in check.log_unrepaired_files()["message"]
+    os.utime(own / "inner/tape", (1, 1))
+    assert accept(library, own) == ["inner/tape"]
+
+
+def test_rot_in_such_an_edit_is_repaired_to_the_edit_from_either_side(tmp_path, library, own, overlapping):
+    overwrite(tape := own / "inner/tape", b"XXXX XXX")
+    share_confirming_overwrites(library, overlapping)
+    mirror = edition_of(shutil.copytree(overlapping, tmp_path / "mirror" / overlapping.name))
+    overwrite(tape, b"XXXX XX?")
+    for path in overlapping, own:
+        assert [source.manifest.uri for source, _ in checked(library, path).repair_attempts()] == [
+            mirror.manifest.uri
+        ]
+    fetch_repairs(checked(library, own), mirror)
+    assert tape.read_bytes() == b"XXXX XXX" and not checked(library, own).to_repair
+
+
+@pytest.mark.parametrize("is_confirmed", [False, True])
+def test_a_waiting_repair_stops_only_if_its_file_is_confirmed_as_an_edit(
+    tmp_path, library, own, overlapping, is_confirmed
+):
+    mirror = edition_of(shutil.copytree(own, tmp_path / "mirror/own"))
+    overwrite(tape := own / "inner/tape", b"XXXX XXX")
+    check = checked(library, own)
+    (share_confirming_overwrites if is_confirmed else share)(library, put(overlapping, {"new": b"new"}))
+    with pytest.raises(StoreError, match="shared or updated meanwhile") if is_confirmed else nullcontext():
+        fetch_repairs(check, mirror)
+    assert tape.read_bytes() == (b"XXXX XXX" if is_confirmed else b"Jane Doe")

@@ -20,6 +20,7 @@ from lanternfish.library.choices import IssuedLink, LibrarySnapshot, hashed_reco
 from lanternfish.library.library import Library
 from lanternfish.library.links import load_issued_link, overlapping_link_records
 from lanternfish.store import KEEP_STORED_RULES, LOCAL_DISK, LocalCollection, to_manifest_names
+from lanternfish.store.hashes import HashedFile, is_unmodified_since_hashing
 from lanternfish.store.source import matches_merkle_root
 
 
@@ -28,6 +29,8 @@ class Objection(NamedTuple):
 
     shared_path: Path
     is_shared_since: bool  # Whether the link is later than the record, and has the file's present content.
+    # If the file has lost the link's content but kept its size and date, and the link is known to be later.
+    version_to_restore: FileVersion | None = None
 
 
 def overlapping_link_marks(choices: LibrarySnapshot, root: Path) -> frozenset[str]:
@@ -36,11 +39,19 @@ def overlapping_link_marks(choices: LibrarySnapshot, root: Path) -> frozenset[st
 
 
 def find_objections(
-    library: Library, recorded: LocalCollection, changed: Collection[int], outdated: Collection[str]
+    library: Library,
+    recorded: LocalCollection,
+    changed: Collection[int],
+    outdated: Collection[str],
+    *,
+    look_corrupted: bool = False,
 ) -> dict[int, Objection]:
     """Returns an objection for each `changed` file that must not be put back as it is `recorded`.
 
     `outdated` has the marks of the links that existed when a check last found the path as recorded.
+
+    Files that `look_corrupted` have their recorded size and date, but so does an edit that kept them. A link
+    objects to their repair only if it has their present content, or had their present size and date.
     """
     choices, root = library.database.read_snapshot(), LOCAL_DISK.resolve(recorded.path)
     if not (changed and (others := overlapping_link_records(choices, root))):
@@ -52,7 +63,7 @@ def find_objections(
         for path in issued_by_path.keys() & map(str, (version.place, *version.place.parents)):
             files_by_path[path].append(file)
     agreed = dict.fromkeys(expected, 0)  # The highest serial number of a link with the recorded version.
-    differing: list[tuple[str, int, FileVersion | None]] = []
+    differing: list[tuple[str, int, FileVersion | None, HashedFile | None]] = []
     for path in sorted(files_by_path, key=lambda path: (issued_by_path[path].serial, path)):
         linked = _versions_by_place(library, path, issued_by_path[path])
         # A parent that was shared while the path's disk was absent says nothing about the path's files.
@@ -63,27 +74,38 @@ def find_objections(
         )
         for file in files_by_path[path]:
             place = expected[file].place
-            if (given := linked.get(place)) == expected[file]:
+            given, hashed = linked.get(place, (None, None))
+            if given == expected[file]:
                 agreed[file] = issued_by_path[path].serial
             elif path in others and (
                 given or not rules.omits_path(to_manifest_names(place.relative_to(path).parts))
             ):
-                differing.append((path, file, given))
+                differing.append((path, file, given, hashed))
     objections = {}
-    for path, file, given in differing:
+    for path, file, given, hashed in differing:
         is_present = given is not None and matches_merkle_root(LOCAL_DISK, *given)
         serial = others[path].serial
         is_outdated = serial < agreed[file] or _mark(path, others[path]) in outdated
-        if is_present or not is_outdated:
-            objections[file] = Objection(Path(path), is_present and not is_outdated and serial > agreed[file])
+        is_later = not is_outdated and serial > agreed[file]
+        looks_alike = hashed and is_unmodified_since_hashing(LOCAL_DISK, expected[file].place, hashed)
+        if is_present:
+            objections[file] = Objection(Path(path), is_later)
+        elif not is_outdated and (looks_alike or not look_corrupted):
+            objections[file] = Objection(Path(path), False, given if is_later and looks_alike else None)
     return objections
 
 
-def _versions_by_place(library: Library, root: str, issued: IssuedLink) -> dict[Path, FileVersion]:
+def _versions_by_place(
+    library: Library, root: str, issued: IssuedLink
+) -> dict[Path, tuple[FileVersion, HashedFile]]:
     if not (shared := load_issued_link(library.database, root, issued.document)):
         return {}
     link = LocalCollection(shared.path, shared.manifest, range(len(shared.manifest.files)))
-    return {one.place: one for one in versions_in(link, link.files).values()}
+    hashes, manifest = shared.file_hashes(), shared.manifest
+    return {
+        one.place: (one, hashes["/".join(manifest.files[file].path) if manifest.is_folder else ""])
+        for file, one in versions_in(link, link.files).items()
+    }
 
 
 def _mark(root: str, issued: IssuedLink) -> str:

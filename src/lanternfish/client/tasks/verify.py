@@ -76,6 +76,7 @@ from lanternfish.store.disk import FileStat
 from lanternfish.store.hashes import refresh_cached_mtimes
 from lanternfish.store.place import Place, settle_places_in
 from lanternfish.store.selection import join_truncated
+from lanternfish.store.source import matches_merkle_root
 from lanternfish.swarm.download import disk_job_queue_name
 
 FIXITY_LOG_NAME = "fixity.log"
@@ -238,6 +239,8 @@ class FixityCheck:
         self._accepted: list[str] = []
         self._left_alone: list[int] = []
         self._objections: dict[int, Objection] = {}  # Those of them that overlapping shares protect.
+        # Those that look corrupted, but that an overlapping share gave out as edits which kept their dates.
+        self._overwritten: dict[int, Objection] = {}
         self._versions: dict[int, FileVersion] = {}  # The version that a repair restores, for each file.
         # Damaged files that cannot be downloaded, because the latest link does not include them.
         self._unlinked: list[int] = []
@@ -406,13 +409,13 @@ class FixityCheck:
             one.place: LOCAL_DISK.stat(one.place) for one in (*expected.values(), *added.values())
         }
         self._left_alone = files_possibly_edited_by_user(holding, damaged, self._cache, saved)
+        self._overwritten = self._find_objections({*damaged} - {*self._left_alone}, look_corrupted=True)
         # Even when the user insists on a repair, a change that the user has since shared is not undone.
         if self.options.insist:
             self._refuse_unseen_changes(self._names(self._left_alone))
             changed = [file for file in self._left_alone if shared and files[file] not in latest]
             kept = {file for file in changed if not (rules and rules.omits_path(files[file].path))}
-            outdated = load_outdated_links(self._path, self._library.home.ensure_folder("fixity"))
-            self._objections = find_objections(self._library, holding, {*self._left_alone} - kept, outdated)
+            self._objections = self._find_objections({*self._left_alone} - kept)
             self._left_alone = sorted(kept.union(self._objections))
         self._versions = {file: expected[file] for file in sorted({*damaged}.difference(self._left_alone))}
         # An edit that has been corrupted since it was shared is restored to the shared version. The edit
@@ -422,6 +425,11 @@ class FixityCheck:
         edited = {expected[file].place: file for file in self._left_alone}
         corrupted = corrupted_since_shared(own + self._overlapping, edited.__contains__, self._cache)
         self._versions |= {edited[place]: version for place, version in corrupted.items()}
+        for file, objection in self._overwritten.items():
+            del self._versions[file]
+            if objection.version_to_restore:
+                self._versions[file] = objection.version_to_restore
+        self._left_alone = sorted({*self._left_alone, *self._overwritten})
         self._added = dict(enumerate(sorted(added), len(files)))
         self._versions |= {number: added[name] for number, name in self._added.items()}
         wanted = {*self._versions.values()}
@@ -439,6 +447,10 @@ class FixityCheck:
         linked = _versions_held_by(self._sources, {*self._versions.values()})
         self._unlinked = sorted(file for file, version in self._versions.items() if version not in linked)
         self.to_repair = sorted(self._versions.keys() - self._unlinked)
+
+    def _find_objections(self, files: set[int], *, look_corrupted: bool = False) -> dict[int, Objection]:
+        outdated = load_outdated_links(self._path, self._library.home.ensure_folder("fixity"))
+        return find_objections(self._library, self.holding, files, outdated, look_corrupted=look_corrupted)
 
     def repair_attempts(self) -> Iterator[tuple[LocalCollection, float]]:
         """Yields each link with those of its files that are still to be repaired, and how long to wait."""
@@ -475,8 +487,14 @@ class FixityCheck:
         """Stops a repair if the owner has accepted, shared or updated the folder since the check."""
         shared, _ = last_shared_manifest_and_rules(self._library, as_spelled_on_disk(self._path))
         overlapping = latest_links_overlapping(self._library, LOCAL_DISK.resolve(self._path))
-        is_shared_elsewhere = self.options.insist and not {*map(_link_of, self._overlapping)}.issuperset(
-            map(_link_of, overlapping)
+        new_links = [one for one in overlapping if _link_of(one) not in map(_link_of, self._overlapping)]
+        # What was taken for corruption may since have been confirmed as an edit that kept its date.
+        wanted = {one.place: one for one in self._versions.values() if one not in self._repaired}
+        is_shared_elsewhere = any(
+            self.options.insist
+            or (wanted.get(one.place, one) != one and matches_merkle_root(LOCAL_DISK, *one))
+            for link in new_links
+            for one in versions_in(link, link.files).values()
         )
         if (
             is_shared_elsewhere
@@ -543,6 +561,17 @@ class FixityCheck:
                 f"{join_truncated(refused, 3)} was not restored, because the link of {shown(other)} has"
                 " another version of it, or none, and may be your later decision; `get` the link that has the"
                 " version you want into another folder and copy it back, or accept the change with --accept"
+            )
+        elif self._overwritten:
+            other = self._overwritten[min(self._overwritten)].shared_path
+            kept = self._names(
+                sorted(file for file, one in self._overwritten.items() if one.shared_path == other)
+            )
+            message = (
+                f"{join_truncated(kept, 3)} changed while the size and date did not, but you have shared the"
+                f" change through {shown(other)}, so it was not undone; to keep it, `touch` the file and"
+                " verify with --accept; if it is corruption, `get` the earlier link into another folder, copy"
+                " the file back, and share again"
             )
         elif self.options.insist:
             message = (
