@@ -38,6 +38,11 @@ def test_search_finds_only_the_right_title_in_other_languages(query, title):
     assert [hit.item.name for hit in SearchIndex([Catalogue("", "", items)]).search(query)] == [title]
 
 
+def test_a_soft_hyphen_does_not_cut_a_word():
+    index = SearchIndex([Catalogue("", "", (CatalogueEntry("Bundes\u00adarchiv Berlin", LINK, 1, 1),))])
+    assert index.search("Bundesarchiv") and index.search("Bundes\u00adarchiv")
+
+
 def test_a_result_names_the_files_that_match():
     assert file_names_matching_query(SONGS, "songs NOTES") == ["notes.txt"]
     assert file_names_matching_query(SONGS, "songs") == [*SONGS.names]

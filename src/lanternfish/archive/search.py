@@ -44,7 +44,8 @@ _UNSPACED = re.compile("[\u0e00-\u0eff\u1000-\u109f\u1780-\u17ff\u3040-\u30ff\u3
 # A word includes the vowel signs of Indic scripts. The index cuts words there, so the parts are one phrase.
 _WORD = re.compile(r"[^\W_](?:[^\W_]|[\u0900-\u0963\u0966-\u0dff])*")
 # Letters that normalisation does not split from their marks, and the Turkish lower case of `I`.
-_PLAIN_LETTERS = str.maketrans("\u0131\u0142\u00f8\u0111\u0127", "ilodh")
+# A soft hyphen is invisible, so it must not cut a word.
+_PLAIN_LETTERS = str.maketrans("\u0131\u0142\u00f8\u0111\u0127", "ilodh", "\u00ad")
 
 
 _SCHEMA = (
