@@ -82,6 +82,15 @@ def test_a_daemon_that_starts_while_a_disk_hangs_serves_its_other_disks(
     reader.do("get", link=maps["link"], to=str(reader.folder / "maps"))
 
 
+def test_a_daemon_that_starts_while_a_collections_disk_hangs_serves_the_catalogue(owner, reader, hang):
+    paths = [str(put(owner.folder / name, {"tape": name.encode()})) for name in ("nas/films", "maps")]
+    published = owner.do("publish", paths=paths, title="Harbour")
+    hang()
+    owner.start()
+    reader.call("subscribe", link=published["link"])
+    reader.sim.run_until(lambda: reader.call("search")["collections"], 300, step=1)
+
+
 def test_a_lost_file_is_noticed_while_another_disk_hangs(owner, hang):
     share(owner, "nas/films")
     maps = share(owner, "maps")

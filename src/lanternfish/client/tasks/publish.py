@@ -65,7 +65,9 @@ class PublishTask(SeedingTask):
             # Keep announcing the previous edition, because hashing the files for the next one may take hours.
             if self.transfer.has_pending_request and self._edition:
                 group.spawn("announcing", self._announce_previous_edition(self._edition))
-            await self._prepare()
+            if not await self._issue_if_pending():
+                # The edition is in the home, so it is served even while a collection's disk hangs.
+                group.spawn("warnings", self._collect_warnings())
             if not (edition := self._edition):
                 raise Refused("The home's record of its last edition has been lost. Publish it again.")
             group.cancel("announcing")

@@ -61,21 +61,25 @@ class SeedingTask(TransferTask):
         """Returns a notice about any issued links that are not being served while the task's others are."""
         return None
 
-    async def _prepare(self) -> None:
-        """Issues new links if the user's latest request is still pending, and collects warnings.
+    async def _issue_if_pending(self) -> bool:
+        """Issues new links if the user's latest request is still pending, and returns whether it did.
 
         Only an explicit request gives a path a new link. After a restart, the links already issued are kept.
         """
         while self.transfer.has_pending_request:
             try:
                 await self._read_and_issue()
-                return
+                return True
             except links.ScanSupersededError:
                 await self.client.run_library_transaction(self.client.library.database.read_snapshot)
             except Exception as error:
                 if not self.transfer.answered:
                     raise
                 await self._record_refusal(user_message_for_error(error))
+        return False
+
+    async def _collect_warnings(self) -> None:
+        """Collects the warnings about links that were issued earlier. This waits for each path's disk."""
         warnings = []
         for root, link in self._main_links():
             await self.news.wait_until(partial(self._is_opened, root, link))
@@ -83,6 +87,7 @@ class SeedingTask(TransferTask):
                 work = partial(links.unshared_file_warnings, seed.shared_path, self.client.choices)
                 warnings.append(await self.host.await_blocking_job(seed.check_queue, work))
         self._warnings = _joined(warnings)
+        self.news.notify()
 
     async def _read_and_issue(self) -> None:
         readings: dict[str, links.ScannedPath] = {}
@@ -269,7 +274,8 @@ class ShareTask(SeedingTask):
             ),
             self._watching_seeds(),
         ):
-            await self._prepare()
+            if not await self._issue_if_pending():
+                await self._collect_warnings()
             await self._report_seed_changes()
 
     async def _issue(self, transfer: Transfer, readings: dict[str, links.ScannedPath]) -> None:
