@@ -85,6 +85,12 @@ other work, so no time here is a measurement.
 | 896ad620 | 40033 | harsher, on ten cores | 5 | 45 | 280 | 155 | held, adding 27 ms (38 ms at the 99th percentile). `no_machine_between_both_ends` was not tried |
 | c1f479bf | 40034 | harsher, on ten cores | 5 | 50 | 357 | 190 | held, adding 23 ms (51 ms at the 99th percentile) |
 | b4449f90 | 40035 | harsher, on ten cores | 5 | not noted | 346 | 173 | broke `catalogue_never_goes_back` and `catalogue_is_newest`, by [a mistake in both checks](#mistakes-in-the-checks). The siege added 36 ms (47 ms at the 99th percentile) |
+| b4449f90 | 40036 | harsher, on ten cores | 5 | 40-57 | 306 | 140 | broke `own_guard_meets_no_seeder`, by [a mistake in that check](#mistakes-in-the-checks). The siege added 30 ms (45 ms at the 99th percentile) |
+| b4449f90 | 41006 | first, on ten cores | 5 | 40-57 | 210 | 108 | broke `catalogue_is_newest` ([an open bug](bugs/mirror_hides_a_newer_edition_that_it_knows_of.md)) |
+| 1bdab2c8 | 40037 | harsher, on ten cores | 5 | 40-57 | 289 | 145 | held, adding 40 ms (83 ms at the 99th percentile) |
+| dfe4a28d | 40038 | harsher, on ten cores | 5 | 40-57 | 308 | 157 | held, adding 35 ms (58 ms at the 99th percentile) |
+| 34ad421d | 40039 | harsher, on ten cores | 5 | 40-57 | 315 | 149 | held, adding 37 ms (52 ms at the 99th percentile) |
+| df812314 | 40040 | harsher, on ten cores | 5 | 40-57 | 297 | 154 | held, adding 34 ms (51 ms at the 99th percentile) |
 
 At e2e0ed49 the first form showed three known bugs: `killed_update_hides_saved_copy`, `full_disk_makes_progress_fall`
 and `relay_changes_side_during_download`. It also showed a new one, in which `get` beside a daemon exited when the
