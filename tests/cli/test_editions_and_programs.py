@@ -124,6 +124,24 @@ def test_threads_that_share_a_remote_file_read_each_byte_once(archivist, reader,
     assert b"".join(sorted(parts, key=content.index)) == content
 
 
+@pytest.mark.parametrize("call", ["read", "readline"])
+def test_a_call_that_makes_many_reads_is_not_interleaved_with_another_threads(
+    archivist, reader, network_file, call
+):
+    # A call waits for the network at the start of each piece, and there another thread would take its turn.
+    content = Random("spliced").randbytes(PIECE_SIZE + 1000).replace(b"\n", b" ")
+    link = archivist.offer("tapes", {"tape": content})
+    with (
+        Lanternfish(reader.home, network_file) as node,
+        node.open(link) as file,
+        ThreadPoolExecutor(4) as pool,
+    ):
+        calls = [pool.submit(getattr(file, call)) for _ in range(4)]
+        parts = [one.result() for one in calls]
+    assert sorted(map(len, parts)) == [0, 0, 0, len(content)]
+    assert content in parts
+
+
 def test_a_program_is_told_why_it_gets_nothing(reader, network_file):
     nowhere = str(ShareUri.for_manifest(b"x" * 100))
     with Lanternfish(reader.home, network_file, patience=1) as node:

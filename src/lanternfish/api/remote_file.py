@@ -34,7 +34,7 @@ class RemoteFile(io.RawIOBase):
         self._bridge = bridge
         self._timeout_s = timeout_s
         self._position = 0
-        self._lock = threading.Lock()  # Threads take turns, so that each byte is read once.
+        self._lock = threading.RLock()  # Threads take turns, so that each call returns one run of the file.
         # The most recently fetched piece, and its offset in the file.
         self._content, self._content_at = memoryview(b""), 0
         self._read_ahead = 0
@@ -68,6 +68,14 @@ class RemoteFile(io.RawIOBase):
         """Fills the buffer, unless the file ends first. If the call raises, the position is unchanged."""
         with self._lock:
             return self._fill(memoryview(buffer).cast("B"))
+
+    def readall(self) -> bytes:
+        with self._lock:
+            return super().readall()
+
+    def readline(self, size: int | None = -1, /) -> bytes:
+        with self._lock:
+            return super().readline(size)
 
     def _fill(self, target: memoryview) -> int:
         self._require_open()
