@@ -8,8 +8,9 @@ file and invitation. The reader's home ignored both, and blamed UDP. It had work
 **Cause.** Since a85d69a1, a home keeps its own file, and relies on the signed lists to lead it to new addresses. This home could not get a first
 list.
 
-**Fix.** A home that has never had a list takes a file or an invitation with exactly the same keys (`corrects_addresses` in
-`runtime/network_file.py`). A daemon that is already running uses it from its next start. Any other change of file still needs `join --leave-network`.
+**Fix.** A home that has no list takes a file that is named with `--network`, if it only adds IPv6 addresses (`adds_addresses` in
+`runtime/network_file.py`). A daemon that is already running uses it from its next start. Any other change of file, and any invitation, still needs
+`join --leave-network`, as `join` says.
 
 **Test.** `test_a_home_that_has_never_had_a_list_takes_new_addresses_of_its_own_directories`. The home in
 `test_a_file_in_which_the_directories_have_added_addresses_names_the_same_network` now has a list, because that test required the bug of a home
@@ -17,4 +18,5 @@ without one.
 
 **Cost.** None.
 
-**Failed attempts.** None.
+**Failed attempts.** The first fix took any addresses, even from an invitation, which
+[let a stranger redirect the home](strangers_invitation_redirects_a_home_without_a_list.md).

@@ -49,15 +49,28 @@ def test_a_file_in_which_the_directories_have_added_addresses_names_the_same_net
     assert join_by_invitation(Library(home), Invitation.create("Driftwood", later, {})) == network([1, 2, 3])
 
 
-@pytest.mark.parametrize("is_invited", [False, True])
-def test_a_home_that_has_never_had_a_list_takes_new_addresses_of_its_own_directories(home, is_invited):
+def test_a_home_that_has_never_had_a_list_takes_new_addresses_of_its_own_directories(home):
     members = network([1, 2, 3]).authorities
     later = Network.create([f"{member},[2001:db8::{n}]:7400" for n, member in enumerate(members)], True)
-    if is_invited:
-        join_by_invitation(Library(home), Invitation.create("Driftwood", later, {}))
-    else:
-        assert remember_network(home, network_for_user(home, later))
+    assert remember_network(home, network_for_user(home, later))
     assert load_network_file(home) == later
+
+
+@pytest.mark.parametrize("address", [":7999", ":7400,[2001:db8::{}]:7999"])
+def test_an_invitation_that_copies_the_public_keys_gives_a_home_without_a_list_no_address(home, address):
+    own = load_network_file(home)
+    members = [str(member).replace(":7400", address.format(n)) for n, member in enumerate(own.authorities)]
+    forged = Network.create(members, True)
+    assert forged != own
+    assert join_by_invitation(Library(home), Invitation.create("Stranger", forged, {})) == own
+    assert load_network_file(home) == own
+
+
+def test_a_named_file_takes_no_address_from_a_home_without_a_list(home):
+    own = load_network_file(home)
+    moved = Network.create([str(member).replace(":7400", ":7999") for member in own.authorities], True)
+    assert network_for_user(home, moved) == own
+    assert not remember_network(home, moved)
 
 
 @pytest.mark.parametrize("role", ["user", "relay", "directory"])

@@ -18,12 +18,7 @@ from lanternfish.library.library import Library, add_subscription
 from lanternfish.library.validation import errors_as_refusals, format_as_sentence
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import NETWORK_FILE_NAME
-from lanternfish.runtime.network_file import (
-    corrects_addresses,
-    is_same_network,
-    load_network_file,
-    remembered_network,
-)
+from lanternfish.runtime.network_file import is_same_network, load_network_file, remembered_network
 
 OTHER_NETWORK_MESSAGE = (
     "This invitation is to another network than the one that you have joined, so nothing was changed."
@@ -51,8 +46,7 @@ def join_by_invitation(
     """Joins the invitation's network, subscribes to its catalogues, and returns the home's network.
 
     Raises Refused if the home, or the running node (`running_on`), is on another network, unless `leave` is
-    set. A home that is on the same network keeps its own file, even if the invitation's directories differ,
-    unless the invitation `corrects_addresses`.
+    set. A home that is on the same network keeps its own file, even if the invitation's directories differ.
     """
     home, network = library.home, invitation.network
     path = home.path / NETWORK_FILE_NAME
@@ -63,8 +57,7 @@ def join_by_invitation(
             if not leave:
                 if any(own and not is_same_network(own, network) for own in (current, running_on)):
                     raise Refused(OTHER_NETWORK_MESSAGE)
-                if not (current and corrects_addresses(home, current, network)):
-                    network = current or running_on or network
+                network = current or running_on or network
             for uri in invitation.catalogues:
                 add_subscription(draft, str(uri))
             # A later invitation to the same network may add catalogues, but it does not rename the network.

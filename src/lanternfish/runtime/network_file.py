@@ -36,14 +36,19 @@ def is_same_network(one: Network, other: Network) -> bool:
     return one.testing == other.testing and shared >= max(one.majority_size, other.majority_size)
 
 
-def corrects_addresses(home: Home, own: Network, named: Network) -> bool:
-    """Whether `named` differs from the home's file only in addresses, and the home has never had a list.
+def adds_addresses(home: Home, own: Network, named: Network) -> bool:
+    """Whether `named` only adds IPv6 addresses to the home's file, and the home has no list that would.
 
-    Only a list could lead such a home to the new addresses. The keys are the same, so no trust is added.
+    Keys are public and nobody signs a file's addresses, so ask this only of a file that the user has named.
     """
-    same_keys = [each.key for each in own.authorities] == [each.key for each in named.authorities]
-    if own == named or own.testing != named.testing or not same_keys:
+    if own == named or own.testing != named.testing or len(own.authorities) != len(named.authorities):
         return False
+    for ours, theirs in zip(own.authorities, named.authorities, strict=True):
+        if (ours.key, ours.address) != (theirs.key, theirs.address) or ours.address6 not in (
+            None,
+            theirs.address6,
+        ):
+            return False
     return not SavedState(home.path / "user.db").read_value(SAVED_CONSENSUS_KEY)
 
 
@@ -59,7 +64,7 @@ def network_for_user(home: Home, named: Network) -> Network:
             "This home is on another network than the one that was named. Use another home for that one,"
             " with --home, or move this one with `lanternfish join --leave-network INVITATION`."
         )
-    return named if corrects_addresses(home, own, named) else own
+    return named if adds_addresses(home, own, named) else own
 
 
 def remember_network(home: Home, network: Network, *, repair: bool = False) -> bool:
@@ -71,7 +76,7 @@ def remember_network(home: Home, network: Network, *, repair: bool = False) -> b
     if (own := remembered_network(home)) == network:
         return True
     is_kept = own or (not repair and (home.path / NETWORK_FILE_NAME).exists())
-    if is_kept and home.has_had_a_user() and not (own and corrects_addresses(home, own, network)):
+    if is_kept and home.has_had_a_user() and not (own and adds_addresses(home, own, network)):
         return False
     home.write_file_atomically(NETWORK_FILE_NAME, network.to_toml())
     return True
