@@ -230,6 +230,22 @@ def test_a_restored_schedule_undoes_no_edit_without_its_mark(owner, voices, sche
     assert survives_a_restore(owner, backup, scheduled)
 
 
+def test_a_check_without_repairs_does_not_bring_a_restored_home_up_to_date(owner, voices, scheduled):
+    backup = back_up(owner)
+    keep_a_redaction(owner, scheduled)
+    assert survives_a_restore(owner, backup, scheduled)
+    owner.stream("inspect", path=voices, repair=False, insist=True)  # This is what `--no-repair` sends.
+    owner.sim.run(400)
+    assert scheduled.read_bytes() == REDACTED
+
+
+def test_a_schedule_without_repairs_withdraws_the_permission_of_a_backup(owner, voices, scheduled):
+    backup = back_up(owner)
+    owner.call("verify", paths=[voices], every=100, repair=False, insist=True)
+    scheduled.write_bytes(REDACTED)
+    assert survives_a_restore(owner, backup, scheduled)
+
+
 def test_an_acceptance_replaces_a_lost_mark(owner, voices, scheduled):
     lose_the_working_folder(voices)
     owner.stream("inspect", path=voices, accept=True)

@@ -62,6 +62,10 @@ class FixityCheckOptions(Request, tag="options", frozen=True, kw_only=True):
     patience: Seconds = 600
     log: str | None = None  # The path of the fixity log, if it is not the default one in the home.
 
+    def __post_init__(self) -> None:
+        # `--no-repair` sends `insist` too, and has been stored with it. That permits nothing to be undone.
+        msgspec.structs.force_setattr(self, "insist", self.insist and self.repair)
+
     @property
     def to_fixity_options(self) -> "FixityCheckOptions":
         return FixityCheckOptions(
