@@ -11,7 +11,7 @@ earlier text back, so the folder's link served it again, and nobody could finish
 a file that its rules do not leave out, unless that link is known to be outdated. It is outdated if it existed when a check last found the
 path as recorded, or if a link with a higher serial number has the recorded version. A link's number is drawn when its scan begins, so no
 clock is involved. Even an outdated link protects a file that has its content now. Where the order is unknown, the repair refuses and names the other share. A parent's link that has none of the
-path's files protects nothing, since the path's disk may have been absent. Such a repair also stops if an overlapping path gets a new link
+path's files protects nothing if some have come back, since the path's disk may have been absent. Such a repair also stops if an overlapping path gets a new link
 before the files are swapped in. The rule is in `library/link_order.py`.
 
 **Test.** `test_insisting_undoes_no_edit_that_an_overlapping_share_gave_out` and the other tests of insisting in

@@ -82,6 +82,17 @@ def test_a_parent_that_was_shared_without_the_folder_does_not_stop_a_repair(tmp_
     assert restores(library, own)
 
 
+@pytest.mark.parametrize("name", [".DS_Store", "draft"])
+def test_a_folder_that_was_emptied_and_shared_through_its_parent_is_not_refilled(library, own, name):
+    checked(library, put(own, {name: b"left out"}))
+    share(library, own)
+    (own / "keep").unlink()
+    shutil.rmtree(own / "inner")
+    share(library, own.parent, exclude=() if name.startswith(".") else (name,))
+    assert not (check := checked(library, own, insist=True)).to_repair
+    assert "has another version of it, or none" in check.log_unrepaired_files()["message"]
+
+
 def test_a_scan_that_is_committed_late_does_not_overrule_a_later_one(library, own):
     [id] = library.add_transfers(ShareRequest(str(put(own, {"inner/tape": b"private"}))))
     reading = links.scan_path(library, id, transfer := library.database.choices.transfers[id], str(own))

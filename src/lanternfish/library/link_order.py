@@ -19,7 +19,13 @@ from lanternfish.archive.repair import FileVersion, versions_in
 from lanternfish.library.choices import IssuedLink, LibrarySnapshot, hashed_record_key
 from lanternfish.library.library import Library
 from lanternfish.library.links import load_issued_link, overlapping_link_records
-from lanternfish.store import KEEP_STORED_RULES, LOCAL_DISK, LocalCollection, to_manifest_names
+from lanternfish.store import (
+    KEEP_STORED_RULES,
+    LOCAL_DISK,
+    FileSelectionRules,
+    LocalCollection,
+    to_manifest_names,
+)
 from lanternfish.store.hashes import HashedFile, is_unmodified_since_hashing
 from lanternfish.store.source import matches_merkle_root
 
@@ -66,12 +72,11 @@ def find_objections(
     differing: list[tuple[str, int, FileVersion | None, HashedFile | None]] = []
     for path in sorted(files_by_path, key=lambda path: (issued_by_path[path].serial, path)):
         linked = _versions_by_place(library, path, issued_by_path[path])
-        # A parent that was shared while the path's disk was absent says nothing about the path's files.
-        if not any(place.is_relative_to(root) for place in linked):
-            continue
         rules = choices.effective_rules(
             path, choices.paths[hashed_record_key(path)].rules or KEEP_STORED_RULES
         )
+        if not any(place.is_relative_to(root) for place in linked) and _has_file_for(recorded, path, rules):
+            continue  # The parent was shared while the path's disk was absent, so it says nothing about it.
         for file in files_by_path[path]:
             place = expected[file].place
             given, hashed = linked.get(place, (None, None))
@@ -93,6 +98,16 @@ def find_objections(
         elif not is_outdated and (looks_alike or not look_corrupted):
             objections[file] = Objection(Path(path), False, given if is_later and looks_alike else None)
     return objections
+
+
+def _has_file_for(recorded: LocalCollection, parent: str, rules: FileSelectionRules) -> bool:
+    """Whether a path still has a recorded file that a parent's rules do not leave out."""
+    return any(
+        version.place.is_relative_to(parent)
+        and not rules.omits_path(to_manifest_names(version.place.relative_to(parent).parts))
+        and matches_merkle_root(LOCAL_DISK, *version)
+        for version in sorted(versions_in(recorded, recorded.files).values(), key=lambda one: one.size)
+    )
 
 
 def _versions_by_place(

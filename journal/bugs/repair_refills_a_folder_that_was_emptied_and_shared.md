@@ -1,0 +1,16 @@
+# `--repair` refilled a folder that had been emptied and shared through its parent
+
+**Found by.** An independent tester of an earlier fix.
+
+**How it showed.** All of a subfolder's visible files were deleted, and its parent was shared again. A `.DS_Store` was left, so the subfolder
+could still be checked, and `--repair` brought the files back.
+
+**Cause.** A parent's link with none of the path's files was ignored, in case it had been made while the path's disk was absent.
+
+**Fix.** It is now ignored only if the path has a recorded file that the link would have included. That file has come back since the link was
+made, as it would with its disk. Putting one of the deleted files back by hand has the same effect, so `--repair` then restores the others too.
+
+**Test.** `test_a_folder_that_was_emptied_and_shared_through_its_parent_is_not_refilled`.
+
+**Cost.** If a parent was shared while the disk was absent, and every shared file on it is lost or edited before the next check passes,
+`--repair` reports that instead of restoring them.
