@@ -181,3 +181,19 @@ def test_a_waiting_repair_stops_only_if_its_file_is_confirmed_as_an_edit(
     with pytest.raises(StoreError, match="shared or updated meanwhile") if is_confirmed else nullcontext():
         fetch_repairs(check, mirror)
     assert tape.read_bytes() == (b"XXXX XXX" if is_confirmed else b"Jane Doe")
+
+
+@pytest.mark.parametrize("is_added", [False, True])
+@pytest.mark.parametrize("is_inner_later", [False, True])
+def test_rot_in_a_file_that_two_links_fit_is_repaired_from_the_later(library, own, is_added, is_inner_later):
+    checked(library, own if is_added else put(own, {"inner/deep/tape": b"a draft"}))
+    put(own, {"inner/deep/tape": b"Jane Doe"})
+    paths = [own / "inner" if is_added else own, own / "inner/deep"]
+    first, later = paths if is_inner_later else reversed(paths)
+    for path in first, later:
+        share(library, path)
+    overwrite(tape := own / "inner/deep/tape", b"XXXX XXX")
+    share_confirming_overwrites(library, later)
+    redacted = edition_of(later).manifest.uri
+    rot(tape)
+    assert [source.manifest.uri for source, _ in checked(library, own).repair_attempts()] == [redacted]

@@ -11,7 +11,7 @@ that file. Every function here blocks.
 """
 
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -42,6 +42,15 @@ class Objection(NamedTuple):
 def overlapping_link_marks(choices: LibrarySnapshot, root: Path) -> frozenset[str]:
     """Identifies the latest links of the overlapping shares. A link that is issued again gets a new mark."""
     return frozenset(_mark(*one) for one in overlapping_link_records(choices, root).items())
+
+
+def latest_first(choices: LibrarySnapshot, links: Iterable[LocalCollection]) -> list[LocalCollection]:
+    """Sorts the latest links of several real paths. Those whose order is unknown keep their places."""
+
+    def serial_of(link: LocalCollection) -> int:
+        return next((one.serial for one in choices.issued_links_of_path(str(link.path))), 0)
+
+    return sorted(links, key=serial_of, reverse=True)
 
 
 def find_objections(

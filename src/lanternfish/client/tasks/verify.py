@@ -4,7 +4,7 @@ The `verify` command and the daemon's scheduled checks both use this module.
 """
 
 import contextlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from dataclasses import replace
 from datetime import UTC, datetime
 from functools import partial
@@ -47,7 +47,7 @@ from lanternfish.host import no_op_callback
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
-from lanternfish.library.link_order import Objection, find_objections, overlapping_link_marks
+from lanternfish.library.link_order import Objection, find_objections, latest_first, overlapping_link_marks
 from lanternfish.library.links import (
     describe_corruption_known_to_other_shares,
     earlier_manifests,
@@ -309,7 +309,7 @@ class FixityCheck:
         if own or findings.damaged_or_missing_files:
             self._overlapping = [*latest_links_overlapping(self._library, root)]
             added = {join_manifest_path(root, *name.split("/")): name for name in own}
-            corrupted = corrupted_since_shared(self._overlapping, added.__contains__, self._cache)
+            corrupted = self._versions_before_corruption(self._overlapping, added)
             repairable = {added[at]: one for at, one in corrupted.items() if added[at] not in self._uncovered}
             self._forgotten = sorted({*self._forgotten, *repairable})
         if _link_of(self._saved_download()) != _link_of(saved):
@@ -423,7 +423,7 @@ class FixityCheck:
         root = LOCAL_DISK.resolve(holding.path)
         own = [LocalCollection(root, shared, range(len(shared.files)))] if shared else []
         edited = {expected[file].place: file for file in self._left_alone}
-        corrupted = corrupted_since_shared(own + self._overlapping, edited.__contains__, self._cache)
+        corrupted = self._versions_before_corruption(own + self._overlapping, edited)
         self._versions |= {edited[place]: version for place, version in corrupted.items()}
         for file, objection in self._overwritten.items():
             del self._versions[file]
@@ -447,6 +447,13 @@ class FixityCheck:
         linked = _versions_held_by(self._sources, {*self._versions.values()})
         self._unlinked = sorted(file for file, version in self._versions.items() if version not in linked)
         self.to_repair = sorted(self._versions.keys() - self._unlinked)
+
+    def _versions_before_corruption(
+        self, links: list[LocalCollection], places: Container[Path]
+    ) -> dict[Path, FileVersion]:
+        """After an edit that kept a file's size and date, several links fit the file. The latest counts."""
+        ordered = latest_first(self._library.database.read_snapshot(), links)
+        return corrupted_since_shared(ordered, places.__contains__, self._cache)
 
     def _find_objections(self, files: set[int], *, look_corrupted: bool = False) -> dict[int, Objection]:
         outdated = load_outdated_links(self._path, self._library.home.ensure_folder("fixity"))
