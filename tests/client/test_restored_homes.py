@@ -196,6 +196,25 @@ def test_a_restored_schedule_undoes_no_edit_that_was_shared_through_another_fold
     assert survives_a_restore(owner, backup, names)
 
 
+@pytest.mark.parametrize(
+    "through",
+    [
+        "subfolder",
+        pytest.param("parent", marks=pytest.mark.xfail(strict=True, reason="Inner folders are not told.")),
+    ],
+)
+def test_a_schedule_undoes_no_edit_that_another_home_has_shared_through_another_folder(
+    world, owner, voices, scheduled, through
+):
+    owner.kill()
+    (names := Path(voices, "interviews", "names.csv")).write_bytes(REDACTED)
+    colleague = SimulatedDaemon(world, owner.folder.parent / "colleague")
+    colleague.do("share", path=str(names.parent if through == "subfolder" else Path(voices).parent))
+    owner.start()
+    world.sim.run(400)
+    assert names.read_bytes() == REDACTED
+
+
 def test_a_restored_schedule_from_an_earlier_release_undoes_no_kept_edit(owner, voices, scheduled):
     backup = upgrade(owner, voices)
     keep_a_redaction(owner, scheduled)

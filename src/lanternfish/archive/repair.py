@@ -374,6 +374,14 @@ def tell_repairs_of_new_link(path: Path, baselines: Path) -> None:
         note_acceptances(path, baselines)
 
 
+def marked_folders_above(root: Path) -> Iterator[Path]:
+    """Yields the folders around a real path that have a mark, for which some home may be listening."""
+    for folder in root.parents:
+        with contextlib.suppress(OSError):
+            if place_of(folder).acceptance_mark():
+                yield folder
+
+
 def note_acceptances(path: Path, baselines: Path) -> None:
     """Stores beside a home's baselines the mark of a path's latest acceptance."""
     with contextlib.suppress(OSError):

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from lanternfish import system
 from lanternfish.archive.bags import open_shared_path_validating_bag
 from lanternfish.archive.downloads import download_reached_by, refuse_to_share_corrupt_download
-from lanternfish.archive.repair import tell_repairs_of_new_link
+from lanternfish.archive.repair import marked_folders_above, tell_repairs_of_new_link
 from lanternfish.library import withdrawals
 from lanternfish.library.choices import (
     COPIED_HOME_REASON,
@@ -306,7 +306,10 @@ def request_completion_transaction(
 
 
 def _overlapping_paths(choices: LibrarySnapshot, root: str, manifest: Manifest) -> list[str]:
-    """Returns the other shared paths with files of this link. Any other may be on a hung disk."""
+    """Returns the other shared paths with files of this link, and the parents that any home may repair.
+
+    Any other path may be on a hung disk.
+    """
 
     def has_files(other: Path) -> bool:
         if not other.is_relative_to(root):
@@ -314,7 +317,8 @@ def _overlapping_paths(choices: LibrarySnapshot, root: str, manifest: Manifest) 
         inner = to_manifest_names(other.relative_to(root).parts)
         return any(file.path[: len(inner)] == inner for file in manifest.files)
 
-    return [other for other in choices.related_paths(root) if has_files(Path(other))]
+    shared = [other for other in choices.related_paths(root) if has_files(Path(other))]
+    return [*dict.fromkeys([*shared, *map(str, marked_folders_above(Path(root)))])]
 
 
 def commit_share(library: Library, id: str, transfer: Transfer, reading: ScannedPath) -> None:

@@ -1,0 +1,18 @@
+# A schedule undid a redaction that another home had shared through a subfolder or a parent
+
+**Found by.** An independent tester of an earlier fix.
+
+**How it showed.** A daemon with `verify --repair --every` was stopped. A file was redacted, and a second home shared its subfolder. When the
+daemon was started again, it put the unredacted text back, and kept the redaction in `.lanternfish/replaced`.
+
+**Cause.** A new link changed [the marks](restored_schedule_undoes_accepted_edits.md) only of its own path, and of those that the same home shares.
+
+**Fix.** It now also changes the mark of every folder above it that has one.
+
+Open: a link that another home makes for a *parent* of the scheduled folder still leaves that folder's mark alone. Finding the marks inside a
+share would mean looking beside each of its folders. That was not attempted, for lack of time.
+
+**Test.** `test_a_schedule_undoes_no_edit_that_another_home_has_shared_through_another_folder`. Its case for a parent is a strict expected failure.
+
+**Cost.** A new link looks for a mark beside each folder above it. Another home's schedule for such a folder then only reports edits, until its
+owner repeats `--repair`.
