@@ -6,13 +6,17 @@
 
 **Cause.** [The home's kind](hidden_link_is_later_served_publicly.md) was recorded only in the home.
 
-**Fix.** [The file beside the home](restored_home_serves_excluded_file_of_a_share.md) says whether it is hidden, and a home that has no kind yet takes that.
+**Fix.** [The file beside the home](restored_home_serves_excluded_file_of_a_share.md) names the folders of the hidden homes that use it, and such a home stays hidden
+if it has no kind yet.
 
 Open: a home that has only mirrored or seeded downloads has no such file, and neither has one that is restored elsewhere. No fix is possible without a
-trace outside the home, since the restore replaces everything else. Leaving one for every home that seeds was not attempted.
+trace outside the home, since the restore replaces everything else. A backup that is restored under a new name is taken for a separate home, and one that an earlier release
+made before the first share has no key with which to read the file. Leaving a file for every home that seeds was not attempted.
 
-**Test.** `test_a_home_that_is_restored_from_before_it_seeded_stays_hidden`, whose case `get` is the strict expected failure.
+**Test.** `test_a_home_that_is_restored_from_before_it_seeded_stays_hidden`, whose case `get` is the strict expected failure, and
+`test_copies_of_an_unused_home_do_not_decide_each_others_kind`.
 
 **Cost.** The file has one more optional field.
 
-**Failed attempts.** None.
+**Failed attempts.** The first fix kept one flag. Copies of a home share the file, so another tester found that a hidden copy made an unused one refuse `--public`, and that a
+public copy cleared the flag.

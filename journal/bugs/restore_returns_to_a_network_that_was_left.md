@@ -7,17 +7,22 @@ on the earlier network, without a warning.
 
 **Cause.** Only the home's own `network.toml` recorded the change.
 
-**Fix.** A home that has seeded notes its new network in [the file beside it](restored_home_serves_excluded_file_of_a_share.md). A restored home with
-another network holds its links, pauses its mirrors and seeding downloads, and says to join again.
+**Fix.** Each `join --leave-network` raises a number in the home's database. A home that has seeded notes that number and the new network, under its folder's name, in
+[the file beside it](restored_home_serves_excluded_file_of_a_share.md). A home with a lower number and another network holds its links, pauses its mirrors and seeding
+downloads, and refuses every request to seed. That lasts until `join --leave-network` is run with an invitation to either network, which works even if the file cannot be
+written.
 
-Open: the restored home still connects to the earlier network, and goes on with its other downloads. Refusing to start was not attempted. A home that has never shared or
-mirrored gets no warning. No fix is possible for that one while it leaves no trace outside its folder, since the restore replaces everything that it wrote. Nor is a restore
-noticed without the file beside the home, as in the cases of the bug above.
+Open: the restored home still connects to the earlier network, and goes on with its other downloads. Refusing to start was not attempted. A home that has never shared gets no
+warning, unless its daemon had mirrored or seeded a download before the move. No fix is possible for that one while it leaves no trace outside its folder, since the restore
+replaces everything that it wrote. Nor is a restore noticed without the file beside the home, as in the cases of the bug above, or under a new name if no daemon had seeded
+before the backup, or if an earlier release made the move.
 
-**Test.** `test_a_restored_home_seeds_nothing_on_a_network_that_it_has_left`. `test_a_restored_reader_is_warned_of_a_network_that_it_has_left` is the strict
-expected failure.
+**Test.** `test_a_restored_home_seeds_nothing_on_a_network_that_it_has_left`, `test_a_home_on_a_left_network_is_refused_until_it_joins_one` and
+`test_a_home_is_not_refused_for_a_network_that_it_has_not_left`. `test_a_restored_reader_is_warned_of_a_network_that_it_has_left` is the strict expected failure.
 
-**Cost.** The file has one more optional field, and a home that only mirrors now gets the file when it changes network. If a trial copy in the same folder changes
-network, the real home's next restore is held too.
+**Cost.** The file and the settings each have one more optional field, and a home that only mirrors now gets the file when it changes network. A copy in the same folder, whose
+daemon has not yet run when its original moves, looks like a restore under a new name, and must join again too.
 
-**Failed attempts.** None.
+**Failed attempts.** The first fix only held the links, and only while the home looked like a copy. Another tester got a hidden share onto the left network, unwarned, in
+three ways: with a command instead of a daemon, after a restart of the daemon, and with a backup from before the first share. That fix also compared the digests of whole
+network files, and so held a home that had only taken a directory's new address.

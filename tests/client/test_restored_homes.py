@@ -20,6 +20,7 @@ from lanternfish import system
 from lanternfish.archive.copies import MirrorFolder
 from lanternfish.archive.invitation import Invitation
 from lanternfish.archive.repair import listen_for_acceptances, tell_repairs_of_new_link
+from lanternfish.directory import Network
 from lanternfish.library.contents import size_of
 from lanternfish.library.database import Database
 from lanternfish.library.joining import join_by_invitation
@@ -1150,7 +1151,7 @@ def test_a_mirror_shrinks_although_its_new_limit_cannot_be_recorded(reader, enla
 
 def move_to(network, daemon):
     daemon.kill()
-    join_by_invitation(Library(Home(daemon.home)), Invitation.create("", network, {}), leave=True)
+    join(daemon.home, network)
 
 
 @pytest.mark.parametrize("is_backup_earlier", [False, True])
@@ -1178,6 +1179,73 @@ def test_a_restored_home_seeds_nothing_on_a_network_that_it_has_left(
     if seeds == "share":
         offer(Path(voices), owner.home)
         assert not is_held(owner.home)
+
+
+def join(home, network):
+    join_by_invitation(Library(Home(home)), Invitation.create("", network, {}), leave=True)
+
+
+def may_seed(home):
+    try:
+        Library(Home(home)).roles.acquire("hidden")()
+    except Refused as refusal:
+        assert "left its network" in str(refusal)
+        return False
+    return True
+
+
+@pytest.mark.parametrize("stays", [False, True])
+@pytest.mark.parametrize("first", ["share, backup, move", "backup, share, move", "backup, move, share"])
+def test_a_home_on_a_left_network_is_refused_until_it_joins_one(world, tmp_path, voices, first, stays):
+    join(home := tmp_path / "home", world.network)
+    steps = {
+        "share": lambda: offer(Path(voices), home),
+        "backup": lambda: shutil.copytree(home, tmp_path / "backup"),
+        "move": lambda: join(home, ANOTHER_NETWORK),
+    }
+    for step in first.split(", "):
+        steps[step]()
+    assert may_seed(home)
+    shutil.rmtree(home)
+    shutil.copytree(tmp_path / "backup", home)
+    for _ in range(2):
+        assert not may_seed(home)
+        with pytest.raises(Refused, match="left its network"):
+            offer(Path(voices), home)
+        assert "left its network" in Library(Home(home), for_daemon=True).database.warning
+    with mock.patch.object(RollbackGuard, "_write", side_effect=OSError(errno.EROFS, "read-only")):
+        join(home, world.network if stays else ANOTHER_NETWORK)
+    assert may_seed(home)
+
+
+@pytest.mark.parametrize("change", ["an address", "a trial copy's network", "the file, by hand"])
+def test_a_home_is_not_refused_for_a_network_that_it_has_not_left(world, tmp_path, voices, change):
+    join(home := tmp_path / "home", ANOTHER_NETWORK)
+    offer(Path(voices), home)
+    if change == "the file, by hand":
+        join(home, world.network)
+        (home / "network.toml").write_text(ANOTHER_NETWORK.to_toml())
+    backup = shutil.copytree(home, tmp_path / "backup")
+    if change == "an address":
+        first, *others = map(str, ANOTHER_NETWORK.authorities)
+        moved = f"{first.partition('@')[0]}@93.184.216.34:7400"
+        join(home, Network.create([moved, *others], ANOTHER_NETWORK.testing))
+    elif change == "a trial copy's network":
+        join(shutil.copytree(home, tmp_path / "trial"), world.network)
+    assert may_seed(home)
+    shutil.rmtree(home)
+    shutil.copytree(backup, home)
+    assert may_seed(home) and not is_held(home)
+
+
+def test_copies_of_an_unused_home_do_not_decide_each_others_kind(world, tmp_path, voices):
+    join(hidden := tmp_path / "hidden", world.network)
+    public, backup = (shutil.copytree(hidden, tmp_path / name) for name in ("public", "backup"))
+    offer(Path(voices), hidden)
+    offer(put(tmp_path / "maps", {"sheet": b"sheet"}), public, public=True)
+    shutil.rmtree(hidden)
+    with pytest.raises(Refused, match="hidden shares"):
+        offer(Path(voices), shutil.copytree(backup, hidden), public=True)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A reader keeps nothing beside its home.")

@@ -17,8 +17,9 @@ from lanternfish.cli.options import (
 )
 from lanternfish.cli.output import print_json, print_notice
 from lanternfish.daemon.remote import DaemonClient
+from lanternfish.directory import is_same_network
 from lanternfish.runtime import Refused
-from lanternfish.runtime.network_file import is_same_network, load_network_file
+from lanternfish.runtime.network_file import load_network_file
 
 if TYPE_CHECKING:
     from lanternfish.archive.invitation import Invitation

@@ -9,10 +9,11 @@ import msgspec
 from lanternfish.archive.invitation import Invitation
 from lanternfish.client.client import Client
 from lanternfish.daemon.catalogues import CatalogueService
+from lanternfish.directory import is_same_network
 from lanternfish.library import joining, settings
 from lanternfish.library.requests import ChangeSettings, JoinByInvitation
 from lanternfish.runtime.errors import Refused
-from lanternfish.runtime.network_file import is_same_network, reaches_by_ipv4
+from lanternfish.runtime.network_file import reaches_by_ipv4
 from lanternfish.system import desktop
 
 

@@ -9,7 +9,7 @@ The modules at this level define the formats that those three roles share.
 
 from lanternfish.directory.addresses import format_address, parse_address
 from lanternfish.directory.keys import AuthoritySecret, public_key_text
-from lanternfish.directory.network import AuthorityInfo, Network
+from lanternfish.directory.network import AuthorityInfo, Network, is_same_network
 from lanternfish.directory.relays import RELAY_ID_SIZE, Relay, RelayList, Side, relay_id
 
 __all__ = [
@@ -21,6 +21,7 @@ __all__ = [
     "RelayList",
     "Side",
     "format_address",
+    "is_same_network",
     "parse_address",
     "public_key_text",
     "relay_id",

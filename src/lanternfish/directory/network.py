@@ -140,3 +140,12 @@ class Network:
     def authority_index(self, key: AuthorityKey) -> int | None:
         """Returns the number by which messages identify an authority, or None if the key is not a member."""
         return next((seat for seat, member in enumerate(self.authorities) if member.key == key), None)
+
+
+def is_same_network(one: Network, other: Network) -> bool:
+    """Whether two files name one network, as they do before and after the replacement of a directory.
+
+    A directory is known by its keys, because it may move, or add an IPv6 address.
+    """
+    shared = sum(other.authority_index(member.key) is not None for member in one.authorities)
+    return one.testing == other.testing and shared >= max(one.majority_size, other.majority_size)

@@ -262,6 +262,7 @@ class Settings(StoredRecord, frozen=True):
     at_login: bool = False
     # The digest of the joined network, and the federation's name from the first invitation to it.
     invited_by: tuple[bytes, str] | None = None
+    network_move: int = 0  # Raised by each `join --leave-network`. A backup from before one has less.
     key_backup: str | None = None  # The file to which the catalogue's secret key was last backed up.
     # A command's publication that has not been signed, after the `number` of the edition that it follows.
     # Only the daemon stores its transfers, and the next attempt must not restore what this one left out.

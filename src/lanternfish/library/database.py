@@ -32,9 +32,14 @@ from lanternfish.library.roles import is_earlier_release_seeding
 from lanternfish.library.rollback import RollbackGuard, hold_published_paths, raise_revisions
 from lanternfish.runtime.control_socket import is_daemon_listening
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption, quarantine_damaged_file
+from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import FIRST_FORMAT_WITH_LIBRARY, HOME_FORMAT_VERSION, Home
 
 DATABASE_FILE = "library.db"
+LEFT_NETWORK_MESSAGE = (
+    "This home has been restored from before it left its network, so it seeds nothing. Stop Lanternfish, and"
+    " run `lanternfish join --leave-network` with an invitation to the network that you want, even this one."
+)
 EXCLUSIONS_LOST_MARKER_FILE = "exclusions-lost"
 # SQLite commits by deleting its journal file. The EXTRA setting syncs that deletion, so a power cut cannot
 # undo a commit.
@@ -135,11 +140,16 @@ class Database:
         """Whether the home has, perhaps only after the backup from which it has been restored."""
         return self._rollback_guard.has_seeded_hidden()
 
-    def record_change_of_network(self, digest: bytes) -> None:
-        """Tells the home's backups, if the disk allows, that their network has been left."""
-        self._rollback_guard.note_change_of_network(digest)
-        with contextlib.suppress(OSError), self.transaction():
-            pass
+    def next_network_move(self) -> int:
+        """Returns a number above that of any move, even one that a restore has undone."""
+        return max(self.choices.current_settings.network_move, self._rollback_guard.last_network_move()) + 1
+
+    def require_chosen_network(self) -> None:
+        """Raises Refused if a restore has put the home back on a network that it has left."""
+        if not self._was_read and self._rollback_guard.last_network_move():
+            self.read_snapshot()
+        if self._rollback_guard.is_on_left_network:
+            raise Refused(LEFT_NETWORK_MESSAGE)
 
     def add_document(self, content: bytes) -> str:
         """Stores a large value in the current transaction, and returns the digest that refers to it."""
@@ -289,10 +299,7 @@ class Database:
                 " such exclusions, and then resume them."
             )
         if self._rollback_guard.is_on_left_network:
-            self.warning = (
-                "This home has been restored from before it left its network, so its seeding has been"
-                " stopped. Stop Lanternfish, and run `lanternfish join --leave-network` again."
-            )
+            self.warning = LEFT_NETWORK_MESSAGE
 
     @contextlib.contextmanager
     def _connect(self, path: Path) -> Iterator[sqlite3.Connection]:

@@ -12,13 +12,13 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from lanternfish.archive.invitation import INVITATION_PREFIX, MAX_INVITATION_TEXT_CHARACTERS, Invitation
-from lanternfish.directory import Network
+from lanternfish.directory import Network, is_same_network
 from lanternfish.library.choices import SINGLE_ROW_KEY
 from lanternfish.library.library import Library, add_subscription
 from lanternfish.library.validation import errors_as_refusals, format_as_sentence
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import NETWORK_FILE_NAME
-from lanternfish.runtime.network_file import is_same_network, load_network_file, remembered_network
+from lanternfish.runtime.network_file import load_network_file, remembered_network
 
 OTHER_NETWORK_MESSAGE = (
     "This invitation is to another network than the one that you have joined, so nothing was changed."
@@ -68,6 +68,9 @@ def join_by_invitation(
                 draft.settings[SINGLE_ROW_KEY] = replace(
                     settings, invited_by=(network.digest, invitation.name)
                 )
+            if leave:
+                move = library.database.next_network_move()
+                draft.settings[SINGLE_ROW_KEY] = replace(draft.current_settings, network_move=move)
             if current != network or not path.exists():
                 written, before = True, current if path.exists() else None
                 home.write_file_atomically(NETWORK_FILE_NAME, network.to_toml())
@@ -78,6 +81,4 @@ def join_by_invitation(
                     NETWORK_FILE_NAME, before.to_toml()
                 ) if before else home.delete_file(NETWORK_FILE_NAME)
         raise
-    if leave:
-        library.database.record_change_of_network(network.digest)
     return network

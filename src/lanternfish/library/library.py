@@ -124,9 +124,7 @@ class Library:
         # A program is not asked about a file that may have rotted, but is asked in a home of unknown age.
         self.can_ask_about_copy = self.can_ask or for_program
         self.database = Database(home, for_daemon=for_daemon)
-        self.roles = SeedingRoleLocks(
-            home, self.snapshot_with_daemon_transfers, self.database.has_seeded_hidden
-        )
+        self.roles = SeedingRoleLocks(self.database, self.snapshot_with_daemon_transfers)
         # The latest progress of each transfer, by id. Tasks update it in memory, and `save_resume_data`
         # writes it to the database.
         self.resume_data = dict(self.database.read_snapshot().resume_data) if for_daemon else {}

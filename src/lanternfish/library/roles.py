@@ -14,7 +14,7 @@ import threading
 from collections import Counter
 from collections.abc import Callable, Iterator
 from functools import partial
-from typing import Literal, NamedTuple
+from typing import TYPE_CHECKING, Literal, NamedTuple
 
 from lanternfish import system
 from lanternfish.library.choices import LibrarySnapshot, hashed_record_key
@@ -26,6 +26,9 @@ from lanternfish.library.requests import (
 )
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
+
+if TYPE_CHECKING:
+    from lanternfish.library.database import Database
 
 
 class MirrorRole(NamedTuple):
@@ -75,13 +78,11 @@ def _visibility_so_far(choices: LibrarySnapshot) -> SeederVisibility | None:
 class SeedingRoleLocks:
     """Holds the role locks of one node. Each lock is held while any of the node's transfers claims it."""
 
-    def __init__(
-        self, home: Home, read_choices: Callable[[], LibrarySnapshot], has_seeded_hidden: Callable[[], bool]
-    ) -> None:
+    def __init__(self, database: "Database", read_choices: Callable[[], LibrarySnapshot]) -> None:
         """`read_choices` returns the stored choices, including the transfers of a daemon that is stopped."""
-        self._home = home
+        self._home = database.home
         self._read_choices = read_choices
-        self._has_seeded_hidden = has_seeded_hidden
+        self._database = database
         self._name = os.urandom(LOCK_NAME_BYTES).hex()
         self._claims: Counter[SeedingRole] = Counter()
         self._locks: dict[SeedingRole, contextlib.ExitStack] = {}
@@ -91,7 +92,8 @@ class SeedingRoleLocks:
         """Claims the roles, and returns a function that releases them.
 
         A request that may yet fail claims them `tentatively`, so that it decides no home's kind.
-        Raises Refused if another command holds a conflicting role, or the home is of the other kind.
+        Raises Refused if another command holds a conflicting role, or the home is of the other kind, or on a
+        network that it has left.
         """
         with contextlib.ExitStack() as claims:
             for role in roles:
@@ -102,6 +104,7 @@ class SeedingRoleLocks:
                     self._claims[role] += 1
                 claims.callback(partial(self._release, role))
                 if role != "catalogue" and not isinstance(role, MirrorRole):
+                    self._database.require_chosen_network()
                     self._require_kind_of_home(role, tentatively)
             return claims.pop_all().close
 
@@ -158,7 +161,7 @@ class SeedingRoleLocks:
         files = {kind: self._home.path / f"seeds-{kind}" for kind in (wanted, other)}
         if not any(file.exists() for file in files.values()):
             kind = _visibility_so_far(choices := self._read_choices())
-            kind = kind or ("hidden" if self._has_seeded_hidden() else None)
+            kind = kind or ("hidden" if self._database.has_seeded_hidden() else None)
             for id, transfer in choices.transfers.items() if kind is None else ():
                 if seeder_visibility_of(transfer.request) == other:
                     raise Refused(

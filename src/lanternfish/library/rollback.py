@@ -38,7 +38,7 @@ from msgspec.structs import replace
 from lanternfish import system
 from lanternfish.archive.pointer import EDITION_VERSION_BYTES
 from lanternfish.crypto import derive_key
-from lanternfish.directory import Network
+from lanternfish.directory import Network, is_same_network
 from lanternfish.library.choices import (
     ExcludedFilesRecord,
     ExclusionOverride,
@@ -123,8 +123,9 @@ class _Record(msgspec.Struct, frozen=True):
     paths: dict[str, tuple[int, _Restrictions]] = {}  # With their revisions, by the keys of their records.
     # The seeding transfers that have been removed, by id, oldest first.
     removed: dict[str, _Removal] = {}
-    network: str | None = None  # The digest of the network for which the home last left another.
-    is_hidden: bool = False  # Whether the home seeds hidden, and so must not begin to seed publicly.
+    # The rest go by the name of the home's folder, since copies of a home share the file.
+    moves: dict[str, tuple[int, str]] = {}  # The last `network_move`, with the network file that it led to.
+    hidden: frozenset[str] = frozenset()  # The homes that seed hidden, and must not begin to seed publicly.
 
 
 class RollbackGuard:
@@ -137,7 +138,6 @@ class RollbackGuard:
         self._is_age_unknown = False  # As `caught_up` last found it.
         self._key_id: str | None = None  # Likewise.
         self.is_on_left_network = False  # Likewise, whether a restore has undone `join --leave-network`.
-        self._new_network: str | None = None  # A change of network that has yet to be copied to the file.
         self._is_name_recorded = False
         self.has_stranded_removals = False  # Whether the home has removals, but no file of its own beside it.
         self._key_file = home.path / f"{SECRET_NAME}.key"
@@ -180,7 +180,7 @@ class RollbackGuard:
         if is_keyless := self._is_keyless_backup(stored):
             choices.mark_as_having_excluded()
         self._is_age_unknown = is_keyless or self._is_of_unknown_age(stored, record, is_original=is_original)
-        self.is_on_left_network = self._has_missed_change_of_network(record)
+        self.is_on_left_network = self._has_missed_change_of_network(stored, record)
         self._is_age_unknown |= self.is_on_left_network
         self._key_id, self._removed_subjects = record.key_id, {one.subject for one in record.removed.values()}
         for key in stored.paths if self._is_age_unknown else ():
@@ -236,20 +236,23 @@ class RollbackGuard:
         vouches = is_original and not (is_other_epoch or (self._home.path / UNKEPT_MARKER_FILE).exists())
         return not vouches and self._is_home_a_copy()
 
-    def _has_missed_change_of_network(self, record: _Record) -> bool:
-        if record.network and not self._new_network and self._was_copied():
-            with contextlib.suppress(OSError, ValueError):
-                own = Network.parse((self._home.path / NETWORK_FILE_NAME).read_text("utf-8"))
-                return own.digest.hex() != record.network
+    def _has_missed_change_of_network(self, stored: LibrarySnapshot, record: _Record) -> bool:
+        """Whether the database is from before the last move, and the home is not on that move's network."""
+        with contextlib.suppress(OSError, ValueError):
+            names = (self._home.path.resolve().name, *self._recorded_names()) if record.moves else ()
+            number, joined = max((record.moves.get(name, (0, "")) for name in names), default=(0, ""))
+            if stored.current_settings.network_move < number:
+                return not is_same_network(self._own_network(), Network.parse(joined))
         return False
 
-    def note_change_of_network(self, digest: bytes) -> None:
-        """Makes the next commit record it. A home that has never seeded leaves nothing beside itself."""
-        if any(os.path.lexists(self._home.path / name) for name in (IDENTITY_FILE, SEEDING_IDENTITY_FILE)):
-            self._new_network = digest.hex()
+    def _own_network(self) -> Network:
+        return Network.parse((self._home.path / NETWORK_FILE_NAME).read_text("utf-8"))
+
+    def last_network_move(self) -> int:
+        return max((number for number, _ in self._load()[0].moves.values()), default=0)
 
     def has_seeded_hidden(self) -> bool:
-        return self._load()[0].is_hidden
+        return self._home.path.resolve().name in self._load()[0].hidden
 
     def _was_copied(self) -> bool:
         return self._is_home_a_copy(IDENTITY_FILE if self._recorded_identity() else SEEDING_IDENTITY_FILE)
@@ -298,14 +301,17 @@ class RollbackGuard:
         """
         self._note_transfers(earlier, choices)
         was_copied = self._was_copied()
-        if self._for_daemon and not self._is_name_recorded:
+        if self._for_daemon and not (self._is_name_recorded or self.is_on_left_network):
             self._record_name_if_seeding(choices)
         before = self._saved
         is_saved = before and (before.paths, before.withheld) == (choices.paths, choices.withheld)
         is_saved = is_saved and before and before.editions == choices.editions
         # A home that only mirrors cannot tell a move from a restore, so its new file begins an epoch.
         needs_epoch = self._is_age_unknown or (self.has_stranded_removals and not choices.paths)
-        has_news = self._removed or self._added or self._new_network
+        # A home that has never seeded leaves nothing beside itself.
+        has_moved = (move := choices.current_settings.network_move) != earlier.current_settings.network_move
+        has_moved = has_moved and any(map(self._recorded_identity, (IDENTITY_FILE, SEEDING_IDENTITY_FILE)))
+        has_news = self._removed or self._added or has_moved
         if (is_saved or not choices.paths) and not (needs_epoch or has_news):
             return
         with contextlib.suppress(OSError, Refused):
@@ -347,6 +353,11 @@ class RollbackGuard:
             # A home without its file keeps its epoch, or the file of an earlier one would vouch again.
             epoch = recorded.epoch if recorded and recorded.epoch and not is_original else old.epoch
             has_hidden_link = any(not one.public for path in choices.paths.values() for one in path.links)
+            name, moves = self._home.path.resolve().name, old.moves
+            hidden = old.hidden | {name} if has_hidden_link else old.hidden
+            if move > moves.get(name, (0, ""))[0]:
+                with contextlib.suppress(OSError, ValueError):
+                    moves = moves | {name: (move, self._own_network().to_toml())}
             new = _Record(
                 old.inode,
                 derive_key(secret, b"rollback key id", 8).hex(),
@@ -355,8 +366,8 @@ class RollbackGuard:
                 _later_edition(old.edition, choices),
                 old.paths | revised,
                 dict(removed[-MAX_REMOVED_TRANSFERS:]),
-                self._new_network or old.network,
-                (old.is_hidden or has_hidden_link) and not (self._home.path / "seeds-public").exists(),
+                moves,
+                hidden - {name} if (self._home.path / "seeds-public").exists() else hidden,
             )
             # A home that has never shared has nothing to confirm, and so may be moved freely.
             identity = _Identity(*_identity(self._key_file), new.epoch)
@@ -383,7 +394,7 @@ class RollbackGuard:
                 self._home.write_file_atomically(
                     REMOVALS_FILE, _sealed(secret, _Record(removed=new.removed)).hex()
                 )
-            self._saved, self._removed, self._added, self._new_network = choices, {}, set(), None
+            self._saved, self._removed, self._added = choices, {}, set()
 
     def _note_transfers(self, before: LibrarySnapshot, after: LibrarySnapshot) -> None:
         """Notes the removals that a backup would undo, and those that the owner has undone.

@@ -7,7 +7,7 @@ import contextlib
 import sys
 from pathlib import Path
 
-from lanternfish.directory import Network
+from lanternfish.directory import Network, is_same_network
 from lanternfish.host import SAVED_CONSENSUS_KEY
 from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.home import NETWORK_FILE_NAME, Home
@@ -25,15 +25,6 @@ def require_network(network: Network | None) -> Network:
     raise Refused(
         "No network is known yet. Accept an invitation with `lanternfish join`, or give --network FILE once."
     )
-
-
-def is_same_network(one: Network, other: Network) -> bool:
-    """Whether two files name one network, as they do before and after the replacement of a directory.
-
-    A directory is known by its keys, because it may move, or add an IPv6 address.
-    """
-    shared = sum(other.authority_index(member.key) is not None for member in one.authorities)
-    return one.testing == other.testing and shared >= max(one.majority_size, other.majority_size)
 
 
 def adds_addresses(home: Home, own: Network, named: Network) -> bool:
