@@ -7,16 +7,19 @@ Within 30 s of a restore, the mirror had deleted up to four of them. Another see
 
 **Cause.** The limit was only in the home, and a mirror that is over its limit assumes that the operator has just lowered it.
 
-**Fix.** Each request notes its limit in the mirror's folder, once. A mirror that has noted its own limit, and then finds a larger one there, deletes nothing,
+**Fix.** Each request notes its limit in the mirror's folder, once, and tries again every 5 s while that fails.
+A mirror that has noted its own limit, and then finds a larger one there, deletes nothing,
 goes on seeding every copy, and says to run the command again. `list` also no longer repeats the holdings from before a limit was lifted.
 
 Open: an earlier release raised the limit, and so left no note. No fix is possible, since the home and the folder are then as they would be if the limit had
 been lowered just before the backup. The same holds for a backup that is made before a request has been noted.
 
 **Test.** `test_a_restored_home_does_not_shrink_a_mirror_to_its_earlier_limit`. `test_a_mirror_shrinks_although_its_new_limit_cannot_be_recorded`
-checks that a full disk does not block a lower limit. `test_nor_does_it_if_an_earlier_release_raised_the_limit` is the strict expected failure.
+checks that a full disk does not block a lower limit, and `test_a_limit_that_could_not_be_recorded_at_first_is_recorded_later` covers an unplugged disk.
+`test_nor_does_it_if_an_earlier_release_raised_the_limit` is the strict expected failure.
 
 **Cost.** A mirror's folder has one more small file, and a transfer's record one more optional field. If two homes mirror one catalogue into one folder, the one
 with the smaller limit replaces no copies after the other's request, until its own is repeated.
 
-**Failed attempts.** None.
+**Failed attempts.** The first fix tried only when the mirror started. Another tester raised the limit while the disk was unplugged, and a later restore deleted three or
+four of six copies.

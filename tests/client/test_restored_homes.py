@@ -1149,6 +1149,19 @@ def test_a_mirror_shrinks_although_its_new_limit_cannot_be_recorded(reader, enla
     assert copies_in(reader) == 1
 
 
+def test_a_limit_that_could_not_be_recorded_at_first_is_recorded_later(reader, enlarged):
+    asked, backup = enlarged
+    [limit] = reader.folder.glob("m/.mirror/*.limit")
+    limit.write_text(f"{SMALL_DISK_BYTES}\n")
+    with mock.patch.object(MirrorFolder, "record_limit", side_effect=OSError(errno.ENODEV, "unplugged")):
+        reader.do("mirror", **asked, disk=10**10)
+        reader.sim.run(20)
+    reader.sim.run(10)
+    restore(reader, backup)
+    reader.sim.run(100)
+    assert copies_in(reader) == 4
+
+
 def move_to(network, daemon):
     daemon.kill()
     join(daemon.home, network)

@@ -408,7 +408,15 @@ class MirrorTask(TransferTask):
             )
             with TaskGroup(self.host) as group:
                 group.spawn("counting", self._refresh_summary_periodically())
+                if not is_limit_recorded:
+                    group.spawn("recording the limit", self._retry_recording_limit())
                 await self._mirror.run()
+
+    async def _retry_recording_limit(self) -> None:
+        while True:
+            await self.host.sleep(MIRROR_REVIEW_INTERVAL_S)
+            if await self._record_limit():
+                return
 
     async def _record_limit(self) -> bool:
         """Notes each request's limit in the folder once, so that a restored home does not note it again.
