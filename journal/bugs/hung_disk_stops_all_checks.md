@@ -1,17 +1,22 @@
-# One hung disk silently stops all of a daemon's fixity checks
+# One hung disk silently stopped all of a daemon's fixity checks
 
 **Found by.** An independent tester of [the fix for seeding](hung_disk_stops_all_seeding.md), on real processes.
 
 **How it showed.** A daemon checked a folder on a network disk and one on a local disk every 5 s. The network disk hung, and the local folder then
 rotted. In 150 s no check was logged, `list` went on showing the last pass, and a `verify` of the local folder printed nothing.
 
-**Cause.** The scheduler awaits one path at a time, and all checks share one job queue and one lock.
+**Cause.** The scheduler awaited one path at a time, and all checks shared one job queue and one lock.
 
-**Fix.** Open, and not attempted, for lack of time. It needs a loop and a queue for each disk, with repairs and the log still used by one check at a
-time.
+**Fix.** Each disk has its own turn in the scheduler, its own queue and its own lock. A check locks every disk that is mounted inside its path too,
+so that overlapping folders are never checked at once. Repairs, and writes to the logs, still happen one at a time.
 
-**Test.** `test_a_check_that_hangs_does_not_stop_the_checks_of_another_disk`, a strict expected failure.
+**Open.** These cases were not attempted. The scheduler names a path's disk without following symbolic links, so a link to a hung disk holds up the
+scheduled checks of the disk that holds the link. A `--log` on a hung disk stops all checks. A disk that hangs during a repair holds up other
+repairs, and each of those holds up its own disk's checks. On macOS and Windows, disks are told apart only as they are for seeding.
 
-**Cost.** None.
+**Test.** `test_a_check_that_hangs_does_not_stop_the_checks_of_another_disk`. The strict expected failure
+`test_a_link_to_a_disk_that_hangs_does_not_stop_the_checks_beside_it` shows the first open case.
+
+**Cost.** Checks of different disks now run at the same time, so they use more memory together, and compete if two file systems share a drive.
 
 **Failed attempts.** None.

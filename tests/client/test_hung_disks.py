@@ -156,15 +156,45 @@ def test_a_spare_copy_is_served_while_a_read_of_the_removed_one_hangs(owner, rea
     reader.follow(wanted["id"])
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bugs/hung_disk_stops_all_checks.md")
-def test_a_check_that_hangs_does_not_stop_the_checks_of_another_disk(owner, hang):
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_check_that_hangs_does_not_stop_the_checks_of_another_disk(owner, hang, is_restarted):
     def checks_of_maps():
         return sum(one["event"] == "fixity" and one["entry"]["path"] == paths[1] for one in owner.events)
 
     paths = [str(put(owner.folder / name, {"tape": b"tape"})) for name in ("nas/films", "maps")]
-    owner.call("verify", paths=paths, every=10)
+    owner.call("verify", paths=paths, every=10, insist=is_restarted)
     owner.sim.run(25)
     assert checks_of_maps() >= 2
+    hang()
+    if is_restarted:
+        owner.start()
+    owner.sim.run(30)
+    before = checks_of_maps()
+    owner.sim.run_until(lambda: checks_of_maps() > before, 300, step=1)
+
+
+def test_a_folder_is_not_checked_during_a_check_of_a_disk_inside_it(owner, monkeypatch):
+    inner = put(owner.folder / "holdings/films", {"tape": b"tape", "notes": b"notes"})
+    monkeypatch.setattr(mounts, "_listed", lambda: {"/", str(inner)})
+    owner.call("verify", paths=[str(inner), str(inner.parent)])
+    owner.sim.run(10)
+    (inner / "tape").unlink()
+    before = len(owner.events)
+    for path in inner, inner.parent:  # The first repair waits for a seeder, and there is none.
+        owner.call("verify", paths=[str(path)], insist=True, patience=100)
+        owner.sim.run(10)
+    assert {one["entry"]["path"] for one in owner.events[before:] if one["event"] == "fixity"} == {str(inner)}
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bugs/hung_disk_stops_all_checks.md")
+def test_a_link_to_a_disk_that_hangs_does_not_stop_the_checks_beside_it(owner, hang):
+    def checks_of_maps():
+        return sum(one["event"] == "fixity" and one["entry"]["path"] == str(maps) for one in owner.events)
+
+    films, maps = (put(owner.folder / name, {"tape": b"tape"}) for name in ("nas/films", "maps"))
+    (link := owner.folder / "films").symlink_to(films)
+    owner.call("verify", paths=[str(link), str(maps)], every=10)
+    owner.sim.run(25)
     hang()
     owner.sim.run(30)
     before = checks_of_maps()

@@ -10,6 +10,7 @@ through `listeners`.
 
 import contextlib
 import math
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -101,8 +102,9 @@ class Client:
         self.listeners: list[EventListener] = []
         # Notified after every event, and whenever any task's state may have changed.
         self.news = ConditionVariable(host)
-        # Allows only one fixity check at a time, because a disk is fastest when it is read sequentially.
-        self.fixity_lock = Semaphore(host, 1)
+        # Each disk has one fixity check at a time, because it is fastest when it is read sequentially.
+        self.fixity_locks: defaultdict[str, Semaphore] = defaultdict(lambda: Semaphore(host, 1))
+        self.repair_lock = Semaphore(host, 1)
         # The link of the collection whose files are being repaired, if any.
         self.repairing: str | None = None
         self._keep_circuits_ready_s = keep_circuits_ready_s

@@ -5,7 +5,7 @@ import heapq
 import logging
 import math
 import os
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from datetime import UTC, datetime
 from functools import partial
 from operator import itemgetter
@@ -27,7 +27,6 @@ from lanternfish.client.events import Event, FixityCheckLogged
 from lanternfish.client.task import OneShotTask, TransferTask
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.client.tasks.verify import (
-    FIXITY_JOB_QUEUE,
     FixityLogEntry,
     due_time_after,
     inspect,
@@ -36,11 +35,12 @@ from lanternfish.client.tasks.verify import (
     next_entry_order,
     pause_before_retry,
 )
+from lanternfish.host import TaskGroup, no_op_callback
 from lanternfish.library.choices import FixityCheckSchedule
 from lanternfish.library.requests import FixityCheckOptions, ScheduleFixityChecks
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
-from lanternfish.store import LOCAL_DISK
+from lanternfish.store import LOCAL_DISK, disk_name
 from lanternfish.store.hashes import read_checksummed_cache, write_checksummed_cache
 from lanternfish.store.selection import join_truncated
 
@@ -66,6 +66,8 @@ class FixityScheduler:
         self._paths: dict[OneShotTask, str] = {}  # The path that each waiting or running check is for.
         # The options of the next one-off check of a path, if they permit it to undo or accept edits.
         self._permitted: dict[str, FixityCheckOptions] = {}
+        self._disks: dict[str, str] = {}  # The disk of each path whose check is due or running.
+        self._busy_disks: set[str] = set()
         client.listeners.append(self._on_event)
         client.host.spawn(self._run())
 
@@ -216,29 +218,51 @@ class FixityScheduler:
 
     async def _run(self) -> None:
         client, host = self._client, self._host
-        if undoing := self._undoing_paths():
-            await host.await_blocking_job(FIXITY_JOB_QUEUE, partial(self._give_first_marks, undoing))
+        for path, disk in (await self._disks_of(self._undoing_paths())).items():
+            marking = partial(self._give_first_marks, {path})
+            host.run(_queue_of(disk), marking, no_op_callback, no_op_callback)
         recall = partial(
             _recall_results, home := client.library.home, logs_read_by_daemon(home, client.choices)
         )
-        self._results = await host.await_blocking_job(FIXITY_JOB_QUEUE, recall) | self._results
-        while True:
-            stored, schedules, unix_time = (
-                client.choices.schedules,
-                self._schedules(),
-                host.unix_time(host.now),
+        self._results = await host.await_blocking_job("fixity logs", recall) | self._results
+        with TaskGroup(host) as turns:
+            while True:
+                await self._start_next_turn(turns)
+
+    async def _start_next_turn(self, turns: TaskGroup) -> None:
+        """Starts the most overdue check whose disk is free, or waits. A disk that hangs stops no other."""
+        client, host, busy = self._client, self._host, {*self._busy_disks}
+        stored, schedules, unix_time = client.choices.schedules, self._schedules(), host.unix_time(host.now)
+        due = {
+            path: self._due(path, schedule, unix_time)
+            for path, schedule in schedules.items()
+            if self._disks.get(path) not in busy
+        }
+        if (wait := min(due.values(), default=math.inf) - unix_time) > 0:
+            await client.news.wait_until(
+                lambda: client.choices.schedules != stored or self._busy_disks != busy, min(wait, MAX_SLEEP_S)
             )
-            due = {path: self._due(path, schedule, unix_time) for path, schedule in schedules.items()}
-            if (wait := min(due.values(), default=math.inf) - unix_time) > 0:
-                changed = partial(lambda seen: client.choices.schedules != seen, stored)
-                await client.news.wait_until(changed, min(wait, MAX_SLEEP_S))
-            else:
-                path = min(due, key=due.__getitem__)
-                if await self._has_left_its_mirror(path, schedules[path]):
-                    self._checked_at[path] = unix_time
-                    self._results.pop(path, None)
-                else:
-                    await self._check(path, schedules[path])
+        elif unknown := [path for path in due if due[path] <= unix_time and path not in self._disks]:
+            self._disks |= await self._disks_of(unknown)
+        else:
+            path = min(due, key=due.__getitem__)
+            self._busy_disks.add(disk := self._disks[path])
+            turns.spawn(object(), self._take_turn(path, schedules[path], disk))
+
+    async def _disks_of(self, paths: Collection[str]) -> dict[str, str]:
+        return await self._host.await_blocking_job(
+            "mounts", lambda: {path: disk_name(Path(path)) for path in sorted(paths)}
+        )
+
+    async def _take_turn(self, path: str, schedule: FixityCheckSchedule, disk: str) -> None:
+        if await self._has_left_its_mirror(path, schedule):
+            self._checked_at[path] = self._host.unix_time(self._host.now)
+            self._results.pop(path, None)
+        else:
+            await self._check(path, schedule, disk)
+        del self._disks[path]
+        self._busy_disks.remove(disk)
+        self._client.news.notify()
 
     async def _has_left_its_mirror(self, path: str, schedule: FixityCheckSchedule) -> bool:
         """Such a copy is not lost. Its schedule stays, since the mirror's later copies take its terms."""
@@ -248,11 +272,11 @@ class FixityScheduler:
             f"validating {path}", partial(was_deleted_by_mirror, LOCAL_DISK, Path(path))
         )
 
-    async def _check(self, path: str, schedule: FixityCheckSchedule) -> None:
+    async def _check(self, path: str, schedule: FixityCheckSchedule, disk: str) -> None:
         options = self._permitted.pop(path, schedule.at_once) if schedule.at_once else schedule.options
         if options.insist and not schedule.at_once:
             may_undo = partial(self._may_undo_edits, Path(path))
-            options = replace(options, insist=await self._host.await_blocking_job(FIXITY_JOB_QUEUE, may_undo))
+            options = replace(options, insist=await self._host.await_blocking_job(_queue_of(disk), may_undo))
         client, began, one_shot = self._client, self._host.now, self.start_check(path, options)
         await client.news.wait_until(lambda: one_shot.is_finished or one_shot.error)
         client.release_one_shot(one_shot, self._host.now)
@@ -324,6 +348,10 @@ class _DamagedEnds:
     def save(self) -> None:
         if self._seen != self._known:
             write_checksummed_cache(LOCAL_DISK, self._record, self._seen)
+
+
+def _queue_of(disk: str) -> str:
+    return f"marks on {disk}"
 
 
 def _recall_results(home: Home, logs: Sequence[Path]) -> dict[str, dict[str, Any]]:

@@ -8,6 +8,7 @@ nothing, apart from withdrawing files.
 import contextlib
 import dataclasses
 import os
+import threading
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -119,6 +120,7 @@ class Library:
         self, home: Home, *, for_daemon: bool = False, at_terminal: bool = False, for_program: bool = False
     ) -> None:
         self.home = home
+        self.fixity_log_lock = threading.Lock()  # Checks of different disks write the same logs.
         # False for a command that may be a service starting again, which a refusal would keep from seeding.
         self.can_ask = for_daemon or at_terminal
         # A program is not asked about a file that may have rotted, but is asked in a home of unknown age.

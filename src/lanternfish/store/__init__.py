@@ -14,7 +14,7 @@ from lanternfish.store.disk import (
     to_manifest_names,
     walk_folder_tree,
 )
-from lanternfish.store.mounts import disk_name, mount_point
+from lanternfish.store.mounts import disk_name, disks_of, mount_point
 from lanternfish.store.pieces import PieceStore
 from lanternfish.store.pieceset import PieceSet
 from lanternfish.store.saved import (
@@ -55,6 +55,7 @@ __all__ = [
     "SharedPath",
     "StoreError",
     "disk_name",
+    "disks_of",
     "download_saved_at_path",
     "downloads_saved_in_folder",
     "join_manifest_path",

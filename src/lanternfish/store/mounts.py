@@ -38,15 +38,21 @@ def disk_name(real: Path) -> str:
     A path that has other disks mounted inside it gets a name of its own. Where the system lists no mounts,
     only drives, network shares and macOS's volumes are told apart.
     """
+    own, *inner = disks_of(real)
+    return f"all of {real}" if inner else own
+
+
+def disks_of(real: Path) -> list[str]:
+    """Names the disk that holds a real path, and then those mounted inside it, without touching any."""
     points: set[str] = set()
     with contextlib.suppress(OSError):
         points = _listed()
     inside = os.path.join(real, "")
-    if any(point.startswith(inside) for point in points):
-        return f"all of {real}"
+    inner = sorted(point for point in points if point.startswith(inside))
     if real.parts[1:2] == ("Volumes",):
         points.add(str(Path(*real.parts[:3])))
-    return str(next((above for above in (real, *real.parents) if str(above) in points), real.anchor))
+    own = next((above for above in (real, *real.parents) if str(above) in points), real.anchor)
+    return [str(own), *inner]
 
 
 def _listed() -> set[str]:

@@ -43,7 +43,7 @@ from lanternfish.client.events import FixityCheckLogged, WaitingEvent
 from lanternfish.client.task import OneShotTask, user_message_for_error
 from lanternfish.client.tasks.one_shots import PatienceExhaustedError, fetch_copies
 from lanternfish.directory import Side
-from lanternfish.host import no_op_callback
+from lanternfish.host import Semaphore, no_op_callback
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
@@ -66,6 +66,7 @@ from lanternfish.store import (
     PartialCopySize,
     SharedPath,
     StoreError,
+    disks_of,
     download_saved_at_path,
     join_manifest_path,
     partial_copy_size,
@@ -82,7 +83,6 @@ from lanternfish.swarm.download import disk_job_queue_name
 FIXITY_LOG_NAME = "fixity.log"
 FIXITY_COPIES_NAME = "fixity.copies"
 FIXITY_ORDER_NAME = "fixity.order"
-FIXITY_JOB_QUEUE = "checking"
 # These errors end a check, and are written to the log as its result.
 FIXITY_CHECK_EXCEPTIONS = StoreError, Refused, OSError
 FIXITY_LOG_ENTRY_PREFIX = b'{"event": '  # Every entry begins with these bytes.
@@ -99,24 +99,41 @@ FixityLogEntry = dict[str, Any]  # One line of the fixity log, which is a JSON o
 
 
 async def inspect(path: Path, options: FixityCheckOptions, one_shot: OneShotTask) -> None:
-    job = partial(one_shot.host.await_blocking_job, FIXITY_JOB_QUEUE)
-    if one_shot.client.fixity_lock.is_full:
-        one_shot.emit_event(WaitingEvent("queue", "another check is running", None))
-    with await one_shot.client.fixity_lock.acquire():
+    """Checks a path. It waits only for checks that use one of its disks, since another disk may hang."""
+    host, client = one_shot.host, one_shot.client
+    disks = await host.await_blocking_job(f"validating {path}", partial(_disks_behind, path))
+    job = partial(host.await_blocking_job, queue := f"verifying {disks[0]}")
+    with contextlib.ExitStack() as locks:
+        for disk in sorted({*disks}):
+            locks.enter_context(await _take_turn(client.fixity_locks[disk], one_shot))
         one_shot.finishes_if_abandoned = True
         inspection = await job(
             partial(FixityCheck, one_shot.client.library, path, with_absolute_log_path(options))
         )
+        inspection.job_queue = queue
         try:
             one_shot.emit_event(FixityCheckLogged(await job(inspection.verify_and_log)))
             if inspection.to_repair:
-                await repair(inspection, one_shot)
+                with await _take_turn(client.repair_lock, one_shot):
+                    await repair(inspection, one_shot)
             entry = await job(inspection.log_unrepaired_files)
         except FIXITY_CHECK_EXCEPTIONS as error:
             one_shot.side = None
             entry = await job(partial(inspection.log_failure, error))
         if entry:
             one_shot.emit_event(FixityCheckLogged(entry))
+
+
+def _disks_behind(path: Path) -> list[str]:
+    with contextlib.suppress(*FIXITY_CHECK_EXCEPTIONS):  # The check itself reports what is wrong.
+        path = LOCAL_DISK.resolve(path)
+    return disks_of(path)
+
+
+async def _take_turn(lock: Semaphore, one_shot: OneShotTask) -> contextlib.AbstractContextManager[None]:
+    if lock.is_full:
+        one_shot.emit_event(WaitingEvent("queue", "another check is running", None))
+    return await lock.acquire()
 
 
 async def repair(inspection: "FixityCheck", one_shot: OneShotTask) -> None:
@@ -130,7 +147,7 @@ async def repair(inspection: "FixityCheck", one_shot: OneShotTask) -> None:
             if one_shot.abandoned:
                 break
     one_shot.side = None
-    if entry := await one_shot.host.await_blocking_job(FIXITY_JOB_QUEUE, inspection.log_repair):
+    if entry := await one_shot.host.await_blocking_job(inspection.job_queue, inspection.log_repair):
         one_shot.emit_event(FixityCheckLogged(entry))
     if refusals and not inspection.is_repaired:
         is_exhausted = all(isinstance(one, PatienceExhaustedError) for one in refusals)
@@ -143,7 +160,7 @@ async def _repair_from(
 ) -> None:
     """Downloads intact copies of damaged files to a scratch folder, and then swaps them into place."""
     host, uri = one_shot.host, source.manifest.uri
-    job = partial(host.await_blocking_job, FIXITY_JOB_QUEUE)
+    job = partial(host.await_blocking_job, inspection.job_queue)
     with one_shot.client.paused_for_repair(str(uri)):
         # Wait until the stopped download has closed its files, which it does in its last job.
         await host.await_blocking_job(disk_job_queue_name(uri), no_op_callback)
@@ -224,6 +241,7 @@ class FixityCheck:
     """
 
     holding: LocalCollection
+    job_queue = "verifying"  # The queue for these steps. A daemon has one for each disk.
 
     def __init__(self, library: Library, path: Path, options: FixityCheckOptions) -> None:
         self.options = options
@@ -616,6 +634,10 @@ class FixityCheck:
         """Logs an entry. One that leaves reading or a repair still to be done does not satisfy a schedule."""
         if is_unfinished:
             fields["unfinished"] = True
+        with self._library.fixity_log_lock:
+            return self._append(event, fields)
+
+    def _append(self, event: str, fields: dict[str, Any]) -> FixityLogEntry:
         entry = {
             "event": event,
             "time": datetime.now(UTC).isoformat(timespec="seconds"),
