@@ -13,7 +13,7 @@ pieces are then missing, the download tries the file that it set aside every 15 
 matches its root, its pieces are stored again.
 
 A longer outage still cannot be told from bad sectors. The file is then reported as changed, and is out of its folder until the errors end, and the
-copy in `replaced` stays. An unfinished download still fetches again the pieces that it could not read during such an outage.
+copy in `replaced` stays. An unfinished download [follows the same rule](read_errors_at_a_resume_discard_all_progress.md).
 
 **Test.** `test_failed_reads_for_peers_do_not_use_up_the_attempts_of_a_recheck`,
 `test_files_that_were_set_aside_while_unreadable_supply_their_pieces_again` and `test_a_last_copy_that_was_unreadable_for_a_while_comes_back_by_itself`.

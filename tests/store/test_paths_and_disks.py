@@ -261,3 +261,52 @@ def test_an_update_waits_out_read_errors_on_its_records(fetch, tmp_path, record,
             patiently(store.verify_and_move_into_place)
         assert contents(later.fill(later.start(replace="maps")).verify_and_move_into_place()) == files | notes
     later.destination.close()
+
+
+def dropped_for_read_errors(fetch):
+    """Returns a resumed store that could read none of its drafts, and its disk."""
+    fetch.fill(fetch.start())
+    store = fetch.start(disk=(disk := Faulty()))
+    disk.fails = lambda path, *_: "draft" in path.parts
+    patiently(lambda: store.reverify_pieces(store.pieces()), 40)
+    search_set_aside(store)
+    assert store.may_recover and not store.pieces()
+    return store, disk
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_pieces_of_drafts_that_were_unreadable_for_a_while_are_taken_back(fetch, is_restarted):
+    store, disk = dropped_for_read_errors(fetch)
+    disk.fails = lambda *_: False
+    search_set_aside(store := fetch.start() if is_restarted else store)
+    assert not store.may_recover and contents(store.verify_and_move_into_place()) == FILES
+
+
+def test_neither_a_bad_sector_nor_rot_is_taken_back_or_holds_up_the_rest(fetch):
+    store, disk = dropped_for_read_errors(fetch)
+    rot(next(fetch.out.glob(".lanternfish/*/draft/b/large")), 2 * PIECE_SIZE)
+    disk.fails = lambda path, at, _: path.name == "large" and at == 0
+    for _ in range(2):
+        search_set_aside(store)
+    assert [*(store.wanted_pieces() - store.pieces())] == [1, 3]
+    assert 3 not in fetch.start().pieces()
+
+
+def test_unreadable_pieces_that_have_been_fetched_again_are_kept(fetch):
+    store, disk = dropped_for_read_errors(fetch)
+    search_set_aside(fetch.fill(store))
+    assert not store.may_recover and store.pieces() == store.wanted_pieces()
+    disk.fails = lambda *_: False
+    assert contents(store.verify_and_move_into_place()) == FILES
+
+
+def test_pieces_that_rot_while_others_are_unreadable_are_not_saved(fetch):
+    fetch.fill(fetch.start())
+    store = fetch.start(disk=(disk := Faulty()))
+    disk.fails = lambda path, at, _: path.name == "large" and at == 0
+    assert patiently(lambda: store.reverify_pieces(store.pieces())) == [1]
+    rot(next(fetch.out.glob(".lanternfish/*/draft/b/large")), 2 * PIECE_SIZE)
+    disk.fails = lambda *_: False
+    search_set_aside(store)
+    with pytest.raises(DamagedPiecesError):
+        store.verify_and_move_into_place()

@@ -16,7 +16,7 @@ from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from lanternfish import system
-from lanternfish.manifest import PIECE_SIZE, Manifest, MerkleTree, merkle, shown
+from lanternfish.manifest import PIECE_SIZE, Manifest, MerkleTree, build_verified_parcel, merkle, shown
 from lanternfish.store.dates import ModificationTimes
 from lanternfish.store.disk import Disk, EntryKind, FileStat
 from lanternfish.store.ledger import PieceLedger
@@ -24,7 +24,7 @@ from lanternfish.store.locations import FileLocations
 from lanternfish.store.pieceset import PieceSet
 from lanternfish.store.place import Place
 from lanternfish.store.removal import delete_working_files
-from lanternfish.store.retrying_reader import RetryingReader
+from lanternfish.store.retrying_reader import UNREADABLE_ERRORS, RetryingReader
 from lanternfish.store.saved import (
     DownloadRecord,
     PartialCopySize,
@@ -32,7 +32,7 @@ from lanternfish.store.saved import (
     partial_copy_size,
 )
 from lanternfish.store.selection import is_hidden_file
-from lanternfish.store.set_aside import RecoveryStep, recover_pieces
+from lanternfish.store.set_aside import RECOVERY_BATCH_PIECES, RecoveryStep, recover_pieces
 from lanternfish.store.source import (
     FILE_DAMAGE_ERRORS,
     REFUSED_NAME_ERRORS,
@@ -99,6 +99,10 @@ class PieceStore:
         self._recoveries: list[tuple[int, Iterator[RecoveryStep]]] | None = None
         self._waiting_recoveries: list[tuple[int, Iterator[RecoveryStep]]] = []
         self._recovered: dict[int, bytes] = {}  # Kept until they have been written, which may fail at first.
+        # Dropped pieces of drafts that may yet be sound, in the order in which they are to be read again. The
+        # ledger keeps them and their proofs, so that a restart audits them again.
+        self._unreadable: dict[int, None] = {}
+        self._is_audit_stale = False  # The wait for such pieces may have lasted for days.
         locations.recover_interrupted_moves()
         if (
             self._held
@@ -193,7 +197,8 @@ class PieceStore:
     def recover_from_set_aside(self) -> list[int] | None:
         """Takes one step in searching the files that were set aside, and returns the pieces that it stored.
 
-        None ends a round. If some file still cannot be read, `may_recover` stays true, for a later round.
+        Each round also tries the pieces of drafts that could not be read. None ends a round. If something
+        still cannot be read, `may_recover` stays true, for a later round.
         """
         if self._recoveries is None:
             disk, manifest, locations = self._disk, self.manifest, self._locations
@@ -204,8 +209,10 @@ class PieceStore:
                 for copy in reversed(locations.copies_set_aside(file))
             ]
         if not (self._recovered or self._recoveries):
+            if (reread := self._reread_unreadable()) is not None:
+                return reread
             self._recoveries, self._waiting_recoveries = self._waiting_recoveries, []
-            self.may_recover = bool(self._recoveries)
+            self.may_recover = bool(self._recoveries or self._unreadable)
             return None
         if not self._recovered:
             file, steps = self._recoveries[-1]
@@ -222,6 +229,41 @@ class PieceStore:
             self.write_pieces(self._recovered)
         self._recovered = {}
         return pieces
+
+    def _reread_unreadable(self) -> list[int] | None:
+        """Takes back a batch of the pieces that could not be read. Returns None if the next still cannot."""
+        require_disk_present(self._disk, self._staging)
+        verdicts = {}
+        for piece in [*itertools.islice(self._unreadable, RECOVERY_BATCH_PIECES)]:
+            if (is_sound := piece in self._held or self._verdict(piece)) is None:
+                # A bad sector goes to the back, so that it does not hold up the other pieces.
+                self._unreadable[piece] = self._unreadable.pop(piece)
+                break
+            verdicts[piece] = is_sound
+        if not verdicts:
+            return None
+        self._ledger.remove(piece for piece, is_sound in verdicts.items() if not is_sound)
+        pieces = [piece for piece, is_sound in verdicts.items() if is_sound and piece not in self._held]
+        for piece in verdicts:
+            del self._unreadable[piece]
+        self._is_audit_stale |= bool(pieces)
+        self._held.update(pieces)
+        self._mark_large_for_audit(pieces)
+        return pieces
+
+    def _verdict(self, piece: int) -> bool | None:
+        """Whether a piece on the disk is sound, or None if an I/O error keeps it from being read."""
+        contents = []
+        for file, offset, size in self.manifest.file_spans(piece):
+            past_end = offset + size == self.manifest.files[file].size
+            try:
+                contents.append(self._disk.read(self._locations.path_of(file), offset, size + past_end))
+            except OSError as error:
+                if error.errno not in FILE_DAMAGE_ERRORS:
+                    raise
+                return None if error.errno in UNREADABLE_ERRORS else False
+        proof = self._ledger.merkle_proof(piece) if self.manifest.proof_size(piece) else b""
+        return build_verified_parcel(self.manifest, piece, proof, contents) is not None
 
     def pieces_awaiting_audit(self, most: int | None = None) -> list[int]:
         """Returns up to `most` stored pieces that still have to be read back and verified."""
@@ -311,10 +353,16 @@ class PieceStore:
         self._locations.sync(
             filter(self._disk.stat, self._locations.parent_folders(self._locations.draft, files))
         )
-        self._ledger.remove(pieces)
+        # Read errors that outlast every retry may still pass, and the draft may be the last copy anywhere.
+        moved = {piece for file in leaving for piece in self.manifest.pieces_of_file(file)}
+        unreadable = {one: None for one in pieces if one not in moved and self._verdict(one) is not False}
+        self._ledger.remove(piece for piece in pieces if piece not in unreadable)
+        for piece in pieces:
+            self._unreadable.pop(piece, None)
+        self._unreadable |= unreadable
         self._held.difference_update(pieces)
         self._unaudited.difference_update(pieces)
-        if self.set_aside or self.may_recover:
+        if self.set_aside or self.may_recover or unreadable:
             self.may_recover, self._recoveries, self._waiting_recoveries = True, None, []
 
     def _awaits_earlier_edition(self) -> bool:
@@ -399,6 +447,9 @@ class PieceStore:
             # be recorded as the time of a verified file.
             entries = {file: self._disk.stat(locations.path_of(file)) for file in self._files}
             self._mark_changed_for_audit(self._last_stat)
+            if self._is_audit_stale:
+                self.mark_all_for_audit()
+                self._is_audit_stale = False
             wanted = self.wanted_pieces()
             self.reverify_pieces(wanted.filter_members(self._unaudited))
             if missing := wanted - self._held:

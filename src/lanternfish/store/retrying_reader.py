@@ -13,7 +13,7 @@ from lanternfish.store.disk import Disk
 # A read error counts as permanent after this many failures. Callers wait several seconds between attempts.
 MAX_READ_ATTEMPTS = 3
 
-_UNREADABLE = errno.EIO, errno.EBADMSG
+UNREADABLE_ERRORS = errno.EIO, errno.EBADMSG
 
 
 class RetryingReader:
@@ -34,7 +34,7 @@ class RetryingReader:
         try:
             content = self._disk.read(path, offset, size)
         except OSError as error:
-            if error.errno not in _UNREADABLE:
+            if error.errno not in UNREADABLE_ERRORS:
                 raise
             if self._disk_is_readable():
                 self._failures[path] = bad_offset, failures + 1
@@ -50,7 +50,7 @@ class RetryingReader:
             if self._reference_file:
                 self._disk.read(self._reference_file, 0, 1)
         except OSError as error:
-            return error.errno not in _UNREADABLE
+            return error.errno not in UNREADABLE_ERRORS
         return True
 
 
