@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.client.seeds import MAX_SEEDS_OPENING
 from lanternfish.library import links
 from lanternfish.store import LocalDisk, disk_name, mounts
@@ -199,3 +200,21 @@ def test_a_link_to_a_disk_that_hangs_does_not_stop_the_checks_beside_it(owner, h
     owner.sim.run(30)
     before = checks_of_maps()
     owner.sim.run_until(lambda: checks_of_maps() > before, 300, step=1)
+
+
+@pytest.mark.parametrize("limit", [{}, {"disk": 10**9}])
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_mirror_on_a_hung_disk_does_not_stop_another_mirror(
+    world, tmp_path, owner, hang, limit, is_restarted
+):
+    def publish(name):
+        publisher = SimulatedDaemon(world, tmp_path / name)
+        path = put(publisher.folder / name, {"tape": name.encode()})
+        return publisher.do("publish", paths=[str(path)], title=name)["link"]
+
+    owner.do("mirror", link=publish("films"), to=str(owner.folder / "nas" / "mirror"), **limit)
+    hang()
+    if is_restarted:
+        owner.start()
+    owner.sim.run(60)
+    owner.do("mirror", link=publish("maps"), to=str(owner.folder / "mirror"), **limit)

@@ -40,8 +40,6 @@ from lanternfish.runtime.units import format_size
 from lanternfish.store import StoreError
 from lanternfish.swarm.download import disk_job_queue_name
 
-# The job queue for locking copies and for scanning the mirror's folder, which must not run at the same time.
-MIRROR_JOB_QUEUE = "mirror claims"
 # The delay before retrying, when no ring relay answered or the disk could not be read.
 CURATOR_RETRY_S = 10.0
 # The choice among a new edition's collections waits this long, so that their seeders have been announced.
@@ -58,6 +56,7 @@ class MirrorDownloadControl(Protocol):
     """The interface through which a curator tells its mirror which collections to download and seed."""
 
     public: bool
+    job_queue: str
 
     @property
     def started(self) -> Collection[ShareUri]: ...
@@ -157,15 +156,17 @@ class MirrorCurator:
         Between the periodic choices, it asks only about new collections, and only fills the free space.
         """
         try:
-            await self._host.await_blocking_job(MIRROR_JOB_QUEUE, self._copies.discard_abandoned_repairs)
+            await self._host.await_blocking_job(
+                self._keeper.job_queue, self._copies.discard_abandoned_repairs
+            )
             self._replaced = await self._host.await_blocking_job(
-                MIRROR_JOB_QUEUE, self._copies.measure_replaced_files
+                self._keeper.job_queue, self._copies.measure_replaced_files
             )
             found = await self._host.await_blocking_job(
-                MIRROR_JOB_QUEUE, partial(self._copies.list_copies, self._offered)
+                self._keeper.job_queue, partial(self._copies.list_copies, self._offered)
             )
             self._is_limit_outdated = self._is_limit_recorded and await self._host.await_blocking_job(
-                MIRROR_JOB_QUEUE, self._copies.has_larger_recorded_limit
+                self._keeper.job_queue, self._copies.has_larger_recorded_limit
             )
         except (OSError, StoreError) as error:
             self._report(WaitingEvent("disk", user_message_for_error(error), CURATOR_RETRY_S, self._link))

@@ -28,7 +28,7 @@ from lanternfish.client.events import (
     WaitingEvent,
 )
 from lanternfish.client.task import TransferTask, user_message_for_error
-from lanternfish.client.tasks.curator import MIRROR_JOB_QUEUE, MirrorCurator
+from lanternfish.client.tasks.curator import MirrorCurator
 from lanternfish.client.tasks.fetching import AwaitableDownload
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, CatalogueSubscriber
 from lanternfish.host import Semaphore, TaskGroup, no_op_callback
@@ -46,6 +46,7 @@ from lanternfish.store import (
     DownloadDestination,
     PieceStore,
     StoreError,
+    disk_name,
     downloads_saved_in_folder,
     join_manifest_path,
 )
@@ -69,6 +70,11 @@ COPY_PRESENCE_CHECK_INTERVAL_S = 30.0  # The interval between checks that each s
 MAX_TITLE_CHARS = 200
 
 
+def _job_queue_of(folder: Path | str) -> str:
+    """Each mirror folder has its own job queue, so that one whose disk hangs stops no other."""
+    return f"mirror {folder}"
+
+
 class CatalogueMirror:
     """Mirrors one catalogue while `run` is running, with one coroutine for each collection."""
 
@@ -81,6 +87,8 @@ class CatalogueMirror:
         report: Callable[[Event], object],
         *,
         disk: Disk,
+        real_folder: Path | None = None,
+        disk_name: str = "",
         public: bool = False,
         limit: int | None = None,
         is_limit_recorded: bool = False,
@@ -101,6 +109,9 @@ class CatalogueMirror:
         self.links: frozenset[str] = frozenset()  # The links of all collections in the current edition.
         self.title: str | None = None
         self.public = public
+        # The queue for locking copies and for scanning the folder, which must not run at the same time.
+        self.job_queue = _job_queue_of(real_folder or folder)
+        self._deduplication_queue = f"editions {real_folder or folder}"
         self.started: set[ShareUri] = set()  # The collections that are being downloaded or seeded.
         self.saved: dict[ShareUri, Path] = {}  # The paths of the complete collections that are being seeded.
         self.stores: dict[ShareUri, PieceStore] = {}  # The stores of the same collections.
@@ -131,7 +142,15 @@ class CatalogueMirror:
             )
         )
         self._subscriber = CatalogueSubscriber(
-            user, uri, subscriptions, folder, report, disk=disk, seed=True, public=public
+            user,
+            uri,
+            subscriptions,
+            folder,
+            report,
+            disk=disk,
+            seed=True,
+            public=public,
+            job_queue=f"{CATALOGUE_JOB_QUEUE} {disk_name}",
         )
         self._news = self._subscriber.news
         self._slots = Semaphore(user.host, MAX_CONCURRENT_MIRROR_DOWNLOADS)
@@ -163,7 +182,7 @@ class CatalogueMirror:
                 self._report(subscriber.make_waiting_event(MIRROR_REVIEW_INTERVAL_S, self._link))
             self._make_room(len(self._listed()))
             with contextlib.suppress(OSError):  # Each download reports what is wrong with the disk.
-                self._unchecked = await self._host.await_blocking_job(MIRROR_JOB_QUEUE, self._recorded_copies)
+                self._unchecked = await self._host.await_blocking_job(self.job_queue, self._recorded_copies)
             if self._curator:
                 parts.spawn(self._curator, self._curator.run())
             while edition := self._edition():
@@ -296,7 +315,7 @@ class CatalogueMirror:
                 # refused.
                 largest = self._items[uri].bytes if self._curator else math.inf
                 fetching = await AwaitableDownload.open_destination_and_start(
-                    self._user, uri, claim, MIRROR_JOB_QUEUE, seed=True, public=self.public
+                    self._user, uri, claim, self.job_queue, seed=True, public=self.public
                 )
                 seeding.enter_context(fetching)
                 if held:
@@ -317,7 +336,7 @@ class CatalogueMirror:
                 # Record the copy as the latest edition, and hard-link its unchanged files. A failure wastes
                 # only disk space, and the next start tries again.
                 host.run(
-                    "editions",
+                    self._deduplication_queue,
                     partial(self._editions.record_and_deduplicate, path),
                     no_op_callback,
                     no_op_callback,
@@ -325,7 +344,7 @@ class CatalogueMirror:
                 while not await fetching.news.wait_until(
                     lambda: download.closed or not download.saved, COPY_PRESENCE_CHECK_INTERVAL_S
                 ):
-                    if not await host.await_blocking_job(MIRROR_JOB_QUEUE, partial(self._disk.stat, path)):
+                    if not await host.await_blocking_job(self.job_queue, partial(self._disk.stat, path)):
                         return False  # The copy has been deleted, or its disk has gone.
                 del self.saved[uri], self.stores[uri]
                 await fetching.news.wait_until(lambda: download.closed or download.saved)
@@ -364,7 +383,7 @@ class MirrorTask(TransferTask):
             return
         copies = MirrorFolder(LOCAL_DISK, Path(self.request.to), self._uri)
         saved = await job(
-            MIRROR_JOB_QUEUE,
+            _job_queue_of(self.request.to),
             lambda: [link for link in sizes if copies.is_recorded_as_saved(ShareUri.parse(link))],
         )
         size = sum(sizes[link] for link in saved if not self._is_private(link))
@@ -387,9 +406,10 @@ class MirrorTask(TransferTask):
         # Only the daemon's transfers are stored, where an unsubscription sees them.
         unstored = [] if client.library.database.for_daemon else [MirrorRole(request.link)]
         with await client.lock_seeding_roles(*seeding_roles_of(request), *unstored, task=self):
-            real_folder = await self.host.await_blocking_job(MIRROR_JOB_QUEUE, make_folder)
+            real_folder = await self.host.await_blocking_job(_job_queue_of(self.request.to), make_folder)
             if real_folder != self._real_folder:
                 self._real_folder, self._verdicts = real_folder, {}
+            on_disk = await self.host.await_blocking_job("mounts", partial(disk_name, real_folder))
             self._holdings, is_limit_recorded = None, await self._record_limit()
             self._mirror = CatalogueMirror(
                 client.user_node,
@@ -398,6 +418,8 @@ class MirrorTask(TransferTask):
                 folder,
                 self.emit_event,
                 disk=MountCheckingDisk(home),
+                real_folder=real_folder,
+                disk_name=on_disk,
                 public=request.public,
                 limit=request.disk,
                 is_limit_recorded=is_limit_recorded,
@@ -428,7 +450,7 @@ class MirrorTask(TransferTask):
             disk = MountCheckingDisk(self.client.library.home)
             copies = MirrorFolder(disk, Path(request.to), self._uri, request.disk)
             try:
-                await self.host.await_blocking_job(MIRROR_JOB_QUEUE, copies.record_limit)
+                await self.host.await_blocking_job(_job_queue_of(self.request.to), copies.record_limit)
             except OSError:
                 return False
             self.update_resume_data(round=transfer.round)

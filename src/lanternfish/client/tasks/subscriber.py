@@ -62,11 +62,12 @@ class CatalogueSubscriber:
         seed: bool = False,
         public: bool = False,
         only_followed: bool = False,
+        job_queue: str = CATALOGUE_JOB_QUEUE,
     ) -> None:
         """Creates a subscriber that saves editions under `folder`.
 
         If `seed` is True, the subscriber also seeds the editions, starting with the one that it already has.
-        With `only_followed`, it never subscribes.
+        With `only_followed`, it never subscribes. A folder on a disk that may hang needs its own `job_queue`.
         """
         self.uri = uri
         # Its catalogue is cut down to what a mirror needs, since a whole one can take 100 MB.
@@ -83,12 +84,14 @@ class CatalogueSubscriber:
         self._cache = EditionCache(disk, folder, uri)
         self._report = report
         self._disk = disk
+        self._job_queue = job_queue
         self._seed = seed
         self._public = public
         self._first_pointer_at = math.inf
         self._has_asked_ring = False
         # An update must not bring back a catalogue from which the user has unsubscribed since it began.
         self._was_followed, self.is_unsubscribed = only_followed, False
+        self._has_stopped = False  # Nor must a job that outlives `run`, for instance on a hung disk.
         self._storage_error: str | None = None
         self._requested: SignedEditionPointer | None = None
         self._seeded: SignedEditionPointer | None = None
@@ -147,6 +150,12 @@ class CatalogueSubscriber:
         return WaitingEvent("catalogue", self.refusal or self.wait_reason, retry_s, link)
 
     async def run(self) -> None:
+        try:
+            await self._run()
+        finally:
+            self._has_stopped = True
+
+    async def _run(self) -> None:
         def on_pointer(pointer: SignedEditionPointer, now: float) -> None:
             self.newest_on_ring = pointer
             unsaved_pointers.append(pointer)
@@ -186,9 +195,7 @@ class CatalogueSubscriber:
     async def _resume_stored_edition(self, editions: TaskGroup) -> None:
         """Seeds the newest edition in the folder, even if the home knows only of an older or a newer one."""
         with contextlib.suppress(OSError, StoreError, Malformed):
-            if held := await self._host.await_blocking_job(
-                CATALOGUE_JOB_QUEUE, self._cache.find_newest_edition
-            ):
+            if held := await self._host.await_blocking_job(self._job_queue, self._cache.find_newest_edition):
                 pointer, path = held
                 await self._remember(pointer, path)
                 self._requested = self._seeded = pointer
@@ -202,7 +209,7 @@ class CatalogueSubscriber:
                 # A failed deletion is retried at the next interval.
                 with contextlib.suppress(OSError, StoreError):
                     await self._host.await_blocking_job(
-                        CATALOGUE_JOB_QUEUE, partial(self._cache.delete_all_except, in_use)
+                        self._job_queue, partial(self._cache.delete_all_except, in_use)
                     )
 
     async def _fetch(self, pointer: SignedEditionPointer, editions: TaskGroup) -> None:
@@ -220,7 +227,7 @@ class CatalogueSubscriber:
                 if uri.manifest_size > MAX_EDITION_MANIFEST_BYTES:
                     raise Malformed("the edition lists more than one file")
                 with await AwaitableDownload.open_destination_and_start(
-                    self._user, uri, claim, CATALOGUE_JOB_QUEUE, seed=self._seed, public=self._public
+                    self._user, uri, claim, self._job_queue, seed=self._seed, public=self._public
                 ) as fetching:
                     self._fetching[pointer.version] = fetching
                     try:
@@ -232,7 +239,7 @@ class CatalogueSubscriber:
                             # On a full disk the edition is still seeded, and the next start tries again.
                             with contextlib.suppress(OSError):
                                 await host.await_blocking_job(
-                                    CATALOGUE_JOB_QUEUE, partial(self._cache.store_pointer, pointer)
+                                    self._job_queue, partial(self._cache.store_pointer, pointer)
                                 )
                         self._storing += 1
                         try:
@@ -281,13 +288,14 @@ class CatalogueSubscriber:
     ) -> Subscription | None:
         """Stores a pointer and optionally its edition's file, retrying until the write to disk succeeds."""
 
-        # One job decodes the edition and lets go of it, so that subscribers never hold several at once.
+        # One job decodes the edition and lets go of it, so that one queue never holds several at once.
         def commit() -> Subscription | None:
             document = self._read(edition) if edition else None
             with WHOLE_EDITIONS_LOCK:
                 catalogue = None if document is None else Catalogue.decode(document)
                 if pointer:
-                    self._subscriptions.store_if_newer(pointer, catalogue, subscribes=not self._was_followed)
+                    subscribes = not (self._was_followed or self._has_stopped)
+                    self._subscriptions.store_if_newer(pointer, catalogue, subscribes=subscribes)
                 if not self._seed:
                     is_followed = self._subscriptions.is_followed(self.uri)
                     self.is_unsubscribed = self._was_followed and not is_followed
@@ -298,7 +306,7 @@ class CatalogueSubscriber:
         while True:
             try:
                 self.subscription, self._storage_error = (
-                    await self._host.await_blocking_job(CATALOGUE_JOB_QUEUE, commit),
+                    await self._host.await_blocking_job(self._job_queue, commit),
                     None,
                 )
                 self.news.notify()
