@@ -8,12 +8,13 @@ edition's manifest, just after the swap, it succeeded, but left the user's added
 **Cause.** An update took a record for empty after two failed reads in immediate succession.
 
 **Fix.** A download's update reads through a `RetryingReader`, as its pieces are read, so the job is repeated, and a record counts as damaged only
-after three attempts over about six seconds. If the earlier edition's record still cannot be read, the update keeps its marker, so
-the next `get` gives the added files back.
+after three attempts over about six seconds. The update also remembers what its marker and the earlier manifest said before the swap, so it gives the
+added files back even if they never can be read again.
 
-Open: that first `get` still succeeds with the added files in `replaced`, and errors that last on the marker still give the false reason. They
-cannot be told from a bad sector, for which waiting would never end. The tester's scene of four errors in a row still shows the former.
+An update that is resumed after a crash has no such memory. If it cannot read the earlier manifest in three attempts, it takes the record for damaged,
+names the folder that keeps the files, and keeps its marker, so that the next `get` tries again. An update that could not read the records when it was
+requested replaces nothing, and its refusal now names that cause too.
 
-**Test.** `test_an_update_waits_out_read_errors_on_its_records`. Its cases with four errors are strict expected failures.
+**Test.** `test_an_update_waits_out_read_errors_on_its_records`.
 
 **Cost.** Each file with a bad sector that an update reads delays it by about six seconds.

@@ -1,6 +1,5 @@
 """Tests the store against hard links, case-insensitive file systems and transient read errors."""
 
-import contextlib
 import errno
 import os
 import sqlite3
@@ -243,10 +242,7 @@ def test_a_rotten_file_that_was_set_aside_is_searched_only_once(fetch):
     assert not store.may_recover and [*(store.wanted_pieces() - store.pieces())] == [1]
 
 
-@pytest.mark.parametrize(
-    "errors",
-    [2, pytest.param(4, marks=pytest.mark.xfail(strict=True, reason="It passes for a bad sector.")), 1000],
-)
+@pytest.mark.parametrize("errors", [2, 4, 1000])
 @pytest.mark.parametrize("record", ["*/updating-1", "replaced/*/.lanternfish/*/manifest"])
 def test_an_update_waits_out_read_errors_on_its_records(fetch, tmp_path, record, errors):
     put(fetch.fill(fetch.start()).verify_and_move_into_place(), notes := {"notes": b"mine"})
@@ -254,12 +250,8 @@ def test_an_update_waits_out_read_errors_on_its_records(fetch, tmp_path, record,
     later, left = Fetch(tmp_path, files := FILES | {"a": b"corrected"}), iter(range(errors))
     store = later.fill(later.start(replace="maps", disk=(disk := Faulty())))
     disk.fails = lambda path, *_: path.match(f".lanternfish/{record}") and next(left, None) is not None
-    if errors < 1000:
-        assert contents(patiently(store.verify_and_move_into_place)) == files | notes
-    else:  # Errors that last end the attempts, but the next download completes the update.
-        with contextlib.suppress(StoreError):
-            patiently(store.verify_and_move_into_place)
-        assert contents(later.fill(later.start(replace="maps")).verify_and_move_into_place()) == files | notes
+    assert contents(patiently(store.verify_and_move_into_place)) == files | notes
+    assert contents(later.fill(later.start(replace="maps")).verify_and_move_into_place()) == files | notes
     later.destination.close()
 
 

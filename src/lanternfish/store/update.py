@@ -13,6 +13,7 @@ kept.
 import itertools
 import re
 from collections.abc import Collection
+from dataclasses import replace
 from pathlib import Path
 
 from lanternfish.manifest import Manifest, shown
@@ -65,6 +66,9 @@ class EditionUpdate:
             / f"{staging.name[:8]}-earlier-{number}"
             / self.final.name
         )
+        # What the marker and the earlier edition's record said, in case they cannot be read again.
+        self._named = b""
+        self._earlier: LocalCollection | None = None
 
     @classmethod
     def resume(cls, disk: Disk, manifest: Manifest, staging: Path, *, wanted: bool) -> "EditionUpdate | None":
@@ -89,7 +93,7 @@ class EditionUpdate:
         update = next(update for update in updates if not disk.stat(update.aside.parent))
         if not (earlier := update._other_edition()):
             return None
-        name = update._identity_of(earlier)
+        name = update._named = update._identity_of(earlier)
         disk.write(update._marker, 0, name, len(name))
         disk.sync(update._marker)
         disk.sync(staging)
@@ -100,6 +104,7 @@ class EditionUpdate:
         other_edition = self._other_edition()
         if not self._may_replace(other_edition):
             raise overtaken_error(self.final)
+        self._earlier = other_edition or self._earlier
         return other_edition
 
     def _other_edition(self) -> LocalCollection | None:
@@ -108,7 +113,12 @@ class EditionUpdate:
         return latest if latest and latest.manifest.uri != self._manifest.uri else None
 
     def _may_replace(self, other_edition: LocalCollection | None) -> bool:
-        return not other_edition or _read_marker(self._disk, self._marker) == self._identity_of(other_edition)
+        return not other_edition or self._named_edition() == self._identity_of(other_edition)
+
+    def _named_edition(self) -> bytes:
+        if (named := _read_marker(self._disk, self._marker)) or not self._disk.stat(self._marker):
+            self._named = named
+        return self._named
 
     def _identity_of(self, edition: LocalCollection) -> bytes:
         staging = self.staging.with_name(staging_folder_name(edition.manifest.uri))
@@ -120,7 +130,7 @@ class EditionUpdate:
 
     def record_lineage(self) -> None:
         """Records what this edition replaces, for `edition_identity`. The caller must sync the folder."""
-        lineage = lineage_after(_read_marker(self._disk, self._marker))
+        lineage = lineage_after(self._named_edition())
         self._disk.write(self.staging / LINEAGE_FILE, 0, lineage, len(lineage))
         self._disk.sync(self.staging / LINEAGE_FILE)
 
@@ -169,8 +179,11 @@ class EditionUpdate:
         return pending.finish(earlier.files) if pending else None
 
     def merge(self, saved_files: Collection[int]) -> bool:
-        """Gives the user's own files back. Returns False if the earlier edition's record cannot be read."""
-        if earlier := download_saved_at_path(self.aside, self._disk):
+        """Gives the user's own files back. Returns False if the earlier edition's manifest is not known."""
+        earlier = download_saved_at_path(self.aside, self._disk)
+        if not earlier and self._earlier and self._disk.stat(self.aside):
+            earlier = replace(self._earlier, path=self.aside)
+        if earlier:
             self._merge_earlier_edition(earlier, saved_files)
         return bool(earlier)
 
@@ -276,8 +289,9 @@ def edition_named_by_marker(disk: Disk, staging: Path) -> str | None:
 
 def overtaken_error(path: Path) -> StoreError:
     return StoreError(
-        f"another edition was saved as {shown(path)} after this update was requested, so nothing was changed;"
-        " to replace that one too, use --update again"
+        f"another edition was saved as {shown(path)} after this update was requested, or the disk failed to"
+        " read which one was there, so nothing was changed; to replace the one that is there, use --update"
+        " again"
     )
 
 
