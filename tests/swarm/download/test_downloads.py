@@ -163,6 +163,20 @@ def test_a_download_does_not_fetch_far_ahead_of_its_disk(trouble, most_bytes):
     world.sim.run_until(lambda: reader.saved_at, 60)
 
 
+@pytest.mark.parametrize("size", [4_000_000, 30_000_000])
+def test_a_download_that_waits_for_a_slow_disk_does_not_blame_the_seeders(size):
+    world, films = World(1, LOSSY), Original.make("films", [size])
+    world.seeder(films, public=True, up=5 * MBIT)
+    world.settle()
+    reader = world.downloader(films)
+    world.sim.run_until(lambda: reader.verified)
+    queue = reader.download._disk_queue
+    world.sim.run_until(lambda: not queue.busy, step=0.001)
+    queue.busy = True
+    world.sim.run(120)
+    assert "the disk is slow" in reader.download._waiting.cause
+
+
 @pytest.mark.parametrize("who", ["seeder", "reader"])
 def test_a_link_that_vanishes_for_minutes(who):
     world, seeder, reader = halfway(4)

@@ -30,6 +30,9 @@ TRICKLE_REPORT_DELAY_S = 30.0
 SeedingFactory = Callable[[PieceStore, int, float, Callable[[int, float], None]], Seeding]
 
 
+SLOW_DISK = WaitReason("transfer", "the disk is slow to store the pieces that have arrived")
+
+
 def disk_job_queue_name(uri: ShareUri) -> str:
     """Returns the name of the job queue that runs a download's disk operations."""
     return f"store {uri.info_hash[:4].hex()}"
@@ -91,6 +94,7 @@ class Download:
         self._rate = 0.0
         self._chunks_seen = 0
         self._moved_at = now
+        self._waited_for_disk_at = 0.0
         self._trickling_since: float | None = None  # When the first chunk since the last piece arrived.
         self._waiting: WaitReason | None = None
         self._timer = host.timer(self._check_progress, now + PROGRESS_CHECK_INTERVAL_S)
@@ -324,7 +328,9 @@ class Download:
         if chunks != self._chunks_seen:
             self._chunks_seen, self._moved_at = chunks, now
             self._trickling_since = self._trickling_since or now
-        if self.is_throttled(now) or not self.fetch:
+        if waits_for_disk := bool(self._piece_writer and self._piece_writer.has_all_it_can_take()):
+            self._waited_for_disk_at = now
+        if self.is_throttled(now) or waits_for_disk or not self.fetch:
             self._trickling_since = None
         # Any received chunk counts as progress, because on a slow connection a whole manifest or piece can
         # take minutes.
@@ -337,7 +343,10 @@ class Download:
         elif all_here and not self.saved:
             waiting = WaitReason("checking", "making sure that the stored pieces are intact")
         elif self.fetch and now > self._moved_at + STALL_REPORT_DELAY_S:
-            waiting = self.fetch.pool.wait_reason(now)
+            was_the_disk = now <= self._waited_for_disk_at + STALL_REPORT_DELAY_S
+            waiting = (
+                SLOW_DISK if waits_for_disk else None if was_the_disk else self.fetch.pool.wait_reason(now)
+            )
         elif self._trickling_since and now > self._trickling_since + TRICKLE_REPORT_DELAY_S:
             waiting = TRICKLING
         if waiting and waiting != self._waiting:

@@ -78,6 +78,7 @@ class PieceWriter:
         # The verified parcels that are waiting to be committed. The request table counts them as in memory,
         # which bounds their number.
         self._checked: dict[int, bytes] = {}
+        self._committing = 0  # The number of pieces in the commit that is running.
         self._suspected: list[int] = []
         self._audited = False
         # The time at which the last audit of stored pieces expires. It is infinite while an audit is running.
@@ -93,6 +94,10 @@ class PieceWriter:
     def is_behind(self) -> bool:
         """Whether further pieces would only pile up in memory, because the disk is failing or slow."""
         return bool(self._disk_queue.trouble) or len(self._checked) >= MAX_PIECES_AWAITING_COMMIT
+
+    def has_all_it_can_take(self) -> bool:
+        """Whether the download waits for its disk alone, so that the seeders are not asked for anything."""
+        return self.is_behind() or 0 < len(self._lacking) <= len(self._checked) + self._committing
 
     def queue_verified_piece(self, piece: int, parcel: bytes, now: float) -> None:
         self._checked[piece] = parcel
@@ -118,7 +123,7 @@ class PieceWriter:
             parcels = {
                 piece: self._checked.pop(piece) for piece in list(self._checked)[:MAX_PIECES_PER_COMMIT]
             }
-            self._committed_at = now
+            self._committed_at, self._committing = now, len(parcels)
             self._disk_queue.run(
                 partial(self._store.write_pieces, parcels), partial(self._on_committed, list(parcels))
             )
@@ -162,6 +167,7 @@ class PieceWriter:
 
     def _on_committed(self, pieces: list[int], _: None, now: float) -> None:
         self._fetched += len(pieces)
+        self._committing = 0
         # Once the final audit has begun, newly committed pieces must be audited too.
         self._audited &= now > self._fresh_until
         self._lacking.difference_update(pieces)
