@@ -234,6 +234,28 @@ def test_files_that_were_set_aside_while_unreadable_supply_their_pieces_again(fe
     assert not store.may_recover and contents(store.verify_and_move_into_place()) == FILES
 
 
+@pytest.mark.parametrize("call", ["write", "read"])
+def test_a_small_file_that_was_set_aside_comes_back_after_its_draft_has_failed(fetch, monkeypatch, call):
+    saved = fetch.fill(fetch.start()).verify_and_move_into_place()
+    inode, store = (saved / "a").stat().st_ino, fetch.start(disk=(disk := Faulty()))
+    disk.fails = lambda path, *_: path.exists() and path.stat().st_ino == inode
+    with pytest.raises(DamagedPiecesError):
+        patiently(store.verify_and_move_into_place, 40)
+    disk.fails, real = lambda *_: False, getattr(disk, call)
+
+    def fail_on_drafts(path, *rest):
+        if "draft" in path.parts[-3:]:
+            raise OSError(errno.EIO, "Input/output error")
+        return real(path, *rest)
+
+    with monkeypatch.context() as patched:
+        patched.setattr(disk, call, fail_on_drafts)
+        search_set_aside(store)
+    assert store.may_recover
+    search_set_aside(store)
+    assert contents(store.verify_and_move_into_place()) == FILES
+
+
 def test_a_rotten_file_that_was_set_aside_is_searched_only_once(fetch):
     rot(fetch.fill(fetch.start()).verify_and_move_into_place() / "b/large")
     with pytest.raises(DamagedPiecesError):
