@@ -8,7 +8,7 @@ files arrived, both exited with 1, although the daemon went on to save the colle
 **Cause.** The two requests were merged into one transfer, whose refusal was given to every follower.
 
 **Fix.** A transfer records which round gave each pattern. The refusal goes to the rounds that gave a void pattern, or to all if no file is
-left to download. As before, one mistyped pattern voids all the patterns of an update.
+left to download.
 
 **Test.** `test_only_the_request_with_a_mistyped_pattern_fails`.
 

@@ -591,3 +591,23 @@ def test_a_last_copy_that_was_unreadable_for_a_while_comes_back_by_itself(owner,
     reader.follow(id)
     assert contents(reader.folder / "film") == reel
     assert reader.call("summary", id=id)["verified_bytes"] == len(reel["reel"])
+
+
+@pytest.mark.parametrize("second", [{}, {"only": ["tape"]}, {"only": ["tape"], "replace": "voices"}])
+def test_a_mistyped_update_lends_nothing_to_the_next_get(owner, voices, reader, get, folder, second):
+    reader.do("get", **get)
+    put(owner.folder / "holdings" / "voices", {"tape": b"recorded again"})
+    before, later = contents(folder), later_edition(owner, voices, get)
+    owner.kill()
+    first = reader.call("get", only=["typo"], replace="voices", seed=True, **later)
+    then = reader.call("get", **second, **later)
+    owner.start()
+    with pytest.raises(Refused, match="typo"):
+        reader.stream("follow", 600, id=first["id"], round=first["round"])
+    if "replace" in second:
+        assert reader.stream("follow", 600, id=then["id"], round=then["round"])[-1]["event"] == "saved"
+        assert contents(folder)["tape"] == b"recorded again"
+    else:
+        reader.sim.run(60)
+        assert contents(folder) == before
+    assert not any(task.request.seed for task in reader.client.transfers.values())

@@ -66,6 +66,8 @@ class Transfer(StoredRecord, frozen=True):
     patterns_by_round: tuple[tuple[int, str], ...] = ()
     # The rounds whose requests the `refusal` is for, if the download goes on for others. Otherwise empty.
     refused_rounds: tuple[int, ...] = ()
+    # The rounds that asked for `seed` or `replace`, if only requests whose patterns may yet be refused did.
+    terms_by_round: tuple[tuple[int, str], ...] = ()
     # The remaining fields apply only to shares and published catalogues.
     roots: dict[str, str] = {}
     # For each real path, fingerprints of the files that existed when the pending request was made. Only those

@@ -36,6 +36,8 @@ from lanternfish.library.repeats import (
     find_repeated_transfer,
     union_of_files,
     widened,
+    with_terms_noted,
+    with_terms_settled,
     without_refused_terms,
 )
 from lanternfish.library.requests import (
@@ -391,14 +393,15 @@ class Library:
             if (transfer := draft.transfers.get(id)) and isinstance(get := transfer.request, DownloadRequest):
                 only = [pattern for pattern in get.only if pattern not in patterns]
                 get = replace(get, files=union_of_files(get.files, files), only=only)
-                asked = transfer.patterns_by_round
+                asked, rounds = transfer.patterns_by_round, []
                 if refusal:
                     rounds = sorted(
                         {round for round, pattern in asked if pattern in void and get.files != []}
                     )
                     transfer = replace(transfer, refusal=refusal, refused_rounds=tuple(rounds))
                 pending = tuple(one for one in asked if one[1] in only)
-                draft.transfers[id] = replace(transfer, request=get, patterns_by_round=pending)
+                transfer = replace(transfer, request=get, patterns_by_round=pending)
+                draft.transfers[id] = with_terms_settled(transfer, rounds)
 
     def record_edition_update(self, id: str, round: int, superseded: Collection[str]) -> None:
         """Records that a new edition has been saved, and removes the replaced editions' transfers."""
@@ -576,16 +579,18 @@ class Library:
         request = new.request
         if isinstance(request, PublishCatalogueRequest) and draft.published_edition:
             new = replace(new, follows=draft.published_edition.number)
+        old = None
         if (id := find_repeated_transfer(draft, request)) is None:
             id = new_transfer_id(draft.transfers)
             if isinstance(request, DownloadRequest):
                 draft.resume_data[id] = ResumeData(mount=mount_point(Path(request.to)))
             draft.transfers[id] = new
         else:
-            merged = asked_again(id, draft.transfers[id], new, self.resume_data.get(id, ResumeData()), staged)
+            old = draft.transfers[id]
+            merged = asked_again(id, old, new, self.resume_data.get(id, ResumeData()), staged)
             draft.transfers[id] = replace(merged, paused=False, refusal=None)
-        if isinstance(request, DownloadRequest) and request.only:
-            added = draft.transfers[id]
+        if isinstance(request, DownloadRequest):
+            added = with_terms_noted(old, draft.transfers[id], request)
             patterns = (*added.patterns_by_round, *((added.round, one) for one in request.only))
             draft.transfers[id] = replace(added, patterns_by_round=patterns)
         if new.roots:

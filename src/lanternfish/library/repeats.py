@@ -1,6 +1,6 @@
 """Recognises a request that repeats a stored transfer, and merges the two. Nothing here performs I/O."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
@@ -108,6 +108,37 @@ def without_refused_terms(transfer: Transfer) -> Transfer:
     if not (isinstance(get := transfer.request, DownloadRequest) and _was_refused_whole(transfer)):
         return transfer
     return replace(transfer, request=replace(get, replace=None, seed=False), round=transfer.round + 1)
+
+
+def with_terms_noted(old: Transfer | None, merged: Transfer, request: DownloadRequest) -> Transfer:
+    """Notes whether the seeding and the update that `request` asks for depend on its patterns."""
+    terms = merged.terms_by_round
+    before = old.request if old and merged.request is not request else None
+    for term in "seed", "replace":
+        if not getattr(request, term):
+            continue
+        if not request.only:
+            terms = tuple(one for one in terms if one[1] != term)
+        elif not getattr(before, term, None) or any(name == term for _, name in terms):
+            terms = (*terms, (merged.round, term))
+    return replace(merged, terms_by_round=terms)
+
+
+def with_terms_settled(transfer: Transfer, refused: Collection[int]) -> Transfer:
+    """Takes back the seeding or the update that only `refused` rounds asked for."""
+    get, pending = transfer.request, {round for round, _ in transfer.patterns_by_round}
+    assert isinstance(get, DownloadRequest)
+    terms = [one for one in transfer.terms_by_round if one[0] not in refused]
+    granted = {term for round, term in terms if round not in pending}
+    void = {term for _, term in transfer.terms_by_round} - {term for _, term in terms}
+    return replace(
+        transfer,
+        request=replace(
+            get, seed=get.seed and "seed" not in void, replace=None if "replace" in void else get.replace
+        ),
+        round=transfer.round + bool(void),
+        terms_by_round=tuple(one for one in terms if one[1] not in granted),
+    )
 
 
 def _replaces_another_edition(transfer: Transfer) -> bool:

@@ -16,7 +16,7 @@ from lanternfish.store.source import read_piece_with_proof
 
 RECOVERY_BATCH_PIECES = 24  # The most pieces that are read, and held in memory, in one step.
 
-# Verified parcels by piece, which may be none yet. None means that the disk has failed, and will be tried again.
+# Verified parcels by piece, which may be none yet. None means that a step has failed, and will be repeated.
 RecoveryStep = dict[int, bytes] | None
 
 

@@ -286,7 +286,12 @@ class DownloadTask(TransferTask):
             void = [pattern for pattern, matched in matches.items() if not matched]
             # A refused request changes nothing. In a later round, some patterns may be an earlier request's.
             if refusal and (self.transfer.round == 1 or self.request.replace):
-                files, void = [], patterns
+                asked = self.transfer.patterns_by_round
+                mistyped = {round for round, pattern in asked if pattern in void}
+                void = [one for round, one in asked if round in mistyped]
+                sound = {one for round, one in asked if mistyped and round not in mistyped} - {*void}
+                files = [file for pattern in sound for file in matches.get(pattern, ())]
+                void = [pattern for pattern in patterns if pattern not in sound]
             if refusal and (files or self.request.files != []):
                 refusal += ". The download goes on with the other files that were chosen"
             await self.client.run_library_transaction(
