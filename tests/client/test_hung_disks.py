@@ -92,6 +92,19 @@ def test_a_daemon_that_starts_while_a_collections_disk_hangs_serves_the_catalogu
     reader.sim.run_until(lambda: reader.call("search")["collections"], 300, step=1)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="journal/bugs/removed_hung_download_blocks_another_get.md"
+)
+def test_a_download_that_was_removed_from_a_hung_disk_can_be_made_to_another(owner, reader, hang):
+    link = share(reader, "films")["link"]
+    id = owner.do("get", link=link, to=str(owner.folder / "nas"), seed=True)["id"]
+    hang()
+    owner.start()
+    owner.sim.run(5)
+    owner.call("remove", id=id)
+    owner.do("get", link=link, to=str(owner.folder / "healthy"))
+
+
 def test_a_lost_file_is_noticed_while_another_disk_hangs(owner, hang):
     share(owner, "nas/films")
     maps = share(owner, "maps")

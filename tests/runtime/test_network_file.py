@@ -66,6 +66,19 @@ def test_an_invitation_that_copies_the_public_keys_gives_a_home_without_a_list_n
     assert load_network_file(home) == own
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/home_ignores_a_corrected_network_file.md"
+)
+def test_a_list_of_a_network_that_was_left_does_not_keep_a_home_from_taking_added_addresses(home):
+    state = home.open_saved_state("user")
+    state.queue_for_saving({SAVED_CONSENSUS_KEY: b"a list of the first network"})
+    state.save()
+    members = (other := network([4, 5, 6])).authorities
+    join_by_invitation(Library(home), Invitation.create("Driftwood", other, {}), leave=True)
+    later = Network.create([f"{member},[2001:db8::{n}]:7400" for n, member in enumerate(members)], True)
+    assert network_for_user(home, later) == later
+
+
 def test_a_named_file_takes_no_address_from_a_home_without_a_list(home):
     own = load_network_file(home)
     moved = Network.create([str(member).replace(":7400", ":7999") for member in own.authorities], True)
