@@ -10,6 +10,12 @@ as damaged, and `--accept` refused it. It said to restore the file from a backup
 **Fix.** The plan also has each added file that an overlapping link shows to be corrupted, and fetches it from that link. The file still
 does not become part of the record, so an edit or a removal of it is never undone.
 
-**Test.** `test_rot_in_an_added_file_that_a_subfolder_gave_out_is_repaired`.
+That fix, ccfc3a6a, caused `rotten_added_file_stops_the_repair_of_others`, which an independent tester found. The link of the record itself
+was asked for only if no other link had any file to repair. The added file now supplied such a link, so the other rotten files were never
+requested. The record's link is now asked for last, whenever it has a file that the path's own links lack.
 
-**Cost.** Such a check now waits for a seeder, as any repair does, instead of failing at once.
+**Test.** `test_rot_in_an_added_file_that_a_subfolder_gave_out_is_repaired` and
+`test_a_rotten_added_file_does_not_keep_the_others_from_being_repaired`.
+
+**Cost.** Such a check now waits for a seeder, as any repair does, instead of failing at once. So does one in which only some of the
+damaged files are in a link that the home has issued.

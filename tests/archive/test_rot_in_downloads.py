@@ -449,6 +449,21 @@ def test_rot_in_an_added_file_that_a_subfolder_gave_out_is_repaired(tmp_path, li
     assert not checked(library, folder, insist=True).to_repair
 
 
+def test_a_rotten_added_file_does_not_keep_the_others_from_being_repaired(tmp_path, library):
+    checked(library, folder := put(tmp_path / "own", {"keep": b"keep", "inner/notes": b"notes"}))
+    mirror = edition_of(shutil.copytree(folder, tmp_path / "mirror/own"))
+    share(library, put(folder / "inner", {"tape": b"a tape"}), all_new_files=True)
+    rot(folder / "keep")
+    rot(folder / "inner/tape")
+    check = checked(library, folder)
+    unseeded, source = {one.path: one for one, _ in check.repair_attempts()}.values()
+    assert unseeded.path == folder / "inner" and source.manifest.uri == mirror.manifest.uri
+    repair = check.prepare_repair(source)
+    fetch(repair.open_scratch_destination(), mirror, repair.files)
+    check.finish_repair(source, repair)
+    assert (folder / "keep").read_bytes() == b"keep" and not check.is_repaired
+
+
 def test_an_older_overlapping_link_does_not_keep_a_lost_file_from_being_restored(library, own):
     share(library, inner := put(own / "inner", {"tape": b"second edition"}), all_new_files=True)
     assert checked(library, inner).holding

@@ -86,7 +86,8 @@ FIXITY_ORDER_NAME = "fixity.order"
 # These errors end a check, and are written to the log as its result.
 FIXITY_CHECK_EXCEPTIONS = StoreError, Refused, OSError
 FIXITY_LOG_ENTRY_PREFIX = b'{"event": '  # Every entry begins with these bytes.
-# A repair asks for at most this many links in turn, since each that has no seeder costs its whole patience.
+# A repair asks for at most this many links, and the baseline's, since each that has no seeder costs its
+# whole patience.
 MAX_LINKS_TRIED_FOR_REPAIR = 4
 # If there are several, each is first asked for only this long, so that a dead link delays a live one little.
 FIRST_REPAIR_PATIENCE_S = 20.0
@@ -460,8 +461,10 @@ class FixityCheck:
         # Another path's link is asked only for what this path's links lack.
         wanted -= _versions_held_by(sources, wanted)
         sources += [link for link in self._overlapping if _with_only(link, wanted).files]
+        self._sources = sources[:MAX_LINKS_TRIED_FOR_REPAIR]
         # The same files give the same link everywhere, so somebody may be sharing the baseline itself.
-        self._sources = sources[:MAX_LINKS_TRIED_FOR_REPAIR] or [holding]
+        if _with_only(holding, wanted).files:
+            self._sources.append(holding)
         linked = _versions_held_by(self._sources, {*self._versions.values()})
         self._unlinked = sorted(file for file, version in self._versions.items() if version not in linked)
         self.to_repair = sorted(self._versions.keys() - self._unlinked)
