@@ -25,7 +25,10 @@ this. Such a request now neither withdraws the permission nor renews it (the cas
 
 A tester of a later fix found that a link to a subfolder or a parent left the checked folder's mark as it was
 (`restored_schedule_undoes_an_edit_shared_through_a_subfolder`). A new link now draws a mark for each of the home's shared paths that it overlaps
-(`test_a_restored_schedule_undoes_no_edit_that_was_shared_through_another_folder`). By reading, that does not cover a folder that the home checks but has never shared.
+(`test_a_restored_schedule_undoes_no_edit_that_was_shared_through_another_folder`).
+Another tester showed that this missed a download, or any folder that the home checks but has never shared
+(`restored_schedule_undoes_a_shared_edit_in_a_download`). The link now also draws a mark for each overlapping path whose mark the home has noted
+(`test_nor_does_it_in_a_folder_that_was_never_shared_itself`).
 
 Open: the backup is from before this release's daemon first ran, and the collection has no mark, because the working folder was lost or because the
 edits were kept before then too. The disk is then as after an ordinary upgrade. Likewise, a working folder that is restored along with the home agrees with it.

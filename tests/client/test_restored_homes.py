@@ -216,6 +216,28 @@ def test_a_schedule_undoes_no_edit_that_another_home_has_shared_through_another_
     assert names.read_bytes() == REDACTED
 
 
+@pytest.mark.parametrize("through", ["subfolder", "parent"])
+@pytest.mark.parametrize("is_download", [False, True])
+def test_nor_does_it_in_a_folder_that_was_never_shared_itself(world, owner, voices, through, is_download):
+    friend = SimulatedDaemon(world, owner.folder.parent / "friend")
+    link = friend.do("share", path=str(shutil.copytree(voices, friend.folder / "voices")))["link"]
+    folder = owner.folder / "room/voices"
+    if is_download:
+        owner.do("get", link=link, to=str(folder.parent))
+    else:
+        shutil.copytree(voices, folder)
+    owner.stream("inspect", path=str(folder))
+    owner.call("verify", paths=[str(folder)], every=100, insist=True)
+    world.sim.run(5)
+    backup, names = back_up(owner), folder / "interviews/names.csv"
+    names.write_bytes(REDACTED)
+    owner.do("share", path=str(names.parent if through == "subfolder" else folder.parent))
+    (folder / "tape").write_bytes(REDACTED)
+    world.sim.run(400)
+    assert (folder / "tape").read_bytes() != REDACTED  # The home that shared it still undoes other edits.
+    assert survives_a_restore(owner, backup, names)
+
+
 def test_a_restored_schedule_from_an_earlier_release_undoes_no_kept_edit(owner, voices, scheduled):
     backup = upgrade(owner, voices)
     keep_a_redaction(owner, scheduled)

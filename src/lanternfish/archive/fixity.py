@@ -453,6 +453,12 @@ def load_known_acceptances(path: Path, baselines: Path) -> list[int]:
     return [*dict.fromkeys(_KNOWN_MARKS.unpack(known))] if isinstance(known, bytes) else [known or 0]
 
 
+def paths_with_known_acceptances(real_paths: Iterable[Path], baselines: Path) -> list[Path]:
+    """Returns those of some real paths for which this home has noted a mark. Only the home is read."""
+    noted = {record.with_suffix("") for record in baselines.glob("*.accepted")}
+    return [path for path in real_paths if _key(path, baselines) in noted] if noted else []
+
+
 def save_known_acceptances(path: Path, baselines: Path, marks: list[int]) -> None:
     """The record keeps its size, so that one write replaces it, even on a full disk."""
     record = _KNOWN_MARKS.pack(marks[0], marks[-1])

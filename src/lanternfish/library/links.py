@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from lanternfish import system
 from lanternfish.archive.bags import open_shared_path_validating_bag
 from lanternfish.archive.downloads import download_reached_by, refuse_to_share_corrupt_download
+from lanternfish.archive.fixity import paths_with_known_acceptances
 from lanternfish.archive.repair import marked_folders_above, tell_repairs_of_new_link
 from lanternfish.library import withdrawals
 from lanternfish.library.choices import (
@@ -163,9 +164,9 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
     if any(not set(earlier[link].manifest.files) <= set(manifest.files) for link in served):
         remarks.append("An earlier link still gives out hidden files. To end it, add --exclude '.*'.")
     if not links or links[0].link != str(manifest.uri):
-        for path in root, *_overlapping_paths(choices, root, manifest):
+        for told in Path(root), *_overlapping_paths(library, choices, root, manifest):
             with contextlib.suppress(OSError):  # This must never hold up a share.
-                tell_repairs_of_new_link(Path(path), library.home.ensure_folder("fixity"))
+                tell_repairs_of_new_link(told, library.home.ensure_folder("fixity"))
     saved = str(download.manifest.uri) if download else None
     notice = " ".join(remarks) or None
     return ScannedPath(root, shared_path, rules, whole, excluded, saved, notice, choices.next_link_serial)
@@ -305,11 +306,19 @@ def request_completion_transaction(
             library.roles.acquire(*filter(None, [seeder_visibility_of(transfer.request)]))()
 
 
-def _overlapping_paths(choices: LibrarySnapshot, root: str, manifest: Manifest) -> list[str]:
-    """Returns the other shared paths with files of this link, and the parents that any home may repair.
+def _overlapping_paths(
+    library: Library, choices: LibrarySnapshot, root: str, manifest: Manifest
+) -> list[Path]:
+    """Returns the other paths that have files of this link, and that are shared or have their edits undone.
 
-    Any other path may be on a hung disk.
+    A path without such files may be on a hung disk.
     """
+
+    def places() -> Iterator[Path]:
+        yield from Path(root).parents
+        files = manifest.files if manifest.is_folder else ()
+        for names in {file.path[: depth + 1] for file in files for depth in range(len(file.path))}:
+            yield join_manifest_path(Path(root), *names)
 
     def has_files(other: Path) -> bool:
         if not other.is_relative_to(root):
@@ -317,8 +326,10 @@ def _overlapping_paths(choices: LibrarySnapshot, root: str, manifest: Manifest) 
         inner = to_manifest_names(other.relative_to(root).parts)
         return any(file.path[: len(inner)] == inner for file in manifest.files)
 
-    shared = [other for other in choices.related_paths(root) if has_files(Path(other))]
-    return [*dict.fromkeys([*shared, *map(str, marked_folders_above(Path(root)))])]
+    paths = {*filter(has_files, map(Path, choices.related_paths(root))), *marked_folders_above(Path(root))}
+    with contextlib.suppress(OSError):
+        paths.update(paths_with_known_acceptances(places(), library.home.path / "fixity"))
+    return sorted(paths)
 
 
 def commit_share(library: Library, id: str, transfer: Transfer, reading: ScannedPath) -> None:
