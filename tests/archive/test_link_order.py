@@ -3,13 +3,14 @@
 import os
 import shutil
 from contextlib import nullcontext
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
 from lanternfish.library import links
 from lanternfish.library.library import Library
-from lanternfish.library.requests import ShareRequest
+from lanternfish.library.requests import RemoveTransfer, ShareRequest
 from lanternfish.runtime import Home
 from lanternfish.store import FileSelectionRules, StoreError
 from tests.archive.test_rot_in_downloads import accept, checked, edition_of, fetch_repairs
@@ -181,6 +182,39 @@ def test_a_waiting_repair_stops_only_if_its_file_is_confirmed_as_an_edit(
     with pytest.raises(StoreError, match="shared or updated meanwhile") if is_confirmed else nullcontext():
         fetch_repairs(check, mirror)
     assert tape.read_bytes() == (b"XXXX XXX" if is_confirmed else b"Jane Doe")
+
+
+@pytest.mark.parametrize("is_scanned_first", [False, True])
+def test_a_waiting_repair_stops_if_a_removal_is_shared_under_an_earlier_link(
+    tmp_path, library, own, is_scanned_first
+):
+    share(library, inner := own / "inner")
+    share(library, put(own, {"inner/tape": b"a tape"}))
+    mirror = edition_of(shutil.copytree(own, tmp_path / "mirror/own"))
+    (inner / "tape").unlink()
+    [id] = library.add_transfers(ShareRequest(str(inner)))
+    scan = partial(
+        links.scan_path, library, id, transfer := library.database.choices.transfers[id], str(inner)
+    )
+    reading = scan() if is_scanned_first else None
+    check = checked(library, own, insist=True)
+    assert check.to_repair
+    links.commit_share(library, id, transfer, reading or scan())
+    with pytest.raises(StoreError, match="shared or updated meanwhile"):
+        fetch_repairs(check, mirror)
+    assert not (inner / "tape").exists()
+
+
+def test_a_link_that_is_issued_again_after_its_share_was_removed_is_not_outdated(tmp_path, own):
+    library = Library(Home(tmp_path / "home"), for_daemon=True)
+    share(library, put(own, tape := {"inner/tape": b"a tape"}))
+    (own / "inner/tape").unlink()
+    id, _ = rig.share(library, own / "inner", all_new_files=True)
+    checked(library, put(own, tape))
+    library.change_transfer(RemoveTransfer(id))
+    (own / "inner/tape").unlink()
+    share(library, own / "inner")
+    assert not restores(library, own)
 
 
 @pytest.mark.parametrize("is_added", [False, True])

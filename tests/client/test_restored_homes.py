@@ -238,6 +238,24 @@ def test_nor_does_it_in_a_folder_that_was_never_shared_itself(world, owner, voic
     assert survives_a_restore(owner, backup, names)
 
 
+def test_nor_does_it_if_the_edit_gave_a_subfolder_its_last_link_again(world, owner, voices):
+    (names := Path(voices, "interviews/names.csv")).write_bytes(REDACTED)
+    owner.do("share", path=str(names.parent))
+    names.write_bytes(b"the names in full")
+    friend = SimulatedDaemon(world, owner.folder.parent / "friend")
+    friend.do("share", path=str(shutil.copytree(voices, friend.folder / "voices")))
+    owner.do("share", path=voices)
+    owner.call("verify", paths=[voices], every=100, insist=True)
+    world.sim.run(5)
+    backup = back_up(owner)
+    names.write_bytes(REDACTED)
+    owner.do("share", path=str(names.parent))
+    names.unlink()  # Otherwise the subfolder's link would protect the content that it is serving.
+    restore(owner, backup)
+    world.sim.run(400)
+    assert not names.exists()
+
+
 def test_a_restored_schedule_from_an_earlier_release_undoes_no_kept_edit(owner, voices, scheduled):
     backup = upgrade(owner, voices)
     keep_a_redaction(owner, scheduled)

@@ -455,8 +455,7 @@ def load_known_acceptances(path: Path, baselines: Path) -> list[int]:
 
 def paths_with_known_acceptances(real_paths: Iterable[Path], baselines: Path) -> list[Path]:
     """Returns those of some real paths for which this home has noted a mark. Only the home is read."""
-    noted = {record.with_suffix("") for record in baselines.glob("*.accepted")}
-    return [path for path in real_paths if _key(path, baselines) in noted] if noted else []
+    return [path for path in real_paths if LOCAL_DISK.stat(_key(path, baselines).with_suffix(".accepted"))]
 
 
 def save_known_acceptances(path: Path, baselines: Path, marks: list[int]) -> None:

@@ -140,6 +140,7 @@ class SharedPathRecord(StoredRecord, frozen=True):
     links: tuple[IssuedLink, ...] = ()  # The links that have been issued for this path, most recent first.
     # The document of the latest link, if a removal has forgotten that link. It can complete the hash cache.
     removed_document: str | None = None
+    highest_serial: int = 0  # It outlives its link, so that no serial number is used again.
     # The hashes of all links ever issued for this path, including links that are no longer served.
     past_links: tuple[str, ...] = ()
     # Those of them in which an earlier release found a file that had been excluded since.
@@ -431,7 +432,8 @@ class LibrarySnapshot:
 
     @cached_property
     def next_link_serial(self) -> int:
-        return 1 + max((link.serial for path in self.paths.values() for link in path.links), default=0)
+        serials = [link.serial for path in self.paths.values() for link in path.links]
+        return 1 + max([0, *serials, *(path.highest_serial for path in self.paths.values())])
 
     def own_exclusion_patterns(self, root: str) -> set[str]:
         """Returns a path's own exclusion patterns, without those of folders above or inside it."""

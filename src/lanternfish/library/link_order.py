@@ -44,6 +44,12 @@ def overlapping_link_marks(choices: LibrarySnapshot, root: Path) -> frozenset[st
     return frozenset(_mark(*one) for one in overlapping_link_records(choices, root).items())
 
 
+def latest_link_marks(choices: LibrarySnapshot, root: Path) -> frozenset[str]:
+    """Likewise, but with the path's own latest link."""
+    own = choices.issued_links_of_path(str(root))[:1]
+    return overlapping_link_marks(choices, root).union(_mark(str(root), one) for one in own)
+
+
 def latest_first(choices: LibrarySnapshot, links: Iterable[LocalCollection]) -> list[LocalCollection]:
     """Sorts the latest links of several real paths. Those whose order is unknown keep their places."""
 

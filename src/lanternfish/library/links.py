@@ -163,8 +163,10 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
         )
     if any(not set(earlier[link].manifest.files) <= set(manifest.files) for link in served):
         remarks.append("An earlier link still gives out hidden files. To end it, add --exclude '.*'.")
-    if not links or links[0].link != str(manifest.uri):
-        for told in Path(root), *_overlapping_paths(library, choices, root, manifest):
+    # Even a link that is issued again may overrule what an overlapping path has had in the meantime.
+    overlapping = _overlapping_paths(library, choices, root, manifest)
+    if overlapping or not links or links[0].link != str(manifest.uri):
+        for told in Path(root), *overlapping:
             with contextlib.suppress(OSError):  # This must never hold up a share.
                 tell_repairs_of_new_link(told, library.home.ensure_folder("fixity"))
     saved = str(download.manifest.uri) if download else None
@@ -262,7 +264,10 @@ def issue_share_link(library: Library, draft: LibrarySnapshot, id: str, reading:
     )
     path = replace(path, withdrawn_links=withdrawn, past_links=tuple(past)[:MAX_PAST_LINKS], copy_hold=None)
     draft.paths[hashed_record_key(reading.root)] = replace(
-        path.with_pending_rules_of(id), agreed=None, removed_document=None
+        path.with_pending_rules_of(id),
+        agreed=None,
+        removed_document=None,
+        highest_serial=max(path.highest_serial, new.serial),
     )
     return new.link
 

@@ -47,7 +47,13 @@ from lanternfish.host import Semaphore, no_op_callback
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
-from lanternfish.library.link_order import Objection, find_objections, latest_first, overlapping_link_marks
+from lanternfish.library.link_order import (
+    Objection,
+    find_objections,
+    latest_first,
+    latest_link_marks,
+    overlapping_link_marks,
+)
 from lanternfish.library.links import (
     describe_corruption_known_to_other_shares,
     earlier_manifests,
@@ -276,6 +282,8 @@ class FixityCheck:
         self._repaired: set[FileVersion] = set()
         # What the decision to repair rests on: the baseline, the path's links, and each file's size and date.
         self._premise: object = None
+        self._links_as_checked: frozenset[str] = frozenset()
+        self._undoes_edits = False
         self._as_checked: dict[Path, FileStat | None] = {}
         self._label = datetime.now(UTC).strftime("%Y-%m-%dT%H.%M.%S.%fZ")
         self._kept: Path | None = None
@@ -293,6 +301,7 @@ class FixityCheck:
         shared, rules = last_shared_manifest_and_rules(self._library, as_spelled_on_disk(path))
         self._rules = rules
         overlapping = overlapping_link_marks(self._library.database.choices, root)
+        self._links_as_checked = latest_link_marks(self._library.database.choices, root)
         saved = self._saved_download()
         issued = self._library.database.choices.issued_links_of_path(str(root))
         is_current = not (saved and issued) or issued[0].download == _link_of(saved)
@@ -435,7 +444,9 @@ class FixityCheck:
             changed = [file for file in self._left_alone if shared and files[file] not in latest]
             kept = {file for file in changed if not (rules and rules.omits_path(files[file].path))}
             self._objections = self._find_objections({*self._left_alone} - kept)
-            self._left_alone = sorted(kept.union(self._objections))
+            kept.update(self._objections)
+            self._undoes_edits = not kept.issuperset(self._left_alone)
+            self._left_alone = sorted(kept)
         self._versions = {file: expected[file] for file in sorted({*damaged}.difference(self._left_alone))}
         # An edit that has been corrupted since it was shared is restored to the shared version. The edit
         # itself is still reported, until the owner accepts it.
@@ -524,8 +535,11 @@ class FixityCheck:
             for link in new_links
             for one in versions_in(link, link.files).values()
         )
+        # A link that is issued again shares the removal or reversal of whatever it lacks.
+        marks = latest_link_marks(self._library.database.choices, LOCAL_DISK.resolve(self._path))
         if (
             is_shared_elsewhere
+            or (self._undoes_edits and not marks <= self._links_as_checked)
             or (
                 self._acceptance_version(),
                 shared and shared.uri,
