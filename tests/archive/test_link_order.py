@@ -217,6 +217,20 @@ def test_a_link_that_is_issued_again_after_its_share_was_removed_is_not_outdated
     assert not restores(library, own)
 
 
+@OTHERS
+@pytest.mark.parametrize("earlier", [{}, {"inner/tape": b"first"}])
+def test_the_paths_own_link_stops_a_repair_only_if_it_is_the_later_one(library, own, other, earlier):
+    share(library, put(own, earlier))
+    checked(library, own)
+    share(library, (put(own, {"inner/tape": b"second edition"}) / other).resolve())
+    accept(library, own)
+    assert restores(library, own)
+    if earlier:  # The own link is serving this content.
+        assert not checked(library, put(own, earlier), insist=True).to_repair
+    share(library, own)  # This is the first link again.
+    assert not restores(library, own)
+
+
 @pytest.mark.parametrize("is_added", [False, True])
 @pytest.mark.parametrize("is_inner_later", [False, True])
 def test_rot_in_a_file_that_two_links_fit_is_repaired_from_the_later(library, own, is_added, is_inner_later):

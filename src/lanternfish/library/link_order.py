@@ -115,6 +115,29 @@ def find_objections(
     return objections
 
 
+def files_shared_since_own_link(
+    library: Library, recorded: LocalCollection, files: Collection[int]
+) -> set[int]:
+    """Returns those `files` that a later link than the path's own has as they are `recorded`.
+
+    A file that has the own link's content is never among them.
+    """
+    choices, root = library.database.read_snapshot(), LOCAL_DISK.resolve(recorded.path)
+    if not (files and (issued := choices.issued_links_of_path(str(root)))):
+        return set()
+    expected, found = versions_in(recorded, files), set[int]()
+    for path, other in overlapping_link_records(choices, root).items():
+        if other.serial > issued[0].serial:
+            linked = {version for version, _ in _versions_by_place(library, path, other).values()}
+            found.update(file for file, version in expected.items() if version in linked)
+    own = _versions_by_place(library, str(root), issued[0]) if found else {}
+    return {
+        file
+        for file in found
+        if not ((given := own.get(expected[file].place)) and matches_merkle_root(LOCAL_DISK, *given[0]))
+    }
+
+
 def _has_file_for(recorded: LocalCollection, parent: str, rules: FileSelectionRules) -> bool:
     """Whether a path still has a recorded file that a parent's rules do not leave out."""
     return any(

@@ -49,6 +49,7 @@ from lanternfish.library.database import Database
 from lanternfish.library.library import Library
 from lanternfish.library.link_order import (
     Objection,
+    files_shared_since_own_link,
     find_objections,
     latest_first,
     latest_link_marks,
@@ -443,6 +444,7 @@ class FixityCheck:
             self._refuse_unseen_changes(self._names(self._left_alone))
             changed = [file for file in self._left_alone if shared and files[file] not in latest]
             kept = {file for file in changed if not (rules and rules.omits_path(files[file].path))}
+            kept -= files_shared_since_own_link(self._library, holding, kept)
             self._objections = self._find_objections({*self._left_alone} - kept)
             kept.update(self._objections)
             self._undoes_edits = not kept.issuperset(self._left_alone)
