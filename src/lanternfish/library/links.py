@@ -31,6 +31,7 @@ from lanternfish.library.choices import (
     hashed_record_key,
 )
 from lanternfish.library.contents import content_id, split_ids
+from lanternfish.library.damage import KnownDamage
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
 from lanternfish.library.requests import (
@@ -92,8 +93,13 @@ class ScannedPath:
     whole: dict[str, bool]  # For each earlier link, whether all of its files are still present.
     excluded: frozenset[str]  # The earlier links that contain a file which is now excluded.
     download: str | None  # The link of the download that is saved at the path, if any.
-    notice: str | None
+    remarks: str | None
+    damage: KnownDamage
     serial: int  # The new link's place in the order of links. Scans may be committed in another order.
+
+    @property
+    def notice(self) -> str | None:
+        return " ".join(filter(None, [self.remarks, self.damage.notice])) or None
 
     def is_current(self) -> bool:
         """Whether none of the files that were hashed has gone or changed since. This blocks."""
@@ -138,12 +144,6 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
         _require_nothing_new(choices.paths.get(hashed_record_key(root)), earlier.values(), shared_path)
     download = download_reached_by(Path(path))
     remarks = _omissions(shared_path)
-    if shared_path.corrupted:
-        remarks.append(
-            f"Damaged, so readers cannot finish: {_some(shared_path.corrupted)}. Repair that with"
-            " `lanternfish verify`. If it is an edit that kept the date, `touch` the file and share it"
-            " again."
-        )
     manifest = shared_path.manifest
     if choices.paths.get(hashed_record_key(root), SharedPathRecord()).copy_hold:
         # Only the new link's files have been confirmed, and an earlier link may also have hidden ones.
@@ -170,8 +170,10 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
             with contextlib.suppress(OSError):  # This must never hold up a share.
                 tell_repairs_of_new_link(told, library.home.ensure_folder("fixity"))
     saved = str(download.manifest.uri) if download else None
-    notice = " ".join(remarks) or None
-    return ScannedPath(root, shared_path, rules, whole, excluded, saved, notice, choices.next_link_serial)
+    notice, damage = " ".join(remarks) or None, KnownDamage(shared_path)
+    return ScannedPath(
+        root, shared_path, rules, whole, excluded, saved, notice, damage, choices.next_link_serial
+    )
 
 
 def describe_corruption_known_to_other_shares(

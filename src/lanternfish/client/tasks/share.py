@@ -19,10 +19,12 @@ from lanternfish.client.events import (
     TransferChangedNotice,
     WaitingEvent,
 )
-from lanternfish.client.seeds import Seed
+from lanternfish.client.seeds import SHARED_FILE_CHECK_INTERVAL_S, Seed
 from lanternfish.client.task import DISK_RETRY_S, TransferTask, user_message_for_error
+from lanternfish.host import TaskGroup
 from lanternfish.library import links
 from lanternfish.library.choices import LibrarySnapshot, ResumeData, Transfer
+from lanternfish.library.damage import KnownDamage
 from lanternfish.library.roles import seeding_roles_of
 from lanternfish.manifest import Manifest, shown
 from lanternfish.store import disk_name
@@ -44,6 +46,7 @@ class SeedingTask(TransferTask):
         super().__init__(client, id, transfer)
         # Warnings about the shared paths, as they were when the task started.
         self._warnings: str | None = None
+        self._damage: dict[str, KnownDamage] = {}  # By the real path, for those that have corrupted files.
         self._outcome: Event | None = None
         self._unrecorded_refusal: str | None = None  # Why a request that is still stored as pending failed.
         # The task's links, with the choices and the transfer from which they were last worked out.
@@ -117,7 +120,16 @@ class SeedingTask(TransferTask):
         # Issuing a link again repairs its stored record, so retry any link that could not be served.
         for root, link in self._main_links():
             self.client.seeds.retry_link(root, link, host.now)
-        self._warnings = _joined([warning, *(reading.notice for reading in readings.values())])
+        self._warnings = _joined([warning, *(reading.remarks for reading in readings.values())])
+        self._damage = {one.root: one.damage for one in readings.values() if one.damage.notice}
+
+    async def _follow_repairs(self, root: str, damage: KnownDamage) -> None:
+        disk = await self.host.await_blocking_job("mounts", partial(disk_name, Path(root)))
+        while notice := damage.notice:
+            await self.host.sleep(SHARED_FILE_CHECK_INTERVAL_S)
+            await self.host.await_blocking_job(f"hashing {disk}", damage.forget_repaired_files)
+            if damage.notice != notice:
+                self.news.notify()
 
     async def _record_refusal(self, refusal: str) -> None:
         """Records that the latest request failed, so that the task continues with its existing links.
@@ -151,6 +163,12 @@ class SeedingTask(TransferTask):
 
     async def _report_seed_changes(self) -> None:
         """Reports an event for each change in the state of the task's seeds, until the task is stopped."""
+        with TaskGroup(self.host) as group:
+            for root, damage in self._damage.items():
+                group.spawn(root, self._follow_repairs(root, damage))
+            await self._report_each_change()
+
+    async def _report_each_change(self) -> None:
         findable: set[str] = set()
         reported_notice = reported_error = None
         while True:
@@ -180,6 +198,7 @@ class SeedingTask(TransferTask):
             yield
         finally:
             self._outcome = self._warnings = None
+            self._damage = {}
             for root in roots:
                 watchers[root].remove(self.news)
                 if not watchers[root]:
@@ -223,8 +242,9 @@ class SeedingTask(TransferTask):
             self.transfer.refusal and f"The last request failed, and issued no link: {self.transfer.refusal}."
         )
         file_warnings = _joined([seed.file_warning for seed in self._seeds()])
+        warnings = _joined([self._warnings, *(damage.notice for damage in self._damage.values())])
         return _joined(
-            [refused, self._unserved_notice(), self._earlier_links_notice(), file_warnings or self._warnings]
+            [refused, self._unserved_notice(), self._earlier_links_notice(), file_warnings or warnings]
         )
 
     @property
