@@ -12,10 +12,12 @@ does not become part of the record, so an edit or a removal of it is never undon
 
 That fix, ccfc3a6a, caused `rotten_added_file_stops_the_repair_of_others`, which an independent tester found. The link of the record itself
 was asked for only if no other link had any file to repair. The added file now supplied such a link, so the other rotten files were never
-requested. The record's link is now asked for last, whenever it has a file that the path's own links lack.
+requested. The record's link is now asked for last, whenever none of the path's own links has a file to repair.
 
 **Test.** `test_rot_in_an_added_file_that_a_subfolder_gave_out_is_repaired` and
 `test_a_rotten_added_file_does_not_keep_the_others_from_being_repaired`.
 
-**Cost.** Such a check now waits for a seeder, as any repair does, instead of failing at once. So does one in which only some of the
-damaged files are in a link that the home has issued.
+**Cost.** Such a check now waits for a seeder, as any repair does, instead of failing at once.
+
+**Failed attempts.** Asking for the record's link whenever any file was in no other link made a check wait out its patience for an excluded file,
+instead of advising a backup. `test_a_file_that_is_excluded_later_goes_on_being_checked` failed.

@@ -471,12 +471,13 @@ class FixityCheck:
             if all(manifest.uri != link.manifest.uri for link in links):
                 links.append(LocalCollection(holding.path, manifest, range(len(manifest.files))))
         sources = [link for link in links if _with_only(link, wanted).files]
+        has_own_source = bool(sources)
         # Another path's link is asked only for what this path's links lack.
         wanted -= _versions_held_by(sources, wanted)
         sources += [link for link in self._overlapping if _with_only(link, wanted).files]
         self._sources = sources[:MAX_LINKS_TRIED_FOR_REPAIR]
         # The same files give the same link everywhere, so somebody may be sharing the baseline itself.
-        if _with_only(holding, wanted).files:
+        if not has_own_source and _with_only(holding, wanted).files:
             self._sources.append(holding)
         linked = _versions_held_by(self._sources, {*self._versions.values()})
         self._unlinked = sorted(file for file, version in self._versions.items() if version not in linked)
