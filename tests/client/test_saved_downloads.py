@@ -611,3 +611,28 @@ def test_a_mistyped_update_lends_nothing_to_the_next_get(owner, voices, reader, 
         reader.sim.run(60)
         assert contents(folder) == before
     assert not any(task.request.seed for task in reader.client.transfers.values())
+
+
+def test_a_download_that_a_set_aside_file_completes_is_audited_again(owner, reader, monkeypatch):
+    files = {"reel": bytes(range(256)) * 4000, "sound": bytes(range(250)) * 4000}
+    link = owner.do("share", path=str(put(owner.folder / "film", files)))["link"]
+    id = reader.do("get", link=link, to=str(reader.folder))["id"]
+    owner.kill()
+    inode, read = (reader.folder / "film/reel").stat().st_ino, LocalDisk.read
+
+    def fail(disk, path, *args):
+        if path.exists() and path.stat().st_ino == inode:
+            raise OSError(errno.EIO, "Input/output error")
+        return read(disk, path, *args)
+
+    with monkeypatch.context() as patched:
+        patched.setattr(LocalDisk, "read", fail)
+        reader.call("get", link=link, to=str(reader.folder))
+        reader.sim.run(90)
+        reader.start()
+        reader.sim.run(30)
+        rot(reader.folder / "film/sound")
+    reader.sim.run(40)
+    owner.start()
+    reader.follow(id)
+    assert contents(reader.folder / "film") == files

@@ -265,6 +265,10 @@ class PieceStore:
         proof = self._ledger.merkle_proof(piece) if self.manifest.proof_size(piece) else b""
         return build_verified_parcel(self.manifest, piece, proof, contents) is not None
 
+    @property
+    def audit_backlog(self) -> int:
+        return len(self._unaudited)
+
     def pieces_awaiting_audit(self, most: int | None = None) -> list[int]:
         """Returns up to `most` stored pieces that still have to be read back and verified."""
         return list(itertools.islice(self._unaudited, most))
@@ -286,9 +290,14 @@ class PieceStore:
 
         Drops the damaged ones, and returns their numbers.
         """
-        held = self._held.filter_members(pieces)
-        damaged = self.drop_damaged_pieces(*(piece for piece in held if self._parcel(piece) is None))
-        self._unaudited.difference_update(held)
+        suspects = []
+        for piece in self._held.filter_members(pieces):
+            if self._parcel(piece) is None:
+                suspects.append(piece)
+            else:  # At once, so that an error in a later read does not undo the progress.
+                self._unaudited.difference_update([piece])
+        damaged = self.drop_damaged_pieces(*suspects)
+        self._unaudited.difference_update(suspects)
         return damaged
 
     def drop_damaged_pieces(self, *suspects: int) -> list[int]:

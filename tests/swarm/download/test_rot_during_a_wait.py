@@ -1,6 +1,7 @@
 """Corruption that strikes while a download waits for its disk never reaches the final name."""
 
 import errno
+import itertools
 
 import pytest
 
@@ -52,3 +53,18 @@ def test_a_draft_that_rots_during_a_wait_at_the_end_is_repaired(step, monkeypatc
     is_obstructed = False
     world.sim.run_until(lambda: reader.check() or reader.saved_at, 120, step=0.01)
     assert reader.machine.reported("repairing")
+
+
+def test_a_download_is_saved_on_a_disk_that_fails_a_read_now_and_then(monkeypatch):
+    def read(path, *rest):
+        if "draft" in path.parts and next(reads) % 3 == 2:
+            raise OSError(errno.ETIMEDOUT, "Connection timed out")
+        return real(path, *rest)
+
+    world, reads = World(1), itertools.count()
+    world.seeder(FILM)
+    world.settle()
+    reader = world.downloader(FILM)
+    real = reader.disk.read
+    monkeypatch.setattr(reader.disk, "read", read)
+    world.sim.run_until(lambda: reader.saved_at, 120)

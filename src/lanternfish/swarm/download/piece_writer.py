@@ -83,7 +83,9 @@ class PieceWriter:
         self._audited = False
         # The time at which the last audit of stored pieces expires. It is infinite while an audit is running.
         self._fresh_until = -math.inf
-        self._waited_before_audit_s = disk_queue.waited_s
+        # The audit's backlog when it last changed, and the time that the disk had been waited for by then.
+        self._backlog, self._waited_before_progress_s = 0, disk_queue.waited_s
+        self._has_audit_stalled = False
         self._fetched = 0  # The number of pieces committed since this download started or resumed.
         self._began_at = math.inf
         self._saved = False
@@ -183,6 +185,10 @@ class PieceWriter:
         if pieces is None:
             self._recover_at = now + RECOVERY_INTERVAL_S
         elif pieces:
+            # They count as fetched, so that the final audit is made for them too.
+            self._fetched += len(pieces)
+            self._began_at = min(self._began_at, now)
+            self._audited &= now > self._fresh_until
             self._lacking.difference_update(pieces)
             self._owner.on_recovered(pieces, now)
         self.start_next_disk_job(now)
@@ -202,10 +208,19 @@ class PieceWriter:
         self._on_damaged(damaged, now)
 
     def _mark_all_for_audit(self) -> None:
-        self._waited_before_audit_s = self._disk_queue.waited_s
         self._store.mark_all_for_audit()
+        self._backlog, self._waited_before_progress_s = self._store.audit_backlog, self._disk_queue.waited_s
+        self._has_audit_stalled = False
+
+    def _note_audit_progress(self) -> None:
+        """One long wait expires the audit. Short ones do not add up, or a flaky disk could never pass it."""
+        waited_s, backlog = self._disk_queue.waited_s, self._store.audit_backlog
+        self._has_audit_stalled |= waited_s - self._waited_before_progress_s > self._audit_validity_s
+        if backlog != self._backlog:
+            self._backlog, self._waited_before_progress_s = backlog, waited_s
 
     def _audit(self) -> tuple[list[int], bool]:
+        self._note_audit_progress()
         pieces = self._store.pieces_awaiting_audit(AUDIT_BATCH_PIECES + 1)
         return self._store.reverify_pieces(pieces[:AUDIT_BATCH_PIECES]), len(pieces) <= AUDIT_BATCH_PIECES
 
@@ -225,7 +240,8 @@ class PieceWriter:
 
     def _publish(self) -> list[int]:
         # The disk may hold up the audit or this job for days, and the audit expires meanwhile too.
-        if self._disk_queue.waited_s - self._waited_before_audit_s > self._audit_validity_s:
+        self._note_audit_progress()
+        if self._has_audit_stalled:
             self._mark_all_for_audit()
         try:
             self._store.verify_and_move_into_place()

@@ -1,0 +1,16 @@
+# A complete download was never saved on a mount that failed a read now and then
+
+**Found by.** An independent tester of an earlier fix.
+
+**How it showed.** One read in a hundred timed out. All pieces had arrived, but `get` read the first hundred again and again.
+
+**Cause.** Since the fix for [rot during a wait](rot_during_a_wait_at_the_last_step_is_saved.md), the sum of all waits expired the final audit, and the
+repeated audit lost all its progress at each error.
+
+**Fix.** A piece leaves the audit's backlog as soon as it has passed, and only a wait during which the audit makes no progress expires it.
+
+**Test.** `test_a_download_is_saved_on_a_disk_that_fails_a_read_now_and_then`.
+
+**Cost.** On such a mount the audit takes longer, so its first reads are older when the download is saved.
+
+**Failed attempts.** None.
