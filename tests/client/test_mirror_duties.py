@@ -1,10 +1,12 @@
 """A mirror serves the catalogue that it reports as mirrored, and keeps what its own home gives out."""
 
 import shutil
+from unittest import mock
 
 import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
+from lanternfish.library.library import Library
 from tests.store.rig import put, rot
 
 
@@ -27,6 +29,33 @@ def test_a_mirror_keeps_a_copy_for_as_long_as_its_home_gives_it_out(reader, requ
         assert (copy / "reel").exists()
     reader.call("remove", id=id)
     reader.sim.run_until(lambda: any(one["event"] == "released" for one in reader.events), 300, step=1)
+
+
+def test_a_mirror_without_a_daemon_keeps_a_copy_that_the_stopped_daemon_shares(reader, request_to_mirror):
+    id = reader.do("mirror", **request_to_mirror, disk=3_000_000)["id"]
+    [copy] = reader.folder.glob("mirror/*/film")
+    reader.do("share", path=str(copy))
+    reader.call("remove", id=id)
+    reader.sim.run(5)
+    with mock.patch("lab.rigs.daemon.Library", lambda home, for_daemon: Library(home)):
+        reader.start()
+    reader.call("mirror", **request_to_mirror, disk=300_000)
+    for _ in range(120):
+        reader.sim.run(1)
+        assert (copy / "reel").exists()
+
+
+def test_a_mirror_whose_recorded_limit_is_unreadable_seeds_and_deletes_nothing(reader, request_to_mirror):
+    id = reader.do("mirror", **request_to_mirror, disk=3_000_000)["id"]
+    reader.sim.run(10)
+    reader.kill()
+    [limit] = reader.folder.glob("mirror/.mirror/*.limit")
+    limit.unlink()
+    limit.mkdir()  # It can be listed, but not read.
+    reader.start()
+    reader.sim.run(60)
+    summary = reader.call("summary", id=id)
+    assert summary["state"] == "seeding" and "Nothing is deleted" in summary["notice"]
 
 
 @pytest.mark.parametrize("fate", ["lost", "rotten"])

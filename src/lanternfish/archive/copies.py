@@ -134,9 +134,14 @@ class MirrorFolder:
             self._disk.sync(path)
 
     def has_larger_recorded_limit(self) -> bool:
-        with contextlib.suppress(ValueError):
+        """Whether the last request was for more space than this mirror has, or may have been."""
+        try:
             if self._limit and self._disk.stat(self._limit_file):
                 return float(self._disk.read(self._limit_file, 0, 64)) > float(self._limit)
+        except OSError:
+            return True
+        except ValueError:
+            pass
         return False
 
     def folder_of_copy(self, uri: ShareUri) -> Path:

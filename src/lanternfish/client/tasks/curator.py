@@ -10,7 +10,7 @@ Two mirrors that drop the same collection at once therefore cannot each rely on 
 
 import math
 import struct
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Awaitable, Callable, Collection, Iterable
 from functools import partial
 from typing import Protocol
 
@@ -51,6 +51,8 @@ EVICTION_RETRY_PERIODS = 6
 # seeders.
 _SAVED_ESTIMATE_FORMAT = struct.Struct(">8sff")
 
+SharedCopyFinder = Callable[[Iterable[ShareUri]], Awaitable[Collection[ShareUri]]]
+
 
 class MirrorDownloadControl(Protocol):
     """The interface through which a curator tells its mirror which collections to download and seed."""
@@ -77,13 +79,13 @@ class MirrorCurator:
         disk: int,
         report: Callable[[Event], object],
         is_limit_recorded: bool = False,
-        shared_among: Callable[[Iterable[ShareUri]], Collection[ShareUri]] = lambda uris: (),
+        shared_among: SharedCopyFinder | None = None,
     ) -> None:
         """If this limit has been recorded in the folder, then a larger one there is from a later request.
 
         `shared_among` picks the copies that the home also shares or publishes, which are never deleted.
         """
-        self._shared_among = shared_among
+        self._find_shared = shared_among
         self._is_limit_recorded = is_limit_recorded
         self._is_limit_outdated = False
         self.has_chosen = False  # Whether a choice has been made that considered all that is now listed.
@@ -177,6 +179,7 @@ class MirrorCurator:
         self._held = {uri: MirroredCopy(self._offered[uri], whole=False, ours=True) for uri in begun} | found
         self._to_fetch = []
         self._update_keeper()
+        shared = await self._shared_among(*self._held) if is_periodic else ()
         listed = {*self._offered}
         known = {} if is_periodic else self._policy.estimates
         asked = [uri for uri in (*self._offered, *self._held) if uri not in known]
@@ -196,7 +199,7 @@ class MirrorCurator:
         upload = (self._user.links.uplink.ceiling or math.inf) * self._period
         if is_periodic and not self._is_limit_outdated:
             kept = {uri for uri, copy in self._held.items() if uri in self._kept_until or not copy.ours}
-            kept.update(self._shared_among(self._held))
+            kept.update(shared)
             plan = self._policy.plan_downloads_and_deletions(offered, held, kept, upload)
         else:
             plan = self._policy.plan_downloads_into_free_space(offered, held, upload)
@@ -208,13 +211,16 @@ class MirrorCurator:
         self._report_holdings()
         return True
 
+    async def _shared_among(self, *uris: ShareUri) -> Collection[ShareUri]:
+        return await self._find_shared(uris) if self._find_shared else ()
+
     async def _evict(self, uri: ShareUri) -> None:
         """Deletes a copy if another seeder proves to have all of it, and otherwise resumes seeding it."""
         host, place = self._host, self._copies.folder_of_copy(uri)
         # Use the download's own job queue, so that the copy is moved only after the download has closed its
         # files.
         queue = disk_job_queue_name(uri)
-        if self._shared_among([uri]):  # It has been shared while other copies were being deleted.
+        if await self._shared_among(uri):  # It has been shared since the choice began.
             return
         self._withdrawn = uri
         self._update_keeper()
@@ -222,7 +228,7 @@ class MirrorCurator:
             manifest = await host.await_blocking_job(queue, partial(self._copies.mark_for_deletion, uri))
             if not await host.await_callback(partial(self._user.check_availability, manifest, host.now)):
                 raise StoreError("no other seeder proved to have a complete copy")
-            if self._shared_among([uri]):
+            if await self._shared_among(uri):
                 raise StoreError("you share or publish it")
             await host.await_blocking_job(queue, partial(self._copies.delete_marked_copy, uri))
             del self._held[uri]
@@ -303,7 +309,8 @@ class MirrorCurator:
             )
         if self._is_limit_outdated:
             message += (
-                " Nothing is deleted, since the mirror was later given more space than this home remembers."
+                " Nothing is deleted, since the mirror was later given more space than this home remembers,"
+                " or the record of that cannot be read."
                 " Run `lanternfish catalogue mirror` again, with the size that you want."
             )
         if self.is_empty_handed:

@@ -28,12 +28,13 @@ from lanternfish.client.events import (
     WaitingEvent,
 )
 from lanternfish.client.task import TransferTask, user_message_for_error
-from lanternfish.client.tasks.curator import MirrorCurator
+from lanternfish.client.tasks.curator import MirrorCurator, SharedCopyFinder
 from lanternfish.client.tasks.fetching import AwaitableDownload
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, CatalogueSubscriber
 from lanternfish.host import Semaphore, TaskGroup, no_op_callback
 from lanternfish.library import requests
 from lanternfish.library.choices import ResumeData, Transfer, hashed_record_key
+from lanternfish.library.database import Database
 from lanternfish.library.roles import MirrorRole, seeding_roles_of
 from lanternfish.library.subscriptions import WHOLE_EDITIONS_LOCK, SubscriptionTable
 from lanternfish.manifest import Manifest, ShareUri, shown
@@ -95,7 +96,7 @@ class CatalogueMirror:
         is_private: Callable[[str], bool] = lambda link: False,
         has_private_file: Callable[[Manifest], bool] = lambda manifest: False,
         make_room: Callable[[int], None] = lambda collections: None,
-        shared_among: Callable[[Iterable[ShareUri]], Collection[ShareUri]] = lambda uris: (),
+        shared_among: SharedCopyFinder | None = None,
     ) -> None:
         """Collections whose links `is_private` accepts are neither downloaded nor seeded.
 
@@ -457,9 +458,20 @@ class MirrorTask(TransferTask):
             await self.client.save_resume_data()
         return True
 
-    def _shared_among(self, uris: Iterable[ShareUri]) -> list[ShareUri]:
-        """Returns the collections whose copies overlap a path that this home shares or publishes."""
-        choices, roots = self.client.choices, set[Path]()
+    async def _shared_among(self, uris: Iterable[ShareUri]) -> list[ShareUri]:
+        """Returns the collections whose copies overlap a path that this home shares or publishes.
+
+        That includes the transfers of a daemon that has stopped. If those cannot be read, it returns all.
+        """
+        library, choices, roots = self.client.library, self.client.choices, set[Path]()
+        if not library.database.for_daemon and library.database.path.exists():
+            onlooker = partial(Database, library.home, for_daemon=True, is_onlooker=True)
+            try:
+                choices = await self.host.await_blocking_job(
+                    CATALOGUE_JOB_QUEUE, lambda: onlooker().read_snapshot()
+                )
+            except (OSError, Refused):
+                return [*uris]
         for transfer in choices.transfers.values():
             roots.update(map(Path, transfer.roots.values()))
             roots.update(Path(root) for root, _ in choices.current_paths_and_links(transfer))
