@@ -532,7 +532,7 @@ def test_an_acceptance_that_a_repair_could_miss_is_refused(voices, tmp_path, mon
     def fail(place, mark):
         raise OSError(code, os.strerror(code))
 
-    is_intact(insist=True)
+    is_intact(repair=True, insist=True)
     put(Path(voices), {"tape": b"the corrected transcript"})
     monkeypatch.setattr("lanternfish.store.place.Place.record_acceptance", fail)
     if code == errno.EROFS:  # No repair can change such a disk either.
