@@ -13,6 +13,7 @@ from lanternfish.library.library import Library
 from lanternfish.library.requests import RemoveTransfer, ShareRequest
 from lanternfish.runtime import Home
 from lanternfish.store import FileSelectionRules, StoreError
+from tests.archive.test_every_disk_operation import TWO, get
 from tests.archive.test_rot_in_downloads import accept, checked, edition_of, fetch_repairs
 from tests.library import rig
 from tests.store.rig import put, rot
@@ -245,3 +246,24 @@ def test_rot_in_a_file_that_two_links_fit_is_repaired_from_the_later(library, ow
     redacted = edition_of(later).manifest.uri
     rot(tape)
     assert [source.manifest.uri for source, _ in checked(library, own).repair_attempts()] == [redacted]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/rot_is_not_repaired_once_a_parent_is_shared.md"
+)
+def test_rot_in_a_recorded_folder_is_repaired_although_its_parent_was_then_shared(library, own):
+    checked(library, own)
+    rot(own / "inner/notes")
+    share(library, own.parent)
+    assert checked(library, own).to_repair
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/repair_refuses_a_download_in_a_shared_folder.md"
+)
+def test_a_link_from_before_a_download_does_not_stop_the_repair_of_all_its_files(library, own):
+    share(library, own.parent)
+    get(own.parent, TWO)
+    for name in TWO.files:
+        (own.parent / "maps" / name).unlink()
+    assert checked(library, own.parent / "maps", insist=True).to_repair

@@ -1,0 +1,17 @@
+# Rot in a recorded folder is not repaired once an overlapping folder has been shared
+
+**Found by.** An independent tester of an earlier fix.
+
+**How it showed.** `verify` recorded a folder that was neither downloaded nor shared. A file rotted, and `share` of the parent gave it out without a
+question. `verify`, even with `--repair`, then reported the damage, but said that the change had been shared, and did not undo it.
+
+**Cause.** Since 8860c725, an overlapping link with the present content counts as a confirmed edit. But `share` compares files only with other
+shares and downloads, so this link needed no confirmation.
+
+**Fix.** Open. That commit stays, because without it a check undoes a confirmed redaction, which is worse. `share` could consult the baselines too.
+
+**Test.** `test_rot_in_a_recorded_folder_is_repaired_although_its_parent_was_then_shared` is a strict expected failure.
+
+**Cost.** None.
+
+**Failed attempts.** Not attempted, for lack of time.
