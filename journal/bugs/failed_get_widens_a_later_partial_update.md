@@ -7,9 +7,12 @@ whole collection, and seeded it.
 
 **Cause.** Requests for one link are merged unless the earlier one has a stored refusal, and this failure stores none.
 
-**Fix.** An update of another edition takes the place of a plain download that has not been saved, since that download cannot succeed in
-that folder. A download that fails for any other reason is still retried by the daemon, and a later `get` still adds to it.
+**Fix.** An update of another edition no longer inherits `--seed` from a plain download that has not been saved, since that download cannot succeed in
+that folder. Open: it still inherits the selection, and so may fetch more than its `--only` names. `remove` the failed transfer first.
 
-**Test.** `test_a_get_that_failed_for_want_of_update_passes_nothing_on_to_the_update`.
+**Test.** `test_a_get_that_failed_for_want_of_update_does_not_make_the_update_seed`. `test_nor_does_it_widen_the_update` is the strict expected failure.
 
-**Cost.** A plain `get` that is still waiting then fails, instead of sharing in the update.
+**Cost.** If a plain `get --seed` is still waiting, it shares in the update, but nothing is seeded.
+
+**Failed attempts.** f43b6773 let the update take the earlier request's place altogether. The model-based test then found a file that had been selected and was
+never saved, because the daemon cannot tell a request that has failed from one that is still waiting. Losing a choice is worse than fetching too much.

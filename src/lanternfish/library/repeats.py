@@ -47,9 +47,9 @@ def asked_again(id: str, old: Transfer, new: Transfer, progress: ResumeData, sta
                     f"This link is to {name}, and not to an edition of {shown(again.replace)}."
                     " Check the link, or download it without --update or --replace."
                 )
-            # A plain download fails where another edition is saved, so it passes nothing on to an update.
+            # A plain download fails where another edition is saved, so its consent to seed lapses.
             if not (before.replace or progress.saved) and _replaces_another_edition(new):
-                return replace(new, round=old.round + 1, replaced_in=old.round + 1)
+                merged = replace(merged, seed=again.seed)
             # A repeated request without `replace` does not cancel an update that is in progress.
             if not again.replace and name in (None, before.replace):
                 merged = replace(merged, replace=before.replace)
