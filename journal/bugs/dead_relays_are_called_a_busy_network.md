@@ -6,9 +6,12 @@
 
 **Cause.** A user backs off after timeouts as well as after refusals, but the message named only refusals.
 
-**Fix.** The message names both. The stage is still `busy`, which the page words as a busy network.
+**Fix.** The message names both.
+
+**Open.** The stage is still `busy`, which the page words as a busy network. Rewording it was not attempted.
 
 **Test.** `test_a_user_whose_relays_have_died_is_not_told_that_they_refuse_circuits`.
+`test_the_page_does_not_call_dead_relays_a_busy_network` is the strict expected failure.
 
 **Cost.** None.
 

@@ -37,8 +37,8 @@ the first was found by the developer who wrote the tests.
    fail without the refusals. `test_a_file_is_saved_beside_one_whose_short_name_it_has` is the strict expected failure.
 2. `test_a_path_of_more_than_1024_bytes_is_saved`, a strict expected failure, makes `lstat`, `mkdir` and `open` refuse long paths.
 3. `test_a_bag_with_a_substituted_name_can_be_shared` and the test after it use the real substitution of Windows's names.
-4. **There is no test.** The refusal comes from the sandbox's policy, and the tests have neither a sandboxed browser nor an
-   imitation of one. A stand-in that refused the file would only repeat our assumption.
+4. `test_a_browser_that_cannot_read_hidden_folders_reaches_the_page` is the strict expected failure. Its browser is a stand-in that refuses hidden
+   folders, so it only repeats our assumption about the sandbox's policy. No sandboxed browser has been tried.
 
 The first and third were also run by hand under Wine, before and after their fixes, with Wine's own short names.
 

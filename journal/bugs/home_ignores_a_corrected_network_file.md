@@ -12,8 +12,9 @@ list.
 `runtime/network_file.py`). A daemon that is already running uses it from its next start. Any other change of file, and any invitation, still needs
 `join --leave-network`, as `join` says.
 
-**Open.** A home that has left another network counts that network's list, and so takes no added address. Nor does a home that cannot connect say that it
-has ignored the named file. Neither was attempted, for lack of time. The strict expected failure is
+**Open.** A home that has left another network counts that network's list, and so takes no added address
+(`home_that_left_a_network_ignores_a_corrected_file`). Nor does a home that cannot connect say that it
+has ignored the named file. Neither was attempted, for lack of time. The strict expected failures are `test_a_home_without_a_list_does_not_silently_ignore_a_named_file` and
 `test_a_list_of_a_network_that_was_left_does_not_keep_a_home_from_taking_added_addresses`.
 
 **Test.** `test_a_home_that_has_never_had_a_list_takes_new_addresses_of_its_own_directories`. The home in

@@ -15,7 +15,9 @@ scheduled checks of the disk that holds the link. A `--log` on a hung disk stops
 repairs, and each of those holds up its own disk's checks. On macOS and Windows, disks are told apart only as they are for seeding.
 
 **Test.** `test_a_check_that_hangs_does_not_stop_the_checks_of_another_disk`. The strict expected failure
-`test_a_link_to_a_disk_that_hangs_does_not_stop_the_checks_beside_it` shows the first open case.
+`test_a_link_to_a_disk_that_hangs_does_not_stop_the_checks_beside_it` shows the first open case, and one case of
+`test_rot_is_repaired_while_another_disk_hangs` the third. `test_a_log_is_not_written_under_a_lock_that_other_disks_need` shows only the cause of the second,
+because the simulator cannot leave a job holding a lock.
 
 **Cost.** Checks of different disks now run at the same time, so they use more memory together, and compete if two file systems share a drive.
 

@@ -21,4 +21,5 @@ those that are open go on being served. Reading the other systems' lists was not
 at once, which takes more memory. No format changed.
 
 **Failed attempts.** At first the queue for reading was named after the link. A tester showed that a spare copy on a healthy disk then waited
-behind the hung read of the share that it replaced.
+behind the hung read of the share that it replaced (`hung_read_outlives_its_share`). [The same bug in
+downloads](removed_hung_download_blocks_another_get.md) is open.

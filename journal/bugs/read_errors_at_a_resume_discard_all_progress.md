@@ -12,10 +12,11 @@ deleted from the ledger, so nothing could verify them again.
 counts as missing, so a bad sector stalls nothing, but the ledger keeps it and its proof. While it is missing, it is tried again every 15 s and at
 each restart, and is taken back if it verifies. Only a piece that has been read and found wrong, or whose file has gone, leaves the ledger.
 
-Errors that last for more than about six seconds cannot be told from bad sectors. `verified_bytes` therefore still falls until they end, and
-the download asks any seeder for those pieces meanwhile.
+**Open.** Errors that last for more than about six seconds cannot be told from bad sectors. `verified_bytes` therefore still falls until they end, and
+the download asks any seeder for those pieces meanwhile. Reporting such pieces as verified until they are read and found wrong was not attempted.
 
-**Test.** `test_pieces_of_drafts_that_were_unreadable_for_a_while_are_taken_back`, and the three tests after it.
+**Test.** `test_pieces_of_drafts_that_were_unreadable_for_a_while_are_taken_back`, and the three tests after it. One case of
+`test_verified_bytes_do_not_fall_while_a_sound_draft_is_unreadable` is the strict expected failure.
 
 **Cost.** A download that has taken pieces back is audited in full once more before it is saved.
 A damaged piece is read once more before it is dropped. Each bad sector delays the return of the other pieces by 15 s. A stopped

@@ -3,7 +3,7 @@
 **Found by.** An independent tester of an earlier fix.
 
 **How it showed.** A download's network disk hung. Its owner restarted the daemon, removed the download, and asked for the link on a healthy disk.
-That `get` printed nothing for 100 s.
+That `get` printed nothing for 100 s (`removed_hung_download_blocks_a_get_to_another_disk`).
 
 **Cause.** A download's job queue is named by its link alone (`disk_job_queue_name`), so the new request waits behind the call that never returns.
 

@@ -3,7 +3,8 @@
 **Found by.** An independent tester of an earlier fix.
 
 **How it showed.** A download was saved inside a folder that was already shared. Before any check had passed, all its files were lost or truncated.
-`verify --repair` refused, because the folder's link, which is older than the download, might be a later decision.
+`verify --repair` refused, because the folder's link, which is older than the download, might be a later decision
+(`repair_refuses_a_download_saved_in_a_shared_folder`).
 
 **Cause.** Since a3a1d44b, a parent's link objects unless some file under the path is intact. A download has no place in the order of links.
 

@@ -22,5 +22,5 @@ checks that a full disk does not block a lower limit, and `test_a_limit_that_cou
 with the smaller limit replaces no copies after the other's request, until its own is repeated.
 
 **Failed attempts.** The first fix tried only when the mirror started. Another tester raised the limit while the disk was unplugged, and a later restore deleted three or
-four of six copies. It also made a mirror seed nothing while the note could not be read (`unreadable_limit_file_stops_a_whole_mirror`). Such a note now
+four of six copies (`limit_raised_while_the_disk_is_away_is_never_noted`). It also made a mirror seed nothing while the note could not be read (`unreadable_limit_file_stops_a_whole_mirror`). Such a note now
 counts as a larger limit (`test_a_mirror_whose_recorded_limit_is_unreadable_seeds_and_deletes_nothing`).

@@ -20,7 +20,8 @@ before the files are swapped in. The rule is in `library/link_order.py`.
 **Cost.** A link's record gains a `serial`, and a checked path that overlaps a share gains a file `fixity/*.outdated`. Earlier releases
 ignore both. The order is unknown among the links of an earlier release, and between a link and a later download or update, until the path has
 passed one check. If a file is lost or edited before that, and an overlapping link has another version of it or none, `--repair` reports
-it instead of restoring it. Corruption is still repaired.
+it instead of restoring it. Corruption is still repaired. That refusal is an open bug, for which the only attempt is the one below.
+`test_a_lost_file_is_restored_before_the_first_check_after_an_upgrade` is its strict expected failure.
 
 **Failed attempts.** 557ca540 guessed the order from the checked path's earlier links, and took a version that was in none of them for a
 later one. It still undid a removal, and an independent tester showed that it guessed wrongly in both directions:

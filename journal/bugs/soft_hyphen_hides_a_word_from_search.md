@@ -2,7 +2,8 @@
 
 **Found by.** An independent tester of [an earlier fix](search_misses_and_garbles_ordinary_titles.md).
 
-**How it showed.** `Bundesarchiv` did not find a title that had a soft hyphen in the middle of that word.
+**How it showed.** `Bundesarchiv` did not find a title that had a soft hyphen in the middle of that word
+(`lead_soft_hyphen_hides_a_word_from_search`).
 
 **Cause.** The index cut the word at the invisible character.
 

@@ -15,3 +15,5 @@ that version is restored if its link is known to be the later one. A waiting rep
 
 **Cost.** Corruption that an overlapping share has given out, as an earlier release could, cannot be told from such an edit. `verify` reports
 it and names that share, but the owner must copy the good file back. To accept the edit for the checked path, its owner must `touch` the file.
+[Rot in a folder that was only checked](rot_is_not_repaired_once_a_parent_is_shared.md) can be given out in that way by this release too, and
+[an unconfirmed share](unconfirmed_share_brings_back_a_redacted_text.md) can still lead to the edit being undone.

@@ -7,9 +7,13 @@ exited with 0. The `get` lacked files that would never be fetched, and the `shar
 
 **Cause.** A command follows its transfer by id and round. The daemon noticed a later round, but not an earlier one.
 
-**Fix.** `follow` ends with an error if the transfer has not reached the follower's round. Rounds are only counted, so this does not notice a
-restored transfer that other requests bring up to that round before the command has connected again, which it tries to do every 0.4 s.
+**Fix.** `follow` ends with an error if the transfer has not reached the follower's round.
+
+**Open.** Rounds are only counted, so this does not notice a
+restored transfer that other requests bring up to that round before the command has connected again, which it tries to do every 0.4 s. Giving each
+request a random name was not attempted.
 
 **Test.** `test_a_follower_is_not_given_an_earlier_result_by_a_restored_home`.
+`test_nor_is_it_given_the_result_of_another_request_that_reached_its_round` is the strict expected failure.
 
 **Cost.** None.

@@ -6,7 +6,11 @@ Each test also runs without its imitation, and must then pass, so that nothing e
 import contextlib
 import errno
 import os
+import webbrowser
+from functools import partial
 from pathlib import Path
+from urllib.parse import urlparse
+from urllib.request import url2pathname
 
 import bagit
 import pytest
@@ -14,7 +18,10 @@ import pytest
 from lab.memory_disk import MemoryDisk
 from lanternfish import system
 from lanternfish.archive import bags
+from lanternfish.daemon.bookmark import hand_over_to_browser
+from lanternfish.runtime import Home
 from lanternfish.store import DamagedPiecesError, DownloadDestination, SharedPath, StoreError
+from lanternfish.system import desktop
 from lanternfish.system.names import escape_windows_file_name, unescape_windows_file_name
 from tests.store.rig import Fetch, contents, linux_only, put
 
@@ -136,3 +143,18 @@ def test_a_file_with_a_substituted_name_is_checked_against_its_bag(tmp_path, mon
     stored.write_bytes(b"BECAUSE")
     with pytest.raises(StoreError, match="sha256 validation failed"):
         bags.validate_bag(bag)
+
+
+@fails_when_imitated(AssertionError, "The file is in Lanternfish's home, under a hidden folder.")
+def test_a_browser_that_cannot_read_hidden_folders_reaches_the_page(tmp_path, monkeypatch, imitated):
+    """Imitates only a snap's documented rule: nothing in a hidden folder at the top of the user's home."""
+
+    def browser(address):
+        path = Path(url2pathname(urlparse(address).path))
+        is_hidden = path.is_relative_to(tmp_path) and path.relative_to(tmp_path).parts[0].startswith(".")
+        return not (imitated and is_hidden) and "127.0.0.1:7400" in path.read_text()
+
+    monkeypatch.setenv("HOME", str(tmp_path))
+    monkeypatch.setattr(webbrowser, "open", browser)
+    hand_over = partial(hand_over_to_browser, Home(tmp_path / ".local/state/lanternfish"))
+    assert desktop.open_in_browser(f"http://127.0.0.1:7400/#{64 * 'a'}", hand_over)

@@ -2,7 +2,7 @@
 
 import os
 import shutil
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from functools import partial
 
 import pytest
@@ -14,7 +14,7 @@ from lanternfish.library.requests import RemoveTransfer, ShareRequest
 from lanternfish.runtime import Home
 from lanternfish.store import FileSelectionRules, StoreError
 from tests.archive.test_every_disk_operation import TWO, get
-from tests.archive.test_rot_in_downloads import accept, checked, edition_of, fetch_repairs
+from tests.archive.test_rot_in_downloads import accept, checked, edition_of, fetch, fetch_repairs
 from tests.library import rig
 from tests.store.rig import put, rot
 
@@ -267,3 +267,67 @@ def test_a_link_from_before_a_download_does_not_stop_the_repair_of_all_its_files
     for name in TWO.files:
         (own.parent / "maps" / name).unlink()
     assert checked(library, own.parent / "maps", insist=True).to_repair
+
+
+def known_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@known_bug("It looks like a disk that has come back.")
+def test_putting_one_file_back_does_not_bring_back_the_others_of_an_emptied_folder(library, own):
+    share(library, own)
+    checked(library, own)
+    (own / "keep").unlink()
+    shutil.rmtree(own / "inner")
+    share(library, own.parent)
+    assert not checked(library, put(own, {"keep": b"keep"}), insist=True).to_repair
+
+
+@known_bug("The links of an earlier release have no serial numbers.")
+def test_a_lost_file_is_restored_before_the_first_check_after_an_upgrade(library, own):
+    share(library, own / "inner")
+    share(library, put(own, {"inner/tape": b"a tape"}))
+    with library.database.transaction() as draft:
+        for key, path in [*draft.paths.items()]:
+            draft.paths[key] = replace(path, links=tuple(replace(one, serial=0) for one in path.links))
+    assert restores(library, own)
+
+
+@pytest.mark.parametrize(
+    "is_shared_again", [False, pytest.param(True, marks=known_bug("The stale link becomes the latest."))]
+)
+@pytest.mark.parametrize("fate", ["rotten", "lost"])
+def test_an_unconfirmed_share_does_not_bring_back_the_text_from_before_a_confirmed_edit(
+    library, own, overlapping, fate, is_shared_again
+):
+    original = edition_of(own).manifest.uri
+    overwrite(tape := own / "inner/tape", b"XXXX XXX")
+    share_confirming_overwrites(library, overlapping)
+    if is_shared_again:
+        share(library, own)
+    if fate == "rotten":
+        overwrite(tape, b"XXXX XX?")
+    else:
+        tape.unlink()
+    check = checked(library, own, insist=fate == "lost")
+    assert not check.to_repair or original not in [one.manifest.uri for one, _ in check.repair_attempts()]
+
+
+@pytest.mark.parametrize(
+    "is_shared_again", [False, pytest.param(True, marks=known_bug("Any new link stops a waiting repair."))]
+)
+def test_sharing_an_unchanged_subfolder_again_does_not_end_a_waiting_repair_of_rot(
+    tmp_path, library, own, is_shared_again
+):
+    share(library, own)
+    share(library, own / "inner")
+    mirror = edition_of(shutil.copytree(own, tmp_path / "mirror/own"))
+    rot(own / "keep")
+    source, _ = next(iter((check := checked(library, own)).repair_attempts()))
+    repair = check.prepare_repair(source)
+    if is_shared_again:
+        share(library, own / "inner")
+    fetch(repair.open_scratch_destination(), mirror, repair.files)
+    with suppress(StoreError):
+        check.finish_repair(source, repair)
+    assert (own / "keep").read_bytes() == b"keep"

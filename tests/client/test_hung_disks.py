@@ -5,10 +5,12 @@ from pathlib import Path
 import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
+from lanternfish.archive.fixity_log import FixityLog
 from lanternfish.client.seeds import MAX_SEEDS_OPENING
+from lanternfish.client.tasks.verify import FixityCheck
 from lanternfish.library import links
 from lanternfish.store import LocalDisk, disk_name, mounts
-from tests.store.rig import put
+from tests.store.rig import put, rot
 
 
 class Hung(BaseException):
@@ -231,3 +233,63 @@ def test_a_mirror_on_a_hung_disk_does_not_stop_another_mirror(
         owner.start()
     owner.sim.run(60)
     owner.do("mirror", link=publish("maps"), to=str(owner.folder / "mirror"), **limit)
+
+
+@pytest.mark.parametrize(
+    "hangs",
+    [
+        "a check",
+        pytest.param(
+            "a repair",
+            marks=pytest.mark.xfail(strict=True, raises=TimeoutError, reason="Repairs take turns."),
+        ),
+    ],
+)
+def test_rot_is_repaired_while_another_disk_hangs(owner, reader, hang, monkeypatch, hangs):
+    def hang_and_prepare(*given):
+        hang()
+        return prepare(*given)
+
+    prepare = FixityCheck.prepare_repair
+    films, maps = (put(owner.folder / name, {"tape": name.encode() * 9000}) for name in ("nas/films", "maps"))
+    for path in films, maps:
+        owner.do("share", path=str(path))
+        owner.stream("inspect", path=str(path))
+    share(reader, "maps")
+    if hangs == "a check":
+        hang()
+    else:
+        rot(films / "tape")
+        monkeypatch.setattr(FixityCheck, "prepare_repair", hang_and_prepare)
+    owner.call("verify", paths=[str(films)])
+    owner.sim.run(30)
+    rot(maps / "tape")
+    owner.stream("inspect", path=str(maps))
+    assert (maps / "tape").read_bytes() == b"maps" * 9000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="All logs are written under one lock.")
+def test_a_log_is_not_written_under_a_lock_that_other_disks_need(owner, monkeypatch):
+    """If the disk of a `--log` hung during the write, every other check would wait for that lock."""
+    append, held = FixityLog.append_entry, []
+
+    def noting(log, entry):
+        if log.path.parent.name == "nas":
+            held.append(owner.client.library.fixity_log_lock.locked())
+        append(log, entry)
+
+    monkeypatch.setattr(FixityLog, "append_entry", noting)
+    films = put(owner.folder / "nas/films", {"tape": b"tape"})
+    owner.stream("inspect", path=str(films), log=str(films.with_name("log")))
+    assert not held[-1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only shares are watched for a silent disk.")
+def test_a_mirror_whose_disk_hangs_says_so(owner, reader, hang):
+    films = put(reader.folder / "films", {"tape": b"tape"})
+    link = reader.do("publish", paths=[str(films)], title="Films")["link"]
+    id = owner.do("mirror", link=link, to=str(owner.folder / "nas/mirror"))["id"]
+    hang()
+    owner.start()
+    owner.sim.run(150)
+    assert "has not answered" in str(owner.call("summary", id=id))

@@ -1,5 +1,6 @@
 """A request whose place another has taken is never reported as a success."""
 
+import contextlib
 import shutil
 from pathlib import Path
 
@@ -61,3 +62,21 @@ def test_a_follower_is_not_given_an_earlier_result_by_a_restored_home(
     reader.start()
     with pytest.raises(Refused, match="no longer has this request"):
         reader.stream("follow", id=later["id"], round=later["round"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Rounds are only counted.")
+def test_nor_is_it_given_the_result_of_another_request_that_reached_its_round(
+    owner, reader, voices, tmp_path
+):
+    get = {"link": owner.do("share", path=voices)["link"], "to": str(reader.folder / "room")}
+    reader.do("get", only=["tape"], **get)
+    reader.client.library.save_resume_data()
+    backup = shutil.copy(reader.home / "library.db", tmp_path / "backup")
+    whole = reader.call("get", **get)
+    reader.kill()
+    shutil.copy(backup, reader.home / "library.db")
+    reader.start()
+    reader.do("get", only=["tape"], **get)
+    with contextlib.suppress(Refused):
+        reader.stream("follow", id=whole["id"], round=whole["round"])
+        assert (reader.folder / "room/voices/interviews/notes").exists()

@@ -216,6 +216,16 @@ def test_a_schedule_undoes_no_edit_that_another_home_has_shared_through_another_
     assert names.read_bytes() == REDACTED
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Every link of another home draws a new mark.")
+def test_another_homes_share_of_an_unchanged_subfolder_leaves_a_schedule_its_permission(
+    world, owner, voices, scheduled
+):
+    SimulatedDaemon(world, owner.folder.parent / "colleague").do("share", path=f"{voices}/interviews")
+    scheduled.unlink()
+    world.sim.run(250)
+    assert scheduled.exists()
+
+
 @pytest.mark.parametrize("through", ["subfolder", "parent"])
 @pytest.mark.parametrize("is_download", [False, True])
 def test_nor_does_it_in_a_folder_that_was_never_shared_itself(world, owner, voices, through, is_download):

@@ -1,5 +1,6 @@
 """Which network files count as the home's own network."""
 
+import contextlib
 import subprocess
 import sys
 from types import SimpleNamespace
@@ -7,6 +8,7 @@ from types import SimpleNamespace
 import pytest
 
 from lanternfish.archive.invitation import Invitation
+from lanternfish.cli.options import CommonOptions
 from lanternfish.cli.process import NodeProcess
 from lanternfish.directory import Network
 from lanternfish.directory.keys import public_key_text
@@ -141,3 +143,13 @@ def test_join_says_when_the_home_keeps_directories_that_the_invitation_does_not_
     command = [sys.executable, "-m", "lanternfish", "join", "--yes", str(invitation), "--home", home.path]
     said = subprocess.run(command, capture_output=True, text=True, check=True).stderr
     assert ("--leave-network" in said) == (4 in members)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The named file is dropped without a word.")
+def test_a_home_without_a_list_does_not_silently_ignore_a_named_file(home, capsys, caplog):
+    own = load_network_file(home)
+    moved = Network.create([str(member).replace(":7400", ":7999") for member in own.authorities], True)
+    common = SimpleNamespace(home=home, named_network=moved)
+    with contextlib.suppress(Refused):
+        used = CommonOptions.network_if_configured.func(common)
+        assert used == moved or capsys.readouterr().err or caplog.text
