@@ -15,4 +15,4 @@ that folder. Open: it still inherits the selection, and so may fetch more than i
 **Cost.** If a plain `get --seed` is still waiting, it shares in the update, but nothing is seeded.
 
 **Failed attempts.** f43b6773 let the update take the earlier request's place altogether. The model-based test then found a file that had been selected and was
-never saved, because the daemon cannot tell a request that has failed from one that is still waiting. Losing a choice is worse than fetching too much.
+never saved (`model_test_is_red_since_f43b6773`), because the daemon cannot tell a request that has failed from one that is still waiting. Losing a choice is worse than fetching too much.
