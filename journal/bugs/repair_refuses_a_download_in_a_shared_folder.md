@@ -8,10 +8,13 @@
 
 **Cause.** Since a3a1d44b, a parent's link objects unless some file under the path is intact. A download has no place in the order of links.
 
-**Fix.** Open. That commit stays, because without it a repair refills a folder that was emptied on purpose. Downloads could be ordered with links.
+**Fix.** Open. That commit stays, because without it a repair refills a folder that was emptied on purpose.
 
 **Test.** `test_a_link_from_before_a_download_does_not_stop_the_repair_of_all_its_files` is a strict expected failure.
 
 **Cost.** None.
 
-**Failed attempts.** Not attempted, for lack of time.
+**Failed attempts.** For a download, a parent's link without any file under the path was ignored. The expected failure then passed, but `--repair` refilled a
+download that had been emptied on purpose and shared so. That is worse, and the change was dropped.
+`test_a_download_that_was_emptied_and_then_shared_through_its_parent_is_not_refilled` fails with it. The two cases differ only in their order. Noting the
+overlapping links as outdated when a download is first saved, as a clean check does, has not been tried.

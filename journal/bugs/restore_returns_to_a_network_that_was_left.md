@@ -18,8 +18,8 @@ replaces everything that it wrote. Nor is a restore noticed without the file bes
 before the backup, or if an earlier release made the move. No fix was attempted for these.
 
 Also open, and caused by this fix: a healthy copy in the same folder, whose daemon has not yet run, looks like a restore under a new name. It refuses to seed each
-time that its original moves, until it joins again (`copy_of_a_home_is_refused_when_its_original_moves`, found by an independent tester). Ignoring the
-name that it inherited, once it has joined under its own, would end all but the first refusal. That was not attempted, for lack of time.
+time that its original moves, until it joins again (`copy_of_a_home_is_refused_when_its_original_moves`, found by an independent tester).
+Two attempts to end the later refusals failed, as described below.
 
 **Test.** `test_a_restored_home_seeds_nothing_on_a_network_that_it_has_left`, `test_a_home_on_a_left_network_is_refused_until_it_joins_one` and
 `test_a_home_is_not_refused_for_a_network_that_it_has_not_left`. `test_a_restored_reader_is_warned_of_a_network_that_it_has_left` is a strict expected failure, and
@@ -31,3 +31,10 @@ name that it inherited, once it has joined under its own, would end all but the 
 three ways: with a command instead of a daemon, after a restart of the daemon, and with a backup from before the first share
 (`restored_home_still_shares_on_a_left_network_unwarned`). That fix also compared the digests of whole
 network files, and so held a home that had only taken a directory's new address (`restore_is_held_for_a_network_that_was_never_left`).
+
+Two changes each ended all but the first refusal of a healthy copy. Both let a restored home seed on a network that it had left, which is worse, so both were dropped:
+
+- Inherited names were ignored once the record had a move under the home's own name. A backup that was restored where it had once been tried out was then
+  not refused (`test_a_backup_that_is_restored_where_it_was_once_tried_out_is_refused`).
+- `join --leave-network` replaced the inherited name, as a daemon does. A backup from while the home had had another name, restored under that name, was then
+  not refused (`test_a_backup_from_while_the_home_had_another_name_is_refused`).

@@ -8,10 +8,13 @@ question. `verify`, even with `--repair`, then reported the damage, but said tha
 **Cause.** Since 8860c725, an overlapping link with the present content counts as a confirmed edit. But `share` compares files only with other
 shares and downloads, so this link needed no confirmation.
 
-**Fix.** Open. That commit stays, because without it a check undoes a confirmed redaction, which is worse. `share` could consult the baselines too.
+**Fix.** Open. That commit stays, because without it a check undoes a confirmed redaction, which is worse.
 
 **Test.** `test_rot_in_a_recorded_folder_is_repaired_although_its_parent_was_then_shared` is a strict expected failure.
 
 **Cost.** None.
 
-**Failed attempts.** Not attempted, for lack of time.
+**Failed attempts.** An overlapping link objected to the repair of apparent rot only if a download or a link had the recorded version, since only then had the
+owner been asked. The expected failure then passed, but a plain `verify` set out to undo a shared edit that had kept its size and date. That is worse, and the
+change was dropped. `test_a_shared_edit_that_kept_its_date_in_a_recorded_folder_is_not_taken_for_rot` fails with it. After the share, the two cases leave the
+same records. Making `share` consult the baselines, and refuse, has not been tried.

@@ -10,11 +10,15 @@ then only reported a lost file, and neither command had said that it would. A se
 overlap it does so [even if it is only issued again](repair_undoes_a_removal_that_reissues_a_link.md).
 
 **Fix.** Open. Both fixes stay, because without them a repair undoes a redaction or a removal. The damage is still reported, and repeating the `verify`
-command repairs it. A link that is issued again could leave the marks alone unless an overlapping link has a higher serial number.
+command repairs it.
 
 **Test.** `test_another_homes_share_of_an_unchanged_subfolder_leaves_a_schedule_its_permission` and one case of
 `test_sharing_an_unchanged_subfolder_again_does_not_end_a_waiting_repair_of_rot` are strict expected failures.
 
 **Cost.** None.
 
-**Failed attempts.** Not attempted, for lack of time.
+**Failed attempts.** A link that was issued again drew new marks only if an overlapping link had a higher serial number. The waiting repair then finished, and
+the schedule survived a repeated share on real processes, though not the other home's first share. But a home cannot see another home's links, so a schedule
+undid a redaction that gave another home's subfolder its last link again. That is worse, and the change was dropped.
+`test_a_schedule_undoes_no_edit_that_gave_another_homes_subfolder_its_last_link_again` fails with it. Comparing the link with the listening home's record,
+which would need the mark to carry the link, has not been tried.

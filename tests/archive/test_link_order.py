@@ -331,3 +331,20 @@ def test_sharing_an_unchanged_subfolder_again_does_not_end_a_waiting_repair_of_r
     with suppress(StoreError):
         check.finish_repair(source, repair)
     assert (own / "keep").read_bytes() == b"keep"
+
+
+def test_a_download_that_was_emptied_and_then_shared_through_its_parent_is_not_refilled(library, own):
+    get(own.parent, TWO)
+    for name in TWO.files:
+        (own.parent / "maps" / name).unlink()
+    share(library, own.parent)
+    assert not checked(library, own.parent / "maps", insist=True).to_repair
+
+
+def test_a_shared_edit_that_kept_its_date_in_a_recorded_folder_is_not_taken_for_rot(library, own):
+    checked(library, own)
+    before = (notes := own / "inner/notes").stat()
+    notes.write_bytes(b"XXXXX")
+    os.utime(notes, ns=(before.st_atime_ns, before.st_mtime_ns))
+    share(library, own.parent)
+    assert not checked(library, own).to_repair

@@ -1369,3 +1369,22 @@ def test_a_trial_copy_does_not_stop_an_upgraded_home_in_a_sandbox(owner, voices,
     for _ in range(2):
         owner.start()
         assert "tape" in settle(owner)
+
+
+def test_a_schedule_undoes_no_edit_that_gave_another_homes_subfolder_its_last_link_again(
+    world, owner, voices
+):
+    colleague, friend = (SimulatedDaemon(world, owner.folder.parent / name) for name in ("other", "friend"))
+    (names := Path(voices, "interviews/names.csv")).write_bytes(REDACTED)
+    colleague.do("share", path=str(names.parent))
+    names.write_bytes(b"the names in full")
+    friend.do("share", path=str(shutil.copytree(voices, friend.folder / "voices")))
+    owner.do("share", path=voices)
+    owner.call("verify", paths=[voices], every=100, insist=True)
+    world.sim.run(5)
+    owner.kill()
+    names.write_bytes(REDACTED)
+    colleague.do("share", path=str(names.parent))
+    owner.start()
+    world.sim.run(400)
+    assert names.read_bytes() == REDACTED

@@ -89,3 +89,44 @@ def test_a_copy_in_the_same_folder_is_not_refused_when_its_original_changes_netw
     copy = back_up(owner)
     move_to(ANOTHER_NETWORK, owner)
     assert may_seed(copy)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It still has its original's name.")
+def test_a_copy_that_has_joined_again_is_not_refused_at_its_originals_next_move(world, owner, voices):
+    move_to(world.network, owner)
+    owner.start()
+    owner.do("share", path=voices)
+    copy = back_up(owner)
+    move_to(ANOTHER_NETWORK, owner)
+    join(copy, world.network)
+    move_to(ANOTHER_NETWORK, owner)
+    assert may_seed(copy)
+
+
+@pytest.mark.parametrize("has_joined", [False, True])
+def test_a_backup_that_is_restored_where_it_was_once_tried_out_is_refused(world, owner, voices, has_joined):
+    move_to(world.network, owner)
+    owner.start()
+    owner.do("share", path=voices)
+    owner.kill()
+    backup = back_up(owner)
+    trial = shutil.copytree(backup, owner.folder / "trial")
+    if has_joined:
+        join(trial, world.network)
+    offer(put(owner.folder / "maps", {"sheet": b"sheet"}), trial)
+    shutil.rmtree(trial)
+    move_to(ANOTHER_NETWORK, owner)
+    shutil.rmtree(owner.home)
+    assert not may_seed(shutil.copytree(backup, trial))
+
+
+def test_a_backup_from_while_the_home_had_another_name_is_refused(world, owner, voices):
+    move_to(world.network, owner)
+    owner.start()
+    owner.do("share", path=voices)
+    owner.kill()
+    join(renamed := owner.home.rename(owner.folder / "renamed"), world.network)
+    backup = shutil.copytree(renamed, owner.folder / "backup")
+    join(renamed.rename(owner.home), ANOTHER_NETWORK)
+    shutil.rmtree(owner.home)
+    assert not may_seed(shutil.copytree(backup, renamed))
