@@ -1,4 +1,4 @@
-# A download into a very long path waits for ever, and blames the disk
+# A download into a very long path waited for ever, and blamed the disk
 
 **Found by.** An independent tester of an earlier fix, on real processes. It is in e2e0ed49 too.
 
@@ -8,10 +8,11 @@ kept trying. The disk was sound, and nothing was lost.
 **Cause.** A download's ledger is a database in its destination. SQLite opens none whose path is longer than 504 bytes, and its error is taken for one of the
 disk's.
 
-**Fix.** Open. Use a shorter path.
+**Fix.** If SQLite cannot open a ledger whose real path is longer than that, the error says that the folder's path is too long. The download fails after
+three tries, and advises another folder. Such a path still cannot be used.
 
-**Test.** One case of `test_a_download_into_a_long_path_does_not_blame_the_disk` is the strict expected failure.
+**Test.** `test_a_download_into_a_long_path_does_not_blame_the_disk` and `test_a_download_into_too_long_a_path_fails_and_says_why`.
 
 **Cost.** None.
 
-**Failed attempts.** Not attempted, for lack of time.
+**Failed attempts.** None.

@@ -15,6 +15,8 @@ from lanternfish.store.source import read_or_empty_if_damaged, require_disk_pres
 
 _TABLE = "pieces (piece INTEGER PRIMARY KEY, proof BLOB NOT NULL)"
 _CORRUPTION_CODES = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR
+# SQLite opens no database whose path is longer, once its symbolic links have been followed.
+_MAX_SQLITE_PATH_BYTES = 504
 
 
 class PieceLedger:
@@ -98,8 +100,14 @@ class PieceLedger:
                 self._disconnect()
                 if isinstance(error, OSError):
                     raise
+                if error.sqlite_errorcode & 0xFF == sqlite3.SQLITE_CANTOPEN and self._is_path_too_long():
+                    # Not ENAMETOOLONG, which would say that the disk refuses the name.
+                    raise OSError(errno.ERANGE, "the folder's path is too long", str(self._path)) from error
                 full = error.sqlite_errorcode == sqlite3.SQLITE_FULL
                 raise OSError(errno.ENOSPC if full else errno.EIO, str(error), str(self._path)) from error
+
+    def _is_path_too_long(self) -> bool:
+        return len(bytes(self._disk.resolve(self._path))) > _MAX_SQLITE_PATH_BYTES
 
     def _connect(self) -> sqlite3.Connection:
         if self._disk.stat(self._path) and not self._passes_integrity_check():
