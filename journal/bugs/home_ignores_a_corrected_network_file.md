@@ -10,16 +10,16 @@ list.
 
 **Fix.** A home that has no list takes a file that is named with `--network`, if it only adds IPv6 addresses (`adds_addresses` in
 `runtime/network_file.py`). A daemon that is already running uses it from its next start. Any other change of file, and any invitation, still needs
-`join --leave-network`, as `join` says.
+`join --leave-network`, as `join` says. A command that starts a node also says so, on stderr, whenever the home keeps its own file instead of the named one.
 
 **Open.** A home that has left another network counts that network's list, and so takes no added address
-(`home_that_left_a_network_ignores_a_corrected_file`). Nor does a home that cannot connect say that it
-has ignored the named file. Neither was attempted, for lack of time. The strict expected failures are `test_a_home_without_a_list_does_not_silently_ignore_a_named_file` and
+(`home_that_left_a_network_ignores_a_corrected_file`). It now says that it keeps its own file. Telling the two networks' lists apart was not
+attempted. The strict expected failure is
 `test_a_list_of_a_network_that_was_left_does_not_keep_a_home_from_taking_added_addresses`.
 
 **Test.** `test_a_home_that_has_never_had_a_list_takes_new_addresses_of_its_own_directories`. The home in
 `test_a_file_in_which_the_directories_have_added_addresses_names_the_same_network` now has a list, because that test required the bug of a home
-without one.
+without one. `test_a_home_without_a_list_does_not_silently_ignore_a_named_file` tests the notice.
 
 **Cost.** None.
 

@@ -145,7 +145,6 @@ def test_join_says_when_the_home_keeps_directories_that_the_invitation_does_not_
     assert ("--leave-network" in said) == (4 in members)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The named file is dropped without a word.")
 def test_a_home_without_a_list_does_not_silently_ignore_a_named_file(home, capsys, caplog):
     own = load_network_file(home)
     moved = Network.create([str(member).replace(":7400", ":7999") for member in own.authorities], True)

@@ -122,7 +122,13 @@ class CommonOptions:
     @functools.cached_property
     def network_if_configured(self) -> Network | None:
         """The network for a user's node. Raises Refused if `--network` names another than the home's."""
-        return self.named_network and network_for_user(self.home, self.named_network)
+        network = self.named_network and network_for_user(self.home, self.named_network)
+        if network != self.named_network:
+            print_notice(
+                "This home keeps its own network file, and not the one that was named. If it cannot connect,"
+                " run `lanternfish join --leave-network` with a new invitation from the network's founders."
+            )
+        return network
 
     def require_network(self) -> Network:
         return require_network(self.network_if_configured)
