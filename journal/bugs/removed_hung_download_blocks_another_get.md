@@ -14,4 +14,6 @@ repairs and a mirror's deletions all rely on it to run after a download's jobs, 
 
 **Cost.** None.
 
-**Failed attempts.** Not attempted, for lack of time.
+**Failed attempts.** The queue of `DownloadTask` and `Download` was named by the link and the destination. The expected failure then passed, but
+`test_one_client_shares_and_another_lists_and_gets` failed, because a download of the file list alone has no destination. That could be mended. But
+validation, playback and repairs would still wait on the link's queue, and so no longer for the download's jobs. It was not kept.
