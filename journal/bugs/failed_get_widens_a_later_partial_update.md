@@ -12,7 +12,8 @@ that folder. Open: it still inherits the selection, and so may fetch more than i
 
 **Test.** `test_a_get_that_failed_for_want_of_update_does_not_make_the_update_seed`. `test_nor_does_it_widen_the_update` is the strict expected failure.
 
-**Cost.** If a plain `get --seed` is still waiting, it shares in the update, but nothing is seeded.
+**Cost.** If a plain `get --seed` is still waiting, it shares in the update and exits with 0, but nothing is seeded (`waiting_get_seed_succeeds_without_seeding`,
+found by a tester of this fix). That is an open bug, which `test_a_waiting_get_that_succeeds_through_a_later_update_still_seeds` shows. Seeding unasked was worse.
 
 **Failed attempts.** f43b6773 let the update take the earlier request's place altogether. The model-based test then found a file that had been selected and was
 never saved (`model_test_is_red_since_f43b6773`), because the daemon cannot tell a request that has failed from one that is still waiting. Losing a choice is worse than fetching too much.

@@ -8,9 +8,15 @@
 repeated audit lost all its progress at each error.
 
 **Fix.** A piece leaves the audit's backlog as soon as it has passed, and only a wait during which the audit makes no progress expires it.
+Progress means that the backlog reaches a new low.
 
-**Test.** `test_a_download_is_saved_on_a_disk_that_fails_a_read_now_and_then`.
+Open, as in earlier releases: the last step must read all the small files without an error, so a collection of many waits until the mount is sound.
+Keeping that progress across attempts was not attempted.
+
+**Test.** `test_a_download_is_saved_on_a_disk_that_fails_a_read_now_and_then` and `test_rereading_small_files_on_a_flaky_disk_does_not_keep_the_audit_valid`.
+`test_many_small_files_are_saved_on_such_a_disk` is the strict expected failure.
 
 **Cost.** On such a mount the audit takes longer, so its first reads are older when the download is saved.
 
-**Failed attempts.** None.
+**Failed attempts.** 5c88732e took any change of the backlog for progress. Rereading the small files then kept the audit valid for ever, and a tester of that fix
+had a rotten film saved (`small_files_keep_a_stale_audit_alive`).

@@ -21,3 +21,7 @@ the download asks any seeder for those pieces meanwhile. Reporting such pieces a
 **Cost.** A download that has taken pieces back is audited in full once more before it is saved.
 A damaged piece is read once more before it is dropped. Each bad sector delays the return of the other pieces by 15 s. A stopped
 download's figure includes the pieces that could not be read, until its next audit.
+
+**Failed attempts.** In 103107f0, each retry also repeated the final audit, so a download that waited for one bad sector read its whole collection again and again
+(`waiting_download_rereads_everything_for_ever`, found by a tester of that fix). It now does so only once it has gained a piece
+(`test_a_download_that_waits_for_a_bad_sector_does_not_keep_reading_the_rest`).

@@ -581,6 +581,31 @@ def test_nor_does_it_widen_the_update(update_after_a_failed_get, folder):
     assert contents(folder) == {"tape": b"recorded again"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It seems to have failed for want of --update.")
+def test_a_waiting_get_that_succeeds_through_a_later_update_still_seeds(owner, voices, reader, get):
+    reader.do("get", **get)
+    put(owner.folder / "holdings" / "voices", {"tape": b"recorded again"})
+    later = later_edition(owner, voices, get)
+    owner.kill()
+    first = reader.call("get", seed=True, **later)
+    reader.call("get", replace="voices", **later)
+    owner.start()
+    reader.stream("follow", 600, id=first["id"], round=first["round"])
+    assert reader.call("summary", id=first["id"])["seed"]
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="Requests that share a pattern are refused together.")
+def test_an_update_that_leaves_out_a_waiting_updates_typo_succeeds(owner, voices, reader, get):
+    reader.do("get", **get)
+    put(owner.folder / "holdings" / "voices", {"tape": b"recorded again"})
+    later = later_edition(owner, voices, get)
+    owner.kill()
+    reader.call("get", only=["tape", "typo"], replace="voices", **later)
+    then = reader.call("get", only=["tape"], replace="voices", **later)
+    owner.start()
+    reader.stream("follow", 600, id=then["id"], round=then["round"])
+
+
 def test_a_last_copy_that_was_unreadable_for_a_while_comes_back_by_itself(owner, reader, monkeypatch):
     reel = {"reel": bytes(range(256)) * 4000}
     get = {

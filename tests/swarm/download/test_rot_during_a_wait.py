@@ -2,6 +2,7 @@
 
 import errno
 import itertools
+import math
 
 import pytest
 
@@ -68,3 +69,85 @@ def test_a_download_is_saved_on_a_disk_that_fails_a_read_now_and_then(monkeypatc
     real = reader.disk.read
     monkeypatch.setattr(reader.disk, "read", read)
     world.sim.run_until(lambda: reader.saved_at, 120)
+
+
+def draft_of_the_film(reader):
+    files = walk_folder_tree(reader.disk, OUT)
+    return OUT.joinpath(*max((one.size, parts) for parts, one in files if one.kind is EntryKind.FILE)[1])
+
+
+def test_rereading_small_files_on_a_flaky_disk_does_not_keep_the_audit_valid(monkeypatch):
+    def move_into_place(store, real=PieceStore.verify_and_move_into_place):
+        nonlocal reads_left
+        reads_left = 2 + 4 * (len(failures) % 3)  # Each attempt fails at another place.
+        try:
+            return real(store)
+        finally:
+            reads_left = math.inf
+
+    def read(path, *rest):
+        nonlocal reads_left
+        if is_flaky and "draft" in path.parts and (reads_left := reads_left - 1) < 0:
+            failures.append(world.sim.now)
+            raise OSError(errno.ETIMEDOUT, "Connection timed out")
+        return real_read(path, *rest)
+
+    album = Original.make("album", [1_000_000, *20 * [200_000]])
+    world, is_flaky, reads_left, failures = World(1), True, math.inf, []
+    world.seeder(album)
+    world.settle()
+    reader = world.downloader(album)
+    real_read = reader.disk.read
+    monkeypatch.setattr(reader.disk, "read", read)
+    monkeypatch.setattr(PieceStore, "verify_and_move_into_place", move_into_place)
+    world.sim.run_until(lambda: failures)
+    world.sim.run(30)
+    reader.disk.rot(draft_of_the_film(reader), 5)
+    world.sim.listeners.insert(0, lambda machine, event: setattr(reader, "verified", 0))
+    world.sim.run(30)
+    is_flaky = False
+    world.sim.run_until(lambda: reader.check() or reader.saved_at, 120, step=0.01)
+    assert reader.machine.reported("repairing")
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="The last step reads all small files in one go.")
+def test_many_small_files_are_saved_on_such_a_disk(monkeypatch):
+    def read(path, *rest):
+        if "draft" in path.parts and next(reads) % 10 == 9:
+            raise OSError(errno.ETIMEDOUT, "Connection timed out")
+        return real(path, *rest)
+
+    album, world, reads = Original.make("album", 20 * [200_000]), World(1), itertools.count()
+    world.seeder(album)
+    world.settle()
+    reader = world.downloader(album)
+    real = reader.disk.read
+    monkeypatch.setattr(reader.disk, "read", read)
+    world.sim.run_until(lambda: reader.saved_at, 300)
+
+
+def test_a_download_that_waits_for_a_bad_sector_does_not_keep_reading_the_rest(monkeypatch):
+    def read(path, offset, *rest):
+        if "draft" in path.parts and offset:
+            reads.append(offset)
+        elif "draft" in path.parts and is_bad:
+            raise OSError(errno.EIO, "Input/output error")
+        return real(path, offset, *rest)
+
+    world, is_bad, reads = World(1), True, []
+    seeder = world.seeder(FILM)
+    world.settle()
+    reader = world.downloader(FILM)
+    real = reader.disk.read
+    monkeypatch.setattr(reader.disk, "read", read)
+    world.sim.listeners.insert(0, lambda machine, event: setattr(reader, "verified", 0))
+    world.sim.run_until(lambda: len(reader.download.held) == 8, step=0.001)
+    seeder.machine.kill()
+    monkeypatch.setattr(piece_writer, "SLOW_DISK_PIECES_PER_S", 0.2)  # As if the film were large.
+    world.sim.run_until(lambda: reader.machine.reported("repairing"))
+    world.sim.run(10)
+    reads.clear()
+    world.sim.run(150)
+    assert not reads
+    is_bad = False
+    world.sim.run_until(lambda: reader.check() or reader.saved_at, 120)

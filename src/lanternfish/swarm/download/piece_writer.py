@@ -83,10 +83,11 @@ class PieceWriter:
         self._audited = False
         # The time at which the last audit of stored pieces expires. It is infinite while an audit is running.
         self._fresh_until = -math.inf
-        # The audit's backlog when it last changed, and the time that the disk had been waited for by then.
+        # The audit's backlog at its lowest so far, and the time that the disk had been waited for by then.
         self._backlog, self._waited_before_progress_s = 0, disk_queue.waited_s
         self._has_audit_stalled = False
         self._fetched = 0  # The number of pieces committed since this download started or resumed.
+        self._fetched_before_audit = 0
         self._began_at = math.inf
         self._saved = False
         self._committed_at = -math.inf
@@ -138,6 +139,7 @@ class PieceWriter:
             # Every stored piece is audited again near the end, because a download can take days and the disk
             # may corrupt data meanwhile.
             self._audited, self._fresh_until = False, math.inf
+            self._fetched_before_audit = self._fetched
             self._disk_queue.run(self._mark_all_for_audit, lambda _, now: self.start_next_disk_job(now))
         elif not self._audited:
             self._disk_queue.run(self._audit, self._on_audited)
@@ -165,6 +167,8 @@ class PieceWriter:
     def _is_ending(self, now: float) -> bool:
         if self._saved or not self._fetched:
             return False
+        if self._lacking and self._store.may_recover and self._fetched == self._fetched_before_audit:
+            return False  # It waits for pieces that cannot be read, which may take for ever.
         return len(self._lacking) * (now - self._began_at) / self._fetched <= self._reading_time
 
     def _on_committed(self, pieces: list[int], _: None, now: float) -> None:
@@ -216,7 +220,8 @@ class PieceWriter:
         """One long wait expires the audit. Short ones do not add up, or a flaky disk could never pass it."""
         waited_s, backlog = self._disk_queue.waited_s, self._store.audit_backlog
         self._has_audit_stalled |= waited_s - self._waited_before_progress_s > self._audit_validity_s
-        if backlog != self._backlog:
+        # Only a new low is progress, because each attempt to save puts the small files back in the backlog.
+        if backlog < self._backlog:
             self._backlog, self._waited_before_progress_s = backlog, waited_s
 
     def _audit(self) -> tuple[list[int], bool]:
