@@ -10,9 +10,14 @@ daemon was started again, it put the unredacted text back, and kept the redactio
 **Fix.** It now also changes the mark of every folder above it that has one.
 
 Open: a link that another home makes for a *parent* of the scheduled folder still leaves that folder's mark alone. Finding the marks inside a
-share would mean looking beside each of its folders. That was not attempted, for lack of time.
+share would mean looking beside each of its folders.
 
 **Test.** `test_a_schedule_undoes_no_edit_that_another_home_has_shared_through_another_folder`. Its case for a parent is a strict expected failure.
 
 **Cost.** A new link looks for a mark beside each folder above it. Another home's schedule for such a folder then only reports edits, until its
 owner repeats `--repair`.
+
+**Failed attempts.** A link was made to tell each marked folder inside it whose files differ from its last link. The case for a parent then passed. It was not
+merged, because the wider tests did not finish in time, so it remains the fix to try. It misses a link that is issued again, an emptied folder, and a schedule
+for a single file. Looking beside each file too took 0.44 ms a file on a busy machine. A parent's first link would also
+[take the permission from another home's schedule](unchanged_share_ends_a_waiting_repair.md), although nothing had changed.

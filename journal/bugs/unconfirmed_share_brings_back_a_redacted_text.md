@@ -15,4 +15,10 @@ Issuing that link again gives it the highest serial number, so it outdates the l
 
 **Cost.** None.
 
-**Failed attempts.** Not attempted, for lack of time.
+**Failed attempts.** `scan_path` was made to rehash a file that looks corrupted if an overlapping share had since gone from the same content to another
+of its size and date. That made the four cases pass, and plain rot was still repaired. It was not merged, because the wider tests did not finish in time,
+so it remains the fix to try. It has three conditions:
+
+- The request's review has approved only the earlier content, so the file must be exempted, except in a home that has excluded something.
+- The other share must still have its earlier link. Otherwise rot that it has always given out would be taken for an edit.
+- If the edit has rotted in the meantime, the share is refused.
