@@ -211,7 +211,9 @@ to 30 ms. Those are controls and not reruns, so they do not rule out that a netw
 
 At 10e3a503, all 1,000 seeds of `tests/swarm/test_late_honest_seeder.py` passed, and 199 of 200 of
 `tests/directory/test_days_of_faults.py`. Seed 97 showed a bug, which 913f0938 and b5566c6d fixed. At 63897cdc, all
-1,000 and all 200 passed. Seeds 0 to 1,999 of `tests/swarm/test_mayhem.py` passed at 89b0d1f8, in both of its forms.
+1,000 and all 200 passed. Seeds 0 to 1,999 of `tests/swarm/test_mayhem.py` passed at 89b0d1f8, in both of its forms. Seeds 2,000 to 5,999
+passed in batches of 500, at commits from b4449f90 to 8fbbfe73. The next batch was stopped at 85%, without a failure, and the rest of
+the 10,000 were not run.
 
 ## Can the checks fail?
 
