@@ -60,7 +60,37 @@ Misses are bold. The link layer changed between caa98c39 and dc9b1fd3.
   of handshakes](bugs/a_burst_of_handshakes_stalls_a_relay.md) does that in the simulator, and has since been spread out. In
   `sudden` 7 a relay was descheduled for 49 ms, as forty Pythons started on its ten cores. These runs have not been repeated.
 
-**The scenes have not been timed since the scheduler last changed (c212257d).** One run of `plain`, with seed 21 at 89b0d1f8, had only
+## With the final scheduler
+
+The scheduler last changed at c212257d. These runs were made as above, on an otherwise idle machine whose processors waited 2 to 60 s for its
+host. None had a violation. The gaps are those of the worst phase.
+
+| commit | scene | seed | starting | settling | loaded | impaired | gaps, p99 | longest gap |
+|---|---|---|---|---|---|---|---|---|
+| b4449f90 | `plain` | 31 | 41 | 31 | 28 | 26 | 1,163 | 4,123 |
+| b4449f90 | `plain` | 32 | 48 | 26 | 24 | 27 | 1,168 | 4,447 |
+| b4449f90 | `plain` | 33 | 36 | 25 | 24 | 25 | 1,184 | 3,961 |
+| b4449f90 | `plain` | 34 | 33 | 40 | 25 | 29 | 1,161 | 4,305 |
+| b4449f90 | `plain` | 35 | 32 | 40 | 27 | 25 | 1,218 | 4,034 |
+| b4449f90 | `lossy` | 31 | 46 | 33 | 28 | 29 | 1,252 | 4,038 |
+| b4449f90 | `liar` | 32 | **53** | 23 | 22 | 24 | 1,357 | 5,330 |
+| b4449f90 | `vanishing` | 33 | 36 | 26 | 24 | 25 | 1,207 | 4,443 |
+| b4449f90 | `sudden` | 34 | **62** | 24 | 24 | 26 | 1,216 | 3,444 |
+| babf283f | `plain` | 31 | 32 | 23 | 26 | 26 | 1,161 | 4,131 |
+| babf283f | `plain` | 32 | 29 | 22 | 21 | 23 | 1,267 | 4,528 |
+| babf283f | `plain` | 33 | 27 | 21 | 23 | 22 | 1,174 | 4,241 |
+| babf283f | `plain` | 34 | 30 | 26 | 24 | 26 | 1,190 | 4,246 |
+| babf283f | `plain` | 35 | 39 | 36 | 28 | 24 | 1,183 | 4,156 |
+| babf283f | `lossy` | 31 | 35 | 28 | 24 | 23 | 1,166 | 3,804 |
+| babf283f | `liar` | 32 | 32 | 24 | 24 | 22 | 1,163 | 4,445 |
+| babf283f | `sudden` | 34 | 45 | 27 | 21 | 23 | 1,344 | 3,530 |
+| babf283f | `symmetric` | 33 | **165** | 38 | 22 | 21 | 2,658 | 7,274 |
+
+**All ten plain runs met the bound in every phase, and every run met it once its crowd had started.** Three missed it while the crowd
+started, and no pause excuses them. That is [the same open bug](bugs/bursts_fill_a_relays_downlink.md) on the symmetric line. The causes of the two
+smaller misses were not traced, and the liar had not yet begun.
+
+One earlier run of `plain`, with seed 21 at 89b0d1f8, had only
 four cores, at a load of up to 110 on the machine. Those cores were over 90% busy once the crowd ran, and idle processes recorded
 up to 1,062 pauses in a phase, of up to 124 ms. It had no violation and no cut, and its gaps were 2,689 ms (p99). But it missed the bound
 on delay in every phase, with **746**, **494**, **568** and **357** ms, and its pauses do not excuse that. The run needs its ten cores.
