@@ -19,4 +19,6 @@ Keeping that progress across attempts was not attempted.
 **Cost.** On such a mount the audit takes longer, so its first reads are older when the download is saved.
 
 **Failed attempts.** 5c88732e took any change of the backlog for progress. Rereading the small files then kept the audit valid for ever, and a tester of that fix
-had a rotten film saved (`small_files_keep_a_stale_audit_alive`).
+had a rotten film saved (`small_files_keep_a_stale_audit_alive`). Counting only new lows (8813b71b) then let small files that are read first keep a restarted audit from ever reaching
+the large ones (`flaky_mount_with_small_files_restarts_its_audit_for_ever`, found by the next tester). The last step now reads large files first
+(`test_small_files_do_not_keep_a_flaky_disks_audit_from_the_large_ones`).

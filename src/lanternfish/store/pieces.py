@@ -460,7 +460,9 @@ class PieceStore:
                 self.mark_all_for_audit()
                 self._is_audit_stale = False
             wanted = self.wanted_pieces()
-            self.reverify_pieces(wanted.filter_members(self._unaudited))
+            # Large files come first, because their progress outlasts a read error.
+            pending = wanted.filter_members(self._unaudited)
+            self.reverify_pieces(sorted(pending, key=lambda piece: not self.manifest.proof_size(piece)))
             if missing := wanted - self._held:
                 raise DamagedPiecesError(missing)
             # Empty files belong to no piece, so they have not been created yet.

@@ -126,6 +126,33 @@ def test_many_small_files_are_saved_on_such_a_disk(monkeypatch):
     world.sim.run_until(lambda: reader.saved_at, 300)
 
 
+def test_small_files_do_not_keep_a_flaky_disks_audit_from_the_large_ones(monkeypatch):
+    def move_into_place(store, real=PieceStore.verify_and_move_into_place):
+        nonlocal reads_left
+        reads_left = next(sound_reads)
+        try:
+            return real(store)
+        finally:
+            reads_left = math.inf
+
+    def read(path, *rest):
+        nonlocal reads_left
+        if "draft" in path.parts and (reads_left := reads_left - 1) < 0:
+            raise OSError(errno.ETIMEDOUT, "Connection timed out")
+        return real_read(path, *rest)
+
+    # Five attempts fail early, and the sixth has time for the small files and only part of the large one.
+    sound_reads, reads_left = itertools.cycle([*5 * [4], 10]), math.inf
+    album, world = Original.make("album", [*5 * [200_000], 3_000_000]), World(1)
+    world.seeder(album)
+    world.settle()
+    reader = world.downloader(album)
+    real_read = reader.disk.read
+    monkeypatch.setattr(reader.disk, "read", read)
+    monkeypatch.setattr(PieceStore, "verify_and_move_into_place", move_into_place)
+    world.sim.run_until(lambda: reader.check() or reader.saved_at, 300)
+
+
 def test_a_download_that_waits_for_a_bad_sector_does_not_keep_reading_the_rest(monkeypatch):
     def read(path, offset, *rest):
         if "draft" in path.parts and offset:
