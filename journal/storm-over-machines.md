@@ -91,6 +91,14 @@ other work, so no time here is a measurement.
 | dfe4a28d | 40038 | harsher, on ten cores | 5 | 40-57 | 308 | 157 | held, adding 35 ms (58 ms at the 99th percentile) |
 | 34ad421d | 40039 | harsher, on ten cores | 5 | 40-57 | 315 | 149 | held, adding 37 ms (52 ms at the 99th percentile) |
 | df812314 | 40040 | harsher, on ten cores | 5 | 40-57 | 297 | 154 | held, adding 34 ms (51 ms at the 99th percentile) |
+| 07b611d0 | 40035 | harsher, on ten cores | 5 | 57 | 368 | 190 | held, adding 34 ms (63 ms at the 99th percentile). No edition's date fell this time, so it did not try the corrected checks on that case |
+| 69c2a086 | 40041 | harsher, on ten cores | 5 | 73 | 277 | 141 | held, adding 39 ms (80 ms at the 99th percentile) |
+| 8813b71b | 41007 | first, beside other tests | 5 | 84 | 229 | 131 | held |
+| 8813b71b | 40042 | harsher, beside other tests | 5 | 45 | 322 | 163 | held, adding 31 ms (49 ms at the 99th percentile) |
+| a2a115a7 | 40043 | harsher, on ten cores | 5 | 41 | 284 | 144 | held, adding 30 ms (44 ms at the 99th percentile) |
+| a2a115a7 | 40044 | harsher, on ten cores | 5 | 35 | 286 | 138 | held, adding 29 ms (45 ms at the 99th percentile) |
+| c980967f | 40045 | harsher, beside other tests | 5 | 39 | 313 | 124 | held, adding 36 ms (49 ms at the 99th percentile) |
+| e01341e4 | 41008 | first, on ten cores | 5 | 29 at the start | 217 | 107 | held |
 
 At e2e0ed49 the first form showed three known bugs: `killed_update_hides_saved_copy`, `full_disk_makes_progress_fall`
 and `relay_changes_side_during_download`. It also showed a new one, in which `get` beside a daemon exited when the
@@ -250,6 +258,7 @@ promises named were caught. The one for P34 was not caught by that promise's tes
 - **A list's date may go back** after most directories' clocks were ahead and are corrected, now that a counter orders the
   lists. `lists_never_go_back` allows that only if the counter rose and two directories have had a wrong clock at once.
   It missed a counter that fell across a restart, and skipped homes with several processes. It now covers both.
+- **Retries to a dead relay looked like a transfer** to `own_guard_meets_no_seeder`, in 40036. [The check now leaves them out](bugs/storm_check_counts_retries_to_a_dead_relay.md).
 - **An edition's date may go back at a `rekey`.** In 40035 the publisher signed while its clock was a year ahead, lost its home, rekeyed
   and published again. Readers moved to the new key's edition, as P47 requires, but both checks of catalogues ordered editions by their dates alone.
   They would have passed a reader who stayed with the replaced key. They now order editions by the `rekey` that came before their publication,
