@@ -1,4 +1,7 @@
-"""Whatever the documents and comments point at must exist: links, files, tests and runnable modules."""
+"""Whatever the documents and comments point at must exist: links, files, tests and runnable modules.
+
+The journal is history, so it may name code and tests that have gone. Only its links must still work.
+"""
 
 import re
 from pathlib import Path
@@ -8,6 +11,7 @@ from lanternfish import __version__
 ROOT = Path(__file__).parents[1]
 FOLDERS = ("docs", "journal", "lab", "src", "tests", "yardstick")
 DOCUMENTS = [*ROOT.glob("*.md"), *(path for name in FOLDERS for path in (ROOT / name).rglob("*.md"))]
+MANUALS = [path for path in DOCUMENTS if not path.is_relative_to(ROOT / "journal")]
 CODE = [path for name in FOLDERS if name != "yardstick" for path in (ROOT / name).rglob("*.py")]
 PACKAGES = [path.name for path in (ROOT / "src/lanternfish").iterdir() if path.is_dir()]
 
@@ -35,13 +39,13 @@ def test_relative_links_lead_somewhere():
 def test_cited_files_exist():
     pattern = rf"(?<![\w/.-])(?:{'|'.join([*FOLDERS, *PACKAGES])})/[a-z\d_/-]+\.(?:py|md|json|png)\b"
     places = ROOT, ROOT / "src/lanternfish", ROOT / "tests"
-    found = cited(pattern, DOCUMENTS + CODE)
+    found = cited(pattern, MANUALS + CODE)
     assert [(path, name) for path, name in found if not any((at / name).exists() for at in places)] == []
 
 
 def test_cited_tests_exist():
     known = {name for _, name in cited(r"def (test_\w+)", CODE)} | {path.stem for path in CODE}
-    assert [(path, name) for path, name in cited(r"\btest_\w+", DOCUMENTS) if name not in known] == []
+    assert [(path, name) for path, name in cited(r"\btest_\w+", MANUALS) if name not in known] == []
 
 
 def test_cited_modules_can_be_run():
@@ -49,7 +53,7 @@ def test_cited_modules_can_be_run():
         path = ROOT / ("src" if name.startswith("lanternfish") else "") / name.replace(".", "/")
         return path.with_suffix(".py").exists() or (path / "__main__.py").exists()
 
-    found = cited(r"python3? -m ((?:lab|lanternfish|tests)(?:\.[a-z_]+)*)", DOCUMENTS + CODE)
+    found = cited(r"python3? -m ((?:lab|lanternfish|tests)(?:\.[a-z_]+)*)", MANUALS + CODE)
     assert [(path, name) for path, name in found if not runnable(name)] == []
 
 
