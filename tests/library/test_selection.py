@@ -1,11 +1,17 @@
 """What goes into a collection, and what becomes of links that were given out with more in them."""
 
+import stat
+from types import SimpleNamespace
+
 import pytest
 
+from lanternfish import system
 from lanternfish.archive import bags
 from lanternfish.client.tasks.verify import FixityCheck
+from lanternfish.library.choices import LibrarySnapshot
+from lanternfish.library.descriptions import expand_publish_request
 from lanternfish.library.library import Library
-from lanternfish.library.requests import FixityCheckOptions
+from lanternfish.library.requests import FixityCheckOptions, PublishCatalogueRequest
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import FileSelectionRules
 from tests.library import rig as sharing
@@ -99,3 +105,50 @@ def test_a_bag_is_refused_if_it_needs_a_folder_that_is_never_shared(tmp_path, pa
     bags.validate_bag(folder)
     with pytest.raises(Refused, match="would not be valid without"):
         offer(folder, hidden=True)
+
+
+BY_PRODUCTS = {
+    "bins": ["#recycle/a.wav", "@Recycle/a.wav", "RECYCLER/S-1-5-21/Dc1.doc", "Network Trash Folder/a"],
+    "snapshots": ["#snapshot/1/a", "@Recently-Snapshot/1/a", "~snapshot/1/a", "@GMT-2026.01.02-03.04.05/a"],
+    "thumbnails": ["tapes/@eaDir/a.jpg/XL.jpg", "@__thumb/a.jpg", "ehthumbs_vista.db", "pspbrwse.jbf"],
+    "backups": ["notes.txt~", "#notes.txt#", "~WRL0001.tmp", "notes.BAK", "notes.wbk", "a.jpg_original"],
+}
+
+
+@pytest.mark.parametrize("kind", BY_PRODUCTS)
+def test_what_other_systems_and_editors_leave_behind_stays_at_home(folder, kind):
+    alike = ["#1 hits/a.wav", "@home.txt", "~1900/a.jpg", "recycle/a.txt", "scan_original", "bakery.txt"]
+    put(folder, dict.fromkeys([*BY_PRODUCTS[kind], *alike], b"x"))
+    assert names(offer(folder)) == sorted(PUBLIC + alike)
+
+
+@pytest.fixture
+def flag(monkeypatch):
+    """Sets the flag with which Windows and macOS hide a file."""
+    inodes = set()
+    monkeypatch.setattr(system, "has_hidden_flag", lambda found: found.st_ino in inodes, raising=False)
+    return lambda path: inodes.add(path.stat().st_ino)
+
+
+def test_a_file_that_is_flagged_as_hidden_stays_at_home_and_its_earlier_link_lives_on(folder, flag):
+    old = offer(folder).shared_path.manifest.uri
+    flag(folder), flag(folder / "tapes/drafts")
+    assert names(offering := offer(folder)) == PUBLIC[:2]
+    assert [one.shared_path.manifest.uri for one in offering.earlier] == [old]
+    assert "still gives out hidden files: tapes/drafts. To end it, add an --exclude" in offering.notice
+    assert names(offer(folder, hidden=True)) == sorted(PRIVATE + PUBLIC)
+
+
+def test_a_bin_is_not_made_a_collection(folder, flag):
+    put(folder, {"#recycle/a": b"a", "flagged/a": b"a"})
+    flag(folder / "flagged")
+    request = expand_publish_request(PublishCatalogueRequest(subfolders=[str(folder)]), LibrarySnapshot())
+    assert request.paths == [str(folder / "tapes")]
+
+
+@pytest.mark.parametrize(
+    ("fields", "is_hidden"),
+    [({"st_flags": stat.UF_HIDDEN}, True), ({"st_file_attributes": 0x22}, True), ({"st_flags": 1}, False)],
+)
+def test_the_hidden_flags_of_macos_and_windows_are_read(fields, is_hidden):
+    assert system.has_hidden_flag(SimpleNamespace(**fields)) is is_hidden

@@ -209,7 +209,8 @@ def _subfolders(folder: str, listed: Collection[str]) -> list[str]:
     if found := [
         path
         for path, entry in entries
-        if entry and (entry.kind is EntryKind.FOLDER or (path in listed and os.path.isdir(path)))
+        if entry and not entry.is_hidden
+        if entry.kind is EntryKind.FOLDER or (path in listed and os.path.isdir(path))
     ]:
         return found
     raise Refused(f"{shown(folder)} has no subfolders. Add it as one collection instead.")

@@ -43,7 +43,7 @@ from lanternfish.library.requests import (
 )
 from lanternfish.library.review import find_approved_overwrites, require_files_unchanged_since_review
 from lanternfish.library.validation import refuse_if_excluded_by_parent
-from lanternfish.manifest import Manifest, shown
+from lanternfish.manifest import Manifest, ManifestFile, shown
 from lanternfish.manifest.names import file_name_collision_key
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import (
@@ -67,7 +67,7 @@ from lanternfish.store.hashes import (
     read_checksummed_cache,
     restore_cached_hashes,
 )
-from lanternfish.store.selection import is_hidden_file, join_truncated, select_files_to_share
+from lanternfish.store.selection import FileSelection, join_truncated, select_files_to_share
 
 # The most links kept for one path. Beyond this, links that can no longer be served are forgotten first, and
 # then the oldest.
@@ -149,7 +149,9 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
         # Only the new link's files have been confirmed, and an earlier link may also have hidden ones.
         excluded |= {link for link, one in earlier.items() if not {*one.manifest.files} <= {*manifest.files}}
     whole = {one.link: False for one in links}
-    whole |= {link: link not in excluded and _has_all_files(one, manifest) for link, one in earlier.items()}
+    whole |= {
+        link: link not in excluded and _has_all_files(one, shared_path) for link, one in earlier.items()
+    }
     served = [one.link for one in links if whole.get(one.link) and one.public >= public]
     if links and links[0].link != str(manifest.uri):
         fate = "still" if links[0].link in served else "no longer"
@@ -161,8 +163,8 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
         remarks.append(
             f"{count} of the older links to {manifest.name} {'are' if count > 1 else 'is'} no longer served."
         )
-    if any(not set(earlier[link].manifest.files) <= set(manifest.files) for link in served):
-        remarks.append("An earlier link still gives out hidden files. To end it, add --exclude '.*'.")
+    still_served = (file for link in served for file in earlier[link].manifest.files)
+    remarks += _hidden_files_warning("An earlier link still", still_served, shared_path.left_out)
     # Even a link that is issued again may overrule what an overlapping path has had in the meantime.
     overlapping = _overlapping_paths(library, choices, root, manifest)
     if overlapping or not links or links[0].link != str(manifest.uri):
@@ -491,12 +493,21 @@ def _excluded_from(manifest: Manifest, rules: FileSelectionRules) -> list[tuple[
     return [file.path for file in manifest.files if manifest.is_folder and rules.excludes(file.path)]
 
 
-def _has_all_files(old: SharedPath, new: Manifest) -> bool:
+def _has_all_files(old: SharedPath, new: SharedPath) -> bool:
     """Whether all of an old link's files still exist, including hidden ones that the new link omits."""
-    beyond = set(old.manifest.files) - set(new.files)
-    if old.manifest.is_folder != new.is_folder:
+    beyond = [file.path for file in {*old.manifest.files}.difference(new.manifest.files)]
+    if old.manifest.is_folder != new.manifest.is_folder:
         return False
-    return not beyond or (all(is_hidden_file(file.path) for file in beyond) and _is_whole(old))
+    return not beyond or (all(new.left_out.hidden_above(beyond)) and _is_whole(old))
+
+
+def _hidden_files_warning(subject: str, files: Iterable[ManifestFile], selection: FileSelection) -> list[str]:
+    """Warns of a link that was issued with `--hidden`, or by a release that left out less."""
+    if not (hidden := sorted({*filter(None, selection.hidden_above(file.path for file in files))})):
+        return []
+    return [
+        f"{subject} gives out hidden files: {_some(hidden)}. To end it, add an --exclude for any of them."
+    ]
 
 
 def _is_whole(shared_path: SharedPath) -> bool:
@@ -522,18 +533,14 @@ def unshared_file_warnings(shared_path: SharedPath, choices: LibrarySnapshot) ->
     rules = choices.effective_rules(str(shared_path.path), (path and path.rules) or KEEP_STORED_RULES)
     ours = {tuple(map(file_name_collision_key, file.path)) for file in manifest.files}
     with contextlib.suppress(OSError, StoreError):
-        there = select_files_to_share(LOCAL_DISK, shared_path.path, rules).files
+        there = select_files_to_share(LOCAL_DISK, shared_path.path, rules)
         if added := sorted(
-            parts for parts in there if parts and tuple(map(file_name_collision_key, parts)) not in ours
+            parts for parts in there.files if parts and tuple(map(file_name_collision_key, parts)) not in ours
         ):
             remarks.append(
                 f"Added, and not part of its link: {_some(added)}. For a new link, share it again."
             )
-    # The first release included hidden files without telling the user, so warn about them now.
-    if not rules.hidden and (hidden := [file.path for file in manifest.files if is_hidden_file(file.path)]):
-        remarks.append(
-            f"Its link gives out hidden files: {_some(hidden)}. To end that, share it with --exclude '.*'."
-        )
+        remarks += _hidden_files_warning("Its link", manifest.files, there)
     return " ".join(remarks) or None
 
 

@@ -373,7 +373,7 @@ def _select_files(library: Library, draft: LibrarySnapshot, id: str, root: str) 
 
 
 def _digest(purpose: str, files: Sequence[_NewFile]) -> str:
-    subject = purpose, sorted((bytes(file.path), *file.stat[1:], file.remark or "") for file in files)
+    subject = purpose, sorted((bytes(file.path), *file.stat[1:3], file.remark or "") for file in files)
     return hashlib.sha256(ascii(subject).encode()).hexdigest()
 
 

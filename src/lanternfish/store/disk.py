@@ -24,7 +24,8 @@ class FileStat(NamedTuple):
 
     kind: EntryKind
     size: int
-    modified: int
+    modified: int  # Always within a signed 64-bit integer, which spans the years 1677 to 2262.
+    is_hidden: bool = False  # Whether it has the flag with which Windows and macOS hide a file.
 
 
 class Disk(Protocol):
@@ -144,7 +145,10 @@ class LocalDisk:
             else EntryKind.OTHER
         )
         return FileStat(
-            EntryKind.OTHER if system.is_symlink(path, found) else kind, found.st_size, found.st_mtime_ns
+            EntryKind.OTHER if system.is_symlink(path, found) else kind,
+            found.st_size,
+            max(-(1 << 63), min(found.st_mtime_ns, (1 << 63) - 1)),
+            system.has_hidden_flag(found),
         )
 
     def inode_and_ctime(self, path: Path) -> tuple[int, int]:

@@ -127,7 +127,8 @@ def outdate_cached_hashes(disk: Disk, cache: Path, root: Path, names: Collection
 
 def is_unmodified_since_hashing(disk: Disk, path: Path, old: HashedFile) -> bool:
     """Whether the path is still the same file that was hashed, with the same size and modification time."""
-    same = disk.stat(path) == (EntryKind.FILE, old.size, old.modified)
+    entry = disk.stat(path)
+    same = entry is not None and entry[:3] == (EntryKind.FILE, old.size, old.modified)
     return same and not _is_another_file(old, disk.inode_and_ctime(path))
 
 

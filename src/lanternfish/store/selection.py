@@ -17,12 +17,24 @@ from lanternfish.store.source import STAGING_FOLDER, StoreError
 
 PathComponents = tuple[str, ...]
 
-# Files that operating systems and office programs create, and whose names have no leading dot. They are
-# treated as hidden, because they often contain a user's name.
-SYSTEM_FILE_NAMES = frozenset(
-    {"thumbs.db", "ehthumbs.db", "desktop.ini", "$recycle.bin", "system volume information"}
-    | {"__macosx", "icon\r", "lost+found"}
+# What systems and programs leave in a folder unasked. It often holds a user's name, or something that was
+# deleted, redacted or excluded. The list is the same on every system, so that links are too.
+HIDDEN_NAME_PATTERNS = (
+    ".*",
+    # Settings and lost fragments.
+    *("desktop.ini", "icon\r", "__macosx", "thevolumesettingsfolder", "temporary items", "@tmp"),
+    *("lost+found", "lost.dir", "found.[0-9][0-9][0-9]"),
+    # Bins.
+    *("$recycle.bin", "recycler", "recycled", "[#@]recycle", "@sharebin", "trashbox", "network trash folder"),
+    # Snapshots.
+    *("system volume information", "dfsrprivate", "[#~]snapshot", "~snapsht", "@recently-snapshot", "@gmt-*"),
+    # Thumbnails.
+    *("thumbs.db", "thumbs.db?encryptable", "ehthumbs*.db", "@eadir", "@__thumb", "pspbrwse.jbf"),
+    "zbthumbnail.info",
+    # Editors' locks and backups.
+    *("~$*", "~*.tmp", "*~", "#*#", "*.bak", "*.wbk", "*.xlk", "*.???_original", "*.????_original"),
 )
+_HIDDEN_NAME = re.compile("|".join(map(translate, HIDDEN_NAME_PATTERNS)), re.IGNORECASE)
 # The prefix of an exclusion pattern that matches only from the top folder of the collection.
 ROOT_ANCHORED_PATTERN_PREFIX = "//"
 # Only this many `**/` in a pattern may match zero folders. Any further one must match at least one.
@@ -131,7 +143,8 @@ def _variants(pattern: str) -> tuple[str, ...]:
 
 
 def is_hidden_file(parts: PathComponents) -> bool:
-    return any(name.startswith((".", "~$")) or name.lower() in SYSTEM_FILE_NAMES for name in parts)
+    """Whether a path is hidden by its own name or a folder's. `FileStat.is_hidden` has the other way."""
+    return any(map(_HIDDEN_NAME.match, parts))
 
 
 @dataclass(slots=True)
@@ -148,6 +161,14 @@ class FileSelection:
     staging: list[PathComponents] = field(default_factory=list)
     # Entries that cannot be shared, each with the reason.
     unacceptable: dict[PathComponents, str] = field(default_factory=dict)
+
+    def hidden_above(self, paths: Iterable[PathComponents]) -> list[PathComponents | None]:
+        """Returns, for each path, the hidden file or folder that keeps it out, or None."""
+        hidden = {*self.hidden}
+        return [
+            next((path[:depth] for depth in range(1, len(path) + 1) if path[:depth] in hidden), None)
+            for path in paths
+        ]
 
     def require_shareable(self, root: Path, rules: FileSelectionRules) -> None:
         """Raises StoreError if there is nothing to share, or if there are unacceptable names."""
@@ -175,7 +196,9 @@ def select_files_to_share(disk: Disk, root: Path, rules: FileSelectionRules) -> 
     waiting: list[tuple[PathComponents, Path, FileStat]] = [((), root, top)]
     while waiting:
         parts, path, entry = waiting.pop()
-        if entry.kind is EntryKind.FILE:
+        if parts and entry.is_hidden and not rules.hidden:
+            selection.hidden.append(parts)
+        elif entry.kind is EntryKind.FILE:
             selection.files[parts] = entry
         elif entry.kind is EntryKind.OTHER:
             # Following a symbolic link could publish private files, and skipping it silently would omit files

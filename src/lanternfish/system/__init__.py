@@ -10,6 +10,7 @@ win32.py                the calls of Windows that Python does not offer
 import contextlib
 import os
 import sqlite3
+import stat
 import sys
 import time
 from collections.abc import Callable
@@ -72,6 +73,12 @@ def wait_for_file_lock(path: Path, timeout: float) -> Callable[[], None]:
             return lock_file(path)
         time.sleep(LOCK_POLL_INTERVAL_S)
     return lock_file(path)
+
+
+def has_hidden_flag(found: os.stat_result) -> bool:
+    """Whether macOS or Windows has been told to hide a file. Linux has no such flag."""
+    flags, attributes = getattr(found, "st_flags", 0), getattr(found, "st_file_attributes", 0)
+    return bool(flags & stat.UF_HIDDEN or attributes & stat.FILE_ATTRIBUTE_HIDDEN)
 
 
 def ensure_owner_only_file(path: Path) -> None:
