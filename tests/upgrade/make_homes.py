@@ -40,13 +40,15 @@ def record(archivist, reader, keeper):
     links = {}
     letters = write(archivist, "letters", "1901.txt", PRIVATE)
     links["letters, earlier"] = share_alone(archivist, letters, "--exclude", PRIVATE)
-    links["letters"] = share_alone(archivist, write(archivist, "letters", "1902.txt"))
+    links["letters"] = share_alone(archivist, write(archivist, "letters", "1902.txt"), "--all-new-files")
 
     for user in archivist, reader, keeper:
         user.daemon()
     voices = write(archivist, "voices", "tape1.wav", PRIVATE)
-    links["voices, earlier"] = archivist.ask("share", voices, "--exclude", PRIVATE)["link"]
-    links["voices"] = archivist.ask("share", write(archivist, "voices", "tape2.wav"))["link"]
+    links["voices, earlier"] = archivist.ask("share", voices, "--exclude", PRIVATE, "--all-new-files")["link"]
+    links["voices"] = archivist.ask("share", write(archivist, "voices", "tape2.wav"), "--all-new-files")[
+        "link"
+    ]
     maps = write(archivist, "maps", "harbour.tif", "drafts/quay.tif")
     photos = write(archivist, "photos", "pier.jpg", "boats.jpg")
     archivist.api(
@@ -55,6 +57,7 @@ def record(archivist, reader, keeper):
         title="Harbour",
         publisher="The Harbour Trust",
         descriptions={str(maps): "Street maps"},
+        all_new_files=True,
         choices={str(maps): {"exclude": ["drafts"]}},
     )
     links["catalogue"] = archivist.settled("Harbour")["link"]
@@ -72,7 +75,27 @@ def record(archivist, reader, keeper):
     keeper.wait_for(
         lambda: len([*keeper.folder.glob("mirror/*/maps"), *keeper.folder.glob("mirror/*/photos")]) == 2
     )
+    leave_work_unfinished(archivist, reader, links)
     return links
+
+
+def leave_work_unfinished(archivist, reader, links):
+    """Adds what only the homes of 3331745e and later have."""
+    archivist.ask("verify", archivist.folder / "maps", "--repair", "--every", "7d")
+
+    # Nobody serves `letters`, so all three requests go on waiting.
+    for terms in {"only": ["1901.txt"]}, {"only": ["1902*"], "seed": True}, {"only": ["mistyped"]}:
+        reader.api("get", link=links["letters"], to=str(reader.folder / "room"), **terms)
+
+    # `backup` is the archivist's home from before an exclusion and a removal.
+    diaries = write(archivist, "diaries", "1950.txt", "1951.txt")
+    links["diaries, earlier"] = archivist.ask("share", diaries, "--all-new-files")["link"]
+    links["minutes"] = archivist.ask("share", write(archivist, "minutes", "may.txt"), "--all-new-files")[
+        "link"
+    ]
+    shutil.copytree(archivist.home, archivist.folder / "backup", ignore=shutil.ignore_patterns("run"))
+    links["diaries"] = archivist.ask("share", diaries, "--exclude", "1951.txt", "--all-new-files")["link"]
+    archivist.ask("remove", "minutes")
 
 
 def main(command, network_file, archive):

@@ -1,13 +1,11 @@
 """Every choice that people made with an earlier release survives the upgrade.
 
-`c5145e2.tar.xz` and `e2e0ed49.tar.xz` hold the homes and files that `make_homes.py` made with those commits.
+Each archive holds the homes and files that `make_homes.py` made with the commit after which it is named.
 """
 
 import contextlib
 import json
 import shutil
-import tarfile
-from pathlib import Path
 
 import pytest
 
@@ -16,6 +14,7 @@ from tests.cli.conftest import network_file as network_file
 from tests.cli.conftest import wait_for
 from tests.defects.rig import User
 from tests.upgrade.make_homes import ROOT
+from tests.upgrade.rig import unpack
 
 pytestmark = pytest.mark.slow
 
@@ -41,9 +40,7 @@ def people(request, unpacked, network_file):
     with contextlib.ExitStack() as stack:
         names = "archivist", "reader", "keeper", "stranger"
         users = [stack.enter_context(User(ROOT / name, network_file)) for name in names]
-        with tarfile.open(Path(__file__).with_name(f"{request.param}.tar.xz")) as tar:
-            tar.extraction_filter = getattr(tarfile, "tar_filter", None)  # new in Python 3.11.4
-            tar.extractall(ROOT)
+        unpack(request.param, ROOT)
         # The network on which the homes were made is gone, and only `join` moves a home to another.
         for saved in ROOT.glob("*/home/network.toml"):
             shutil.copyfile(network_file, saved)

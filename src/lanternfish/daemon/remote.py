@@ -1,7 +1,6 @@
 """The client through which a command calls the daemon's API over its control socket."""
 
 import contextlib
-import os
 import threading
 import time
 from collections.abc import Iterator
@@ -11,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 from lanternfish.runtime import Home, Refused, call_api_method
 from lanternfish.runtime.control_socket import call_streaming_api_method, daemon_socket_path
 from lanternfish.runtime.errors import Interrupted
-from lanternfish.runtime.home import FIRST_FORMAT_WITH_LIBRARY, HOME_FORMAT_VERSION
+from lanternfish.runtime.home import FIRST_FORMAT_WITH_LIBRARY
 
 if TYPE_CHECKING:
     from lanternfish.client.events import Event
@@ -100,8 +99,6 @@ class DaemonClient:
 
     def send_request(self, request: "Request") -> Any:
         method, params = _encoded(request)
-        if FIRST_FORMAT_WITH_LIBRARY <= self._home.check_format() < HOME_FORMAT_VERSION:
-            self._refuse_to_lift_recorded_rules(request)
         try:
             return self.change(method, **params)
         except Refused as refusal:
@@ -113,25 +110,6 @@ class DaemonClient:
                 f"The daemon is of an earlier release, and said: {refusal} Restart it, with"
                 " `lanternfish stop` and `lanternfish open`, and try again."
             ) from None
-
-    def _refuse_to_lift_recorded_rules(self, request: "Request") -> None:
-        """An earlier daemon drops a path's `revision`, so the record beside the home would undo its work."""
-        from lanternfish.library import choices, database, requests
-
-        for one in request.shares if isinstance(request, requests.SharePathsRequest) else [request]:
-            if not isinstance(one, requests.ShareRequest | requests.PublishCatalogueRequest):
-                continue
-            known = database.Database(self._home).read_snapshot().paths
-            for path, asked in requests.exclusion_rules_by_path(one).items():
-                record = known.get(choices.hashed_record_key(os.path.realpath(path)))
-                if not (record and record.revision and record.rules):
-                    continue
-                if asked.clears_exclusions or (asked.hidden and not record.rules.hidden):
-                    raise Refused(
-                        "An earlier release has been running in this home, and whatever it lifted would be"
-                        " left out again later. Stop all that runs here, start the daemon again, and repeat"
-                        " this command."
-                    )
 
     def stream_transfer_events(self, id: str, round: int | None = None) -> Iterator["Event"]:
         """Yields a transfer's events until it has done what was requested. Raises Refused if it fails."""

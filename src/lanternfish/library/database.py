@@ -19,16 +19,17 @@ import re
 import sqlite3
 import threading
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import fields, replace
 from pathlib import Path
-from typing import Any, get_args
+from typing import Any, NamedTuple, get_args
 
 import msgspec
 
 from lanternfish import system
 from lanternfish.library.choices import COPIED_HOME_REASON, LibrarySnapshot
-from lanternfish.library.roles import is_earlier_release_seeding
+from lanternfish.library.conversions import PlainTables, convert, marked_as_current
+from lanternfish.library.roles import is_any_role_held
 from lanternfish.library.rollback import RollbackGuard, hold_published_paths, raise_revisions
 from lanternfish.runtime.control_socket import is_daemon_listening
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption, quarantine_damaged_file
@@ -41,6 +42,7 @@ LEFT_NETWORK_MESSAGE = (
     " run `lanternfish join --leave-network` with an invitation to the network that you want, even this one."
 )
 EXCLUSIONS_LOST_MARKER_FILE = "exclusions-lost"
+MIN_SQLITE_VERSION = 3, 24  # The first with `ON CONFLICT … DO UPDATE`.
 # SQLite commits by deleting its journal file. The EXTRA setting syncs that deletion, so a power cut cannot
 # undo a commit.
 SQLITE_SYNC_MODE = "EXTRA"
@@ -65,6 +67,15 @@ class _Damaged(sqlite3.DatabaseError):
     """Database corruption that was found by our own checks, rather than by SQLite."""
 
 
+class _Contents(NamedTuple):
+    """The intact records of some tables, converted to their current form."""
+
+    records: dict[str, dict[str, Any]]
+    checksums: dict[str, dict[str, int]]  # Those of the rows as they are stored, by table and key.
+    whole: set[str]  # The tables that are provably complete.
+    is_outdated: bool  # Whether any record is stored in an earlier form.
+
+
 class Database:
     """Reads and changes the user's stored choices. A disk failure raises OSError and changes nothing."""
 
@@ -86,6 +97,7 @@ class Database:
         # read.
         self._checksums: dict[str, dict[str, int]] | None = None
         self._was_read = False
+        self._is_outdated = False  # Whether the file has records that had to be converted.
         self._is_writer = False  # Whether this object holds the lock of `_as_only_writer`.
         self._documents: dict[str, bytes] = {}  # The documents added by the current transaction, by digest.
 
@@ -122,16 +134,34 @@ class Database:
                 raise_revisions(self._stored, draft)
                 self._rollback_guard.name_key_in(draft)
                 checksums = {table: dict(sums) for table, sums in self._checksums.items()}
+                if self._is_outdated:
+                    checksums = _rewrite(connection, self._stored, self._tables())
                 _write(connection, self._stored, draft, self._tables(), checksums, self._documents)
                 connection.commit()
                 self._rollback_guard.save(self.choices, draft)
-            self._checksums, self._documents = checksums, {}
+            self._checksums, self._documents, self._is_outdated = checksums, {}, False
             if draft != self.choices:
                 self.choices = draft
             self._stored = self.choices
 
+    def upgrade(self) -> None:
+        """Closes the home to earlier releases, and converts their records, if the disk allows."""
+        is_earlier = FIRST_FORMAT_WITH_LIBRARY <= self.home.check_format() < HOME_FORMAT_VERSION
+        # Whatever runs in a home of an earlier format is of that release, and would miss new exclusions.
+        if is_earlier and (
+            is_any_role_held(self.home) or (not self._is_daemon and is_daemon_listening(self.home))
+        ):
+            raise Refused(
+                f"An earlier release of Lanternfish is still running in {self.home.path}. End its daemon with"
+                " `lanternfish stop`, and any other command with Ctrl-C, and try again."
+            )
+        if is_earlier or self._is_outdated:
+            with contextlib.suppress(OSError), self.transaction():
+                pass
+
     def update_rollback_guard(self) -> None:
         """Stores what a restored home has caught up with, and guards an upgraded one, if the disk allows."""
+        self.upgrade()
         if self.choices.paths or self._rollback_guard.has_stranded_removals:
             with contextlib.suppress(OSError), self.transaction():
                 pass
@@ -172,8 +202,7 @@ class Database:
         was_made = (version := self.home.check_format()) >= FIRST_FORMAT_WITH_LIBRARY
         if create and was_made and version < HOME_FORMAT_VERSION:
             with contextlib.suppress(OSError):  # A full disk must not block a withdrawal.
-                if self._format_to_stamp() > version:
-                    self.home.upgrade_format_for_library()
+                self.home.upgrade_format_for_library()
         if was_made and self._checksums is not None:
             return True
         # The database has vanished since it was last read. Do not create a new one, which would lack the
@@ -200,17 +229,10 @@ class Database:
         if not was_made:
             # Mark the home with the new format, so that earlier releases, which would not see the exclusions,
             # refuse to use it.
-            self.home.upgrade_format_for_library(self._format_to_stamp())
+            self.home.upgrade_format_for_library()
         if self.path.exists():
             migration.delete_legacy_files(self.home)
         return True
-
-    def _format_to_stamp(self) -> int:
-        """Keeps the earlier format while an earlier release runs here, since it would miss new exclusions."""
-        # Another process's daemon may be of either release. One of this release stamps the home itself.
-        if is_earlier_release_seeding(self.home) or (not self._is_daemon and is_daemon_listening(self.home)):
-            return FIRST_FORMAT_WITH_LIBRARY
-        return HOME_FORMAT_VERSION
 
     @contextlib.contextmanager
     def _as_only_writer(self) -> Iterator[None]:
@@ -278,12 +300,11 @@ class Database:
             seals.get(name) == sum(one.values()) for name, one in self._checksums.items()
         ):
             return
-        tables, checksums = {}, {}
-        for table in self._tables():
-            tables[table], checksums[table], intact = _read_table(connection, table)
-            if not intact:
-                raise _Damaged("a record is damaged")
-        self._stored, self._checksums = replace(self.choices, **tables), checksums
+        contents = _read_tables(connection, self._tables())
+        if contents.whole != {*self._tables()}:
+            raise _Damaged("a record is damaged")
+        self._stored, self._checksums = replace(self.choices, **contents.records), contents.checksums
+        self._is_outdated = contents.is_outdated
         self._catch_up(self._stored)
         self._was_read = True
 
@@ -303,6 +324,11 @@ class Database:
 
     @contextlib.contextmanager
     def _connect(self, path: Path) -> Iterator[sqlite3.Connection]:
+        if sqlite3.sqlite_version_info < MIN_SQLITE_VERSION:
+            raise Refused(
+                "Lanternfish needs SQLite {}.{} or later".format(*MIN_SQLITE_VERSION)
+                + f", but this Python has {sqlite3.sqlite_version}. Use another Python, or upgrade SQLite."
+            )
         if not os.path.lexists(path):
             raise _Damaged("the file has gone")
         connection = system.open_sqlite_database(path, timeout=BUSY_TIMEOUT_S, isolation_level=None)
@@ -340,10 +366,7 @@ class Database:
                 connection.execute("BEGIN")
                 for statement in SCHEMA:
                     connection.execute(statement)
-                connection.executemany("INSERT INTO seals VALUES (?, 0)", zip(TABLES))
-                _write(
-                    connection, LibrarySnapshot(), choices, TABLES, {table: {} for table in TABLES}, documents
-                )
+                _rewrite(connection, choices, TABLES, documents)
                 connection.commit()
             yield draft
         except DATABASE_ERRORS as error:
@@ -353,13 +376,11 @@ class Database:
 
     def _read_intact_records(self) -> tuple[LibrarySnapshot, dict[str, bytes], set[str]]:
         """Returns the intact records and documents, and the names of the provably complete tables."""
-        choices, documents, whole = LibrarySnapshot(), {}, set()
+        choices, documents, whole = LibrarySnapshot(), {}, set[str]()
         try:
             with self._connect(self.path) as connection:
-                for table in TABLES:
-                    records, _, intact = _read_table(connection, table)
-                    getattr(choices, table).update(records)
-                    whole |= {table} if intact else set()
+                records, _, whole, _ = _read_tables(connection, TABLES)
+                choices = LibrarySnapshot(**records)
                 documents = {
                     one: text
                     for one in choices.referenced_document_digests()
@@ -379,9 +400,10 @@ class Database:
         choices, documents, whole = self._read_intact_records()
         # Search the raw file for records that SQLite can no longer reach. Such a record may be out of
         # date, which is harmless only in the daemon's tables.
-        for table in (table for table in DAEMON_TABLES if table not in whole and self.path.exists()):
-            for key, record in _scavenge(self.path.read_bytes(), table):
-                getattr(choices, table).setdefault(key, record)
+        if (lacking := {*DAEMON_TABLES} - whole) and self.path.exists():
+            for table, records in _scavenge(self.path.read_bytes()).items():
+                for key, record in records.items() if table in lacking else ():
+                    getattr(choices, table).setdefault(key, record)
         # Only the daemon writes these tables, so its in-memory copies are the latest.
         if self.for_daemon and self._was_read:
             choices = replace(choices, **{table: getattr(self.choices, table) for table in DAEMON_TABLES})
@@ -435,10 +457,11 @@ def _write(
                 # Validate the record before storing it, because a field of the wrong type would later be
                 # mistaken for corruption.
                 msgspec.convert(plain, TABLES[table])
-                text = json.dumps([table, key, plain])
+                text = json.dumps([table, key, marked_as_current(plain)])
                 checksums[table][key] = zlib.crc32(text.encode())
                 connection.execute(
-                    f"INSERT INTO {table} VALUES (?, ?) ON CONFLICT DO UPDATE SET record = excluded.record",
+                    f"INSERT INTO {table} VALUES (?, ?)"
+                    " ON CONFLICT (key) DO UPDATE SET record = excluded.record",
                     [json.dumps(key), f"{checksums[table][key]:08x} {text}"],
                 )
         connection.execute("REPLACE INTO seals VALUES (?, ?)", [table, sum(checksums[table].values())])
@@ -452,6 +475,21 @@ def _write(
                 connection.execute("REPLACE INTO documents VALUES (?, ?)", [digest, documents[digest]])
 
 
+def _rewrite(
+    connection: sqlite3.Connection,
+    choices: LibrarySnapshot,
+    tables: Collection[str],
+    documents: dict[str, bytes] | None = None,
+) -> dict[str, dict[str, int]]:
+    """Replaces every row of the tables, and returns the new checksums."""
+    checksums: dict[str, dict[str, int]] = {table: {} for table in tables}
+    for table in tables:
+        connection.execute(f"DELETE FROM {table}")
+        connection.execute("REPLACE INTO seals VALUES (?, 0)", [table])
+    _write(connection, LibrarySnapshot(), choices, tables, checksums, documents or {})
+    return checksums
+
+
 def _is_well_formed(connection: sqlite3.Connection) -> bool:
     schema = connection.execute("SELECT sql FROM sqlite_master WHERE sql NOT NULL ORDER BY rowid").fetchall()
     expected = [(statement.encode(),) for statement in SCHEMA]
@@ -463,42 +501,59 @@ def _seals(connection: sqlite3.Connection) -> dict[str, object]:
     return {table: seals.get(table.encode()) for table in TABLES}
 
 
-def _read_table(connection: sqlite3.Connection, table: str) -> tuple[dict[str, Any], dict[str, int], bool]:
-    """Returns a table's intact records, their checksums, and whether the table is provably complete."""
-    records, checksums, rows = {}, {}, 0
-    try:
-        for (row,) in connection.execute(f"SELECT record FROM {table} ORDER BY rowid"):
-            rows += 1
-            if isinstance(row, bytes) and (found := _decode(row, table)):
-                key, records[found[0]] = found
-                checksums[key] = int(row[:8], 16)
-        return (
-            records,
-            checksums,
-            rows == len(records) and _seals(connection)[table] == sum(checksums.values()),
-        )
-    except DATABASE_ERRORS as error:
-        if not is_database_corruption(error):
-            raise
-        return records, checksums, False
+def _read_tables(connection: sqlite3.Connection, tables: Iterable[str]) -> _Contents:
+    plain: PlainTables = {table: {} for table in TABLES}
+    checksums: dict[str, dict[str, int]] = {table: {} for table in tables}
+    whole = set()
+    for table, sums in checksums.items():
+        rows = 0
+        try:
+            for (row,) in connection.execute(f"SELECT record FROM {table} ORDER BY rowid"):
+                rows += 1
+                if isinstance(row, bytes) and (found := _decode(row, table)):
+                    key, plain[table][found[0]] = found
+                    sums[key] = int(row[:8], 16)
+            if rows == len(sums) and _seals(connection)[table] == sum(sums.values()):
+                whole.add(table)
+        except DATABASE_ERRORS as error:
+            if not is_database_corruption(error):
+                raise
+    is_outdated = convert(plain)
+    records = {table: _typed(plain, table) for table in checksums}
+    whole = {table for table in whole if len(records[table]) == len(plain[table])}
+    return _Contents(records, checksums, whole, is_outdated)
 
 
-def _decode(row: bytes, table: str) -> tuple[str, Any] | None:
+def _typed(plain: PlainTables, table: str) -> dict[str, Any]:
+    """Returns a table's records, without any that has a field of the wrong type."""
+    records: dict[str, Any] = {}
+    for key, record in plain[table].items():
+        with contextlib.suppress(msgspec.ValidationError):
+            records[key] = msgspec.convert(record, TABLES[table])
+    return records
+
+
+def _decode(row: bytes, table: str) -> tuple[str, dict[str, Any]] | None:
     """Returns the key and record at the start of `row`, or None if they do not match their checksum."""
-    with contextlib.suppress(ValueError, TypeError, RecursionError, msgspec.ValidationError):
+    with contextlib.suppress(ValueError, TypeError, RecursionError):
         (_, key, record), length = json.JSONDecoder().raw_decode(row[9:].decode("latin-1"))
         if row.startswith(b'%08x ["%s"' % (zlib.crc32(row[9 : 9 + length]), table.encode())):
-            return key, msgspec.convert(record, TABLES[table])
+            return key, dict(record)
     return None
 
 
-def _scavenge(content: bytes, table: str) -> Iterator[tuple[str, Any]]:
-    """Finds a table's records by scanning the raw bytes of a damaged database file.
+def _scavenge(content: bytes) -> dict[str, dict[str, Any]]:
+    """Finds the records of the daemon's tables by scanning the raw bytes of a damaged database file.
 
     Each record is assumed to lie within one 4096-byte page.
     """
-    starts = (found.start() for found in re.finditer(rb'[0-9a-f]{8} \["%s"' % table.encode(), content))
-    return filter(None, (_decode(content[start : start + 4096], table) for start in starts))
+    plain: PlainTables = {table: {} for table in TABLES}
+    for table in DAEMON_TABLES:
+        for start in re.finditer(rb'[0-9a-f]{8} \["%s"' % table.encode(), content):
+            if found := _decode(content[start.start() : start.start() + 4096], table):
+                plain[table].setdefault(*found)
+    convert(plain)
+    return {table: _typed(plain, table) for table in DAEMON_TABLES}
 
 
 def _document(connection: sqlite3.Connection, digest: str) -> bytes | None:

@@ -9,7 +9,6 @@ for as long as it lasts.
 
 import contextlib
 import os
-import re
 import threading
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -39,8 +38,7 @@ class MirrorRole(NamedTuple):
 
 SeedingRole = SeederVisibility | Literal["catalogue"] | MirrorRole
 
-LOCK_NAME_BYTES = 6  # Releases before home format 3 used four, which tells their locks from ours.
-_EARLIER_LOCK_NAME = re.compile(r"(hidden|public)-[0-9a-f]{8}")
+LOCK_NAME_BYTES = 6
 
 MIXED_PUBLIC_AND_HIDDEN_MESSAGE = (
     "This home is for {} shares. It cannot have both kinds, because a public share would give away the"
@@ -54,11 +52,11 @@ def seeding_roles_of(request: TransferRequest) -> list[SeedingRole]:
     return [*roles, visibility] if visibility else roles
 
 
-def is_earlier_release_seeding(home: Home) -> bool:
-    """Whether a process of a release before home format 3 holds a seeding role in this home."""
+def is_any_role_held(home: Home) -> bool:
+    """Whether any process seeds from this home."""
     try:
-        for path in (home.path / "run").glob("*.lock"):
-            if _EARLIER_LOCK_NAME.fullmatch(path.stem):
+        for kind in "hidden", "public":
+            for path in (home.path / "run").glob(f"{kind}-*.lock"):
                 with home.lock_role(path.stem):
                     pass
     except Refused:

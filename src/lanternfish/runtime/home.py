@@ -16,6 +16,7 @@ exclusions.new              exists if no earlier release has ever used the home
 exclusions.folder           the folder in which that copy was last kept
 exclusions.unkept           exists once a process was not allowed to write that copy
 copied                      exists from when a command finds that they have, until the daemon starts
+claims.lock                 locks on its bytes show which relays each running command has claimed
 seeds-hidden, seeds-public  one of these empty files says how the home seeds, once it has begun to
 ROLE-usage.db               the traffic in each month
 disk-*                      one for each mount point that has been saved to, named by a hash of its path
@@ -49,7 +50,7 @@ from lanternfish.wire.stamps import (
     parse_format_stamp,
 )
 
-HOME_FORMAT_VERSION = 3  # The library may hold restrictions that format 2 lacks, such as withdrawn content.
+HOME_FORMAT_VERSION = 4  # The library's records are converted, as `library/conversions.py` lists.
 FIRST_FORMAT_WITH_LIBRARY = 2
 NETWORK_FILE_NAME = "network.toml"
 FORMAT_WITHOUT_LIBRARY = 1
@@ -62,7 +63,7 @@ _OWN_ENTRY = re.compile(
         (library|user|relay|directory)(-usage)?\.db(-journal|-unsynced|(-replays)?-reserve\d)?
         | (catalogue|catalogue-working|relay|directory|exclusions)\.key(\.sum)?
         | exclusions\.(identity|folder|names|removals) | fixity(\.log|\.order)? | disk-[0-9a-f]+
-        | hashes | edition | run | daemon\.log | bookmark\.html | network\.toml
+        | hashes | edition | run | daemon\.log | bookmark\.html | network\.toml | claims\.lock
     )(\.damaged-\d+)?""",
     re.VERBOSE,
 )
@@ -109,9 +110,14 @@ class Home:
                     FORMAT_VERSION_FILE_NAME, encode_format_stamp(FORMAT_WITHOUT_LIBRARY).decode()
                 )
 
-    def upgrade_format_for_library(self, version: int = HOME_FORMAT_VERSION) -> None:
+    def upgrade_format_for_library(self) -> None:
         """Marks the home folder as containing library.db. Raises OSError if the mark cannot be written."""
-        self.write_file_atomically(FORMAT_VERSION_FILE_NAME, encode_format_stamp(version).decode())
+        stamp = encode_format_stamp(HOME_FORMAT_VERSION)
+        if self.check_format() == UNKNOWN_FORMAT_VERSION:
+            self.write_file_atomically(FORMAT_VERSION_FILE_NAME, stamp.decode())
+        else:  # Overwriting one sector is atomic too, and needs no room on a full disk.
+            system.write_file_at_offset(self.path / FORMAT_VERSION_FILE_NAME, 0, stamp, len(stamp))
+            system.fsync_path(self.path / FORMAT_VERSION_FILE_NAME)
 
     def ensure_folder(self, name: str = "") -> Path:
         """Returns the home folder or one of its subfolders, creating it if necessary."""
