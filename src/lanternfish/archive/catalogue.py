@@ -102,6 +102,16 @@ class Catalogue(msgspec.Struct, frozen=True, weakref=True):
             unmatched[name] -= 1
         return EditionChanges(tuple(new), tuple(changed), sum(max(0, left) for left in unmatched.values()))
 
+    def links_dropped_since(self, earlier: "Catalogue") -> dict[str, str | None]:
+        """Maps each link that is no longer listed to the link that its entry has now, or to None.
+
+        An entry is known by its name. If several entries of one name have changed, none can be followed.
+        """
+        dropped, added = _entries_only_in(earlier, self), _entries_only_in(self, earlier)
+        counts = Counter(item.name for item in dropped), Counter(item.name for item in added)
+        now = {item.name: item.link for item in added if counts[0][item.name] == counts[1][item.name] == 1}
+        return {item.link: now.get(item.name) for item in dropped}
+
     @classmethod
     def decode(cls, document: bytes) -> "Catalogue":
         """Parses a catalogue, and cuts off whatever exceeds the limits that an honest publisher keeps."""
@@ -124,6 +134,16 @@ class Catalogue(msgspec.Struct, frozen=True, weakref=True):
         if values + len(items) > MAX_CATALOGUE_VALUES:
             _count_values(msgspec.json.encode(catalogue))
         return catalogue
+
+
+def _entries_only_in(catalogue: Catalogue, other: Catalogue) -> list[CatalogueEntry]:
+    links = {item.link for item in other.collections}
+    return [item for item in catalogue.collections if item.link not in links]
+
+
+def lists_link(document: bytes, link: str) -> bool:
+    """Whether a catalogue that `Catalogue.encode` wrote has an entry with this link. It decodes nothing."""
+    return f'"link": "{link}"'.encode() in document
 
 
 def _count_values(document: bytes) -> int:

@@ -233,6 +233,9 @@ class SubscriptionRecord(StoredRecord, frozen=True):
     awaited: bool = False
     # The differences between the downloaded edition and the one downloaded before it.
     news: EditionChanges | None = None
+    # The links that earlier editions listed and this one does not, oldest first. Each maps to the link that
+    # its entry has now, or to None if the entry has gone.
+    former_links: dict[str, str | None] = {}
 
 
 class FixityCheckSchedule(StoredRecord, frozen=True):

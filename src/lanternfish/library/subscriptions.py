@@ -3,17 +3,23 @@
 That pointer is the only defence against a rollback attack, in which an old edition is presented as the
 newest. So it is made durable before it is used, and its version never decreases, even when several commands
 update it at once.
+
+The catalogues are also the program's only source for which collection is a newer edition of which. Names
+prove nothing, because anybody can give a folder any name.
 """
 
 import contextlib
 import threading
+from collections.abc import Iterable
 from dataclasses import dataclass
+from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
-from lanternfish.archive.catalogue import Catalogue, EditionChanges
+from lanternfish.archive.catalogue import Catalogue, EditionChanges, lists_link
 from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
+from lanternfish.host import evict_oldest_entries
 from lanternfish.library.choices import LibrarySnapshot, SubscriptionRecord
 from lanternfish.library.database import Database
 from lanternfish.wire import Malformed
@@ -23,6 +29,15 @@ _DECODED: WeakValueDictionary[str, Catalogue] = WeakValueDictionary()
 # A daemon's job holds this while it has whole editions in memory, so that no two jobs do so at once. It is
 # taken before the database's locks.
 WHOLE_EDITIONS_LOCK = threading.Lock()
+# Beyond this many links that one catalogue has stopped listing, the oldest are forgotten.
+MAX_FORMER_LINKS = 5000
+
+
+class NewerEdition(NamedTuple):
+    """The link that a catalogue now gives for one of its entries."""
+
+    link: str
+    catalogue: str
 
 
 @dataclass(frozen=True, slots=True)
@@ -105,9 +120,35 @@ class SubscriptionTable:
             _DECODED.setdefault(document, catalogue)
             if followed.document not in (None, document):
                 held = self.load_edition(followed.document)
-                followed = replace(followed, news=catalogue.changes_since(held) if held else None)
+                followed = replace(
+                    followed,
+                    news=catalogue.changes_since(held) if held else None,
+                    former_links=_former_links(followed.former_links, held or catalogue, catalogue),
+                )
             followed = replace(followed, version=pointer.version, document=document, awaited=False)
         draft.catalogues[str(uri)] = followed
+
+    def find_newer_editions(self, links: Iterable[str]) -> dict[str, NewerEdition]:
+        """Returns the current edition of each of these links that has been replaced.
+
+        Any catalogue can list any link. So a link counts as replaced only if every followed catalogue that
+        has listed it now gives the same other link for that entry.
+        """
+        followed, found = self._database.read_snapshot().catalogues, {}
+        for link in links:
+            claims = {
+                record.former_links[link]: catalogue
+                for catalogue, record in followed.items()
+                if link in record.former_links
+            }
+            if len(claims) == 1 and (newer := next(iter(claims))):
+                found[link] = NewerEdition(newer, claims[newer])
+        for record in followed.values():
+            if record.document and (unsure := [link for link in found if link not in record.former_links]):
+                document = self._database.load_document(record.document) or b""
+                for link in (link for link in unsure if lists_link(document, link)):
+                    del found[link]
+        return found
 
     def load_edition(self, digest: str | None) -> Catalogue | None:
         """Returns a stored edition, or None if it is damaged. A daemon must not hold on to it."""
@@ -116,3 +157,12 @@ class SubscriptionTable:
             with contextlib.suppress(Malformed):
                 return _DECODED.get(digest) or _DECODED.setdefault(digest, Catalogue.decode(document))
         return None
+
+
+def _former_links(known: dict[str, str | None], held: Catalogue, new: Catalogue) -> dict[str, str | None]:
+    """Brings a subscription's `former_links` from the edition that was held up to the new one."""
+    dropped, listed = new.links_dropped_since(held), {item.link for item in new.collections}
+    former = {link: now and dropped.get(now, now) for link, now in known.items() if link not in listed}
+    former = {link: now if now in listed else None for link, now in (former | dropped).items()}
+    evict_oldest_entries(former, MAX_FORMER_LINKS)
+    return former
