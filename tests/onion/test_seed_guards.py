@@ -7,6 +7,7 @@ import pytest
 from lab import MBIT, Weather
 from lab.world import SHARED, Original, World
 from lanternfish.directory import Side
+from lanternfish.directory.client.guards import PRIMARY_GUARD_COUNT
 from lanternfish.onion.seed_guards import (
     DOWNLOAD_WAITS_MESSAGE,
     SEEDING_WAITS_MESSAGE,
@@ -15,6 +16,7 @@ from lanternfish.onion.seed_guards import (
 from lanternfish.runtime import SavedState
 from lanternfish.runtime.other_commands import OtherCommandsInHome
 from lanternfish.store import SharedPath
+from tests.runtime.test_other_commands import no_new_files
 from tests.runtime.test_reserve import full_disk
 
 MAPS, NOTES = Original.make("maps", [4_000_000]), Original.make("notes", [1000])
@@ -123,8 +125,7 @@ def test_a_share_waits_and_says_why_while_another_command_downloads_at_its_only_
     scene.sim.run_until(lambda: SEEDING_WAITS_MESSAGE in causes(sharer), 20)
     if ending == "killed":
         reader.machine.kill()
-        reader.machine.host.other_commands._unlock()
-        reader.machine.host.other_commands._unlock = None
+        reader.machine.host.other_commands.close()
     else:
         scene.sim.run_until(lambda: reader.saved_at, 120)
     assert not scene.next_to_both()
@@ -179,37 +180,36 @@ def test_a_download_that_cannot_meet_a_public_seeder_makes_full_use_of_a_hidden_
     assert len(reader.download.fetch.pool.connections) == 8
 
 
-def test_commands_keep_out_of_each_others_way_in_a_home_where_no_file_can_be_created(scene_with, tmp_path):
-    (tmp_path / "run").write_text("This file keeps a folder of its name from being made.")
-    scene = scene_with(4)
-    scene.share()
-    scene.world.settle()
-    reader = scene.get()
-    scene.sim.run_until(lambda: reader.saved_at, 120)
-    assert not scene.next_to_both()
-
-
-@pytest.mark.parametrize("seed_relays", [2, 3, 6])
+@pytest.mark.parametrize("seed_relays", [2, 3, 4, 6])
 @pytest.mark.parametrize("first", ["share", "get"])
-def test_a_share_and_a_download_both_work_without_claims(scene_with, tmp_path, seed_relays, first):
-    (tmp_path / "run").touch()
+def test_a_home_that_has_no_room_keeps_a_share_and_a_download_apart_as_any_other_does(
+    scene_with, tmp_path, seed_relays, first
+):
     scene, users = scene_with(seed_relays), {}
-    for command in sorted(["share", "get"], key=first.__ne__):
-        users[command] = getattr(scene, command)()
-        scene.sim.run(10)
-    scene.sim.run_until(lambda: users["get"].saved_at and users["share"].machine.reported("sharing"), 120)
-    assert not scene.next_to_both()
+    OtherCommandsInHome(SavedState(tmp_path / "user.db"))  # An earlier command made the home.
+    with no_new_files():
+        for command in sorted(["share", "get"], key=first.__ne__):
+            users[command] = getattr(scene, command)()
+            scene.sim.run(10)
+        get, share = users["get"], users["share"]
+        if first == "share" and seed_relays <= PRIMARY_GUARD_COUNT:
+            scene.sim.run(30)
+            assert DOWNLOAD_WAITS_MESSAGE in causes(get) and not get.verified
+            return
+        scene.sim.run_until(lambda: get.saved_at, 120)
+        assert not scene.next_to_both()
+        scene.sim.run_until(lambda: share.machine.reported("sharing"), 60)
 
 
-def test_a_share_that_can_neither_save_nor_claim_its_guards_waits_and_says_why(scene_with, tmp_path):
+@pytest.mark.parametrize(("command", "success"), [("share", "sharing"), ("get", "saved")])
+def test_a_command_that_cannot_claim_relays_waits_and_says_why(scene_with, tmp_path, command, success):
     scene = scene_with(7)
-    (tmp_path / "run").touch()
-    with full_disk(tmp_path):
-        sharer = scene.share()
-        scene.sim.run_until(lambda: UNWRITABLE_HOME_MESSAGE in causes(sharer), 30)
-        assert not any(scene.sent[sharer.machine, relay.address] for relay in scene.world.relays)
-    (tmp_path / "run").unlink()
-    scene.sim.run_until(lambda: sharer.machine.reported("sharing"), 60)
+    with no_new_files(), full_disk(tmp_path):
+        user = getattr(scene, command)()
+        scene.sim.run_until(lambda: UNWRITABLE_HOME_MESSAGE in causes(user), 30)
+        is_idle = not any(scene.sent[user.machine, relay.address] for relay in scene.world.relays)
+        assert is_idle if command == "share" else not user.verified
+    scene.sim.run_until(lambda: user.machine.reported(success), 60)
 
 
 def test_a_share_does_not_wait_for_the_idle_connections_of_a_saved_download(scene_with):

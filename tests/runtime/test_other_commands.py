@@ -1,9 +1,10 @@
 """The commands of one home agree on their guards, and notice when the saved ones are lost."""
 
 import contextlib
-import sys
+import errno
 from dataclasses import replace
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 
@@ -13,12 +14,15 @@ from lanternfish.directory import Side
 from lanternfish.directory.client import PathSelector
 from lanternfish.directory.periods import DAY
 from lanternfish.link import Links
-from lanternfish.onion.relay_claims import RelayClaims, RelayUse
 from lanternfish.onion.seed_guards import CLAIM_REVIEW_INTERVAL_S, SeedGuards
 from lanternfish.runtime import SavedState
-from lanternfish.runtime.other_commands import OtherCommandsInHome
+from lanternfish.runtime.other_commands import CLAIMS_FILE_NAME, OtherCommandsInHome
 
 RELAYS = [fake_relay(number) for number in range(200)]
+
+
+def no_new_files():
+    return patch.object(system, "create_owner_only_file", side_effect=OSError(errno.ENOSPC, "full"))
 
 
 def command(folder, side, seed):
@@ -57,7 +61,7 @@ def test_a_name_is_held_until_it_is_released_or_its_command_ends(tmp_path):
         assert other.hold_any(["a"]) and not one.hold_any(["a"]) and not other.hold_any(["c"])
         one.release(["a"])
         assert not other.hold_any(["a"]) and other.hold_any(["a", "b"])
-    assert not other.hold_any(["b"]) and not list((tmp_path / "run" / "claims").iterdir())
+    assert not other.hold_any(["b"])
 
 
 @pytest.mark.parametrize("size", [0, 1])
@@ -70,19 +74,6 @@ def test_a_state_file_that_is_cut_to_almost_nothing_is_reported(tmp_path, caplog
     assert "user.db is damaged" in caplog.text and (tmp_path / "user.db.damaged-1").exists()
 
 
-def test_a_claim_that_could_not_be_shown_is_shown_once_files_can_be_created_again(tmp_path):
-    (tmp_path / "run").write_text("This file keeps a folder of its name from being made.")
-    node, _ = command(tmp_path, Side.SEED, 1)
-    guards = SeedGuards(node.host, Links(node.host), node.directory_client, lambda _: False, lambda: True)
-    guards.is_seeding = True
-    guard = guards.paths.refresh_guards(0)[0]
-    (tmp_path / "run").unlink()
-    with contextlib.closing(node.host.other_commands):
-        guards._review(CLAIM_REVIEW_INTERVAL_S)
-        other = RelayClaims(command(tmp_path, Side.SEED, 2)[0].host, testing=False)
-        assert other.is_claimed(guard, RelayUse.SEEDING_GUARD)
-
-
 def seed_guards_of(node):
     return SeedGuards(node.host, Links(node.host), node.directory_client, lambda _: False, lambda: True)
 
@@ -92,71 +83,56 @@ def may_meet_at(guards, relay):
     return guards.claim_rendezvous_point(SimpleNamespace(path=[relay]), "collection", 0)
 
 
-@pytest.mark.parametrize("on_ipv6", [[False, True], [True, False]])
-def test_commands_on_different_ip_versions_divide_the_relays_alike_without_claims(tmp_path, on_ipv6):
-    relays = [replace(relay, address6=(f"2600:{n}::1", 7)) for n, relay in enumerate(RELAYS)]
-    (tmp_path / "run").touch()
-    commands = []
-    for seed, is_on_ipv6 in enumerate(on_ipv6):
+@pytest.fixture
+def guards_of_command(tmp_path, request):
+    def start(seed, has_ipv4=True):
         node, _ = command(tmp_path, Side.SEED, seed)
-        node.publish(relays)
-        node.host.has_ipv4 = not is_on_ipv6
-        commands.append(seed_guards_of(node))
-        commands[-1].paths.sampled_guards(0)
-    share, get = commands
-    assert not any(may_meet_at(get, guard) for guard in share.paths.refresh_guards(0))
-
-
-def test_a_command_on_ipv6_avoids_the_guards_that_another_saved_after_it_started(tmp_path):
-    relays = [replace(relay, address6=(f"2600:{n}::1", 7)) for n, relay in enumerate(RELAYS)]
-    (tmp_path / "run").touch()
-    commands = []
-    for seed, has_ipv4 in enumerate([False, True]):
-        node, _ = command(tmp_path, Side.SEED, seed)
-        node.publish(relays)
+        request.addfinalizer(node.host.other_commands.close)
+        node.publish([replace(relay, address6=(f"2600:{n}::1", 7)) for n, relay in enumerate(RELAYS)])
         node.host.has_ipv4 = has_ipv4
-        commands.append(seed_guards_of(node))
-        commands[-1].paths.sampled_guards(0)
-    get, share = commands
-    guards = share.paths.refresh_guards(0)
-    assert guards and not any(may_meet_at(get, guard) for guard in guards)
+        return seed_guards_of(node)
+
+    return start
 
 
-HAS_MARKS = sys.platform in ("linux", "win32")
+@pytest.mark.parametrize("has_ipv4", [[False, True], [True, False]])
+def test_commands_on_different_ip_versions_see_each_others_claims_on_a_full_disk(guards_of_command, has_ipv4):
+    get, share = map(guards_of_command, range(2), has_ipv4)
+    with no_new_files():
+        guards = share.paths.refresh_guards(0)
+        assert guards and not any(may_meet_at(get, guard) for guard in guards)
 
 
-def retried_late(condition):
-    return pytest.mark.xfail(condition, strict=True, raises=AssertionError, reason="it waits for a retry")
+def test_a_claim_that_is_made_on_a_full_disk_holds_from_the_moment_that_the_disk_recovers(guards_of_command):
+    share = guards_of_command(1)
+    with no_new_files():
+        guard = share.paths.refresh_guards(0)[0]
+    assert not may_meet_at(guards_of_command(2), guard)
 
 
-@pytest.mark.parametrize(
-    "has_marks",
-    [
-        pytest.param(True, marks=retried_late(not HAS_MARKS)),
-        pytest.param(False, marks=retried_late(True)),
-    ],
-)
-def test_a_claim_that_could_not_be_shown_holds_from_the_moment_that_the_disk_recovers(
-    has_marks, tmp_path, monkeypatch
-):
-    if not has_marks:
-        monkeypatch.setattr(system, "has_folder_mark", lambda *_: False)
-    (tmp_path / "run").touch()
-    share, _ = command(tmp_path, Side.SEED, 1)
-    guard = seed_guards_of(share).paths.refresh_guards(0)[0]
-    (tmp_path / "run").unlink()
-    node, _ = command(tmp_path, Side.SEED, 2)
-    with contextlib.closing(share.host.other_commands), contextlib.closing(node.host.other_commands):
-        assert not may_meet_at(seed_guards_of(node), guard)
+def test_nothing_is_granted_until_the_file_for_claims_can_be_made(guards_of_command):
+    with no_new_files():
+        share, get = guards_of_command(1), guards_of_command(2)
+        guard = share.paths.sampled_guards(0)[0]
+        assert not share.paths.refresh_guards(0) and not may_meet_at(get, guard)
+    assert may_meet_at(get, guard)
+    share._review(CLAIM_REVIEW_INTERVAL_S)
+    guards = share.paths.refresh_guards(CLAIM_REVIEW_INTERVAL_S)
+    assert guards and guard not in guards
 
 
-@pytest.mark.skipif(not HAS_MARKS, reason="only Linux and Windows can mark a folder")
-def test_a_name_without_a_file_is_held_until_it_is_released_or_its_command_ends(tmp_path):
-    (tmp_path / "run").touch()
-    one, other = (OtherCommandsInHome(SavedState(tmp_path / "user.db")) for _ in range(2))
-    with contextlib.closing(one):
-        assert not one.hold(["a", "b"])
-        assert other.hold_any(["a"]) and not one.hold_any(["a"]) and not other.hold_any(["c"])
-        one.release(["a"])
-        assert not other.hold_any(["a"]) and other.hold_any(["a", "b"])
-    assert not other.hold_any(["b"])
+def test_claims_are_shown_again_after_their_file_has_been_deleted(guards_of_command, tmp_path):
+    share = guards_of_command(1)
+    share.is_seeding = True
+    guard = share.paths.refresh_guards(0)[0]
+    with contextlib.suppress(PermissionError):  # Windows does not let the file be deleted.
+        (tmp_path / CLAIMS_FILE_NAME).unlink()
+    share._review(CLAIM_REVIEW_INTERVAL_S)
+    assert not may_meet_at(guards_of_command(2), guard)
+
+
+def test_the_positions_of_locks_do_not_tell_other_accounts_which_names_a_home_holds(tmp_path):
+    home = OtherCommandsInHome(SavedState(tmp_path / "user.db"))
+    with contextlib.closing(home), open(tmp_path / CLAIMS_FILE_NAME, "rb") as file:
+        assert home.hold(["a"]) and not system.is_name_locked(file, b"a")
+    assert system.is_owner_only(tmp_path / CLAIMS_FILE_NAME)

@@ -17,14 +17,10 @@ class OtherCommands:
         """
         return None
 
-    def read_saved_value(self, key: str) -> bytes | None:
-        """Returns a value as it is on the disk now, or None if there is none or it cannot be read."""
-        return None
-
     def hold(self, names: Collection[str]) -> bool:
         """Shows the other commands that this one holds these names, until it releases them or ends.
 
-        Each call also shows any names that an earlier call could not, and returns whether all are now shown.
+        Returns False if names cannot be shown. The caller must then release them, and not act on them.
         """
         return True
 
@@ -32,5 +28,5 @@ class OtherCommands:
         """Withdraws names that were passed to `hold`."""
 
     def hold_any(self, names: Collection[str]) -> bool:
-        """Whether a running command other than this one holds any of these names."""
+        """Whether a running command other than this one holds any of these names, or may do so."""
         return False

@@ -1,7 +1,6 @@
 """One command's claims on the relays that it uses in one way, which its home must not use in the other."""
 
 from collections import Counter
-from collections.abc import Callable
 from enum import Enum
 
 from lanternfish.directory import Relay
@@ -20,23 +19,23 @@ class RelayClaims:
     """Grants each relay, with its subnets and its family, to only one use at a time in the whole home."""
 
     def __init__(self, host: Host, testing: bool) -> None:
-        self.is_unshown = False  # Whether the latest claim could not be shown to the other commands.
         self._host = host
         self._testing = testing
         self._held: Counter[str] = Counter()
 
-    def claim(
-        self, relay: Relay, use: RelayUse, may_stay_unshown: Callable[[], bool] = lambda: False
-    ) -> bool:
+    def can_be_shown(self) -> bool:
+        """Whether the other commands can see this one's claims. Nothing is granted while they cannot."""
+        return self._host.other_commands.hold([])
+
+    def claim(self, relay: Relay, use: RelayUse) -> bool:
         """Claims a relay unless it is taken for the other use. Each success needs one `release`.
 
         The claim is shown before the rivals are looked for, so two commands cannot miss each other.
         """
         names = self._names(relay, use)
-        self.is_unshown = not self._host.other_commands.hold([n for n in names if n not in self._held])
         self._held.update(names)
         rival_use = next(other for other in RelayUse if other is not use)
-        if (self.is_unshown and not may_stay_unshown()) or self.is_claimed(relay, rival_use):
+        if not self._host.other_commands.hold(names) or self.is_claimed(relay, rival_use):
             self.release(relay, use)
             return False
         return True

@@ -6,9 +6,6 @@ also seeded through that relay, the relay would know both users' addresses, and 
 Every download therefore avoids the home's sample of seeding guards, whether or not the home seeds yet. That
 is not enough in a network with no other `seed` relay, or when a new guard is drawn. Both uses of a relay are
 therefore claimed first, and whichever use comes second does without that relay until the first has ended.
-
-While no file can be created in the home, its commands cannot show each other their claims. They then divide
-the relays silently: seeding has the saved IPv4 sample but for its newest member, and downloads the rest.
 """
 
 import math
@@ -34,8 +31,8 @@ SEEDING_WAITS_MESSAGE = (
     " They must not learn your address meanwhile, so seeding begins when that download ends"
 )
 UNWRITABLE_HOME_MESSAGE = (
-    "no file can be created in Lanternfish's home, so entry relays for seeding cannot be reserved. Free some"
-    " space on that disk, or make the folder writable"
+    "the file claims.lock in Lanternfish's home cannot be made or locked, so relays cannot be reserved. Free"
+    " some space on that disk, or make the folder writable"
 )
 DOWNLOAD_WAITS_MESSAGE = (
     "this home seeds through every seed relay of the network, so a public seeder cannot be met without"
@@ -103,7 +100,12 @@ class SeedGuards:
     @property
     def seeding_wait_reason(self) -> str:
         """A message for the user that says why every guard is refused."""
-        return UNWRITABLE_HOME_MESSAGE if self._claims.is_unshown else SEEDING_WAITS_MESSAGE
+        return SEEDING_WAITS_MESSAGE if self._claims.can_be_shown() else UNWRITABLE_HOME_MESSAGE
+
+    @property
+    def download_wait_reason(self) -> str:
+        """A message for the user that says why `download_waits`."""
+        return DOWNLOAD_WAITS_MESSAGE if self._claims.can_be_shown() else UNWRITABLE_HOME_MESSAGE
 
     def choose_rendezvous_point(self, downloading: PathSelector, now: float) -> Relay | None:
         """Chooses a relay at which to meet a public seeder, or returns None if there is none for now."""
@@ -111,8 +113,7 @@ class SeedGuards:
             self.paths.refresh_guards(now)
         point = self._draw_unclaimed(downloading, self.paths.sampled_guards(now), now)
         if point is None or downloading.has_failed_recently(point, now):
-            kept = self._kept_for_seeding() if self._claims.is_unshown else []
-            point = self._draw_unclaimed(downloading, kept, now) or self._draw_unclaimed(downloading, [], now)
+            point = self._draw_unclaimed(downloading, [], now)
         self.download_waits = point is None and bool(self.paths.sampled_guards(now))
         return point
 
@@ -132,24 +133,15 @@ class SeedGuards:
         point, transfer = circuit.path[-1], self._transfers.setdefault(collection, _Transfer())
         self._timer.set_no_later_than(now + CLAIM_REVIEW_INTERVAL_S)
         if all(_place(point) != _place(other) for other in transfer.points):
-            if not self._claims.claim(
-                point,
-                RelayUse.RENDEZVOUS_POINT,
-                may_stay_unshown=lambda: not self.paths.is_related(point, self._kept_for_seeding()),
-            ):
+            if not self._claims.claim(point, RelayUse.RENDEZVOUS_POINT):
                 return False
             transfer.points.append(point)
         transfer.circuits.append(circuit)
         return True
 
-    def _kept_for_seeding(self) -> list[Relay]:
-        """Returns the guards through which the home may be seeding although no claim shows it."""
-        return list(filter(None, map(self.paths.reachable_relay_by_id, self._ids_kept_for_seeding())))
-
-    def _ids_kept_for_seeding(self) -> list[bytes]:
-        return self.paths.read_saved_guard_ids()[:-1]
-
     def _draw_unclaimed(self, downloading: PathSelector, avoid: list[Relay], now: float) -> Relay | None:
+        if not self._claims.can_be_shown():
+            return None
         while point := downloading.pick_relay(now, side=Side.SEED, avoid=avoid):
             if not self._claims.is_claimed(point, RelayUse.SEEDING_GUARD):
                 break
@@ -163,11 +155,7 @@ class SeedGuards:
         if _place(guard) not in self._guards:
             if guard in self._refused:
                 return False
-            if self._is_kept_free(guard, now) or not self._claims.claim(
-                guard,
-                RelayUse.SEEDING_GUARD,
-                may_stay_unshown=lambda: guard.id in self._ids_kept_for_seeding(),
-            ):
+            if self._is_kept_free(guard, now) or not self._claims.claim(guard, RelayUse.SEEDING_GUARD):
                 self._refused.append(guard)
                 return False
             self._head_start_ends_at = math.inf
@@ -197,7 +185,7 @@ class SeedGuards:
         if any(self.paths.is_related(guard, one.points) for guard in self._refused for one in ended):
             self._close_idle_connections(now)
         self._refused.clear()
-        self._host.other_commands.hold([])
+        self._claims.can_be_shown()  # This also shows the claims again if their file has been deleted.
         for collection, transfer in list(self._transfers.items()):
             transfer.circuits = [circuit for circuit in transfer.circuits if not circuit.closed]
             if not transfer.circuits and not self._is_downloading(collection):

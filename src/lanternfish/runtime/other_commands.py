@@ -1,122 +1,91 @@
 """Lets the commands that run in one home at the same time agree on saved values, and on who holds a name.
 
-A command that holds any name keeps the file `OWNER.lock` locked, and has an empty file `OWNER.NAME` for each
-name. Empty files need no room on a full disk, and are never synced. The operating system releases the lock
-however the command ends, and the files of a command whose lock is free mean nothing.
+A name is held as a lock within the home's file `claims.lock`. Locks need no room on the disk, and the
+operating system releases them however a command ends. Nothing can be held while that file cannot be opened.
 
-Until a name's file can be created, the name is a mark on the home's folder, if the system has such marks.
+Linux shows every account the positions of all locks, and names tell which relays a home uses. The positions
+therefore depend on a secret, which is the file's content.
 """
 
 import contextlib
 import os
 from collections.abc import Callable, Collection
-from pathlib import Path
+from typing import BinaryIO
 
 from lanternfish import system
 from lanternfish.host import OtherCommands
 from lanternfish.runtime.saved_state import SavedState
 
-_LOCK = "lock"
-# Another command may take a new lock file for an abandoned one, in the instant before its owner locks it.
-MAX_LOCK_ATTEMPTS = 3
+CLAIMS_FILE_NAME = "claims.lock"
+CLAIMS_SECRET_BYTES = 16
 
 
 class OtherCommandsInHome(OtherCommands):
-    """Reaches the other commands through the home's saved state, and through files in `run/claims`."""
+    """Reaches the other commands through the home's saved state, and through locks."""
 
     def __init__(self, saved_state: SavedState) -> None:
         self._saved_state = saved_state
-        self._folder = saved_state.folder / "run" / "claims"
-        self._owner = ""
-        self._unshown: set[str] = set()  # The names that are held, but whose files could not be created.
-        self._marks: dict[str, Callable[[], None]] = {}  # For such names, the functions that end their marks.
-        self._unlock: Callable[[], None] | None = None
+        self._path = saved_state.folder / CLAIMS_FILE_NAME
+        self._file: BinaryIO | None = None
+        self._secret = b""
+        self._held: dict[str, Callable[[], None]] = {}  # The function that unlocks each name.
+        with contextlib.suppress(OSError):
+            self._ensure_file()
 
     def compare_and_save(self, key: str, value: bytes) -> bytes | None:
         return self._saved_state.compare_and_save(key, value)
 
-    def read_saved_value(self, key: str) -> bytes | None:
-        return self._saved_state.read_value(key)
-
     def hold(self, names: Collection[str]) -> bool:
-        self._unshown.update(names)
-        for _ in range(MAX_LOCK_ATTEMPTS if self._unshown else 0):
-            # A home in which no file can be created must not stop the node.
-            with contextlib.suppress(OSError):
-                if self._unlock is None:
-                    self._register()
-                for name in self._unshown:
-                    system.ensure_owner_only_file(self._path(self._owner, name))
-                self._unshown.clear()
-                break
-        for name in self._unshown - self._marks.keys():
-            with contextlib.suppress(OSError):
-                self._marks[name] = system.mark_folder(self._saved_state.folder, name.encode())
-        self._unmark(self._marks.keys() - self._unshown)
-        return not self._unshown
+        try:
+            file = self._current_file()
+            for name in names:
+                if name not in self._held:
+                    self._held[name] = system.lock_name(file, self._secret + name.encode())
+        except OSError:
+            return False
+        return True
 
     def release(self, names: Collection[str]) -> None:
-        self._unshown.difference_update(names)
-        self._unmark(names)
-        self._remove(self._owner, names)
+        for name in names:
+            if unlock := self._held.pop(name, None):
+                with contextlib.suppress(OSError):
+                    unlock()
 
     def hold_any(self, names: Collection[str]) -> bool:
-        # A mark ends only once its file exists, so the marks must be read first.
-        others = (name.encode() for name in names if name not in self._marks)
-        if any(system.has_folder_mark(self._saved_state.folder, name) for name in others):
+        try:
+            file = self._current_file()
+            return any(system.is_name_locked(file, self._secret + name.encode()) for name in names)
+        except OSError:
             return True
-        return any(self._is_running(owner) for owner, name in self._entries() if name in names)
 
     def close(self) -> None:
-        self._unmark(list(self._marks))
-        if self._unlock is not None:
-            self._remove_all(self._owner)
-            self._unlock()
-            self._unlock = None
+        self._held.clear()
+        if self._file is not None:
+            self._file.close()
+            self._file = None
 
-    def _unmark(self, names: Collection[str]) -> None:
-        for name in names:
-            if unmark := self._marks.pop(name, None):
-                unmark()
+    def _current_file(self) -> BinaryIO:
+        """Returns the open file. If a person has deleted or replaced it, the locks move to the new one."""
+        self._ensure_file()
+        if self._file is None or not os.path.samestat(os.fstat(self._file.fileno()), self._path.stat()):
+            with contextlib.ExitStack() as opened:
+                file = opened.enter_context(open(self._path, "rb"))
+                secret = file.read(CLAIMS_SECRET_BYTES)
+                held = {name: system.lock_name(file, secret + name.encode()) for name in self._held}
+                opened.pop_all()
+            self.close()
+            self._file, self._secret, self._held = file, secret, held
+        return self._file
 
-    def _register(self) -> None:
-        system.make_owner_only_folder(self._folder.parent)
-        system.make_owner_only_folder(self._folder)
-        for owner in dict.fromkeys(owner for owner, _ in self._entries()):
-            self._is_running(owner)
-        self._owner = os.urandom(4).hex()
-        self._unlock = self._lock(self._owner)
-
-    def _is_running(self, owner: str) -> bool:
-        """Whether `owner` is another command that still runs. If it has ended, its files are removed."""
-        if owner == self._owner:
-            return False
+    def _ensure_file(self) -> None:
+        if self._path.exists():
+            return
+        draft = self._path.with_name(f".draft-{os.urandom(8).hex()}")
         try:
-            unlock = self._lock(owner)
-        except OSError:
-            return True
-        self._remove_all(owner)
-        unlock()
-        return False
-
-    def _lock(self, owner: str) -> Callable[[], None]:
-        system.ensure_owner_only_file(self._path(owner, _LOCK))
-        return system.lock_file(self._path(owner, _LOCK))
-
-    def _entries(self) -> list[tuple[str, str]]:
-        try:
-            return [file_name.partition(".")[::2] for file_name in os.listdir(self._folder)]
-        except OSError:
-            return []
-
-    def _remove_all(self, owner: str) -> None:
-        names = [name for its_owner, name in self._entries() if its_owner == owner and name != _LOCK]
-        self._remove(owner, [*names, _LOCK])
-
-    def _remove(self, owner: str, names: Collection[str]) -> None:
-        for name in names:
-            with contextlib.suppress(OSError):
-                self._path(owner, name).unlink()
-
-    def _path(self, owner: str, name: str) -> Path:
-        return self._folder / f"{owner}.{name}"
+            system.create_owner_only_file(draft)
+            with contextlib.suppress(OSError):  # A full disk may have room only for an empty file.
+                draft.write_bytes(os.urandom(CLAIMS_SECRET_BYTES))
+            with contextlib.suppress(FileExistsError):
+                system.rename_exclusively(draft, self._path)
+        finally:
+            draft.unlink(missing_ok=True)

@@ -16,7 +16,7 @@ import subprocess
 import sys
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 assert sys.platform != "win32"
 
@@ -29,6 +29,8 @@ _RENAME_EXCL = 4  # The flag that stops a rename from overwriting its target, on
 _RENAME_EXCHANGE = 2  # The flag that makes a rename exchange two names, on Linux and on macOS.
 _SYNC_FILE_RANGE_WRITE = 2
 _FS_IOC_GETVERSION = 0x80007601 | ctypes.sizeof(ctypes.c_long) << 16
+# These locks belong to an open file. An ordinary one ends when the process closes any copy of the file.
+_F_OFD_SETLK, _F_OFD_GETLK = (37, 36) if sys.platform == "linux" else (90, 92)
 _LIST_OF_LOCKS = Path("/proc/locks")
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
@@ -188,28 +190,23 @@ def lock_file(path: Path) -> Callable[[], None]:
         return held.pop_all().close
 
 
-def mark_folder(folder: Path, mark: bytes) -> Callable[[], None]:
-    """Lets `has_folder_mark` find a mark, until the returned function is called or the process ends.
+def lock_name(file: BinaryIO, name: bytes) -> Callable[[], None]:
+    """Locks a name within an open file, until the returned function is called or the file is closed.
 
-    This creates no file. It is a shared lock on one byte of the folder, of a kind that belongs to its own
-    descriptor and is independent of `flock`. That is so only on Linux, so macOS marks nothing.
+    Any number of open files may lock the same name. The lock is on a byte that the name determines, and need
+    not be within the file's length.
     """
-    if sys.platform != "linux":
-        return lambda: None
-    with contextlib.ExitStack() as held:
-        held.callback(os.close, descriptor := os.open(folder, os.O_RDONLY))
-        _lock_byte(descriptor, fcntl.F_OFD_SETLK, fcntl.F_RDLCK, _offset_for(mark))
-        return held.pop_all().close
+
+    def set_lock(kind: int) -> None:
+        _lock_byte(file.fileno(), _F_OFD_SETLK, kind, _offset_for(name))
+
+    set_lock(fcntl.F_RDLCK)
+    return lambda: set_lock(fcntl.F_UNLCK)
 
 
-def has_folder_mark(folder: Path, mark: bytes) -> bool:
-    if sys.platform != "linux":
-        return False
-    with contextlib.suppress(OSError), contextlib.ExitStack() as held:
-        held.callback(os.close, descriptor := os.open(folder, os.O_RDONLY))
-        lock = _lock_byte(descriptor, fcntl.F_OFD_GETLK, fcntl.F_WRLCK, _offset_for(mark))
-        return lock["type"] != fcntl.F_UNLCK and lock["length"] == 1
-    return False
+def is_name_locked(file: BinaryIO, name: bytes) -> bool:
+    """Whether `lock_name` has locked a name through another opening of the file, in any process."""
+    return _lock_byte(file.fileno(), _F_OFD_GETLK, fcntl.F_WRLCK, _offset_for(name))["type"] != fcntl.F_UNLCK
 
 
 def _lock_byte(descriptor: int, command: int, kind: int, offset: int) -> dict[str, int]:

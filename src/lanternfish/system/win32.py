@@ -3,18 +3,20 @@
 import contextlib
 import ctypes
 import functools
+import msvcrt
 import re
 import sys
 from collections.abc import Callable, Iterator
 from ctypes import byref, c_size_t
 from ctypes.wintypes import BOOL, DWORD, HANDLE, LARGE_INTEGER, LPCWSTR, LPVOID, LPWSTR
-from typing import Any
+from typing import Any, BinaryIO
 
 assert sys.platform == "win32"
 
 _INVALID_HANDLE = HANDLE(-1).value
 _THIS_PROCESS = HANDLE(-1)
 _TOKEN_QUERY, _TOKEN_USER = 8, 1
+_LOCK_WITHOUT_WAITING, _LOCK_EXCLUSIVELY = 1, 2
 _SDDL_REVISION = 1
 _OWNER, _DACL, _PROTECTED_DACL = 1, 4, 0x80000000
 # Large enough for any security descriptor, because an access control list is limited to 64 KiB.
@@ -37,20 +39,20 @@ def _bind(function: Any, *arguments: Any, result: Any = BOOL) -> Callable[..., A
 CancelIoEx = _bind(_kernel.CancelIoEx, HANDLE, LPVOID)
 CloseHandle = _bind(_kernel.CloseHandle, HANDLE)
 CreateDirectory = _bind(_kernel.CreateDirectoryW, LPCWSTR, LPVOID)
-CreateEvent = _bind(_kernel.CreateEventW, LPVOID, BOOL, BOOL, LPCWSTR, result=HANDLE)
 CreateFile = _bind(_kernel.CreateFileW, LPCWSTR, DWORD, DWORD, LPVOID, DWORD, DWORD, HANDLE, result=HANDLE)
 DeviceIoControl = _bind(_kernel.DeviceIoControl, HANDLE, DWORD, LPVOID, DWORD, LPVOID, DWORD, LPVOID, LPVOID)
 FlushFileBuffers = _bind(_kernel.FlushFileBuffers, HANDLE)
 GetFileInformationByHandleEx = _bind(_kernel.GetFileInformationByHandleEx, HANDLE, DWORD, LPVOID, DWORD)
 LockFile = _bind(_kernel.LockFile, HANDLE, DWORD, DWORD, DWORD, DWORD)
 MoveFileEx = _bind(_kernel.MoveFileExW, LPCWSTR, LPCWSTR, DWORD)
-OpenEvent = _bind(_kernel.OpenEventW, DWORD, BOOL, LPCWSTR, result=HANDLE)
 ReadFile = _bind(_kernel.ReadFile, HANDLE, LPVOID, DWORD, LPVOID, LPVOID)
 SetEndOfFile = _bind(_kernel.SetEndOfFile, HANDLE)
 SetFilePointerEx = _bind(_kernel.SetFilePointerEx, HANDLE, LARGE_INTEGER, LPVOID, DWORD)
 WriteFile = _bind(_kernel.WriteFile, HANDLE, LPVOID, DWORD, LPVOID, LPVOID)
 
 _GetProcessMemoryInfo = _bind(_kernel.K32GetProcessMemoryInfo, HANDLE, LPVOID, DWORD)
+_LockFileEx = _bind(_kernel.LockFileEx, HANDLE, DWORD, DWORD, DWORD, DWORD, LPVOID)
+_UnlockFileEx = _bind(_kernel.UnlockFileEx, HANDLE, DWORD, DWORD, DWORD, LPVOID)
 _OpenProcessToken = _bind(_security.OpenProcessToken, HANDLE, DWORD, LPVOID)
 _GetTokenInformation = _bind(_security.GetTokenInformation, HANDLE, DWORD, LPVOID, DWORD, LPVOID)
 _GetFileSecurity = _bind(_security.GetFileSecurityW, LPCWSTR, DWORD, LPVOID, DWORD, LPVOID)
@@ -71,6 +73,10 @@ class SecurityAttributes(ctypes.Structure):
     _fields_ = (("length", DWORD), ("descriptor", LPVOID), ("inherit_handle", BOOL))
 
 
+class _Overlapped(ctypes.Structure):
+    _fields_ = (("internal", c_size_t * 2), ("offset", ctypes.c_uint64), ("event", HANDLE))
+
+
 class _MemoryCounters(ctypes.Structure):
     _fields_ = (
         ("length", DWORD),
@@ -87,6 +93,13 @@ def closing_handle(handle: Any) -> Iterator[Any]:
         yield handle
     finally:
         CloseHandle(handle)
+
+
+def lock_range(file: BinaryIO, offset: int, length: int, *, exclusive: bool) -> Callable[[], None]:
+    """Locks some bytes of a file without waiting, and returns the function that unlocks them."""
+    handle, start = msvcrt.get_osfhandle(file.fileno()), _Overlapped(offset=offset)
+    _LockFileEx(handle, _LOCK_WITHOUT_WAITING | _LOCK_EXCLUSIVELY * exclusive, 0, length, 0, byref(start))
+    return lambda: _UnlockFileEx(handle, 0, length, 0, byref(start))
 
 
 def working_set_bytes() -> int:

@@ -22,7 +22,7 @@ from collections.abc import Callable
 from ctypes import byref
 from ctypes.wintypes import DWORD
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, BinaryIO, TypeVar
 
 from lanternfish.system import names, win32
 
@@ -43,7 +43,7 @@ _NO_FOLLOW = 0x00200000  # FILE_FLAG_OPEN_REPARSE_POINT.
 _READ_ATTRIBUTES, _FILE_BASIC_INFO = 0x80, 0
 _REPLACE_EXISTING, _WRITE_THROUGH = 1, 8
 _SET_SPARSE = 0x900C4
-_SYNCHRONIZE = 0x100000
+_NAME_RANGE_BYTES = 1 << 14
 
 _ACCESS_DENIED, _SHARING_VIOLATION, _LOCK_VIOLATION, _USER_MAPPED_FILE = 5, 32, 33, 1224
 _IN_USE = _SHARING_VIOLATION, _LOCK_VIOLATION, _USER_MAPPED_FILE
@@ -215,28 +215,30 @@ def lock_file(path: Path) -> Callable[[], None]:
         return held.pop_all().close
 
 
-def mark_folder(folder: Path, mark: bytes) -> Callable[[], None]:
-    with contextlib.ExitStack() as held:
-        event = win32.CreateEvent(None, False, False, _event_name(folder, mark))
-        held.enter_context(win32.closing_handle(event))
-        return held.pop_all().close
+def lock_name(file: BinaryIO, name: bytes) -> Callable[[], None]:
+    """Each name has a range of bytes. Whoever holds the name locks one of them, exclusively."""
+
+    def attempt() -> Callable[[], None]:
+        offset = _range_start_for(name) + int.from_bytes(os.urandom(2)) % _NAME_RANGE_BYTES
+        return win32.lock_range(file, offset, 1, exclusive=True)
+
+    return _retry_while_in_use(Path(file.name), attempt)
 
 
-def has_folder_mark(folder: Path, mark: bytes) -> bool:
-    with contextlib.suppress(OSError):
-        win32.CloseHandle(win32.OpenEvent(_SYNCHRONIZE, False, _event_name(folder, mark)))
+def is_name_locked(file: BinaryIO, name: bytes) -> bool:
+    """Windows cannot test a lock. A shared lock on the range fails only if another handle holds the name."""
+    try:
+        win32.lock_range(file, _range_start_for(name), _NAME_RANGE_BYTES, exclusive=False)()
+    except OSError as error:
+        if error.winerror != _LOCK_VIOLATION:
+            raise
         return True
     return False
 
 
-def _event_name(folder: Path, mark: bytes) -> str:
-    """Names the event whose existence is a mark. It lasts while any process has it open.
-
-    The name is local to this logon, because other accounts could list a global one, or create it.
-    """
-    status = to_long_path_form(folder).stat()
-    digest = hashlib.sha256(f"{status.st_dev} {status.st_ino} ".encode() + mark).hexdigest()
-    return f"Local\\lanternfish-mark-{digest}"
+def _range_start_for(name: bytes) -> int:
+    # The first range is left out, because a lock there would block a program that is copying the file.
+    return (1 + int.from_bytes(hashlib.sha256(name).digest()[:6])) * _NAME_RANGE_BYTES
 
 
 def name_this_process(name: bytes) -> Callable[[], None]:

@@ -78,7 +78,7 @@ def test_a_brief_second_command_with_the_same_path_does_not_hide_a_large_archive
     def share(user):
         user.machine.host.instance_id = b"one home"
         others = user.machine.host.other_commands = OtherCommandsInHome(Mock(folder=tmp_path))
-        others.compare_and_save = others.read_saved_value = lambda *_: None
+        others.compare_and_save = lambda *_: None
         user.disk.put(OUT / MAPS.name, MAPS.files)
         copy = SharedPath.open(OUT / MAPS.name, HASHES, disk=user.disk)
         seeding = user.machine.node.start_seeding(copy, world.sim.now, public=True)

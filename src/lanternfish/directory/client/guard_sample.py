@@ -49,7 +49,6 @@ class GuardSample:
     def __init__(self, host: Host, name: str, periods: DirectoryTimings) -> None:
         # The sampled guards that are in the current consensus, in order of preference.
         self.members: list[Relay] = []
-        self._saved_ids: list[bytes] = []  # The sample as it was last read from the disk or written there.
         self._host = host
         self._name = name
         self._absence = periods.absence
@@ -62,12 +61,6 @@ class GuardSample:
     def __contains__(self, relay_id: object) -> bool:
         """Whether the relay is in the guard sample, even if it is currently missing from the consensus."""
         return relay_id in self._expiry_times
-
-    def read_saved_ids(self) -> list[bytes]:
-        """Returns the sample that is on the disk now, which another command may have changed."""
-        if (saved := self._host.other_commands.read_saved_value(self._name)) is None:
-            return self._saved_ids
-        return [saved[start : start + RELAY_ID_SIZE] for start in range(8, len(saved), RELAY_ID_SIZE + 8)]
 
     def update_from_consensus(
         self, listed: Callable[[bytes], Relay | None], draw: DrawRelay, pool: int, time: ListTime, now: float
@@ -141,24 +134,18 @@ class GuardSample:
                 self._expiry_times[id] = reader.uint(8)
         except Malformed:
             pass  # No guards have been saved yet, so this is a first start.
-        self._note_if_saved()
         # Each guard's history on the relay list is saved under a separate key, so that earlier releases can
         # still read the list of guards.
         for id, *figures in _TENURE.iter_unpack(self._host.load_saved_value(f"tenures-{self._name}") or b""):
             self._tenures[id] = RelayListingHistory(*figures)
 
-    def _note_if_saved(self) -> None:
-        if self._name not in self._host.unsaved:
-            self._saved_ids = list(self._expiry_times)
-
     def _save(self) -> bool:
         """Saves any change. Returns False if another command has saved a different sample meanwhile."""
         members = b"".join(id + end.to_bytes(8) for id, end in self._expiry_times.items())
         changed = members != (self._host.load_saved_value(self._name) or b"")[8:]
-        if changed:
-            if not self._host.save_shared_value(self._name, self._budget.paid_until.to_bytes(8) + members):
-                return False
-            self._note_if_saved()
+        record = self._budget.paid_until.to_bytes(8) + members
+        if changed and not self._host.save_shared_value(self._name, record):
+            return False
         tenures = b"".join(
             _TENURE.pack(id, t.min_pool_capacity, t.absent_since) for id, t in self._tenures.items()
         )

@@ -96,10 +96,6 @@ class PathSelector:
         members = self._guard_sample.members
         return [_by_ipv6(relay) for relay in members] if self._ipv6_only else members
 
-    def read_saved_guard_ids(self) -> list[bytes]:
-        """The IPv4 guards, listed or not, which all commands of the home find on the disk, even on IPv6."""
-        return self._ipv4_sample.read_saved_ids()
-
     def choose_path(
         self,
         now: float,
@@ -305,9 +301,6 @@ class PathSelector:
         name = self.side.value + "-ipv6" * self._ipv6_only
         periods = self._directory_client.periods
         self._guard_sample = GuardSample(self._host, f"entries-{name}", periods)
-        self._ipv4_sample = self._guard_sample
-        if self._ipv6_only:
-            self._ipv4_sample = GuardSample(self._host, f"entries-{self.side.value}", periods)
         self._lanes = Lanes(self._host, f"lanes-{name}", periods) if self.side is Side.SEED else None
         # The middle relay of each lane whose two relays are both listed, by guard id.
         self._lane_middles: dict[bytes, Relay] = {}

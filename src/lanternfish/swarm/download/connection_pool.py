@@ -15,7 +15,6 @@ from lanternfish.directory.client import DirectoryClient
 from lanternfish.host import Host
 from lanternfish.manifest import ShareUri
 from lanternfish.onion import Circuit, CircuitManager
-from lanternfish.onion.seed_guards import DOWNLOAD_WAITS_MESSAGE
 from lanternfish.rendezvous import Connection, SeederDescriptor
 from lanternfish.rendezvous.client import CircuitPool, IntroductionBatcher, RendezvousCircuit, SeederLookup
 from lanternfish.swarm import messages
@@ -171,7 +170,9 @@ class ConnectionPool:
         if not self.connections:
             own_guards, known = self._circuits.seed_guards, self._peer_list.peers.values()
             if own_guards and own_guards.download_waits and any(peer.descriptor.public for peer in known):
-                return WaitReason("meeting", DOWNLOAD_WAITS_MESSAGE, MAX_BACKOFF_WITHOUT_CONNECTIONS_S)
+                return WaitReason(
+                    "meeting", own_guards.download_wait_reason, MAX_BACKOFF_WITHOUT_CONNECTIONS_S
+                )
             cause = f"none of {len(self._peer_list.peers)} known seeders has answered yet"
             return WaitReason("meeting", cause, MAX_BACKOFF_WITHOUT_CONNECTIONS_S)
         cause = "no seeder that we can reach is sending the missing pieces"
