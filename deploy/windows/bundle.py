@@ -43,10 +43,9 @@ def add_python(program: Path, scratch: Path, embeddable: Path | None) -> None:
     (program / "python311._pth").write_text(SEARCH_PATH)
 
 
-def add_packages(packages: Path, scratch: Path, wheel: Path) -> None:
+def add_packages(packages: Path, wheel: Path) -> None:
     pins = ROOT / "requirements.txt"
-    pip("wheel", "--no-deps", "-w", scratch, "-c", pins, "bagit")  # which is published only as source
-    pip("install", "--no-compile", "--target", packages, *FOR_WINDOWS, "-f", scratch, "-c", pins, wheel)
+    pip("install", "--no-compile", "--target", packages, *FOR_WINDOWS, "-c", pins, wheel)
     shutil.rmtree(packages / "bin", ignore_errors=True)  # scripts for this machine's Python
     for origin in packages.glob("*.dist-info/direct_url.json"):  # which names a folder of this machine
         origin.unlink()
@@ -76,7 +75,7 @@ def main() -> None:
         for file in *(HERE / "top").iterdir(), ROOT / "LICENSE":
             (top / file.name).write_text(file.read_text("utf-8"), "utf-8", newline="\r\n")
         add_python(top / "program", scratch, given.python)
-        add_packages(top / "program/packages", scratch, given.wheel)
+        add_packages(top / "program/packages", given.wheel)
         if network:
             shutil.copyfile(given.network, top / "program/network.toml")
         name = given.wheel.absolute().with_name(f"lanternfish-{__version__}-windows")

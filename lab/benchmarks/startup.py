@@ -39,7 +39,7 @@ def trial(program: list[str]) -> float:
 def main() -> None:
     # Bytecode is compiled first, as an installation would do.
     compileall.compile_dir(Path(lanternfish.__file__).parent, quiet=1)
-    eager = "import aiohttp.web, bagit, rich.progress, lanternfish.cli; lanternfish.cli.main()"
+    eager = "import aiohttp.web, rich.progress, lanternfish.cli; lanternfish.cli.main()"
     programs = {"as it is": ["-m", "lanternfish"], "if it imported all its libraries": ["-c", eager]}
     for name, arguments in programs.items():
         times = [1000 * trial([sys.executable, *arguments]) for _ in range(TRIALS)]

@@ -141,7 +141,7 @@ def test_a_file_with_a_substituted_name_is_checked_against_its_bag(tmp_path, mon
     monkeypatch.setattr(system, "to_disk_file_name", escape_windows_file_name)
     bags.validate_bag(bag)
     stored.write_bytes(b"BECAUSE")
-    with pytest.raises(StoreError, match="sha256 validation failed"):
+    with pytest.raises(StoreError, match="does not match its checksum"):
         bags.validate_bag(bag)
 
 

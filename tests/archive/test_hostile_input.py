@@ -8,7 +8,6 @@ import subprocess
 import sys
 import tracemalloc
 
-import bagit
 import pytest
 
 from lanternfish.archive import bags, catalogue
@@ -81,13 +80,15 @@ def test_names_and_subjects_are_limited_over_the_whole_catalogue(monkeypatch):
         {"tagmanifest-md5.txt": b"0 ../gift of mine/diary\n"},
     ],
 )
-def test_a_bag_that_would_be_costly_to_parse_never_reaches_the_library(tmp_path, monkeypatch, files):
+def test_a_bag_that_would_be_costly_to_parse_is_refused_in_little_memory(tmp_path, files):
     gift = put(tmp_path / "gift", {"bagit.txt": DECLARATION.format("UTF-8").encode(), "data/a": b"a"} | files)
-    opened = []
-    monkeypatch.setattr(bagit, "Bag", opened.append)
-    with pytest.raises(StoreError, match="not a valid bag"):
-        bags.validate_bag(gift)
-    assert not opened
+    tracemalloc.start()
+    try:
+        with pytest.raises(StoreError, match="not a valid bag"):
+            bags.validate_bag(gift)
+        assert tracemalloc.get_traced_memory()[1] < 500_000
+    finally:
+        tracemalloc.stop()
 
 
 @pytest.mark.parametrize("encoding", ["UTF-8", "UTF-16", "ISO-8859-1", "windows-1252", "macintosh", "latin1"])
@@ -98,8 +99,7 @@ def test_a_bag_in_any_usual_character_set_is_valid(tmp_path, encoding):
 
 
 @pytest.mark.parametrize("ending", ["\n\n", "\r\r\n"])
-def test_a_large_bag_may_have_blank_lines_and_long_urls(tmp_path, monkeypatch, ending):
-    monkeypatch.setattr(bags, "MAX_SPARE_BAG_LINES", 1)
+def test_a_large_bag_may_have_blank_lines_and_long_urls(tmp_path, ending):
     names = [f"data/{n}" for n in range(20)]
     lists = {
         "bagit.txt": DECLARATION.format("UTF-8"),

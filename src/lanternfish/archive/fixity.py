@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from lanternfish import system
+from lanternfish.archive.bags import require_valid_bags
 from lanternfish.archive.downloads import (
     as_spelled_on_disk,
     files_with_saved_size_and_mtime,
@@ -406,7 +407,9 @@ def _hash_provisionally(path: Path, cache: Path, rules: FileSelectionRules | Non
         and not LOCAL_DISK.permits(path / "lost+found", writing=False)
     ):
         rules = FileSelectionRules(hidden=True, exclude=(f"{ROOT_ANCHORED_PATTERN_PREFIX}lost+found",))
-    return SharedPath.open(path, cache, rules=rules, is_provisional=True)
+    found = SharedPath.open(path, cache, rules=rules, is_provisional=True)
+    require_valid_bags(found.path, found.manifest, cache)
+    return found
 
 
 def _unchanged_but_unknown(old: LocalCollection, known: HashesByPath, made_at: int) -> Iterator[int]:
