@@ -160,9 +160,9 @@ def mirror_that_is_behind(world):
     world.sim.run_until(lambda: not mirror.subscriptions.get(URI).has_newest_edition, 90)
     publisher.machine.kill()
     world.sim.run(240)
+    return mirror
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A mirror announces only what it can serve.")
 def test_a_new_reader_hears_of_an_edition_that_only_a_mirror_knows_of(world, mirror_that_is_behind):
     reader = Person(world).subscribe()
     world.sim.run(90)
@@ -173,10 +173,29 @@ def test_a_new_reader_gets_the_edition_of_a_mirror_whose_publisher_has_gone(worl
     reader = Person(world).subscribe()
     world.sim.run(90)
     assert reader.subscriptions.get(URI).catalogue == listing()
+    assert not reader.subscriptions.get(URI).has_newest_edition
+    assert reader.role.has_finished_updating(world.sim.now)
+    assert "outdated" in reader.role.wait_reason
 
 
-def test_a_pointer_alone_is_enough_to_rule_out_older_editions(world):
+def test_a_restarted_mirror_and_a_new_one_pass_on_both_editions(world, mirror_that_is_behind):
+    mirror_that_is_behind.machine.kill()
+    world.sim.run(240)
+    mirror_that_is_behind.mirror()
+    second = Person(world).mirror()
+    world.sim.run_until(lambda: second.machine.reported("mirrored"), 120)
+    mirror_that_is_behind.machine.kill()
+    world.sim.run(240)
+    known = Person(world).read()
+    assert (known.version, known.newest.version) == (100, 200)
+
+
+@pytest.mark.parametrize("is_key_replaced", [False, True])
+def test_after_a_pointer_an_older_edition_is_outdated_and_a_replaced_key_is_void(world, is_key_replaced):
     old, (new, _) = signed(100, listing(MAPS)), signed(200, listing(TALK))
+    if is_key_replaced:
+        signer = CatalogueSigner.certify_working_key(SECRET, bytes(32), 0, 6000)
+        new, _ = issue(signer, listing(TALK), new_subscriptions(), 200)
     publisher, reader = Person(world).announce(new), Person(world).subscribe()
     world.sim.run_until(lambda: reader.role.subscription, 60)
     publisher.machine.kill()
@@ -185,8 +204,26 @@ def test_a_pointer_alone_is_enough_to_rule_out_older_editions(world):
     reader.subscribe()
     world.sim.run(30)
     assert reader.role.newest_on_ring.version == 100
-    assert reader.subscriptions.get(URI).catalogue is None
     assert not reader.role.has_finished_updating(world.sim.now)
+    world.sim.run(60)
+    known = reader.subscriptions.get(URI)
+    assert (known.newest, known.catalogue) == (new, None if is_key_replaced else listing(MAPS))
+    assert not known.has_newest_edition
+
+
+def test_a_reader_makes_do_with_the_best_edition_on_offer_but_never_goes_back(world):
+    first, second, lost = (signed(100 * n, listing(*LOST[:n])) for n in (1, 2, 3))
+    Person(world).announce(*first)
+    better = Person(world).announce(*second)
+    Person(world).announce(lost[0])
+    Person(world).announce(signed(400, listing(TALK))[0])
+    reader = Person(world).subscribe()
+    world.sim.run_until(lambda: reader.role.has_finished_updating(world.sim.now), 150)
+    assert reader.subscriptions.get(URI).version == 200
+    better.machine.kill()
+    reader.subscribe()
+    world.sim.run(120)
+    assert reader.subscriptions.get(URI).version == 200
 
 
 def test_an_edition_signed_by_another_key_is_ignored(world):

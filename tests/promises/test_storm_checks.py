@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.promises.machines.check_commands import requests_survive
+from tests.promises.machines.check_commands import exit_status_is_true, requests_survive
 from tests.promises.machines.check_sharing import catalogue_is_newest, catalogue_never_goes_back
 from tests.promises.machines.record import Record
 
@@ -78,3 +78,23 @@ def record_of(story):
 @pytest.mark.parametrize("check", [catalogue_never_goes_back, catalogue_is_newest])
 def test_editions_are_ordered_by_their_keys_and_then_by_their_dates(check, story, is_broken):
     assert any(check(record_of(story))) == is_broken
+
+
+@pytest.mark.parametrize(
+    ("faulty", "held", "took_s", "is_broken"),
+    [("publisher", 5, 70, False), ("reader", 5, 70, True), ("publisher", 5, 20, True)]
+    + [("publisher", held, 70, True) for held in (None, 9)],
+)
+def test_a_subscription_may_fail_only_with_an_outdated_edition_while_the_publisher_is_in_trouble(
+    faulty, held, took_s, is_broken
+):
+    run, shown = {"node": "reader", "run": 0}, {"event": "catalogue", "edition": held, "newest_edition": 9}
+    entries = [
+        *({"kind": "node", "node": one, "role": one, "address": one} for one in ("publisher", "reader")),
+        {"kind": "fault", "node": faulty, "fault": "kill"},
+        run | {"kind": "start", "argv": ["catalogue", "subscribe"]},
+        run | {"kind": "event", "event": shown},
+        run | {"kind": "exit", "status": 1, "ended_by": None, "t": took_s},
+        {"kind": "last", "t": 100},
+    ]
+    assert any(exit_status_is_true(Record([{"t": 0} | entry for entry in entries]))) == is_broken

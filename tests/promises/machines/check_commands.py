@@ -106,7 +106,23 @@ def exit_status_is_true(r):
                 and f"{at(run)}: {command} exited with 0 too early"
             )
         elif run["run"] in by_itself and not (run.get("may_fail") or leftover or on_full_disk(r, run)):
-            yield f"{at(run['exit'])}: {command} failed with {status}. {last_words(run)}"
+            yield (
+                not made_do_with_outdated_edition(r, run)
+                and f"{at(run['exit'])}: {command} failed with {status}. {last_words(run)}"
+            )
+
+
+def made_do_with_outdated_edition(r, run):
+    """Whether a `subscribe` calls its edition outdated, after a minute in which the publisher failed."""
+    shown = [e["event"] for e in run["events"] if e["event"].get("event") == "catalogue"]
+    start, end = run["t"], run["exit"]["t"]
+    faults = {(e["node"], e["fault"]) for e in r.all("fault") if r.role(e) == "publisher"}
+    return (
+        (r.command(run), run["exit"]["status"]) == ("catalogue subscribe", 1)
+        and end - start >= 60
+        and any(one["edition"] not in (None, one["newest_edition"]) for one in shown)
+        and any(r.suffered(*fault, start, end) for fault in faults)
+    )
 
 
 def forge_exit_on_full_disk(r):

@@ -4,9 +4,9 @@ The catalogue's publisher and any of its mirrors may announce the pointer on the
 """
 
 from collections.abc import Callable
-from functools import partial
+from typing import NamedTuple
 
-from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
+from lanternfish.archive.pointer import EDITION_VERSION_BYTES, CatalogueUri, SignedEditionPointer
 from lanternfish.crypto import derive_key
 from lanternfish.directory import Side
 from lanternfish.node.user import UserNode
@@ -21,25 +21,42 @@ ANNOUNCER_SECRET_NAME = "herald secret"
 POINTER_LOOKUP_GRACE_S = 4.0
 
 
+class _FoundPointer(NamedTuple):
+    """A lookup reports only the latest version under each key, so every pointer is given a key of its own."""
+
+    key: bytes
+    version: int
+    pointer: SignedEditionPointer
+
+    def encode(self) -> bytes:
+        return self.pointer.encode()
+
+
 def look_up_catalogue_pointer(
     user: UserNode, uri: CatalogueUri, side: Side, on_pointer: Callable[[SignedEditionPointer, float], None]
-) -> DescriptorLookup[SignedEditionPointer]:
-    host, decode = user.host, partial(SignedEditionPointer.decode, uri)
+) -> DescriptorLookup[_FoundPointer]:
+    """Reports each of a catalogue's pointers that is on the ring, in no particular order."""
+
+    def decode(record: bytes) -> _FoundPointer:
+        pointer = SignedEditionPointer.decode(uri, record)
+        return _FoundPointer(pointer.version.to_bytes(EDITION_VERSION_BYTES), pointer.version, pointer)
+
     return DescriptorLookup(
-        host,
+        user.host,
         user.circuit_manager(side),
         user.directory_client,
         uri.announcement_uri,
-        host.now,
+        user.host.now,
         decode,
-        on_pointer,
+        lambda found, now: on_pointer(found.pointer, now),
     )
 
 
 class CataloguePointerAnnouncer:
     """Keeps a catalogue's pointer announced on the ring, bidding with proofs of work if slots are scarce.
 
-    The announcements go through guards on the seeding side.
+    The announcements go through guards on the seeding side. A node has two slots for each catalogue: one for
+    the edition that it serves, and one for a newer edition that it has only heard of (`is_hearsay`).
     """
 
     def __init__(
@@ -48,15 +65,16 @@ class CataloguePointerAnnouncer:
         pointer: SignedEditionPointer,
         now: float,
         on_findable: Callable[[float], object],
+        *,
+        is_hearsay: bool = False,
     ) -> None:
         self.findable = False
         self._directory_client = user.directory_client
         self._on_findable = on_findable
         announcer = Announcer(user.host, user.circuit_manager(Side.SEED), user.directory_client, public=False)
-        secret, topic = (
-            derive_key(user.host.persistent_secret(ANNOUNCER_SECRET_NAME), pointer.key),
-            CatalogueUri(pointer.key).announcement_uri,
-        )
+        slot = pointer.key + b"hearsay" * is_hearsay
+        secret = derive_key(user.host.persistent_secret(ANNOUNCER_SECRET_NAME), slot)
+        topic = CatalogueUri(pointer.key).announcement_uri
         self._published = PublishedDescriptor(
             announcer, topic, secret, True, self._on_stored, bids_without_alarm=True
         )

@@ -1,9 +1,12 @@
 """Follows one catalogue: finds its newest pointer, stores that pointer, and then downloads the edition.
 
-Storing the pointer first means that an attacker cannot later roll the user back to an older edition.
+Storing the pointer first means that no older edition can later pass for the newest. While the newest cannot
+be had, the subscriber makes do with one between that and the edition that it holds, which is shown as
+outdated.
 """
 
 import contextlib
+import heapq
 import math
 import shutil
 from collections.abc import Callable, Sequence
@@ -20,7 +23,12 @@ from lanternfish.archive.catalogue import (
     CatalogueEntry,
 )
 from lanternfish.archive.edition_cache import EditionCache
-from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer, format_version_date
+from lanternfish.archive.pointer import (
+    CatalogueUri,
+    SignedEditionPointer,
+    format_version_date,
+    key_generation_of_version,
+)
 from lanternfish.client.events import Event, OutdatedEditionOffered, TaskFailed, WaitingEvent
 from lanternfish.client.task import OneShotTask, close_on_exit, user_message_for_error
 from lanternfish.client.tasks.announcing import (
@@ -40,8 +48,11 @@ from lanternfish.wire import Malformed
 
 CATALOGUE_JOB_QUEUE = "catalogues"
 EDITION_RETRY_S = 10.0
-# A mirror makes do with its earlier edition while nothing of the newest has arrived for this long.
-NEWEST_EDITION_PATIENCE_S = 30.0
+# An edition counts as unobtainable while nothing of it has arrived for this long.
+EDITION_PATIENCE_S = 30.0
+# Of the pointers on the ring, only this many of the newest are kept to fall back on.
+MAX_POINTERS_HEARD = 8
+FALLBACK_POLL_INTERVAL_S = 1
 PRUNE_INTERVAL_S = 5
 UPDATE_POLL_INTERVAL_S = 0.25
 WAIT_REPORT_INTERVAL_S = 6
@@ -72,8 +83,7 @@ class CatalogueSubscriber:
         self.uri = uri
         # Its catalogue is cut down to what a mirror needs, since a whole one can take 100 MB.
         self.subscription: Subscription | None = None
-        # The newest pointer found on the ring, which may be older than the stored one.
-        self.newest_on_ring: SignedEditionPointer | None = None
+        self._heard: list[SignedEditionPointer] = []  # The pointers found on the ring, the newest first.
         self.refusal: str | None = None  # The reason that the newest edition cannot be used, if there is one.
         # The size of the latest edition that was fetched. Decoding may cut a catalogue to far less than this.
         self.edition_bytes = 0
@@ -95,8 +105,16 @@ class CatalogueSubscriber:
         self._storage_error: str | None = None
         self._requested: SignedEditionPointer | None = None
         self._seeded: SignedEditionPointer | None = None
+        self._fallback: SignedEditionPointer | None = None  # The older edition that was last tried.
+        self._tried: set[int] = set()  # The versions that have had their turn as the fallback.
+        self._fell_back_at = math.inf  # When an older edition arrived in the place of the newest.
         self._fetching: dict[int, AwaitableDownload] = {}  # The editions being downloaded, by version.
         self._storing = 0  # The number of downloaded editions that are being stored.
+
+    @property
+    def newest_on_ring(self) -> SignedEditionPointer | None:
+        """The newest pointer found on the ring, which may be older than the stored one."""
+        return next(iter(self._heard), None)
 
     def is_receiving(self, within_s: float, now: float) -> bool:
         """Whether some of an edition has arrived lately, or a whole one is being stored."""
@@ -105,7 +123,7 @@ class CatalogueSubscriber:
         return any(one.download.silent_s(now) < within_s for one in self._fetching.values())
 
     def has_finished_updating(self, now: float) -> bool:
-        """Returns whether the ring has had time to answer, and no newer edition remains to be downloaded."""
+        """Returns whether the ring has had time to answer, and no newer edition can be had."""
         if self.is_unsubscribed:
             return True
         if (
@@ -114,7 +132,12 @@ class CatalogueSubscriber:
             or now < self._first_pointer_at + POINTER_LOOKUP_GRACE_S
         ):
             return False
-        done = self.subscription.has_newest_edition or self.refusal is not None
+        if self.refusal:
+            done = not self._untried_fallbacks()
+        else:
+            # The newest gets more time, since whatever held it up may have held up the older one too.
+            makes_do = now > self._fell_back_at + EDITION_PATIENCE_S and self._is_newest_unobtainable
+            done = self.subscription.has_newest_edition or makes_do
         return done and self.subscription.newest.version >= self.newest_on_ring.version
 
     @property
@@ -125,9 +148,15 @@ class CatalogueSubscriber:
             return False
         if self._seed and not (self._seeded and self._seeded.version >= (known.version or 0)):
             return False  # The home has an edition that the mirror cannot serve.
-        fetching = self._fetching.get(known.newest.version)
-        is_unobtainable = fetching is not None and fetching.idle_s() > NEWEST_EDITION_PATIENCE_S
-        return known.has_newest_edition or self.refusal is not None or is_unobtainable
+        return known.has_newest_edition or self._is_newest_unobtainable
+
+    @property
+    def _is_newest_unobtainable(self) -> bool:
+        return bool(self.refusal or (self.subscription and self._is_stalled(self.subscription.newest)))
+
+    def _is_stalled(self, pointer: SignedEditionPointer) -> bool:
+        fetching = self._fetching.get(pointer.version)
+        return fetching is not None and fetching.idle_s() > EDITION_PATIENCE_S
 
     @property
     def wait_reason(self) -> str:
@@ -136,7 +165,8 @@ class CatalogueSubscriber:
         if self._storage_error:
             return self._storage_error
         if self.newest_on_ring:
-            return "the newest edition has not arrived"
+            has_older = self.subscription and self.subscription.catalogue
+            return "the newest edition has not arrived" + ", so the one here is outdated" * bool(has_older)
         return self._user.directory_client.wait_reason or "neither its publisher nor a mirror has been found"
 
     def make_waiting_event(self, retry_s: float, link: str | None = None) -> WaitingEvent:
@@ -157,7 +187,7 @@ class CatalogueSubscriber:
 
     async def _run(self) -> None:
         def on_pointer(pointer: SignedEditionPointer, now: float) -> None:
-            self.newest_on_ring = pointer
+            self._heard = heapq.nlargest(MAX_POINTERS_HEARD, [*self._heard, pointer], lambda one: one.version)
             unsaved_pointers.append(pointer)
             self._first_pointer_at = min(self._first_pointer_at, now)
             lookup.wants_more_seeders = not self._seed
@@ -179,6 +209,7 @@ class CatalogueSubscriber:
         ):
             if self._seed:
                 rest.spawn("asking", note_answer())
+                rest.spawn("passing on", self._announce_unserved_edition())
                 await self._resume_stored_edition(editions)
             while True:
                 unsaved_pointers.clear()
@@ -190,7 +221,61 @@ class CatalogueSubscriber:
                         self._seeded = None  # Only the pointer is new, and the folder cannot be opened twice.
                     editions.cancel_all_except([self._seeded])
                     editions.spawn(known.newest, self._fetch(known.newest, editions))
+                    self._fallback, self._fell_back_at = None, math.inf
+                    self._tried.clear()
+                    rest.spawn("falling back", self._fall_back(editions))
                 await self.news.wait_until(lambda: unsaved_pointers)
+
+    async def _fall_back(self, editions: TaskGroup) -> None:
+        """Tries the older editions on the ring in turn, for as long as the newest is unobtainable."""
+        while self.subscription and not self._has_edition(self.subscription.newest):
+            await self._host.sleep(FALLBACK_POLL_INTERVAL_S)
+            if not (self._is_newest_unobtainable and (untried := self._untried_fallbacks())):
+                if self._seed or not self.refusal:  # After a refusal, an update ends with the first round.
+                    self._tried.clear()
+                continue
+            self._fallback = older = untried[0]
+            editions.spawn(older, self._fetch(older, editions))
+            while older in editions and not (self._has_edition(older) or self._is_stalled(older)):
+                await self._host.sleep(FALLBACK_POLL_INTERVAL_S)
+            if self._has_edition(older):
+                self._fell_back_at = self._host.now
+            else:
+                editions.cancel(older)
+            self._tried.add(older.version)
+
+    def _untried_fallbacks(self) -> list[SignedEditionPointer]:
+        """Returns the editions that would be an advance. A replaced key may be a thief's, so it has none."""
+        if not (known := self.subscription):
+            return []
+        return [
+            one
+            for one in self._heard
+            if (known.version or 0) <= one.version < known.newest.version
+            and key_generation_of_version(one.version) == key_generation_of_version(known.newest.version)
+            and not (self._has_edition(one) or one.version in self._tried)
+            and one.edition != known.newest.edition
+        ]
+
+    def _has_edition(self, pointer: SignedEditionPointer) -> bool:
+        """Whether this edition or a later one is stored, or for a mirror, is being served."""
+        held = self._seeded if self._seed else self.subscription
+        return bool(held and (held.version or 0) >= pointer.version)
+
+    async def _announce_unserved_edition(self) -> None:
+        """Tells readers of the newest edition while a mirror serves an older one, which they would trust."""
+
+        def unserved() -> SignedEditionPointer | None:
+            newest = self.subscription and self.subscription.newest
+            return newest if newest and self._seeded and not self._has_edition(newest) else None
+
+        host = self._host
+        while pointer := await self.news.wait_until(unserved):
+            announcer = CataloguePointerAnnouncer(
+                self._user, pointer, host.now, no_op_callback, is_hearsay=True
+            )
+            with close_on_exit(host, announcer):
+                await self.news.wait_until(lambda: unserved() != pointer)
 
     async def _resume_stored_edition(self, editions: TaskGroup) -> None:
         """Seeds the newest edition in the folder, even if the home knows only of an older or a newer one."""
@@ -199,13 +284,14 @@ class CatalogueSubscriber:
                 pointer, path = held
                 await self._remember(pointer, path)
                 self._requested = self._seeded = pointer
+                self.news.notify()
                 editions.spawn(pointer, self._fetch(pointer, editions))
 
     async def prune_editions(self) -> None:
         """Periodically deletes all stored editions except those being seeded or downloaded."""
         while True:
             await self._host.sleep(PRUNE_INTERVAL_S)
-            if in_use := [pointer.edition for pointer in (self._seeded, self._requested) if pointer]:
+            if in_use := [one.edition for one in (self._seeded, self._requested, self._fallback) if one]:
                 # A failed deletion is retried at the next interval.
                 with contextlib.suppress(OSError, StoreError):
                     await self._host.await_blocking_job(
@@ -256,6 +342,8 @@ class CatalogueSubscriber:
                         ):
                             await fetching.news.wait_until(lambda: fetching.download.closed)
             except Malformed:
+                if pointer == self._fallback:
+                    return
                 self.refusal = "its newest edition is not a catalogue; tell its publisher"
                 self._report(TaskFailed(str(self.uri), self.refusal))
                 self.news.notify()
