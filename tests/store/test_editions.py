@@ -70,8 +70,16 @@ class Edition:
         assert all(
             store.read_piece(piece) == self.source.read_piece(piece) for piece in store.wanted_pieces()
         )
+        attempt(lambda: destination.discard_drafts_taken_over(store))
         destination.close()
         return sorted(fetched)
+
+    def begin(self, disk, pieces, replace=None):
+        """Stores some pieces, as a download does before it loses its seeder."""
+        with contextlib.closing(
+            DownloadDestination(self.manifest.uri, OUT, disk=disk, replace=replace)
+        ) as place:
+            place.open_piece_store(self.manifest).write_pieces({n: self.source.read_piece(n) for n in pieces})
 
 
 SAME = {"a/same": noise(1, 2 * PIECE_SIZE + 5), "a/small": b"small", "edited": b"theirs", "empty": b""}

@@ -12,6 +12,7 @@
     DIR/.lanternfish/ID/leaving-N      exists while damaged file N is being moved back to staging
     DIR/.lanternfish/ID/mending        exists until the files that were moved back are saved again
     DIR/.lanternfish/ID/updating-N     exists while this download is replacing an earlier edition
+    DIR/.lanternfish/ID/succeeds-OTHER this download takes over from an unfinished one (see `unfinished`)
     DIR/.lanternfish/ID/lineage        a hash of the editions that were saved as DIR/NAME before this one
     DIR/.lanternfish/former-ID         the NAME that this edition had before another replaced it
     DIR/.lanternfish/name-HASH.*       the lock and the journal of DIR/NAME itself (see `place`)
@@ -54,6 +55,7 @@ from lanternfish.store.source import (
     read_or_empty_if_damaged,
     require_disk_present,
 )
+from lanternfish.store.unfinished import drafts_taken_over, forget_draft, is_still_useful, take_over_drafts
 from lanternfish.store.unjournaled import recover_unjournaled_update, unjournaled_updates
 from lanternfish.store.update import EditionUpdate, inherited_files, overtaken_error
 
@@ -86,7 +88,8 @@ class DownloadDestination:
         - With `repair`, a saved file is restored even if its size or date shows that somebody has edited it.
         - Without `begin`, the staging folder must exist already, and is not created.
         - Without `fetch_missing`, a selected file that is missing is assumed to have been deleted on purpose.
-        - `replace` names the collection in this directory of which this download is a new edition.
+        - `replace` names the collection in this directory, saved or unfinished, of which this download is a
+          new edition.
         - `replaces_edition` is what `edition_saved_as` returned when that update was requested. No other
           edition is replaced. By default, the update is requested now.
         - `earlier` finds an earlier edition elsewhere, whose pieces are copied but which is never modified.
@@ -221,11 +224,14 @@ class DownloadDestination:
             disk.write(path, 0, manifest.encoded, len(manifest.encoded))
         if read_staging_format_version(disk, self._staging) < STAGING_FORMAT_VERSION:
             write_format_stamp(disk, self._staging)
+        if self.replace and lacks_pieces:
+            take_over_drafts(disk, self._staging, manifest.name)
         locations.sync([path, self._staging])
         self.reuse = None
         if lacks_pieces:
             earlier = update.earlier_edition() if update else self._earlier and self._earlier(manifest.name)
-            self.reuse = EarlierEditionPieceCopier(disk, store, earlier) if earlier else None
+            if (drafts := drafts_taken_over(disk, self._staging)) or earlier:
+                self.reuse = EarlierEditionPieceCopier(disk, store, earlier, drafts)
         return store
 
     def _inherited_files(self, manifest: Manifest, update: EditionUpdate | None) -> list[int]:
@@ -326,6 +332,17 @@ class DownloadDestination:
         finally:
             self._ledger.close()
             self._unlock()
+
+    def discard_drafts_taken_over(self, store: PieceStore) -> None:
+        """Deletes the unfinished editions that this saved one has taken over, unless they are in use."""
+        disk, manifest = self._disk, store.manifest
+        held = {span.file for piece in store.pieces() for span in manifest.file_spans(piece)}
+        for draft in drafts_taken_over(disk, self._staging):
+            if not is_still_useful(disk, draft, manifest, held):
+                with contextlib.suppress(StoreError):
+                    other = DownloadDestination(draft.manifest.uri, self.directory, disk=disk, begin=False)
+                    other.discard_partial_data()
+                forget_draft(disk, self._staging, draft)
 
     def _clear(self) -> None:
         self._fresh = False

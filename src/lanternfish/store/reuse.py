@@ -1,18 +1,23 @@
-"""Copies the pieces that a new edition shares with an earlier edition on disk, instead of downloading them.
+"""Copies the pieces that a new edition shares with earlier editions on disk, instead of downloading them.
 
 Files are matched by Merkle root, so a file may have been renamed. A large file that has changed is compared
 with the earlier file of the same path, Merkle tree against Merkle tree. The head of a piece (its Merkle proof
 and leaf hashes, which take a chunk or two) gives the hashes of all the sibling subtrees of that piece, and
 only the subtrees that differ are examined further. The seeder therefore needs no knowledge of editions.
 
+An unfinished edition is read in the same way. Its drafts have zeros where no piece has arrived, so their
+trees differ there. Its ledger is not needed, and another command may go on writing to it.
+
 A seeder can see which pieces are not requested, and so learn what the downloader already has. For that reason
-only files that the earlier manifest lists are used, and only while they still match it. Every copied piece is
-verified against the new manifest before it is stored.
+only files that an earlier manifest lists are used, and saved ones only while they still match it. Every
+copied piece is verified against the new manifest before it is stored.
 """
 
 import errno
 import itertools
 from collections import deque
+from collections.abc import Sequence
+from pathlib import Path
 from typing import NamedTuple
 
 from lanternfish.manifest import HASH_SIZE, PIECE_SIZE, MerkleTree, build_verified_parcel, merkle
@@ -22,6 +27,8 @@ from lanternfish.store.saved import LocalCollection
 from lanternfish.store.source import FILE_DAMAGE_ERRORS, hash_pieces, read_or_empty_if_damaged
 
 COPY_BATCH_PIECES = 64  # The most pieces that are copied, and held in memory, at once.
+_HOLE = bytes(PIECE_SIZE)
+_HOLE_HASH = merkle.piece_hash(merkle.leaf_hashes(_HOLE), PIECE_SIZE)
 
 
 class PieceReuseBatchResult(NamedTuple):
@@ -43,23 +50,43 @@ class _Subtree(NamedTuple):
     proof: bytes  # The sibling hashes from this subtree up to the file's root.
 
 
+class _Source(NamedTuple):
+    """A file of an earlier edition, with the size and root that its manifest gives."""
+
+    path: Path
+    size: int
+    root: bytes
+    is_draft: bool
+
+
+class _Copy(NamedTuple):
+    """A piece that is to be copied. For a large file, it has the source and the subtree that matched."""
+
+    piece: int
+    match: tuple[_Source, MerkleTree, _Subtree] | None = None
+
+
 class EarlierEditionPieceCopier:
-    """Fills a piece store from an earlier edition, one batch at a time.
+    """Fills a piece store from earlier editions, one batch at a time.
 
     `copy_next_batch` reports each missing piece exactly once: either as copied, or as having to be
     downloaded.
     """
 
-    def __init__(self, disk: Disk, store: PieceStore, earlier: LocalCollection) -> None:
+    def __init__(
+        self, disk: Disk, store: PieceStore, saved: LocalCollection | None, drafts: Sequence[LocalCollection]
+    ) -> None:
         self._disk = disk
         self._store = store
         self._manifest = manifest = store.manifest
-        self._earlier = earlier
-        self._by_root = {earlier.manifest.files[file].root: file for file in earlier.files}
-        self._by_path = {earlier.manifest.files[file].path: file for file in earlier.files}
+        # Each edition, with its files by their roots and by their paths.
+        self._editions = [
+            (one, {key: file for file in one.files for key in one.manifest.files[file][::2]})
+            for one in filter(None, [saved, *drafts])
+        ]
+        self._saved = saved
         self._lacking = store.wanted_pieces() - store.pieces()
-        # The Merkle trees of the earlier edition's files, by file index.
-        self._trees: dict[int, MerkleTree | None] = {}
+        self._trees: dict[_Source, MerkleTree | None] = {}
         # Subtrees that differ between the editions, keyed by the piece whose proof will show which parts
         # differ.
         self._probes: dict[int, _Subtree] = {}
@@ -67,14 +94,15 @@ class EarlierEditionPieceCopier:
         self._heads: deque[tuple[int, bytes]] = deque()
         self._next = PieceReuseBatchResult([], [], [])
         self._subtrees: deque[_Subtree] = deque()
-        self._copies: deque[tuple[int, _Subtree | None]] = deque()
+        self._copies: deque[_Copy] = deque()
         for file, (_, size, root) in enumerate(manifest.files):
             if size > PIECE_SIZE and self._lacking.filter_members(pieces := manifest.pieces_of_file(file)):
                 # Changed files are compared first, so that their download proceeds while unchanged files are
                 # being copied.
-                add = self._subtrees.append if root in self._by_root else self._subtrees.appendleft
+                is_unchanged = any(root in index for _, index in self._editions)
+                add = self._subtrees.append if is_unchanged else self._subtrees.appendleft
                 add(_Subtree(file, merkle.tree_height(len(pieces)), 0, root, b""))
-        self._copies += [(piece, None) for piece in self._lacking if not manifest.proof_size(piece)]
+        self._copies += [_Copy(piece) for piece in self._lacking if not manifest.proof_size(piece)]
 
     @property
     def has_work(self) -> bool:
@@ -104,10 +132,16 @@ class EarlierEditionPieceCopier:
             )
         ):
             return
-        tree = self._tree(file)
-        if tree and tree.hash_at(level, position) == subtree.hash:
-            self._copies += [(piece, subtree) for piece in pieces]
-        elif tree and tree.hash_at(0, first) and len(pieces) > 1:
+        may_share = False
+        for source in self._sources(file):
+            if not (tree := self._tree(source)):
+                continue
+            if tree.hash_at(level, position) == subtree.hash:
+                self._copies += [_Copy(piece, (source, tree, subtree)) for piece in pieces]
+                return
+            hashes = (tree.hash_at(0, at) for at in range(first, first + (1 << level)))
+            may_share |= any(one and not (source.is_draft and one == _HOLE_HASH) for one in hashes)
+        if may_share and len(pieces) > 1:
             self._probes[pieces[0]] = subtree
             self._next.probes.append(pieces[0])
         else:
@@ -128,44 +162,68 @@ class EarlierEditionPieceCopier:
 
     def _copy(self) -> None:
         batch = list(itertools.islice(self._copies, COPY_BATCH_PIECES))
-        found = {piece: parcel for piece, subtree in batch if (parcel := self._parcel(piece, subtree))}
+        found = {copy.piece: parcel for copy in batch if (parcel := self._parcel(copy))}
         if found:
             self._store.write_pieces(found)
         for piece, _ in batch:
             self._copies.popleft()
             (self._next.stored if piece in found else self._next.absent).append(piece)
 
-    def _parcel(self, piece: int, subtree: _Subtree | None) -> bytes | None:
-        contents, proof = [], b""
-        for file, offset, size in self._manifest.file_spans(piece):
-            if (source := self._source(file)) is None:
-                return None
-            try:
-                contents.append(
-                    read_or_empty_if_damaged(self._disk, self._earlier.path_of(source), offset, size)
-                )
-            except PermissionError:
-                return None
-            if subtree and (tree := self._tree(file)):
-                proof = tree.proof(offset // PIECE_SIZE)[: subtree.level * HASH_SIZE] + subtree.proof
-        return build_verified_parcel(self._manifest, piece, proof, contents)
+    def _parcel(self, copy: _Copy) -> bytes | None:
+        spans = self._manifest.file_spans(copy.piece)
+        if not copy.match:
+            contents = [self._small_file(span.file) for span in spans]
+            return build_verified_parcel(self._manifest, copy.piece, b"", contents)
+        (source, tree, subtree), [(_, offset, size)] = copy.match, spans
+        proof = tree.proof(offset // PIECE_SIZE)[: subtree.level * HASH_SIZE] + subtree.proof
+        return build_verified_parcel(self._manifest, copy.piece, proof, [self._read(source, offset, size)])
 
-    def _source(self, file: int) -> int | None:
+    def _small_file(self, file: int) -> bytes:
+        """Returns the content of a file of at most one piece, or empty bytes if no edition has it."""
+        _, size, root = self._manifest.files[file]
+        contents = (self._read(source, 0, size) for source in self._sources(file))
+        return next(
+            (one for one in contents if merkle.piece_hash(merkle.leaf_hashes(one), size) == root), b""
+        )
+
+    def _read(self, source: _Source, offset: int, size: int) -> bytes:
+        try:
+            return read_or_empty_if_damaged(self._disk, source.path, offset, size)
+        except PermissionError:
+            return b""
+
+    def _sources(self, file: int) -> list[_Source]:
+        """Returns each edition's file with the same root or, for a large file, with the same path."""
         path, size, root = self._manifest.files[file]
-        source = self._by_root.get(root, self._by_path.get(path) if size > PIECE_SIZE else None)
-        entry = None if source is None else self._disk.stat(self._earlier.path_of(source))
-        return source if entry and entry.kind is EntryKind.FILE else None
+        sources = [
+            _Source(edition.path_of(same), *edition.manifest.files[same][1:], edition is not self._saved)
+            for edition, index in self._editions
+            if (same := index.get(root, index.get(path) if size > PIECE_SIZE else None)) is not None
+        ]
+        return [
+            one for one in sources if (entry := self._disk.stat(one.path)) and entry.kind is EntryKind.FILE
+        ]
 
-    def _tree(self, file: int) -> MerkleTree | None:
-        if (source := self._source(file)) is None:
+    def _tree(self, source: _Source) -> MerkleTree | None:
+        if source.size > PIECE_SIZE and source not in self._trees:
+            self._trees[source] = self._draft_tree(source) if source.is_draft else self._saved_tree(source)
+        return self._trees.get(source)
+
+    def _saved_tree(self, source: _Source) -> MerkleTree | None:
+        try:
+            tree = MerkleTree(hash_pieces(self._disk, source.path, source.size))
+        except OSError as error:
+            if error.errno not in FILE_DAMAGE_ERRORS | {errno.EACCES}:
+                raise
             return None
-        if source not in self._trees:
-            _, size, root = self._earlier.manifest.files[source]
-            try:
-                tree = MerkleTree(hash_pieces(self._disk, self._earlier.path_of(source), size))
-            except OSError as error:
-                if error.errno not in FILE_DAMAGE_ERRORS | {errno.EACCES}:
-                    raise
-                tree = None
-            self._trees[source] = tree if tree and size > PIECE_SIZE and tree.root == root else None
-        return self._trees[source]
+        return tree if tree.root == source.root else None
+
+    def _draft_tree(self, source: _Source) -> MerkleTree:
+        """A draft ends after its last piece so far. Whatever cannot be read counts as a hole too."""
+        pieces = (self._read(source, at, PIECE_SIZE) for at in range(0, source.size, PIECE_SIZE))
+        return MerkleTree(
+            b"".join(
+                _HOLE_HASH if one in (b"", _HOLE) else merkle.piece_hash(merkle.leaf_hashes(one), source.size)
+                for one in pieces
+            )
+        )

@@ -1,0 +1,63 @@
+"""Lets an update take over from earlier editions whose downloads never finished.
+
+    DIR/.lanternfish/ID/succeeds-OTHER    this download takes over the draft in DIR/.lanternfish/OTHER
+
+The update copies the pieces that it shares with such a draft (see `reuse`), and changes nothing there. The
+draft is discarded only after the update has been saved, so a crash or a cancelled update loses no piece.
+"""
+
+import re
+from pathlib import Path
+
+from lanternfish.manifest import Manifest
+from lanternfish.store.disk import Disk
+from lanternfish.store.removal import delete_working_files
+from lanternfish.store.saved import DownloadRecord, LocalCollection, download_records_in_folder
+
+_MARKER = "succeeds-"
+
+
+def drafts_in_folder(disk: Disk, folder: Path) -> list[LocalCollection]:
+    """Returns the drafts of the downloads in a folder that have stored something, but not yet saved it."""
+    return [*filter(None, (_draft_of(record) for record in download_records_in_folder(folder, disk)))]
+
+
+def take_over_drafts(disk: Disk, staging: Path, name: str) -> None:
+    """Notes the unfinished downloads of this name, except later updates. The caller must sync the folder."""
+    for draft in drafts_in_folder(disk, staging.parent.parent):
+        other = draft.path.parent
+        if draft.manifest.name == name and other != staging and not disk.stat(_marker(other, staging)):
+            disk.write(_marker(staging, other), 0, b"", 0)
+            disk.sync(_marker(staging, other))
+
+
+def drafts_taken_over(disk: Disk, staging: Path) -> list[LocalCollection]:
+    others = (re.fullmatch(f"{_MARKER}([0-9a-f]+)", name) for name in sorted(disk.list_folder(staging)))
+    records = (DownloadRecord(disk, staging.with_name(other[1]), None) for other in others if other)
+    return [*filter(None, map(_draft_of, records))]
+
+
+def is_still_useful(disk: Disk, draft: LocalCollection, manifest: Manifest, held: set[int]) -> bool:
+    """Whether a draft has begun a file that the new edition lists, but that is not among its `held` files."""
+    lacking = {one.path for file, one in enumerate(manifest.files) if one.size and file not in held}
+    return any(
+        draft.manifest.files[file].path in lacking and disk.stat(draft.path_of(file)) for file in draft.files
+    )
+
+
+def forget_draft(disk: Disk, staging: Path, draft: LocalCollection) -> None:
+    delete_working_files(disk, _marker(staging, draft.path.parent))
+    disk.sync(staging)
+
+
+def _marker(staging: Path, other: Path) -> Path:
+    return staging / f"{_MARKER}{other.name}"
+
+
+def _draft_of(record: DownloadRecord) -> LocalCollection | None:
+    if not (record.disk.stat(record.path / "draft") and (manifest := record.manifest())):
+        return None
+    # The draft of a file that was saved is a copy that is being repaired, and may have the user's edits.
+    marks = record.saved_file_flags(manifest).ljust(len(manifest.files), b"\0")
+    files = [file for file, mark in enumerate(marks) if not mark]
+    return LocalCollection(record.path / "draft", manifest, files) if files else None
