@@ -14,7 +14,7 @@ import pytest
 
 from lab.memory_disk import MemoryDisk
 from lanternfish.manifest import PIECE_SIZE
-from lanternfish.store import DamagedPiecesError, DownloadDestination, SharedPath
+from lanternfish.store import DamagedPiecesError, DownloadDestination, SharedPath, retrying_reader
 from tests.store.rig import Stopped, twice
 
 OUT = Path("/home/out")
@@ -22,6 +22,22 @@ FINAL = OUT / "maps"
 SIZES = {"a": 10, "b/empty": 0, "b/c/d": 20_000, "b/large": 2 * PIECE_SIZE + 1, "e/f": 5000}
 FOLDER = {name: Random(name).randbytes(size) for name, size in SIZES.items()}
 LONE = {"": Random(0).randbytes(PIECE_SIZE + 9)}
+
+
+class BadSectorDisk(MemoryDisk):
+    """A disk that fails to read certain contents, wherever their file is moved."""
+
+    bad: tuple[bytes, ...] = ()
+
+    def read(self, path, offset, size):
+        if (content := super().read(path, offset, size)) in self.bad:
+            raise OSError(errno.EIO, "Input/output error")
+        return content
+
+
+@pytest.fixture(autouse=True)
+def read_errors_last_from_the_first(monkeypatch):
+    monkeypatch.setattr(retrying_reader, "MAX_READ_ATTEMPTS", 1)
 
 
 class Story:
@@ -32,7 +48,7 @@ class Story:
         shared_path = SharedPath.open(FINAL, disk=origin)
         self.manifest = shared_path.manifest
         self.parcels = {piece: shared_path.read_piece(piece) for piece in shared_path.pieces()}
-        self.disk = MemoryDisk()
+        self.disk = BadSectorDisk()
         self.confirmed: set[int] = set()
         self.tolerated: dict[str, bytes] = {}  # Files that were already damaged before the scenario began.
         self.selections = [[0, 3], None] if name == "some files first" else [None]
@@ -42,10 +58,12 @@ class Story:
         if name.endswith("repair"):
             self.run()
             rotten = [""] if self.files is LONE else ["a", "b/large"]
-            for name in rotten:
-                self.disk.rot(FINAL / name, 5)
+            for file in rotten:
+                self.disk.rot(FINAL / file, 5)
             self.tolerated = self.disk.contents(FINAL)
             self.confirmed -= {0, 1} if self.files is FOLDER else {0}
+            if "bad sector" in name:
+                self.disk.bad = tuple(self.tolerated[file][:PIECE_SIZE] for file in rotten)
 
     def run(self) -> None:
         for files in self.selections:
@@ -97,6 +115,7 @@ class Story:
 
 
 STORIES = ["folder", "lone file", "some files first", "adoption", "repair", "lone repair"]
+STORIES += ["bad sector repair", "lone bad sector repair"]
 
 
 def cut_power_at_every_step(name: str, seed: int) -> int:

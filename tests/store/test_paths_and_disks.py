@@ -18,7 +18,7 @@ from lanternfish.store import (
     mounts,
 )
 from lanternfish.store.retrying_reader import MAX_READ_ATTEMPTS
-from tests.store.rig import FILES, Fetch, contents, link, linux_only, posix_only, put, rot
+from tests.store.rig import FILES, Fetch, contents, edit, link, linux_only, posix_only, put, rot
 
 LARGE = 3  # The index of the file "b/large" in the manifest.
 
@@ -214,54 +214,132 @@ def test_failed_reads_for_peers_do_not_use_up_the_attempts_of_a_recheck(fetch):
     assert not store.drop_damaged_pieces(3) and not store.set_aside
 
 
-def search_set_aside(store):
-    while store.recover_from_set_aside() is not None:
+def reread(store):
+    while patiently(store.reread_unreadable, 40):
         pass
 
 
-@pytest.mark.parametrize("is_restarted", [False, True])
-@pytest.mark.parametrize("names", [["b/large"], ["a", "d"], ["a", "b/c", "b/large", "d"]])
-def test_files_that_were_set_aside_while_unreadable_supply_their_pieces_again(fetch, names, is_restarted):
+def unreadable_after_saving(fetch, names):
+    """Returns a resumed store that cannot read these saved files, under whatever name, and its disk."""
     saved = fetch.fill(fetch.start()).verify_and_move_into_place()
     inodes, store = {(saved / name).stat().st_ino for name in names}, fetch.start(disk=(disk := Faulty()))
     disk.fails = lambda path, *_: path.exists() and path.stat().st_ino in inodes
     with pytest.raises(DamagedPiecesError):
         patiently(store.verify_and_move_into_place, 40)
-    search_set_aside(store)
-    assert store.may_recover and store.wanted_pieces() - store.pieces()
+    reread(store)
+    assert store.unreadable and contents(saved) == FILES
+    return store, disk
+
+
+SOME_FILES = pytest.mark.parametrize("names", [["b/large"], ["a", "d"], ["a", "b/c", "b/large", "d"]])
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@SOME_FILES
+def test_saved_files_that_were_unreadable_for_a_while_stay_and_count_again(fetch, names, is_restarted):
+    store, disk = unreadable_after_saving(fetch, names)
     disk.fails = lambda *_: False
-    search_set_aside(store := fetch.start() if is_restarted else store)
-    assert not store.may_recover and contents(store.verify_and_move_into_place()) == FILES
+    reread(store := fetch.start() if is_restarted else store)
+    assert contents(store.verify_and_move_into_place()) == FILES and not store.set_aside
 
 
-@pytest.mark.parametrize("call", ["write", "read"])
-def test_a_small_file_that_was_set_aside_comes_back_after_its_draft_has_failed(fetch, monkeypatch, call):
-    saved = fetch.fill(fetch.start()).verify_and_move_into_place()
-    inode, store = (saved / "a").stat().st_ino, fetch.start(disk=(disk := Faulty()))
-    disk.fails = lambda path, *_: path.exists() and path.stat().st_ino == inode
-    with pytest.raises(DamagedPiecesError):
-        patiently(store.verify_and_move_into_place, 40)
-    disk.fails, real = lambda *_: False, getattr(disk, call)
+@pytest.mark.parametrize("is_restarted", [False, True])
+@SOME_FILES
+def test_unreadable_saved_files_stay_until_their_replacements_are_verified(fetch, names, is_restarted):
+    store, disk = unreadable_after_saving(fetch, names)
+    fetch.fill(store)
+    assert contents(fetch.final) == FILES and not store.set_aside
+    store = fetch.start(disk=disk) if is_restarted else store
+    assert contents(patiently(store.verify_and_move_into_place, 40)) == FILES
+    assert [path.read_bytes() for path in store.set_aside] == [FILES[name] for name in names]
+    assert not any(disk.fails(fetch.final / name) for name in FILES) and not fetch.inside("spares").exists()
+    rot(fetch.final / names[0])  # The replacement's date is recorded, so that this is not taken for an edit.
+    assert mend(fetch, fetch.start())
 
-    def fail_on_drafts(path, *rest):
-        if "draft" in path.parts[-3:]:
-            raise OSError(errno.EIO, "Input/output error")
-        return real(path, *rest)
 
+def test_a_file_that_can_be_read_again_is_not_replaced_although_its_spares_have_arrived(fetch):
+    store, disk = unreadable_after_saving(fetch, ["b/large"])
+    fetch.fill(store)
+    disk.fails = lambda *_: False
+    assert contents(store.verify_and_move_into_place()) == FILES and not store.set_aside
+
+
+@pytest.mark.parametrize("spoilt", ["spares", "draft"])
+def test_a_wrong_replacement_never_takes_the_place_of_an_unreadable_file(fetch, monkeypatch, spoilt):
+    def write(path, offset, content, length):
+        LocalDisk().write(path, offset, bytes(len(content)) if spoilt in path.parts else content, length)
+
+    store, disk = unreadable_after_saving(fetch, ["b/large"])
     with monkeypatch.context() as patched:
-        patched.setattr(disk, call, fail_on_drafts)
-        search_set_aside(store)
-    assert store.may_recover
-    search_set_aside(store)
-    assert contents(store.verify_and_move_into_place()) == FILES
+        patched.setattr(disk, "write", write)
+        with pytest.raises((OSError, DamagedPiecesError)):
+            patiently(fetch.fill(store).verify_and_move_into_place)
+    assert contents(fetch.final) == FILES and not store.set_aside
+    assert contents(patiently(fetch.fill(store).verify_and_move_into_place)) == FILES
 
 
-def test_a_rotten_file_that_was_set_aside_is_searched_only_once(fetch):
-    rot(fetch.fill(fetch.start()).verify_and_move_into_place() / "b/large")
+def test_an_unreadable_file_that_is_edited_meanwhile_is_not_replaced(fetch):
+    store, _ = unreadable_after_saving(fetch, ["b/large"])
+    edit(fetch.final / "b/large")
+    edited = contents(fetch.final)
+    with pytest.raises(StoreError, match="has changed since it was saved"):
+        patiently(fetch.fill(store).verify_and_move_into_place)
+    assert contents(fetch.final) == edited
+
+
+@pytest.mark.parametrize(("unreadable", "rotten"), [("a", "b/c"), ("b/c", "a"), ("b/large", "d")])
+def test_rot_beside_an_unreadable_file_is_repaired_while_that_file_stays(fetch, unreadable, rotten):
+    store, _ = unreadable_after_saving(fetch, [unreadable])
+    rot(fetch.final / rotten)
     with pytest.raises(DamagedPiecesError):
-        (store := fetch.start()).verify_and_move_into_place()
-    search_set_aside(store)
-    assert not store.may_recover and [*(store.wanted_pieces() - store.pieces())] == [1]
+        patiently(fetch.fill(store).verify_and_move_into_place)
+    assert contents(fetch.final) == {name: FILES[name] for name in FILES if name != rotten}
+    assert contents(patiently(fetch.fill(store).verify_and_move_into_place)) == FILES
+
+
+@pytest.mark.parametrize("names", [["b/large"], ["a", "d"]])
+@pytest.mark.parametrize("is_sound", [True, False])
+def test_files_that_an_earlier_release_set_aside_are_taken_back_if_sound(fetch, names, is_sound):
+    store = fetch.fill(fetch.start())
+    store.verify_and_move_into_place()
+    for name in names:  # That release moved the file aside, and put zeros in the draft.
+        (fetch.final / name).write_bytes(bytes(len(FILES[name])))
+    store = fetch.start(repair=True)
+    with pytest.raises(DamagedPiecesError):
+        store.verify_and_move_into_place()
+    for copy in store.set_aside:
+        copy.write_bytes(FILES["/".join(copy.parts[copy.parts.index("maps") + 1 :])])
+    if not is_sound:
+        rot(store.set_aside[-1])
+    store = fetch.start()
+    lost = [] if is_sound else [*store.manifest.pieces_of_file([*FILES].index(names[-1]))]
+    assert [*(store.wanted_pieces() - store.pieces())] == lost
+    assert contents(fetch.fill(store).verify_and_move_into_place()) == FILES
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_an_unreadable_ledger_is_discarded_only_if_saved_files_can_replace_it(fetch, is_saved):
+    class Unreadable(Faulty):
+        def open_database(self, path):
+            if path.exists() and self.fails(path):
+                error = sqlite3.DatabaseError("database disk image is malformed")
+                error.sqlite_errorcode = sqlite3.SQLITE_CORRUPT
+                raise error
+            return super().open_database(path)
+
+    store = fetch.fill(fetch.start())
+    if is_saved:
+        store.verify_and_move_into_place()
+    fetch.destination.close()
+    os.link(ledger := fetch.inside("pieces.sqlite"), kept := fetch.out.parent / "ledger")
+    disk, manifest = Unreadable(), store.manifest
+    disk.fails = lambda path, *_: path == ledger and path.exists() and path.samefile(kept)
+    fetch.destination = DownloadDestination(manifest.uri, fetch.out, disk=disk)
+    if not is_saved:
+        with pytest.raises(OSError, match=r"pieces\.sqlite cannot be read"):
+            patiently(lambda: fetch.destination.open_piece_store(manifest))
+        disk.fails = lambda *_: False
+    assert patiently(lambda: fetch.destination.open_piece_store(manifest)).pieces() == store.wanted_pieces()
 
 
 @pytest.mark.parametrize("errors", [2, 4, 1000])
@@ -283,8 +361,8 @@ def dropped_for_read_errors(fetch):
     store = fetch.start(disk=(disk := Faulty()))
     disk.fails = lambda path, *_: "draft" in path.parts
     patiently(lambda: store.reverify_pieces(store.pieces()), 40)
-    search_set_aside(store)
-    assert store.may_recover and not store.pieces()
+    reread(store)
+    assert store.unreadable and not store.pieces()
     return store, disk
 
 
@@ -292,8 +370,8 @@ def dropped_for_read_errors(fetch):
 def test_pieces_of_drafts_that_were_unreadable_for_a_while_are_taken_back(fetch, is_restarted):
     store, disk = dropped_for_read_errors(fetch)
     disk.fails = lambda *_: False
-    search_set_aside(store := fetch.start() if is_restarted else store)
-    assert not store.may_recover and contents(store.verify_and_move_into_place()) == FILES
+    reread(store := fetch.start() if is_restarted else store)
+    assert not store.unreadable and contents(store.verify_and_move_into_place()) == FILES
 
 
 def test_neither_a_bad_sector_nor_rot_is_taken_back_or_holds_up_the_rest(fetch):
@@ -301,15 +379,16 @@ def test_neither_a_bad_sector_nor_rot_is_taken_back_or_holds_up_the_rest(fetch):
     rot(next(fetch.out.glob(".lanternfish/*/draft/b/large")), 2 * PIECE_SIZE)
     disk.fails = lambda path, at, _: path.name == "large" and at == 0
     for _ in range(2):
-        search_set_aside(store)
+        reread(store)
+    patiently(lambda: store.reverify_pieces(store.pieces_awaiting_audit()))
     assert [*(store.wanted_pieces() - store.pieces())] == [1, 3]
     assert 3 not in fetch.start().pieces()
 
 
 def test_unreadable_pieces_that_have_been_fetched_again_are_kept(fetch):
     store, disk = dropped_for_read_errors(fetch)
-    search_set_aside(fetch.fill(store))
-    assert not store.may_recover and store.pieces() == store.wanted_pieces()
+    reread(fetch.fill(store))
+    assert not store.unreadable and store.pieces() == store.wanted_pieces()
     disk.fails = lambda *_: False
     assert contents(store.verify_and_move_into_place()) == FILES
 
@@ -321,6 +400,6 @@ def test_pieces_that_rot_while_others_are_unreadable_are_not_saved(fetch):
     assert patiently(lambda: store.reverify_pieces(store.pieces())) == [1]
     rot(next(fetch.out.glob(".lanternfish/*/draft/b/large")), 2 * PIECE_SIZE)
     disk.fails = lambda *_: False
-    search_set_aside(store)
+    reread(store)
     with pytest.raises(DamagedPiecesError):
         store.verify_and_move_into_place()

@@ -8,7 +8,7 @@ from lanternfish.manifest.manifest import FileSpan, Manifest
 from lanternfish.manifest.merkle import HASH_SIZE, MERKLE_BLOCK_SIZE, PIECE_SIZE, MerkleTree
 from lanternfish.manifest.names import shown
 from lanternfish.manifest.share_uri import MAX_MANIFEST_BYTES, ShareUri
-from lanternfish.manifest.verify import build_verified_parcel, verify_piece, verify_piece_hashes
+from lanternfish.manifest.verify import build_verified_parcel, verify_piece, verify_piece_hashes, verify_span
 
 __all__ = [
     "HASH_SIZE",
@@ -25,4 +25,5 @@ __all__ = [
     "shown",
     "verify_piece",
     "verify_piece_hashes",
+    "verify_span",
 ]

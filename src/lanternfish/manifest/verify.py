@@ -62,6 +62,11 @@ def build_verified_parcel(
     return b"".join([proof, *rows, *contents])
 
 
+def verify_span(manifest: Manifest, span: FileSpan, content: bytes, proof: bytes) -> bool:
+    """Whether this is what one file contributes to the piece that has this proof."""
+    return len(content) == span.size and _proves(manifest, span, merkle.leaf_hashes(content), proof)
+
+
 def _proves(manifest: Manifest, span: FileSpan, row: bytes, proof: bytes) -> bool:
     file = manifest.files[span.file]
     position = span.offset // PIECE_SIZE

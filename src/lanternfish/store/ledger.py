@@ -7,11 +7,11 @@ import threading
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
-from lanternfish.manifest import PIECE_SIZE
+from lanternfish.manifest import PIECE_SIZE, shown
 from lanternfish.store.disk import Disk
 from lanternfish.store.removal import delete_working_files
-from lanternfish.store.retrying_reader import RetryingReader
-from lanternfish.store.source import read_or_empty_if_damaged, require_disk_present
+from lanternfish.store.retrying_reader import UNREADABLE_ERRORS, RetryingReader
+from lanternfish.store.source import FILE_DAMAGE_ERRORS, require_disk_present
 
 _TABLE = "pieces (piece INTEGER PRIMARY KEY, proof BLOB NOT NULL)"
 _CORRUPTION_CODES = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR
@@ -114,9 +114,7 @@ class PieceLedger:
             # SQLite reports a transient read error as corruption. Before discarding the database, read its
             # files directly, which raises on a transient error, and then repeat the integrity check.
             for path in self._files():
-                offset = 0
-                while read_or_empty_if_damaged(self._reader, path, offset, PIECE_SIZE):
-                    offset += PIECE_SIZE
+                self._read_through(path)
             if not self._passes_integrity_check():
                 for path in self._files():
                     delete_working_files(self._disk, path)
@@ -128,6 +126,19 @@ class PieceLedger:
             database.close()  # An open connection would lock the next attempt out.
             raise
         return database
+
+    def _read_through(self, path: Path) -> None:
+        """Raises OSError if a file cannot be read, unless that lasts and no draft depends on the ledger."""
+        offset = 0
+        try:
+            while self._reader.read(path, offset, PIECE_SIZE):
+                offset += PIECE_SIZE
+        except OSError as error:
+            if error.errno not in FILE_DAMAGE_ERRORS:
+                raise
+            if error.errno in UNREADABLE_ERRORS and self._disk.stat(path.with_name("draft")):
+                cause = f"{shown(path)} cannot be read. If it never can, delete it to fetch the pieces again"
+                raise OSError(errno.EIO, cause, str(path)) from error
 
     def _files(self) -> list[Path]:
         names = self._disk.list_folder(self._path.parent)

@@ -2,22 +2,33 @@
 
 A file reaches its final path by a rename, once it is complete and synced. From then on it is never written
 to, because it may be open in an editor or have another hard link. If a saved file is found to be damaged, it
-is moved to `.lanternfish/replaced`, and a copy of it becomes the draft that the download repairs.
+is moved to `.lanternfish/replaced`, and a copy of it becomes the draft that the download repairs. A saved
+file that only cannot be read stays in place. Its unreadable parts are fetched as spares, and it leaves only
+once a copy that includes them has been verified.
 """
 
 import contextlib
+import errno
 import functools
 import re
-from collections.abc import Collection, Container, Iterable, Sequence
+from collections.abc import Callable, Collection, Container, Iterable, Sequence
 from pathlib import Path
 
 from lanternfish import system
-from lanternfish.manifest import PIECE_SIZE, Manifest, shown
+from lanternfish.manifest import PIECE_SIZE, FileSpan, Manifest, MerkleTree, shown
 from lanternfish.store.disk import Disk, EntryKind, FileStat, join_manifest_path, walk_folder_tree
 from lanternfish.store.removal import delete_if_copy_exists, delete_working_files
-from lanternfish.store.retrying_reader import RetryingReader
+from lanternfish.store.retrying_reader import UNREADABLE_ERRORS, RetryingReader
 from lanternfish.store.saved import download_saved_at_path
-from lanternfish.store.source import REPLACED_FILES_FOLDER, StoreError, read_or_empty_if_damaged
+from lanternfish.store.source import (
+    FILE_DAMAGE_ERRORS,
+    REPLACED_FILES_FOLDER,
+    StoreError,
+    hash_pieces,
+    matches_merkle_root,
+    read_exactly,
+    read_or_empty_if_damaged,
+)
 
 # The prefix of the marker file that exists while a damaged file is being moved back to staging. While the
 # marked file is still at its final path, its draft is only a copy and can be discarded.
@@ -25,6 +36,7 @@ _LEAVING_MARKER_PREFIX = "leaving-"
 # This marker exists from when a damaged file leaves the folder until the download is saved again.
 _MENDING_MARKER = "mending"
 NAMELESS_FOLDER = "nameless"
+SPARES_FOLDER = "spares"
 _SHORT_NAME = re.compile(r"(?=.{2,12}\Z)[!-}]+~[!-}]+")  # What Windows may give a long name as its alias.
 
 
@@ -43,6 +55,7 @@ class FileLocations:
         # file, and the disk may refuse their names.
         self.nameless: set[int] = set()
         self._nameless_folder = draft.with_name(NAMELESS_FOLDER)
+        self._spares_folder = draft.with_name(SPARES_FOLDER)
 
     def path_of(self, file: int) -> Path:
         if file in self.at_final_path:
@@ -50,6 +63,44 @@ class FileLocations:
         if file in self.nameless:
             return self._nameless_folder / str(file)
         return self.path_under_root(self.draft, file)
+
+    def read_span(self, span: FileSpan, reader: RetryingReader | None = None) -> bytes | None:
+        """Returns what a file holds for a span, which is nothing if it has gone. None means a read error."""
+        # Asking for a byte past the end detects a file that has grown.
+        past_end = span.offset + span.size == self._manifest.files[span.file].size
+        try:
+            return (reader or self.reader).read(self.path_of(span.file), span.offset, span.size + past_end)
+        except OSError as error:
+            if error.errno not in FILE_DAMAGE_ERRORS:
+                raise
+            return None if error.errno in UNREADABLE_ERRORS else b""
+
+    def write_spare(self, span: FileSpan, content: bytes | memoryview) -> None:
+        """Durably keeps a span of a saved file that cannot be read."""
+        self._disk.make_folder(self._spares_folder)
+        delete_working_files(self._disk, self._spare_path(span))
+        self._disk.write(self._spare_path(span), 0, content, span.size)
+        self.sync([self._spare_path(span), self._spares_folder, self.draft.parent])
+
+    def read_spare(self, span: FileSpan) -> bytes:
+        return read_or_empty_if_damaged(self._disk, self._spare_path(span), 0, span.size)
+
+    def sync_spares(self) -> None:
+        """An earlier run may have been killed between writing a spare and syncing it."""
+        if names := self._spare_names():
+            self.sync(
+                [*(self._spares_folder / name for name in names), self._spares_folder, self.draft.parent]
+            )
+
+    def files_with_spares(self) -> list[int]:
+        numbers = filter(str.isdecimal, (name.partition("-")[0] for name in self._spare_names()))
+        return sorted(self.at_final_path.intersection(map(int, numbers)))
+
+    def _spare_names(self) -> list[str]:
+        return self._disk.list_folder(self._spares_folder) if self._disk.stat(self._spares_folder) else []
+
+    def _spare_path(self, span: FileSpan) -> Path:
+        return self._spares_folder / f"{span.file}-{span.offset}"
 
     def create_draft_folders(self, files: Collection[int]) -> list[Path]:
         """Creates the folders for these unfinished files. Returns the folders that the caller must sync."""
@@ -185,21 +236,33 @@ class FileLocations:
 
     def return_to_staging(self, files: Iterable[int]) -> None:
         """Copies damaged files back to the staging folder for repair, and moves the originals aside."""
-        disk = self._disk
-        self.recover_interrupted_moves()
         for file in [file for file in files if file in self.at_final_path]:
-            self.require_regular_files([file])
-            if found := disk.stat(self.path_under_root(self.final, file)):
-                marker = self.draft.with_name(f"{_LEAVING_MARKER_PREFIX}{file}")
-                for path in marker, marker.with_name(_MENDING_MARKER):
-                    disk.write(path, 0, b"", 0)
-                    disk.sync(path)
-                disk.sync(marker.parent)
-                self._copy_to_draft(file, min(found.size, self._manifest.files[file].size))
-                aside = self.path_under_root(self._replaced_folders(file)[-1], file)
-                delete_if_copy_exists(disk, self.path_under_root(self.final, file), aside=aside)
-            self.at_final_path.discard(file)
-            self.recover_interrupted_moves()
+            self._leave(file, is_good_enough=lambda copy: True)
+
+    def replace_with_verified_copy(self, file: int) -> bool:
+        """Returns a file to the staging folder only if its copy, made with its spares, matches its root."""
+        _, size, root = self._manifest.files[file]
+        return self._leave(file, lambda copy: matches_merkle_root(self._disk, copy, size, root))
+
+    def _leave(self, file: int, is_good_enough: Callable[[Path], bool]) -> bool:
+        disk, original = self._disk, self.path_under_root(self.final, file)
+        self.recover_interrupted_moves()
+        self.require_regular_files([file])
+        if found := disk.stat(original):
+            marker = self.draft.with_name(f"{_LEAVING_MARKER_PREFIX}{file}")
+            for path in marker, marker.with_name(_MENDING_MARKER):
+                disk.write(path, 0, b"", 0)
+                disk.sync(path)
+            disk.sync(marker.parent)
+            self._copy_to_draft(file, min(found.size, self._manifest.files[file].size))
+            if not is_good_enough(self.path_under_root(self.draft, file)):
+                self.recover_interrupted_moves()
+                return False
+            aside = self.path_under_root(self._replaced_folders(file)[-1], file)
+            delete_if_copy_exists(disk, original, aside=aside)
+        self.at_final_path.discard(file)
+        self.recover_interrupted_moves()
+        return True
 
     def recover_interrupted_moves(self) -> None:
         """Recovers from a crash during `return_to_staging`.
@@ -229,6 +292,7 @@ class FileLocations:
         return bool(self._disk.stat(self.draft.with_name(_MENDING_MARKER)))
 
     def record_mended(self) -> None:
+        delete_working_files(self._disk, self._spares_folder)
         if self.is_mending:
             delete_working_files(self._disk, self.draft.with_name(_MENDING_MARKER))
             self._disk.sync(self.draft.parent)
@@ -242,9 +306,9 @@ class FileLocations:
         folders = self.create_parent_folders(self.draft, [file])
         try:
             for at in range(0, size or 1, PIECE_SIZE):
-                length = min(PIECE_SIZE, size - at)
-                content = read_or_empty_if_damaged(self.reader, original, at, length)
-                disk.write(copy, at, content.ljust(length, b"\0"), size)
+                span = FileSpan(file, at, min(PIECE_SIZE, size - at))
+                content = (self.read_span(span) or self.read_spare(span))[: span.size]
+                disk.write(copy, at, content.ljust(span.size, b"\0"), size)
             disk.copy_permissions(original, copy)
             self.sync([copy, *folders])
         except OSError:
@@ -253,12 +317,28 @@ class FileLocations:
                 delete_working_files(disk, copy)
             raise
 
-    def write_small_draft(self, file: int, content: bytes) -> None:
-        self._disk.write(self.path_under_root(self.draft, file), 0, content, len(content))
-
-    def copies_set_aside(self, file: int) -> list[Path]:
-        """Returns the versions of a file that have been moved aside as damaged, newest first."""
-        return [self.path_under_root(root, file) for root in reversed(self._replaced_folders(file)[:-1])]
+    def redraft_from_sound_copy(self, file: int) -> dict[int, bytes]:
+        """Rewrites a draft from a version that was moved aside but is sound. Returns its pieces' proofs."""
+        disk, (_, size, root) = self._disk, self._manifest.files[file]
+        draft = self.path_under_root(self.draft, file)
+        for folder in self._replaced_folders(file)[:-1] if disk.stat(draft) else ():
+            copy = self.path_under_root(folder, file)
+            if not ((entry := disk.stat(copy)) and entry[:2] == (EntryKind.FILE, size)):
+                continue
+            try:
+                if (tree := MerkleTree(hash_pieces(self.reader, copy, size))).root != root:
+                    continue
+                for at in range(0, size, PIECE_SIZE):
+                    disk.write(
+                        draft, at, read_exactly(self.reader, copy, at, min(PIECE_SIZE, size - at)), size
+                    )
+            except OSError as error:
+                if error.errno not in FILE_DAMAGE_ERRORS | {errno.EACCES}:
+                    raise
+                continue
+            disk.sync(draft)
+            return {piece: tree.proof(at) for at, piece in enumerate(self._manifest.pieces_of_file(file))}
+        return {}
 
     def _replaced_folders(self, file: int) -> list[Path]:
         """Returns the folders that hold replaced versions of this file, followed by the first unused one."""

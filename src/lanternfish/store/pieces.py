@@ -6,17 +6,29 @@ a piece that was not written, and a restart can trust it immediately. The ledger
 has changed since, so no file gets its final name until this process has audited its pieces: read them back
 and verified them again against the manifest's hashes.
 
+A read error is no verdict. A piece leaves the ledger only when it has been read and found wrong, or its file
+has gone. One that cannot be read is wanted again, and is also read again, until either succeeds.
+
 Files move into and out of `DIR/NAME` only under the lock of that name, and what was checked before the lock
 was taken is checked again.
 """
 
+import errno
 import itertools
 import threading
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 
 from lanternfish import system
-from lanternfish.manifest import PIECE_SIZE, Manifest, MerkleTree, build_verified_parcel, merkle, shown
+from lanternfish.manifest import (
+    PIECE_SIZE,
+    FileSpan,
+    Manifest,
+    MerkleTree,
+    build_verified_parcel,
+    shown,
+    verify_span,
+)
 from lanternfish.store.dates import ModificationTimes
 from lanternfish.store.disk import Disk, EntryKind, FileStat
 from lanternfish.store.ledger import PieceLedger
@@ -24,7 +36,7 @@ from lanternfish.store.locations import FileLocations
 from lanternfish.store.pieceset import PieceSet
 from lanternfish.store.place import Place
 from lanternfish.store.removal import delete_working_files
-from lanternfish.store.retrying_reader import UNREADABLE_ERRORS, RetryingReader
+from lanternfish.store.retrying_reader import RetryingReader
 from lanternfish.store.saved import (
     DownloadRecord,
     PartialCopySize,
@@ -32,7 +44,6 @@ from lanternfish.store.saved import (
     partial_copy_size,
 )
 from lanternfish.store.selection import is_hidden_file
-from lanternfish.store.set_aside import RECOVERY_BATCH_PIECES, RecoveryStep, recover_pieces
 from lanternfish.store.source import (
     FILE_DAMAGE_ERRORS,
     REFUSED_NAME_ERRORS,
@@ -40,11 +51,11 @@ from lanternfish.store.source import (
     StoreError,
     hash_pieces,
     matches_merkle_root,
-    read_or_empty_if_damaged,
-    read_piece_with_proof,
     require_disk_present,
 )
 from lanternfish.store.update import EditionUpdate
+
+REREAD_BATCH_PIECES = 24  # The most unreadable pieces that one job reads again.
 
 
 class PieceStore:
@@ -77,6 +88,9 @@ class PieceStore:
         # If false, a selected file that has been deleted is treated as a user's edit, and is not fetched
         # again.
         self.fetch_missing = fetch_missing
+        # The stored pieces that cannot be read, each with the file at fault, in the order in which they are
+        # to be read again. The ledger still lists them, but `pieces` does not.
+        self.unreadable: dict[int, Path] = {}
         self._update = update
         self._disk = disk
         self._ledger = ledger
@@ -94,16 +108,8 @@ class PieceStore:
         )
         # Peers ask for many pieces at once, so their failed reads must not use up an audit's spaced attempts.
         self._serving_reader = RetryingReader(disk, self._staging / "manifest")
-        # Whether files that were set aside may supply missing pieces. See `recover_from_set_aside`.
-        self.may_recover = locations.is_mending
-        self._recoveries: list[tuple[int, Iterator[RecoveryStep]]] | None = None
-        self._waiting_recoveries: list[tuple[int, Iterator[RecoveryStep]]] = []
-        self._recovered: dict[int, bytes] = {}  # Kept until they have been written, which may fail at first.
-        # Dropped pieces of drafts that may yet be sound, in the order in which they are to be read again. The
-        # ledger keeps them and their proofs, so that a restart audits them again.
-        self._unreadable: dict[int, None] = {}
-        self._is_audit_stale = False  # The wait for such pieces may have lasted for days.
         locations.recover_interrupted_moves()
+        locations.sync_spares()
         if (
             self._held
             and not disk.stat(locations.draft)
@@ -121,9 +127,25 @@ class PieceStore:
             self._files = sorted(locations.at_final_path.union(files))
         locations.load_nameless_files({*self._files})
         self._refuse_if_edited(sorted(locations.at_final_path) if fetch_missing else self._files)
+        if locations.is_mending:
+            self._take_back_sound_copies()
         self._remember_stats(
             file for file in [*drafts, *locations.at_final_path] if manifest.files[file].size > PIECE_SIZE
         )
+
+    def _take_back_sound_copies(self) -> None:
+        """Restores the drafts of files that an earlier release set aside only because of read errors."""
+        restored: set[int] = set()
+        for file in self._files:
+            if proofs := self._locations.redraft_from_sound_copy(file):
+                self._ledger.add({piece: proof for piece, proof in proofs.items() if proof})
+                restored.update(proofs)
+        sound = [
+            piece for piece in sorted(restored) if self.manifest.proof_size(piece) or self._is_sound(piece)
+        ]
+        self._ledger.add({piece: b"" for piece in sound if not self.manifest.proof_size(piece)})
+        self._held.update(sound)
+        self._unaudited.update(sound)
 
     def pieces(self) -> PieceSet:
         return self._held.copy()
@@ -139,21 +161,31 @@ class PieceStore:
 
     def read_piece(self, piece: int) -> bytes:
         """Returns a verified piece with its Merkle proof. Raises DamagedPieces if verification fails."""
-        parcel = self._parcel(piece, self._serving_reader)
-        if parcel is None:
+        parcel = self._read(piece, self._serving_reader)
+        if not isinstance(parcel, bytes):
             # Another thread may have renamed the file during the read, so read again while holding the lock.
             with self._move_lock:
-                parcel = self._parcel(piece, self._serving_reader)
-        if parcel is None:
+                parcel = self._read(piece, self._serving_reader)
+        if not isinstance(parcel, bytes):
             require_disk_present(self._disk, self._staging)
             raise DamagedPiecesError([piece])
         return parcel
 
-    def _parcel(self, piece: int, reader: RetryingReader | None = None) -> bytes | None:
-        proof = self._ledger.merkle_proof(piece) if self.manifest.proof_size(piece) else b""
-        return read_piece_with_proof(
-            reader or self._locations.reader, self.manifest, piece, proof, self._locations.path_of
-        )
+    def _read(self, piece: int, reader: RetryingReader | None = None) -> bytes | Path | None:
+        """Returns a piece's parcel, or the path of a file that cannot be read, or None if it is wrong."""
+        manifest, locations = self.manifest, self._locations
+        proof = self._ledger.merkle_proof(piece) if manifest.proof_size(piece) else b""
+        contents = []
+        for span in manifest.file_spans(piece):
+            if (content := locations.read_span(span, reader)) is None:
+                content = locations.read_spare(span)
+                if not verify_span(manifest, span, content, proof):
+                    return locations.path_of(span.file)
+            contents.append(content)
+        return build_verified_parcel(manifest, piece, proof, contents)
+
+    def _is_sound(self, piece: int) -> bool:
+        return isinstance(self._read(piece), bytes)
 
     def write_pieces(self, parcels: Mapping[int, bytes]) -> None:
         """Stores pieces that have passed `verify_piece`, with their proofs. They are durable on return."""
@@ -188,82 +220,37 @@ class PieceStore:
             if span.file in drafts:
                 self._disk.write(drafts[span.file], span.offset, content, files[span.file].size)
         locations.sync([*drafts.values(), *folders])
+        replacing = [piece for piece in pieces if piece in self.unreadable]
+        for piece in replacing:
+            for span, content in self.manifest.unpack_parcel(piece, parcels[piece]):
+                if span.file in drafts:
+                    locations.reader.forget_failures(drafts[span.file])
+                else:
+                    locations.write_spare(span, content)
         self._synced_drafts.update(large)
         self._remember_stats(large)
         self._ledger.add({piece: parcels[piece][: self.manifest.proof_size(piece)] for piece in pieces})
         self._held.update(pieces)
+        for piece in replacing:
+            del self.unreadable[piece]
         self._mark_large_for_audit(pieces)
 
-    def recover_from_set_aside(self) -> list[int] | None:
-        """Takes one step in searching the files that were set aside, and returns the pieces that it stored.
-
-        Each round also tries the pieces of drafts that could not be read. None ends a round. If something
-        still cannot be read, `may_recover` stays true, for a later round.
-        """
-        if self._recoveries is None:
-            disk, manifest, locations = self._disk, self.manifest, self._locations
-            missing = self.wanted_pieces() - self._held
-            self._recoveries = [
-                (file, recover_pieces(disk, manifest, locations, file, copy, self._held))
-                for file in sorted({span.file for piece in missing for span in manifest.file_spans(piece)})
-                for copy in reversed(locations.copies_set_aside(file))
-            ]
-        if not (self._recovered or self._recoveries):
-            if (reread := self._reread_unreadable()) is not None:
-                return reread
-            self._recoveries, self._waiting_recoveries = self._waiting_recoveries, []
-            self.may_recover = bool(self._recoveries or self._unreadable)
-            return None
-        if not self._recovered:
-            file, steps = self._recoveries[-1]
-            try:
-                is_needed = any(piece not in self._held for piece in self.manifest.pieces_of_file(file))
-                step = next(steps if is_needed else iter(()))
-            except StopIteration:
-                self._recoveries.pop()
-            else:
-                if step is None:
-                    self._waiting_recoveries.append(self._recoveries.pop())
-                self._recovered = step or {}
-        if pieces := [piece for piece in self._recovered if piece not in self._held]:
-            self.write_pieces(self._recovered)
-        self._recovered = {}
-        return pieces
-
-    def _reread_unreadable(self) -> list[int] | None:
-        """Takes back a batch of the pieces that could not be read. Returns None if the next still cannot."""
-        require_disk_present(self._disk, self._staging)
-        verdicts = {}
-        for piece in [*itertools.islice(self._unreadable, RECOVERY_BATCH_PIECES)]:
-            if (is_sound := piece in self._held or self._verdict(piece)) is None:
+    def reread_unreadable(self) -> list[int]:
+        """Returns a batch of the unreadable pieces that can now be read, and marks them for the audit."""
+        readable = []
+        for piece in [*itertools.islice(self.unreadable, REREAD_BATCH_PIECES)]:
+            if isinstance(self._read(piece), Path):
                 # A bad sector goes to the back, so that it does not hold up the other pieces.
-                self._unreadable[piece] = self._unreadable.pop(piece)
+                self.unreadable[piece] = self.unreadable.pop(piece)
                 break
-            verdicts[piece] = is_sound
-        if not verdicts:
-            return None
-        self._ledger.remove(piece for piece, is_sound in verdicts.items() if not is_sound)
-        pieces = [piece for piece, is_sound in verdicts.items() if is_sound and piece not in self._held]
-        for piece in verdicts:
-            del self._unreadable[piece]
-        self._is_audit_stale |= bool(pieces)
-        self._held.update(pieces)
-        self._mark_large_for_audit(pieces)
-        return pieces
-
-    def _verdict(self, piece: int) -> bool | None:
-        """Whether a piece on the disk is sound, or None if an I/O error keeps it from being read."""
-        contents = []
-        for file, offset, size in self.manifest.file_spans(piece):
-            past_end = offset + size == self.manifest.files[file].size
-            try:
-                contents.append(self._disk.read(self._locations.path_of(file), offset, size + past_end))
-            except OSError as error:
-                if error.errno not in FILE_DAMAGE_ERRORS:
-                    raise
-                return None if error.errno in UNREADABLE_ERRORS else False
-        proof = self._ledger.merkle_proof(piece) if self.manifest.proof_size(piece) else b""
-        return build_verified_parcel(self.manifest, piece, proof, contents) is not None
+            readable.append(piece)
+        for piece in readable:
+            del self.unreadable[piece]
+        self._held.update(readable)
+        self._unaudited.update(readable)
+        if readable and not self.unreadable:
+            self.mark_all_for_audit()  # The wait may have lasted for days.
+        return readable
 
     @property
     def audit_backlog(self) -> int:
@@ -288,11 +275,11 @@ class PieceStore:
     def reverify_pieces(self, pieces: Iterable[int]) -> list[int]:
         """Reads pieces back from disk and verifies them.
 
-        Drops the damaged ones, and returns their numbers.
+        Drops those that are wrong or unreadable, and returns their numbers.
         """
         suspects = []
         for piece in self._held.filter_members(pieces):
-            if self._parcel(piece) is None:
+            if not self._is_sound(piece):
                 suspects.append(piece)
             else:  # At once, so that an error in a later read does not undo the progress.
                 self._unaudited.difference_update([piece])
@@ -303,19 +290,25 @@ class PieceStore:
     def drop_damaged_pieces(self, *suspects: int) -> list[int]:
         """Reads suspect pieces again, drops those that still fail, and returns their numbers.
 
-        Saved files that contain those pieces move back to the staging folder.
+        Saved files that are wrong move back to the staging folder. Those that are only unreadable stay.
         """
         if not suspects:
             return []
         # The disk may have been disconnected during the first read and reconnected since.
         require_disk_present(self._disk, self._staging)
         with self._place.locked():
-            pieces = [piece for piece in self._held.filter_members(suspects) if self._parcel(piece) is None]
-            large = {self.manifest.file_spans(one)[0].file for one in pieces if self.manifest.proof_size(one)}
+            readings = ((piece, self._read(piece)) for piece in self._held.filter_members(suspects))
+            found = {piece: reading for piece, reading in readings if not isinstance(reading, bytes)}
+            wrong = [piece for piece, reading in found.items() if reading is None]
+            large = {self.manifest.file_spans(one)[0].file for one in wrong if self.manifest.proof_size(one)}
             intact = PieceSet(piece for file in sorted(large) for piece in self._rebuild_proofs(file))
-            if pieces := [piece for piece in pieces if piece not in intact]:
-                self._drop(pieces)
-        return pieces
+            if wrong := [piece for piece in wrong if piece not in intact]:
+                self._drop(wrong)
+        unreadable = {piece: path for piece, path in found.items() if isinstance(path, Path)}
+        self.unreadable |= unreadable
+        self._held.difference_update(unreadable)
+        self._unaudited.difference_update(unreadable)
+        return sorted([*wrong, *unreadable])
 
     def _rebuild_proofs(self, file: int) -> Iterable[int]:
         """Returns a large file's pieces, with new proofs in the ledger, if the file matches its root.
@@ -346,9 +339,7 @@ class PieceStore:
             self._locations.require_no_aliased_draft(
                 f for f, one in enumerate(self.manifest.files) if one.size
             )
-            leaving = [
-                f for f in sorted(files & self._locations.at_final_path) if not self._is_small_and_intact(f)
-            ]
+            leaving = [f for f in sorted(files & self._locations.at_final_path) if not self._may_stay(f)]
             self._locations.require_regular_files(leaving)
             self._refuse_if_edited(leaving)
             # Each file's draft will be a new copy that has not been verified, so forget its recorded size and
@@ -362,17 +353,9 @@ class PieceStore:
         self._locations.sync(
             filter(self._disk.stat, self._locations.parent_folders(self._locations.draft, files))
         )
-        # Read errors that outlast every retry may still pass, and the draft may be the last copy anywhere.
-        moved = {piece for file in leaving for piece in self.manifest.pieces_of_file(file)}
-        unreadable = {one: None for one in pieces if one not in moved and self._verdict(one) is not False}
-        self._ledger.remove(piece for piece in pieces if piece not in unreadable)
-        for piece in pieces:
-            self._unreadable.pop(piece, None)
-        self._unreadable |= unreadable
+        self._ledger.remove(pieces)
         self._held.difference_update(pieces)
         self._unaudited.difference_update(pieces)
-        if self.set_aside or self.may_recover or unreadable:
-            self.may_recover, self._recoveries, self._waiting_recoveries = True, None, []
 
     def _awaits_earlier_edition(self) -> bool:
         """Whether an earlier edition still occupies the final path, as it does until this one is complete."""
@@ -411,19 +394,13 @@ class PieceStore:
             f" `lanternfish verify --repair {system.quote_for_shell(shown(self.path))}`"
         )
 
-    def _is_small_and_intact(self, index: int) -> bool:
-        """Whether a file fits in one piece and matches its hash.
-
-        Small files are packed together into pieces. An intact file stays in place even if it shares a piece
-        with a damaged file.
-        """
-        _, size, root = self.manifest.files[index]
-        if size > PIECE_SIZE:
+    def _may_stay(self, file: int) -> bool:
+        """Whether a file of a wrong piece is not to blame, since small files share their pieces."""
+        span = FileSpan(file, 0, self.manifest.files[file].size)
+        if span.size > PIECE_SIZE:
             return False
-        content = read_or_empty_if_damaged(
-            self._locations.reader, self._locations.path_of(index), 0, size + 1
-        )
-        return len(content) == size and merkle.piece_hash(merkle.leaf_hashes(content), size) == root
+        content = self._locations.read_span(span)
+        return content is None or verify_span(self.manifest, span, content, b"")
 
     def _remember_stats(self, files: Iterable[int]) -> None:
         self._last_stat.update({file: self._disk.stat(self._locations.path_of(file)) for file in files})
@@ -456,15 +433,14 @@ class PieceStore:
             # be recorded as the time of a verified file.
             entries = {file: self._disk.stat(locations.path_of(file)) for file in self._files}
             self._mark_changed_for_audit(self._last_stat)
-            if self._is_audit_stale:
-                self.mark_all_for_audit()
-                self._is_audit_stale = False
             wanted = self.wanted_pieces()
             # Large files come first, because their progress outlasts a read error.
             pending = wanted.filter_members(self._unaudited)
             self.reverify_pieces(sorted(pending, key=lambda piece: not self.manifest.proof_size(piece)))
             if missing := wanted - self._held:
                 raise DamagedPiecesError(missing)
+            for file in locations.files_with_spares():
+                entries[file] = self._replace_if_unreadable(file) or entries.get(file)
             # Empty files belong to no piece, so they have not been created yet.
             if empty := [f for f in self._files if not files[f].size and f not in locations.at_final_path]:
                 folders = locations.create_parent_folders(locations.draft, empty)
@@ -479,6 +455,22 @@ class PieceStore:
             locations.record_mended()
         self.part = partial_copy_size(self.manifest, locations.at_final_path)
         return self.path
+
+    def _replace_if_unreadable(self, file: int) -> FileStat | None:
+        """Swaps a saved file that still cannot be read for a verified copy, and returns the copy's entry."""
+        locations, (_, size, root) = self._locations, self.manifest.files[file]
+        if matches_merkle_root(self._disk, path := locations.path_of(file), size, root):
+            return None
+        self._refuse_if_superseded()
+        self._refuse_if_edited([file])
+        self._mark_for_audit(file)  # If the copy is wrong, the next attempt finds out why.
+        if not locations.replace_with_verified_copy(file):
+            raise OSError(errno.EIO, f"{shown(path)} could not be copied whole", str(path))
+        entry = self._last_stat[file] = self._disk.stat(locations.path_of(file))
+        ModificationTimes(self._disk, self._staging, self.manifest).record({file: entry})
+        self._place.save_files(self.manifest, locations, [file])
+        self._unaudited.difference_update(self.manifest.pieces_of_file(file))
+        return entry
 
     def _require_no_emptied_draft(self) -> None:
         """Creating an empty file truncates another if its name leads there, as a short name can on NTFS."""
@@ -525,7 +517,7 @@ class PieceStore:
             for file in found
             if files[file].size
             and file not in drafts
-            and all(piece in self._held for piece in self.manifest.pieces_of_file(file))
+            and all(one in self._held or one in self.unreadable for one in self.manifest.pieces_of_file(file))
         }
         # Extra files are tolerated in a folder that this download saved, since users and file managers add
         # files. The record says whose the folder is, unless none of its files is left and somebody has put

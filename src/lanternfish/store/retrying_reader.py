@@ -1,8 +1,4 @@
-"""Distinguishes a transient read error, such as one from a loose cable, from a bad sector.
-
-Treating a transient error as damage would discard good pieces, which may be the last copy anywhere. Treating
-a bad sector as transient would stall a download for ever.
-"""
+"""Waits out brief read errors, such as those from a loose cable, before a replacement is looked for."""
 
 import errno
 from pathlib import Path
@@ -10,7 +6,7 @@ from typing import Any, cast
 
 from lanternfish.store.disk import Disk
 
-# A read error counts as permanent after this many failures. Callers wait several seconds between attempts.
+# A read error counts as lasting after this many failures. Callers wait several seconds between attempts.
 MAX_READ_ATTEMPTS = 3
 
 UNREADABLE_ERRORS = errno.EIO, errno.EBADMSG
@@ -44,6 +40,10 @@ class RetryingReader:
         if bad_offset == offset:
             self._failures.pop(path, None)
         return content
+
+    def forget_failures(self, path: Path) -> None:
+        """Starts the count again, for a file whose unreadable part has been rewritten."""
+        self._failures.pop(path, None)
 
     def _disk_is_readable(self) -> bool:
         try:

@@ -126,7 +126,7 @@ class CatalogueMirror:
         self._report = report
         # The collections' sizes according to their manifests, because a catalogue may state false sizes.
         self._sizes: dict[ShareUri, int] = {}
-        # The copies that were saved before this start, and have not been checked again. They count as saved.
+        # The saved copies that have yet to be checked again, or cannot be read. They count as saved.
         self._unchecked: set[ShareUri] = set()
         self._items: dict[ShareUri, CatalogueEntry] = {}
         self._wanted: dict[ShareUri, None] = {}
@@ -270,14 +270,15 @@ class CatalogueMirror:
 
     async def _keep_copy(self, uri: ShareUri) -> None:
         while True:
+            has_failed = True
             try:
                 has_failed = await self._fetch_and_seed(uri)
             except (StoreError, OSError) as error:
                 self._report(TaskFailed(str(uri), user_message_for_error(error)))
-                has_failed = True
             finally:
                 self.started.discard(uri)
-                self._unchecked.discard(uri)
+                if has_failed:
+                    self._unchecked.discard(uri)
                 self.saved.pop(uri, None)
                 self.stores.pop(uri, None)
             await self._host.sleep(MIRROR_STALL_TIMEOUT_S if has_failed else MIRROR_REVIEW_INTERVAL_S)
@@ -289,8 +290,11 @@ class CatalogueMirror:
         disk.
         """
 
+        def is_incomplete() -> bool:
+            return fetching.download.verified_bytes < fetching.download.total_bytes
+
         def must_yield_slot() -> bool:
-            if fetching.download.verified_bytes < fetching.download.total_bytes:
+            if is_incomplete():
                 self._unchecked.discard(uri)
             too_slow = turn.has_expired(fetching.download.verified_bytes, host.now)
             return self._slots.has_waiters and (too_slow or fetching.idle_s() > MIRROR_STALL_TIMEOUT_S)
@@ -348,6 +352,9 @@ class CatalogueMirror:
                     if not await host.await_blocking_job(self.job_queue, partial(self._disk.stat, path)):
                         return False  # The copy has been deleted, or its disk has gone.
                 del self.saved[uri], self.stores[uri]
+                self._unchecked.add(uri)
+                await fetching.news.wait_until(lambda: download.closed or download.saved or is_incomplete())
+                self._unchecked.discard(uri)
                 await fetching.news.wait_until(lambda: download.closed or download.saved)
             return download.closed
 

@@ -7,14 +7,14 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish.host import Host, Timer
-from lanternfish.manifest import BadManifest, Manifest, ShareUri
+from lanternfish.manifest import BadManifest, Manifest, ShareUri, shown
 from lanternfish.store import DownloadDestination, PieceSet, PieceStore, StoreError
 from lanternfish.store.reuse import PieceReuseBatchResult
 from lanternfish.swarm import bits
 from lanternfish.swarm.disk_queue import DISK_RETRY_INTERVAL_S, DiskQueue
 from lanternfish.swarm.download.connection_pool import ConnectionPool, ConnectionPoolOwner
 from lanternfish.swarm.download.fetch import PieceFetcher
-from lanternfish.swarm.download.piece_writer import PieceWriter
+from lanternfish.swarm.download.piece_writer import REREAD_INTERVAL_S, PieceWriter
 from lanternfish.swarm.download.throttle import DownloadRateLimiter
 from lanternfish.swarm.upload.seeding import Seeding
 from lanternfish.swarm.wait import TRICKLING, WaitReason
@@ -248,17 +248,10 @@ class Download:
         if step.stored:
             self._gain(step.stored, now)
 
-    def on_recovered(self, pieces: list[int], now: float) -> None:
-        """Handles pieces that were taken back from a file that had been set aside."""
-        if self.fetch:  # Those that have been requested may still arrive.
-            self.fetch.drop_unrequested_pieces(bits.bitset_of(pieces))
-        self._moved_at = self.active_at = now
-        self._gain(pieces, now)
-
     def _gain(self, pieces: list[int], now: float) -> None:
-        pieces = [piece for piece in pieces if piece not in self.held]
+        gained = self._size(piece for piece in pieces if piece not in self.held)
         self.held.update(pieces)
-        self._progress(self._size(pieces))
+        self._progress(gained)
         if self.seeding:
             self.seeding.add_held_pieces(bits.bitset_of(pieces), now)
         else:
@@ -266,23 +259,32 @@ class Download:
 
     def on_damaged(self, pieces: list[int], now: float) -> None:
         self.held.difference_update(pieces)
-        self.saved = None
-        self._report_set_aside()
-        message = f"{len(pieces)} stored pieces were damaged, and will be fetched again."
-        self._report("repairing", pieces=len(pieces), message=message)
+        self._report_set_aside("has changed since it was saved. It will be fetched again, and the changed")
+        self._replace(pieces, "were damaged, and will be fetched again", now)
         self._progress(-self._size(pieces))
+
+    def on_unreadable(self, pieces: list[int], now: float) -> None:
+        """Asks seeders for pieces that cannot be read. They still count as verified."""
+        self._replace(pieces, "cannot be read. They are kept until they can be, or have been replaced", now)
+
+    def _replace(self, pieces: list[int], reason: str, now: float) -> None:
+        self.saved = None
+        self._report("repairing", pieces=len(pieces), message=f"{len(pieces)} stored pieces {reason}.")
         self._want(self._wanted.filter_members(pieces), now)
         if self.seeding:
             self.seeding.remove_held_pieces(bits.bitset_of(pieces))
 
     def on_found_intact(self, pieces: list[int], now: float) -> None:
-        """Offers pieces again that failed verification while being served, but passed when reread."""
+        """Offers pieces again that could not be served or read, and now can."""
+        if self.fetch:  # Those that have been requested may still arrive.
+            self.fetch.drop_unrequested_pieces(bits.bitset_of(pieces))
         if self.seeding:
             self.seeding.add_held_pieces(bits.bitset_of(pieces), now)
 
     def on_saved(self, path: Path, now: float) -> None:
         self.saved = path
         self._stop_fetching(now)
+        self._report_set_aside("could not be read, and has been replaced. The earlier")
         if self.store and (kept := self.store.replaced):
             message = f"Files that the new edition changed or removed, and your own edits, are kept in {kept}"
             self._report("set_aside", path=str(kept), message=message)
@@ -291,13 +293,13 @@ class Download:
         else:
             self._report("saved", path=str(path))
 
-    def _report_set_aside(self) -> None:
+    def _report_set_aside(self, reason: str) -> None:
         assert self.store
         for copy in self.store.set_aside[self._set_aside :]:
             self._set_aside += 1
-            message = f"{copy.name} has changed since it was saved. It will be fetched again, and "
-            message += f"the changed version is kept as {copy}"
-            self._report("set_aside", path=str(copy), message=message)
+            self._report(
+                "set_aside", path=str(copy), message=f"{copy.name} {reason} version is kept as {copy}"
+            )
 
     def _stop_fetching(self, now: float) -> None:
         if self.fetch:
@@ -334,12 +336,16 @@ class Download:
             self._trickling_since = None
         # Any received chunk counts as progress, because on a slow connection a whole manifest or piece can
         # take minutes.
-        all_here = self.store is not None and self.verified_bytes == self.total_bytes
+        unreadable = self._piece_writer and self._piece_writer.unreadable_file
+        all_here = self.store is not None and self.verified_bytes == self.total_bytes and not unreadable
         if self._moved_at == now or all_here or self.is_throttled(now):
             self.active_at = now
         waiting = None
         if self._disk_queue.trouble:
             waiting = WaitReason("disk", self._disk_queue.trouble, DISK_RETRY_INTERVAL_S)
+        elif unreadable and now > self._moved_at + STALL_REPORT_DELAY_S:
+            cause = f"{shown(unreadable)} cannot be read, and no seeder has sent a replacement yet"
+            waiting = WaitReason("disk", f"{cause}. Check the disk and its connection", REREAD_INTERVAL_S)
         elif all_here and not self.saved:
             waiting = WaitReason("checking", "making sure that the stored pieces are intact")
         elif self.fetch and now > self._moved_at + STALL_REPORT_DELAY_S:

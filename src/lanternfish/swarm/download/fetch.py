@@ -85,7 +85,8 @@ class PieceFetcher:
 
     def want_pieces(self, manifest: Manifest, pieces: int, now: float) -> None:
         self._manifest = manifest
-        self.table.picker.unstarted |= pieces << self._parts
+        # A piece that was unreadable may still be on its way when it is found wrong.
+        self.table.picker.unstarted |= pieces << self._parts & ~bits.bitset_of(self.table.open)
         self._timer.set_no_later_than(now)
 
     def drop_unrequested_pieces(self, pieces: int) -> int:

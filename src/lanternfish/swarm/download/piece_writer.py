@@ -35,8 +35,8 @@ SLOW_DISK_PIECES_PER_S = 400
 # the time that a slow disk needs to read them.
 AUDIT_VALIDITY_S = 5.0
 
-# While pieces are missing, a file that was set aside but could not be read is tried again at this interval.
-RECOVERY_INTERVAL_S = 15.0
+# Pieces that cannot be read are tried again at this interval, until a seeder has replaced them.
+REREAD_INTERVAL_S = 15.0
 
 
 class PieceWriterOwner(Protocol):
@@ -46,7 +46,7 @@ class PieceWriterOwner(Protocol):
 
     def on_reused(self, step: PieceReuseBatchResult, now: float) -> None: ...
 
-    def on_recovered(self, pieces: list[int], now: float) -> None: ...
+    def on_unreadable(self, pieces: list[int], now: float) -> None: ...
 
     def on_damaged(self, pieces: list[int], now: float) -> None: ...
 
@@ -91,7 +91,8 @@ class PieceWriter:
         self._began_at = math.inf
         self._saved = False
         self._committed_at = -math.inf
-        self._recover_at = -math.inf  # The earliest time at which files that were set aside are searched.
+        self.unreadable_file: Path | None = None  # A file that keeps a wanted piece from being read.
+        self._reread_at = -math.inf
         self._timer = host.timer(self.start_next_disk_job)
 
     def is_behind(self) -> bool:
@@ -120,6 +121,8 @@ class PieceWriter:
     def start_next_disk_job(self, now: float) -> None:
         if self._disk_queue.busy:
             return
+        unreadable = self._store.unreadable.items()
+        self.unreadable_file = next((path for piece, path in unreadable if piece in self._lacking), None)
         urgent = len(self._checked) >= min(len(self._lacking), MAX_PIECES_PER_COMMIT)
         commit_at = now if urgent else self._committed_at + PIECE_COMMIT_INTERVAL_S
         if self._checked and now >= commit_at:
@@ -145,11 +148,10 @@ class PieceWriter:
             self._disk_queue.run(self._audit, self._on_audited)
         elif self._checked:
             self._timer.set_no_later_than(commit_at)
-        elif self._lacking and self._store.may_recover:
-            if now < self._recover_at:
-                self._timer.set_no_later_than(self._recover_at)
-            else:
-                self._disk_queue.run(self._store.recover_from_set_aside, self._on_recovered)
+        elif self.unreadable_file and now < self._reread_at:
+            self._timer.set_no_later_than(self._reread_at)
+        elif self.unreadable_file:
+            self._disk_queue.run(self._store.reread_unreadable, self._on_reread)
         elif not self._lacking and not self._saved:
             self._disk_queue.run(self._publish, self._on_published)
 
@@ -167,7 +169,7 @@ class PieceWriter:
     def _is_ending(self, now: float) -> bool:
         if self._saved or not self._fetched:
             return False
-        if self._lacking and self._store.may_recover and self._fetched == self._fetched_before_audit:
+        if self.unreadable_file and self._fetched == self._fetched_before_audit:
             return False  # It waits for pieces that cannot be read, which may take for ever.
         return len(self._lacking) * (now - self._began_at) / self._fetched <= self._reading_time
 
@@ -185,16 +187,13 @@ class PieceWriter:
         self._owner.on_reused(step, now)
         self.start_next_disk_job(now)
 
-    def _on_recovered(self, pieces: list[int] | None, now: float) -> None:
-        if pieces is None:
-            self._recover_at = now + RECOVERY_INTERVAL_S
-        elif pieces:
-            # They count as fetched, so that the final audit is made for them too.
-            self._fetched += len(pieces)
-            self._began_at = min(self._began_at, now)
-            self._audited &= now > self._fresh_until
+    def _on_reread(self, pieces: list[int], now: float) -> None:
+        if pieces:
+            self._audited = False
             self._lacking.difference_update(pieces)
-            self._owner.on_recovered(pieces, now)
+            self._owner.on_found_intact(pieces, now)
+        else:
+            self._reread_at = now + REREAD_INTERVAL_S
         self.start_next_disk_job(now)
 
     def _forget(self, suspects: list[int]) -> tuple[list[int], list[int]]:
@@ -238,9 +237,12 @@ class PieceWriter:
     def _on_damaged(self, pieces: list[int], now: float) -> None:
         if pieces:
             self._saved = False
-            self._recover_at = now + RECOVERY_INTERVAL_S  # A seeder usually makes the search needless.
             self._lacking.update(self._wanted.filter_members(pieces))
-            self._owner.on_damaged(pieces, now)
+        if wrong := [piece for piece in pieces if piece not in self._store.unreadable]:
+            self._owner.on_damaged(wrong, now)
+        if unreadable := [piece for piece in pieces if piece in self._store.unreadable]:
+            self._reread_at = now + REREAD_INTERVAL_S
+            self._owner.on_unreadable(unreadable, now)
         self.start_next_disk_job(now)
 
     def _publish(self) -> list[int]:
@@ -258,6 +260,6 @@ class PieceWriter:
     def _on_published(self, damaged: list[int], now: float) -> None:
         if not damaged:
             self._saved = True
-            self._checked.clear()  # A piece that was recovered may also have arrived.
+            self._checked.clear()  # A piece that could be read again may also have arrived.
             self._owner.on_saved(self._store.path, now)
         self._on_damaged(damaged, now)
