@@ -36,6 +36,35 @@ too much, since the link's author chooses the name: a supposed edition of the ma
 probe and replace that. So the name is settled before the manifest is seen. `--update` takes the folder's only download,
 and otherwise asks for `--replace NAME`. A mirror goes by catalogue and name.
 
+The page once offered an update for any download of the same name, and so moved one archive's `Manuals` away for
+another's. The program now goes only by catalogues. Each subscription remembers the links that it has stopped listing,
+and what their entries list now. We also considered noting the catalogue in each transfer, but a `get` without a daemon
+stores no transfer, and neither do the downloads of existing homes have such a note. The price is that a reader does not
+know from which catalogue a link was taken. So if two have listed it, nothing is offered unless they agree.
+
+## Editions that never finished
+
+One corrected file ends the old link, and with it every download of it. An update therefore also copies from the drafts
+of its name. It compares their trees as it does a changed file's, and treats a missing piece as a difference.
+
+- *Read the old download's ledger,* which has the proofs. That needs no seeder, but only for unchanged files, and the
+  ledger may be locked by the command that is still waiting.
+- *Move the drafts instead of copying them.* That needs no room for two, but a crash or a mistaken update would then
+  cost the old download its pieces.
+
+**What still misses.** Small files share pieces. If the new edition packs them differently, a piece is fetched again
+unless all its files had arrived. A mirror copies only from editions that it had finished.
+
+## When the newest catalogue cannot be had
+
+A reader used to accept no edition below the newest pointer that it had seen. A mirror therefore could not pass that
+pointer on, or nobody could have subscribed while the publisher was away. Now an older edition is accepted, but never as
+the newest. Whoever can keep a reader from the newest edition gains that the reader sees an old one, marked as such.
+
+A reader that already holds an edition falls back too, if that is an advance. Otherwise the mirror's second pointer would
+keep it from an edition that it used to get. A replaced key is never fallen back on, since a thief may hold it. So if
+the first edition of a new key is lost, new readers have no catalogue until its publisher returns.
+
 ## Taking the old one's place
 
 - *Exchange the changed files in place.* No copying, and no room for two. But a crash leaves a mixture of editions under

@@ -7,14 +7,11 @@ no edition at all. Once it had lapsed, a new reader was given the first as the n
 
 **Cause.** A mirror announces only the pointer of the edition that it serves. A reader that has seen a pointer accepts no older edition.
 
-**Fix.** Open. Check the edition's date, and update once the publisher is back.
+**Fix.** A mirror announces the newest pointer that it knows too. A reader that gets nothing of that edition for 30 s takes the best older one of the same
+signing key, shows it as outdated, and exits with status 1. [The journal](../editions.md#when-the-newest-catalogue-cannot-be-had) has the reasons.
 
-**Test.** `test_a_new_reader_hears_of_an_edition_that_only_a_mirror_knows_of` is the strict expected failure.
-`test_a_new_reader_gets_the_edition_of_a_mirror_whose_publisher_has_gone` guards against the attempt below.
+**Test.** `test_a_new_reader_hears_of_an_edition_that_only_a_mirror_knows_of`, `test_a_new_reader_gets_the_edition_of_a_mirror_whose_publisher_has_gone`
+and `test_after_a_pointer_an_older_edition_is_outdated_and_a_replaced_key_is_void`.
 
-**Failed attempts.** The mirror was made to announce the newest pointer that it knew too, under a second secret. The expected failure then passed, but the
-other test failed: a new reader had no catalogue after 90 s. If the publisher never returns, nobody could ever subscribe again, which is what a mirror is there to prevent.
-
-Readers could make up for that by falling back on an older edition. That was not built. It would not help the readers of earlier releases, and
-[the protocol](../../docs/protocol.md) forbids it, so that whoever can keep a reader from the newest edition cannot have a superseded one accepted
-(`test_a_pointer_alone_is_enough_to_rule_out_older_editions`).
+**Failed attempts.** At first only the mirror was changed. A new reader then had no catalogue after 90 s. If the publisher never returned, nobody could ever
+have subscribed again, which is what a mirror is there to prevent.

@@ -45,6 +45,7 @@ MAY_OVERWRITE = MAY_DELETE | {
     "store/saved.py": "a download's record",
     "store/dates.py": "a download's record",
     "store/update.py": "a download's record",
+    "store/unfinished.py": "a download's record",
     "store/swap.py": "a download's record",
     "store/place.py": "a destination's journal",
     "store/pieces.py": "drafts, which have never been in view",
