@@ -9,12 +9,11 @@ from lanternfish.archive.invitation import (
     INVITATION_PREFIX,
     MAX_CATALOGUES_PER_INVITATION,
     MAX_INVITATION_NAME_BYTES,
-    MAX_INVITATION_TEXT_CHARACTERS,
     Invitation,
 )
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.directory import Network, public_key_text
-from lanternfish.manifest.share_uri import format_uri
+from lanternfish.manifest.share_uri import MAX_LINK_TEXT_CHARACTERS, format_uri
 from lanternfish.wire.reader import length_prefixed
 
 HARBOUR = CatalogueUri.from_secret_key(bytes(range(32)))
@@ -67,7 +66,7 @@ def test_what_a_stranger_can_put_in_one_is_bounded():
         (forged(catalogues=bytes([MAX_CATALOGUES_PER_INVITATION + 1]) + bytes(34) * 17), "too many"),
         (forged(catalogues=bytes(5000)), "too long"),
         (forged(network=private), "not a public address"),
-        (" " * MAX_INVITATION_TEXT_CHARACTERS + str(INVITATION), "too long"),
+        (" " * MAX_LINK_TEXT_CHARACTERS + str(INVITATION), "too long"),
     ]:
         with pytest.raises(ValueError, match=complaint):
             Invitation.parse(text)

@@ -5,7 +5,6 @@ fingerprint, which covers every byte, with the fingerprint that the federation h
 """
 
 import base64
-import re
 from collections.abc import Mapping
 from dataclasses import dataclass
 
@@ -13,7 +12,13 @@ from lanternfish.archive.pointer import CatalogueUri, readable_fingerprint
 from lanternfish.crypto import KEY_SIZE
 from lanternfish.directory import Network
 from lanternfish.manifest import shown
-from lanternfish.manifest.share_uri import URI_CHECKSUM_SIZE, format_uri, parse_uri_body
+from lanternfish.manifest.share_uri import (
+    MAX_LINK_TEXT_CHARACTERS,
+    find_uri,
+    format_uri,
+    mentions_scheme,
+    parse_uri_body,
+)
 from lanternfish.wire import Malformed, Reader
 from lanternfish.wire.reader import length_prefixed
 
@@ -21,9 +26,6 @@ from lanternfish.wire.reader import length_prefixed
 INVITATION_PREFIX = "lanternfish:invitation-"
 
 # An invitation that exceeds any of these limits is refused.
-MAX_INVITATION_TEXT_CHARACTERS = (
-    16 << 10
-)  # The most characters in a file or message that contains an invitation link.
 MAX_INVITATION_BYTES = 4096  # The most bytes in an encoded invitation.
 MAX_CATALOGUES_PER_INVITATION = 16
 MAX_INVITATION_NAME_BYTES = 150  # The most bytes in the federation's name, and in each catalogue's title.
@@ -64,24 +66,15 @@ class Invitation:
 
     @classmethod
     def parse(cls, text: str) -> "Invitation":
-        """Finds an invitation link in a text and decodes it.
-
-        The link encodes its own length, so it can be recovered after an e-mail program has wrapped it.
-        """
-        if len(text) > MAX_INVITATION_TEXT_CHARACTERS:
+        """Finds an invitation link in a text and decodes it."""
+        if len(text) > MAX_LINK_TEXT_CHARACTERS:
             raise ValueError("this is too long to be an invitation; give only the link, or its file")
-        _, found, letters = re.sub(r"[\s>]", "", text).lower().partition(INVITATION_PREFIX)
-        if not found:
+        if not mentions_scheme(text, INVITATION_PREFIX):
             raise ValueError(
                 f"this is not an invitation; an invitation is a link that starts with '{INVITATION_PREFIX}'"
             )
-        try:
-            size = 2 + int.from_bytes(base64.b32decode(letters[:8], casefold=True)[:2])
-        except ValueError:
-            size = 0
-        encoded = parse_uri_body(
-            INVITATION_PREFIX + letters[: ((size + URI_CHECKSUM_SIZE) * 8 + 4) // 5], INVITATION_PREFIX, size
-        )
+        uri = find_uri(text, INVITATION_PREFIX, _stated_size)
+        encoded = parse_uri_body(uri, INVITATION_PREFIX, _stated_size(uri.removeprefix(INVITATION_PREFIX)))
         try:
             return cls.decode(encoded)
         except ValueError as error:
@@ -117,6 +110,11 @@ class Invitation:
             f"{self}\n\nThis is an invitation to Lanternfish from {self.name}.\n"
             "Open this file with Lanternfish, or paste the link above into its welcome page.\n"
         )
+
+
+def _stated_size(letters: str) -> int:
+    """An invitation begins with its own length."""
+    return 2 + int.from_bytes(base64.b32decode(letters[:8], casefold=True)[:2])
 
 
 def _read_text(reader: Reader) -> str:

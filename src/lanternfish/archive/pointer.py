@@ -7,7 +7,7 @@ from datetime import datetime, timedelta
 
 from lanternfish.crypto import KEY_SIZE, SIGNATURE_SIZE, SigningKey, derive_key, verify_signature
 from lanternfish.manifest import MAX_MANIFEST_BYTES, ShareUri
-from lanternfish.manifest.share_uri import format_uri, parse_uri_body
+from lanternfish.manifest.share_uri import find_uri, format_uri, parse_uri_body
 from lanternfish.rendezvous import DESCRIPTOR_SIZE
 from lanternfish.wire import Malformed, Reader
 
@@ -56,6 +56,11 @@ class CatalogueUri:
     @classmethod
     def parse(cls, text: str) -> "CatalogueUri":
         return cls(parse_uri_body(text, CATALOGUE_URI_SCHEME, KEY_SIZE))
+
+    @classmethod
+    def find(cls, text: str) -> "CatalogueUri":
+        """Like `parse`, for text that a person has pasted."""
+        return cls.parse(find_uri(text, CATALOGUE_URI_SCHEME, lambda _: KEY_SIZE))
 
     @classmethod
     def from_secret_key(cls, secret: bytes) -> "CatalogueUri":

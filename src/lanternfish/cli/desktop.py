@@ -37,11 +37,11 @@ def _parse_target(argument: str) -> object:
     """Parses the argument of `open`: a collection's link, an invitation link, or an invitation file."""
     from lanternfish.archive.invitation import INVITATION_PREFIX
     from lanternfish.library.joining import open_invitation
-    from lanternfish.manifest.share_uri import SHARE_URI_SCHEME
+    from lanternfish.manifest.share_uri import SHARE_URI_SCHEME, mentions_scheme
 
     text = read_link_argument(argument)
     is_file = not text.lower().startswith(SHARE_URI_SCHEME) and os.path.isfile(text)
-    if not (is_file or text.lower().startswith(INVITATION_PREFIX)):
+    if not (is_file or mentions_scheme(text, INVITATION_PREFIX)):
         return SHARE_LINK_PARAM_TYPE.convert(text, None, None)
     try:
         return open_invitation(text)

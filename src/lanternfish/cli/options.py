@@ -23,6 +23,7 @@ from lanternfish.directory import Network, parse_address
 from lanternfish.directory.versions import ReleaseVersion
 from lanternfish.runtime import Home, Refused, units
 from lanternfish.runtime.network_file import load_network_file, network_for_user, require_network
+from lanternfish.system.text import decode_leniently, decode_text
 
 if TYPE_CHECKING:
     from lanternfish.manifest import ShareUri
@@ -30,8 +31,6 @@ if TYPE_CHECKING:
 CommandFunction = Callable[..., Any]
 
 SETTINGS_FILE = "settings.toml"
-# The most characters read from stdin as a link. An invitation is the longest kind of link.
-MAX_LINK_CHARACTERS = 8192
 
 TEST_NETWORK_WARNING = "Warning: this is a --testing network. Do not rely on it to hide anybody."
 
@@ -55,14 +54,22 @@ class ParsedParamType(click.ParamType):  # type: ignore[type-arg]
 def _parse_link(text: str) -> "ShareUri":
     from lanternfish.manifest import ShareUri
 
-    return ShareUri.parse(read_link_argument(text))
+    return ShareUri.find(read_link_argument(text))
 
 
 def read_link_argument(argument: str) -> str:
-    """Returns a link argument, reading it from stdin if the argument is `-`."""
+    """Returns a link argument, or if that is `-`, the text on stdin in which to look for the link."""
     # Stdin keeps the link private: every user of a machine can read a process's arguments, and anybody who
     # has a link can download the collection.
-    return (sys.stdin.readline(MAX_LINK_CHARACTERS) if argument == "-" else argument).strip()
+    if argument != "-":
+        return argument.strip()
+    from lanternfish.manifest.share_uri import MAX_LINK_TEXT_CHARACTERS, is_whole_uri
+
+    # A person, or a program that keeps its pipe open, is not kept waiting after a line that is just a link.
+    content = sys.stdin.buffer.readline(MAX_LINK_TEXT_CHARACTERS)
+    if not (sys.stdin.isatty() or is_whole_uri(decode_leniently(content))):
+        content += sys.stdin.buffer.read(4 * MAX_LINK_TEXT_CHARACTERS)
+    return decode_leniently(content).strip()
 
 
 def _parse_seconds(text: str) -> float:
@@ -307,11 +314,13 @@ def _enter_home(ctx: click.Context, _: click.Parameter, path: Path | None) -> Ho
 def _read_settings(path: Path, command: click.Command) -> dict[str, str]:
     """Reads a command's defaults from `settings.toml`, as text, so that they are validated like flags."""
     try:
-        table = tomllib.loads(path.read_text("utf-8"))
+        table = tomllib.loads(decode_text(path.read_bytes(), str(path)))
     except (FileNotFoundError, NotADirectoryError):
         return {}
-    except ValueError as error:
+    except tomllib.TOMLDecodeError as error:
         raise Refused(f"{path} is not valid TOML: {error}. Correct it.") from None
+    except ValueError as error:
+        raise Refused(f"{error}.") from None
     for name, value in table.items():
         if name not in _setting_names:
             known = ", ".join(sorted(_setting_names))

@@ -158,11 +158,12 @@ class CatalogueService:
             )
         return self._titles.get(link)
 
-    async def subscribe(self, request: SubscribeToCatalogue) -> None:
+    async def subscribe(self, request: SubscribeToCatalogue) -> dict[str, str]:
         link = normalise_catalogue_link(request.link)
         self.require_update_capacity([link])
         await self._client.run_library_transaction(partial(self._client.library.change_subscription, request))
         self._begin_update(link)
+        return {"link": link}
 
     def require_update_capacity(self, links: Sequence[str]) -> None:
         """Raises Refused if updating these catalogues would exceed the limit on simultaneous updates."""

@@ -8,11 +8,11 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import msgspec
 
-from lanternfish.archive.invitation import MAX_INVITATION_TEXT_CHARACTERS
 from lanternfish.client.client import Client
 from lanternfish.daemon import bookmark
 from lanternfish.daemon.api import Api, is_stream
 from lanternfish.library.requests import Request
+from lanternfish.manifest.share_uri import MAX_LINK_TEXT_CHARACTERS
 from lanternfish.runtime import EventLoopDriver, Home, Refused
 from lanternfish.runtime.bridge import ThreadBridge
 
@@ -28,7 +28,7 @@ class GetPageUrl(Request, tag="page", frozen=True):
     """An API request for the web page's address, which starts the page's server if necessary."""
 
     # A link or invitation about which the page asks the user. The daemon keeps it out of the address.
-    link: Annotated[str, msgspec.Meta(max_length=MAX_INVITATION_TEXT_CHARACTERS)] | None = None
+    link: Annotated[str, msgspec.Meta(max_length=MAX_LINK_TEXT_CHARACTERS)] | None = None
 
 
 class GetBookmark(Request, tag="bookmark", frozen=True):

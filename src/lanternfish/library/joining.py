@@ -11,14 +11,16 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from lanternfish.archive.invitation import INVITATION_PREFIX, MAX_INVITATION_TEXT_CHARACTERS, Invitation
+from lanternfish.archive.invitation import INVITATION_PREFIX, Invitation
 from lanternfish.directory import Network, is_same_network
 from lanternfish.library.choices import SINGLE_ROW_KEY
 from lanternfish.library.library import Library, add_subscription
 from lanternfish.library.validation import errors_as_refusals, format_as_sentence
+from lanternfish.manifest.share_uri import MAX_LINK_TEXT_CHARACTERS, mentions_scheme
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import NETWORK_FILE_NAME
 from lanternfish.runtime.network_file import load_network_file, remembered_network
+from lanternfish.system.text import decode_leniently
 
 OTHER_NETWORK_MESSAGE = (
     "This invitation is to another network than the one that you have joined, so nothing was changed."
@@ -34,10 +36,11 @@ def parse_invitation(text: str) -> Invitation:
 
 
 def open_invitation(link_or_path: str | os.PathLike[str]) -> Invitation:
-    if isinstance(link_or_path, str) and INVITATION_PREFIX in link_or_path.lower():
+    if isinstance(link_or_path, str) and mentions_scheme(link_or_path, INVITATION_PREFIX):
         return parse_invitation(link_or_path)
-    with errors_as_refusals(), open(Path(link_or_path), encoding="utf-8", errors="replace") as file:
-        return parse_invitation(file.read(MAX_INVITATION_TEXT_CHARACTERS + 1))
+    with errors_as_refusals(), open(Path(link_or_path), "rb") as file:
+        content = file.read(4 * (MAX_LINK_TEXT_CHARACTERS + 2))  # A character has up to four bytes.
+    return parse_invitation(decode_leniently(content))
 
 
 def join_by_invitation(

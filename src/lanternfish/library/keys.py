@@ -27,6 +27,7 @@ from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import SECRET_BYTES, Home
 from lanternfish.store import LOCAL_DISK, join_manifest_path
 from lanternfish.store.selection import FileSelection
+from lanternfish.system.text import decode_leniently
 from lanternfish.wire import Malformed
 from lanternfish.wire.stamps import FORMAT_VERSION_FILE_NAME
 
@@ -282,5 +283,5 @@ def _read_hex(path: Path) -> bytes:
 
 
 def _read_text(path: Path) -> str:
-    with open(path, encoding="utf-8-sig", errors="replace") as file:
-        return file.read(1024)
+    with open(path, "rb") as file:
+        return decode_leniently(file.read(2048))

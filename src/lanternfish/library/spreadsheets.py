@@ -14,9 +14,20 @@ from lanternfish.library.requests import CollectionDescription
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.store.selection import join_truncated
+from lanternfish.system.text import decode_text
 
 FOLDER, COVER = "folder", "cover"
 MAX_ERRORS_SHOWN = 10
+
+
+def decode_spreadsheet(content: bytes, name: str) -> str:
+    """Returns the text of a CSV file. Raises Refused for a code page, or a spreadsheet's own format."""
+    try:
+        return decode_text(content, name)
+    except ValueError:
+        raise Refused(
+            f"{shown(name)} is not a CSV file in UTF-8. In the spreadsheet program, save it as 'CSV UTF-8'."
+        ) from None
 
 
 def read_descriptions_from_csv(text: str, paths: Sequence[str]) -> dict[str, CollectionDescription]:
@@ -34,7 +45,11 @@ def read_descriptions_from_csv(text: str, paths: Sequence[str]) -> dict[str, Col
     faults, line = [], 1
     try:
         for row in rows:
-            if any(map(str.strip, row)) and not columns:
+            if any("\N{REPLACEMENT CHARACTER}" in cell for cell in row):  # A program has garbled it.
+                faults.append(f"Line {line}: the text is not in UTF-8, so save the file as 'CSV UTF-8'")
+                if not columns:
+                    break
+            elif any(map(str.strip, row)) and not columns:
                 columns = _columns(row)
             elif any(map(str.strip, row)):
                 try:
@@ -70,8 +85,6 @@ def _columns(row: list[str]) -> list[str]:
 def _row(
     columns: list[str], row: list[str], by_name: dict[str, list[str]]
 ) -> tuple[str, CollectionDescription]:
-    if any("\N{REPLACEMENT CHARACTER}" in cell for cell in row):
-        raise ValueError("the text is not in UTF-8, so save the file as 'CSV UTF-8'")
     if len(row) != len(columns):
         raise ValueError(f"the row has {len(row)} cells, and the heading has {len(columns)}")
     cells = list(zip(columns, map(str.strip, row), strict=True))

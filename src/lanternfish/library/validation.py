@@ -37,14 +37,14 @@ def require_readable_path(text: str) -> str:
 
 
 def normalise_share_link(text: str) -> str:
-    return _spelled(ShareUri.parse, text)
+    return _spelled(ShareUri.find, text)
 
 
 def normalise_catalogue_link(text: str) -> str:
     # Imported here, so that downloads that use no catalogue start faster.
     from lanternfish.archive.pointer import CatalogueUri
 
-    return _spelled(CatalogueUri.parse, text)
+    return _spelled(CatalogueUri.find, text)
 
 
 def with_absolute_log_path(options: FixityOptionsT) -> FixityOptionsT:

@@ -4,8 +4,10 @@ Anyone who has the URI can download the collection, so it must never appear in l
 """
 
 import base64
+import contextlib
 import hashlib
 import re
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import ClassVar
 
@@ -18,6 +20,12 @@ URI_CHECKSUM_SIZE = 4
 # memory before verifying it. A manifest of 100,000 files takes about 9 MB.
 MAX_MANIFEST_BYTES = 16 << 20
 
+# The most characters in a message or file in which a link is looked for.
+MAX_LINK_TEXT_CHARACTERS = 16 << 10
+
+_WRONG_KIND = "this is not a link of the right kind; give one that starts with '{}'"
+_MISTYPED = "this link is cut short or mistyped; copy the whole of it again"
+_DEBRIS = re.compile("[^a-z0-9:]+")  # What wrapping, quoting and hyphenation may put into a link.
 _BASE32 = re.compile("[a-z2-7]+")
 _AS_DIGITS = str.maketrans("abcdefghijklmnopqrstuvwxyz234567", "0123456789abcdefghijklmnopqrstuv")
 
@@ -43,6 +51,11 @@ class ShareUri:
         return uri
 
     @classmethod
+    def find(cls, text: str) -> "ShareUri":
+        """Like `parse`, for text that a person has pasted."""
+        return cls.parse(find_uri(text, SHARE_URI_SCHEME, lambda _: cls.SIZE))
+
+    @classmethod
     def decode(cls, encoded: bytes) -> "ShareUri":
         return cls(encoded[:HASH_SIZE], int.from_bytes(encoded[HASH_SIZE:]))
 
@@ -57,6 +70,44 @@ def format_uri(scheme: str, body: bytes) -> str:
     return scheme + base64.b32encode(body + _checksum(scheme, body)).decode().rstrip("=").lower()
 
 
+def is_whole_uri(text: str) -> bool:
+    """Whether a text is just one URI, of any kind, with a right checksum."""
+    if found := re.fullmatch("([a-z:-]+[:-])([a-z2-7]{8,})", text.strip().lower()):
+        with contextlib.suppress(ValueError):
+            return bool(parse_uri_body(found[0], found[1], len(found[2]) * 5 // 8 - URI_CHECKSUM_SIZE))
+    return False
+
+
+def mentions_scheme(text: str, scheme: str) -> bool:
+    return _letters(scheme) in _letters(text)
+
+
+def find_uri(text: str, scheme: str, size_of: Callable[[str], int]) -> str:
+    """Returns the one URI of a scheme in a text, as `format_uri` spells it. Raises ValueError otherwise.
+
+    The URI may be wrapped, quoted and surrounded by prose, because its length is known and its checksum shows
+    whether it is whole. `size_of` gives the size of the body, from the letters that follow the scheme.
+    """
+    if len(text) > MAX_LINK_TEXT_CHARACTERS:
+        raise ValueError("this is too long to be a link; give only the link")
+    _, *candidates = _letters(text).split(_letters(scheme))
+    found = set()
+    for letters in candidates:
+        with contextlib.suppress(ValueError):
+            size = size_of(letters)
+            parse_uri_body(uri := scheme + letters[: ((size + URI_CHECKSUM_SIZE) * 8 + 4) // 5], scheme, size)
+            found.add(uri)
+    if len(found) > 1:
+        raise ValueError("this has several different links; give one at a time")
+    if not found:
+        raise ValueError(_MISTYPED if candidates else _WRONG_KIND.format(scheme))
+    return found.pop()
+
+
+def _letters(text: str) -> str:
+    return _DEBRIS.sub("", text.lower())
+
+
 def parse_uri_body(text: str, scheme: str, size: int) -> bytes:
     """Validates a URI's scheme, length and checksum, and returns its decoded body.
 
@@ -64,7 +115,7 @@ def parse_uri_body(text: str, scheme: str, size: int) -> bytes:
     """
     text = text.strip().lower()
     if not text.startswith(scheme):
-        raise ValueError(f"this is not a link of the right kind; give one that starts with '{scheme}'")
+        raise ValueError(_WRONG_KIND.format(scheme))
     letters = text.removeprefix(scheme)
     # `base64` takes five times as long, which adds up to seconds for the links in a large catalogue.
     spare_bits = 5 * len(letters) - 8 * (size + URI_CHECKSUM_SIZE)
@@ -73,7 +124,7 @@ def parse_uri_body(text: str, scheme: str, size: int) -> bytes:
         decoded = number.to_bytes(size + URI_CHECKSUM_SIZE)
         if not padding and decoded[size:] == _checksum(scheme, decoded[:size]):
             return decoded[:size]
-    raise ValueError("this link is cut short or mistyped; copy the whole of it again")
+    raise ValueError(_MISTYPED)
 
 
 def _checksum(scheme: str, body: bytes) -> bytes:

@@ -13,6 +13,7 @@ from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.home import NETWORK_FILE_NAME, Home
 from lanternfish.runtime.saved_state import SavedState
 from lanternfish.runtime.udp import has_route
+from lanternfish.system.text import decode_leniently
 
 # The network file shipped with an installer, used when the home folder has none.
 BUNDLED_NETWORK_FILE_PATH = Path(sys.prefix, NETWORK_FILE_NAME)
@@ -82,7 +83,7 @@ def remembered_network(home: Home) -> Network | None:
 
 def _parse_file(path: Path) -> Network:
     with open(path, "rb") as file:
-        return Network.parse(file.read(MAX_NETWORK_FILE_BYTES).decode(errors="replace"))
+        return Network.parse(decode_leniently(file.read(MAX_NETWORK_FILE_BYTES)))
 
 
 def load_network_file(home: Home, named: Path | None = None) -> Network | None:

@@ -4,13 +4,15 @@ import { call, useAction, useQuery } from "./api.js";
 import { open, updateRoute } from "./navigation.js";
 import { html, useRef } from "./vendor/preact.js";
 import { DefinitionList, Field, Notice } from "./widgets.js";
-import { t } from "./words.js";
+import { encodingOf, t } from "./words.js";
 
 const MAX_INVITATION_BYTES = 16_384; // Only this many bytes of an invitation file are read.
 
-const isInvitation = (text) => /lanternfish:invitation-/i.test(text);
-const isCatalogue = (text) => /^\s*lanternfish-catalogue:/i.test(text);
-export const isLink = (text) => isInvitation(text) || isCatalogue(text) || /^\s*lanternfish:/i.test(text);
+// These tell only which kind of link a pasted text has. The daemon finds the link itself.
+const mentions = (scheme) => (text) => scheme.test(text.toLowerCase().replace(/[^a-z0-9:]+/g, ""));
+const isInvitation = mentions(/lanternfish:invitation/);
+const isCatalogue = mentions(/lanternfishcatalogue:/);
+export const isLink = (text) => /lanternfish(-catalogue)?:\S/i.test(text);
 
 async function askToJoin(text) {
   await call("invitation", { text });
@@ -19,12 +21,11 @@ async function askToJoin(text) {
 
 export async function follow(text) {
   if (isInvitation(text)) return askToJoin(text);
-  const link = text.trim().toLowerCase();
-  if (isCatalogue(link)) {
-    await call("subscribe", { link });
+  if (isCatalogue(text)) {
+    const { link } = await call("subscribe", { link: text });
     return open({ page: "library", catalogue: link });
   }
-  await call("look", { link, patience: 0 });
+  const { link } = await call("look", { link: text, patience: 0 });
   open({ page: "collection", link });
 }
 
@@ -32,7 +33,8 @@ export function LinkForm({ label = t("link.label"), onText = follow }) {
   const { act, errorMessage } = useAction();
   const chooser = useRef();
   async function read({ target }) {
-    const text = await target.files[0].slice(0, MAX_INVITATION_BYTES).text();
+    const bytes = new Uint8Array(await target.files[0].slice(0, MAX_INVITATION_BYTES).arrayBuffer());
+    const text = new TextDecoder(encodingOf(bytes)).decode(bytes);
     target.value = "";
     await askToJoin(text);
   }

@@ -58,6 +58,9 @@ export const foldCase = (text) => text.normalize("NFKD").replace(/\p{M}/gu, "").
 // used.
 export const waitingFor = ({ stage, cause }) => (has(`wait.${stage}`) ? t(`wait.${stage}`) : sentence(cause));
 
+// The encoding of a text file: UTF-8, unless a byte-order mark announces UTF-16. No other is ever guessed.
+export const encodingOf = (bytes) => ({ "255,254": "utf-16le", "254,255": "utf-16be" })[bytes.subarray(0, 2).join()] ?? "utf-8";
+
 // Decodes a text file as UTF-8, UTF-16 or Windows-1252, since older archives and spreadsheets use all three.
 export function decodeText(bytes, isCut = false) {
   const marked = { "255,254": "utf-16le", "254,255": "utf-16be" }[bytes.subarray(0, 2).join()];
