@@ -176,7 +176,7 @@ def test_a_description_from_notepad_is_read(encoding):
 
 def test_a_description_in_a_code_page_is_read_only_if_its_bag_declares_that():
     files = {"bag-info.txt": "Title: Łódź\n".encode("cp1250")}
-    with pytest.raises(StoreError, match=r"bag-info\.txt is not text in UTF-8"):
+    with pytest.raises(ValueError, match=r"bag-info\.txt is not text in UTF-8"):
         described(files)
     declaration = DECLARATION.format("1.0").replace("UTF-8", "windows-1250")
     assert described(files | {"bagit.txt": declaration.encode()}) == {"title": "Łódź"}

@@ -111,6 +111,8 @@ def test_a_reader_searches_and_filters_what_was_imported(owner, reader):
         (CSV[1:].encode("latin-1").decode(errors="replace"), "Line 2: the text is not in UTF-8"),
         (CSV.replace("Street maps", '"Street maps'), "Line 5: the row cannot be read"),
         ("folder;title\r\nmaps;a, b\r\nvoices\r\n", "Line 3: the row has 1 cells"),
+        ("sep=;\nOur holdings\n\nfolder;title\nletters;Letters\n", "^Line 5: 'letters' is not among"),
+        (b"PK\x03\x04\x14\x00\xa4\x9b".decode(errors="replace"), "^Line 1: the text is not in UTF-8"),
         ("", "no rows"),
     ],
 )
@@ -120,6 +122,21 @@ def test_a_bad_row_is_named_by_its_line_and_nothing_is_imported(owner, text, com
         with pytest.raises(Refused, match=complaint):
             owner.call(method, subfolders=[str(owner.holdings)], csv=text, title="Harbour")
     assert owner.client.library.database.read_snapshot() == before
+
+
+@pytest.mark.parametrize("above", ["sep=;\r\n", "Holdings, by folder, 2024;\r\n;\r\n"])
+def test_lines_above_the_heading_are_passed_over(owner, above):
+    publish(owner, paths=[owner.maps], csv=f'{above}"Folder";Title\r\nmaps;Streets, old\r\n')
+    assert listed(owner)["maps"]["about"] == {"title": "Streets, old"}
+
+
+def test_a_description_that_cannot_be_decoded_is_named_and_not_published(owner):
+    put(Path(owner.voices), {"bag-info.txt": "Title: Mémoires\r\n".encode("cp1252")})
+    with pytest.raises(
+        Refused, match=r"voices cannot be described, since its bag-info\.txt is not text in UTF-8"
+    ):
+        publish(owner, paths=[owner.maps, owner.voices])
+    assert not owner.client.library.database.read_snapshot().published_edition
 
 
 def test_what_is_typed_outranks_the_bag_and_lasts_until_it_is_replaced(owner):

@@ -13,8 +13,8 @@ from dataclasses import replace
 from pathlib import Path
 
 from lanternfish import system
-from lanternfish.archive import bag_format
 from lanternfish.archive.bag_format import (
+    BAG_INFO_FILE,
     DECLARATION_FILE,
     MAX_DECLARATION_BYTES,
     PAYLOAD_FOLDER,
@@ -38,7 +38,6 @@ from lanternfish.store import (
 from lanternfish.store.selection import FileSelection, PathComponents, join_truncated
 from lanternfish.system.text import decode_text
 
-BAG_INFO_FILE = bag_format.BAG_INFO_FILE
 MAX_BAG_INFO_BYTES = 1 << 20  # A `bag-info.txt` larger than this many bytes describes nothing.
 
 
@@ -150,7 +149,7 @@ def _as_invalid_bag(path: Path) -> Iterator[None]:
 def read_bag_metadata(read: Callable[[str, int], bytes]) -> DublinCore:
     """Returns the Dublin Core metadata in the `bag-info.txt` of a collection, which need not be a bag.
 
-    `read` takes a file name and a size limit in bytes, and returns the file's content. Raises StoreError if
+    `read` takes a file name and a size limit in bytes, and returns the file's content. Raises ValueError if
     the file cannot be decoded.
     """
     try:
@@ -158,12 +157,7 @@ def read_bag_metadata(read: Callable[[str, int], bytes]) -> DublinCore:
     except (ValueError, OSError):
         declaration = None
     content = read(BAG_INFO_FILE, MAX_BAG_INFO_BYTES)
-    try:
-        text = (
-            declaration.decode(content, BAG_INFO_FILE) if declaration else decode_text(content, BAG_INFO_FILE)
-        )
-    except ValueError as fault:
-        raise StoreError(str(fault)) from None
+    text = (declaration.decode if declaration else decode_text)(content, BAG_INFO_FILE)
     return DublinCore.from_labels((label, value or "") for label, value in parse_tags(text))
 
 

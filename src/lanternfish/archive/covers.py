@@ -2,7 +2,6 @@
 
 import contextlib
 import io
-import threading
 import warnings
 from collections.abc import Iterator
 from itertools import product
@@ -23,7 +22,6 @@ MAX_DECODED_PICTURE_BYTES = 768 << 20  # A picture that takes more memory to dec
 
 _TILE_PIXELS = 1024  # A picture is converted in squares of about this side, so that it is never copied whole.
 _ORIENTATION_TAG = 0x0112
-_DECODING = threading.Lock()
 _FORMATS = ("JPEG", "PNG", "WEBP", "GIF", "TIFF", "BMP")
 # Image sizes in pixels, tried in order until the encoded cover is small enough.
 _SIDES = (MAX_COVER_SIDE_PIXELS, 400, 320, 240, 160, 96)
@@ -64,10 +62,10 @@ def make_cover_thumbnail(picture: bytes, room: int) -> bytes | None:
 
 @contextlib.contextmanager
 def _own_pixel_limit() -> Iterator[None]:
-    """Lets one picture at a time be decoded, under our limit. Pillow's own is below a scanned map."""
+    """Replaces Pillow's limit, which a scanned map exceeds, and restores it for a program that embeds us."""
     from PIL import Image
 
-    with _DECODING, warnings.catch_warnings(action="ignore", category=Image.DecompressionBombWarning):
+    with warnings.catch_warnings(action="ignore", category=Image.DecompressionBombWarning):
         # Pillow only warns at its limit, and refuses at twice that.
         usual, Image.MAX_IMAGE_PIXELS = Image.MAX_IMAGE_PIXELS, MAX_DECODED_PICTURE_BYTES // 2
         try:

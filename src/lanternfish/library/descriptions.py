@@ -16,6 +16,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from lanternfish.archive import bags
+from lanternfish.archive.bag_format import BAG_INFO_FILE
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.dublin_core import DublinCore
 from lanternfish.library.choices import (
@@ -255,7 +256,10 @@ class MetadataResolver:
         `files` lists the shared files, which total `size` bytes. `read` returns one, up to a size limit.
         """
         stated = _as_description(self._request.descriptions.get(path, CollectionDescription()))
-        bagged = bags.read_bag_metadata(read) if bags.BAG_INFO_FILE in files else DublinCore()
+        try:
+            bagged = bags.read_bag_metadata(read) if BAG_INFO_FILE in files else DublinCore()
+        except ValueError as fault:
+            raise Refused(f"{shown(path)} cannot be described, since its {fault}.") from None
         typed = stated.with_defaults_from(self._typed_before(path, stated, bagged, size))
         spellings = {_folded(name): name for name in files}
         wanted = DEFAULT_COVER_FILES if typed.cover is None else [typed.cover]
@@ -265,7 +269,7 @@ class MetadataResolver:
                 f"{shown(stated.cover)} cannot be the cover of {shown(path)}, since it is not among the files"
                 " that are shared. Choose one that is."
             )
-        quoted = [bags.BAG_INFO_FILE] * bool(
+        quoted = [BAG_INFO_FILE] * bool(
             bagged.specified_elements().keys() - typed.specified_elements().keys()
         ) + [cover or ""]
         return CollectionMetadata(
@@ -290,12 +294,12 @@ class MetadataResolver:
         is_changed_bag = (
             not listing
             and item.bytes != size
-            and (bagged.specified_elements() or bags.BAG_INFO_FILE in (item.names or ()))
+            and (bagged.specified_elements() or BAG_INFO_FILE in (item.names or ()))
         )
         if is_changed_bag and (unsure := sorted(inferred.keys() - stated.specified_elements().keys())):
             raise Refused(
                 f"The last edition gave {shown(path)} these fields: {', '.join(unsure)}. They may have come"
-                f" from a {bags.BAG_INFO_FILE} that has been edited since. State each again, or as ''"
+                f" from a {BAG_INFO_FILE} that has been edited since. State each again, or as ''"
                 " to clear it"
             )
         return CollectionDescription(**inferred)

@@ -3,6 +3,7 @@
 import csv
 import io
 import os
+import re
 import unicodedata
 from collections.abc import Sequence
 from pathlib import PurePath
@@ -18,6 +19,9 @@ from lanternfish.system.text import decode_text
 
 FOLDER, COVER = "folder", "cover"
 MAX_ERRORS_SHOWN = 10
+MAX_LINES_ABOVE_HEADING = 20  # The heading is looked for only this far, and is otherwise the first row.
+
+_HEADING = re.compile(rf'(^|[,;\t])[ "]*{FOLDER}[ "]*([,;\t\r\n]|$)', re.IGNORECASE)
 
 
 def decode_spreadsheet(content: bytes, name: str) -> str:
@@ -35,14 +39,16 @@ def read_descriptions_from_csv(text: str, paths: Sequence[str]) -> dict[str, Col
 
     Raises Refused with the number and fault of each invalid line.
     """
-    text = text.removeprefix("\N{BYTE ORDER MARK}")
+    lines = io.StringIO(text.removeprefix("\N{BYTE ORDER MARK}"), newline="").readlines()
+    # A sheet may have a title above its heading, and Excel may begin with a `sep=` line.
+    start = next((at for at, one in enumerate(lines[:MAX_LINES_ABOVE_HEADING]) if _HEADING.search(one)), 0)
     # In locales that use a decimal comma, spreadsheet programs separate columns with semicolons.
-    delimiter = max(",;\t", key=text.partition("\n")[0].count)
-    rows = csv.reader(io.StringIO(text, newline=""), delimiter=delimiter, strict=True)
+    delimiter = max(",;\t", key="".join(lines[start : start + 1]).count)
+    rows = csv.reader(lines[start:], delimiter=delimiter, strict=True)
     by_name = _names_of(paths)
     columns: list[str] = []
     descriptions: dict[str, CollectionDescription] = {}
-    faults, line = [], 1
+    faults, line = [], start + 1
     try:
         for row in rows:
             if any("\N{REPLACEMENT CHARACTER}" in cell for cell in row):  # A program has garbled it.
@@ -59,7 +65,7 @@ def read_descriptions_from_csv(text: str, paths: Sequence[str]) -> dict[str, Col
                 except ValueError as fault:
                     faults.append(f"Line {line}: {fault}")
             # Take the line number from the reader, because a quoted cell may span several lines.
-            line = rows.line_num + 1
+            line = start + rows.line_num + 1
     except csv.Error as error:
         faults.append(f"Line {line}: the row cannot be read ({error}), so check its quotation marks")
     except ValueError as fault:
