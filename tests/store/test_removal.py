@@ -41,6 +41,7 @@ MAY_DELETE = {
 
 # These modules may also write to an existing path, which destroys its content just as deleting does.
 MAY_OVERWRITE = MAY_DELETE | {
+    "archive/bag_format.py": "the tag files of a new bag, in a temporary folder",
     "store/destination.py": "a download's record",
     "store/saved.py": "a download's record",
     "store/dates.py": "a download's record",
