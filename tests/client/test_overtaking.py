@@ -1,6 +1,5 @@
 """A request whose place another has taken is never reported as a success."""
 
-import contextlib
 import shutil
 from pathlib import Path
 
@@ -64,7 +63,6 @@ def test_a_follower_is_not_given_an_earlier_result_by_a_restored_home(
         reader.stream("follow", id=later["id"], round=later["round"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Rounds are only counted.")
 def test_nor_is_it_given_the_result_of_another_request_that_reached_its_round(
     owner, reader, voices, tmp_path
 ):
@@ -77,6 +75,13 @@ def test_nor_is_it_given_the_result_of_another_request_that_reached_its_round(
     shutil.copy(backup, reader.home / "library.db")
     reader.start()
     reader.do("get", only=["tape"], **get)
-    with contextlib.suppress(Refused):
+    with pytest.raises(Refused, match="no longer has this request"):
         reader.stream("follow", id=whole["id"], round=whole["round"])
-        assert (reader.folder / "room/voices/interviews/notes").exists()
+
+
+def test_a_mirrors_follower_is_not_given_the_result_of_another_limit(owner, reader, voices):
+    mirror = {"link": owner.do("publish", paths=[voices], title="Harbour")["link"], "to": str(reader.folder)}
+    first = reader.call("mirror", **mirror)
+    reader.call("mirror", disk=1, **mirror)
+    with pytest.raises(Refused, match="later request"):
+        reader.stream("follow", id=first["id"], round=first["round"])

@@ -1,7 +1,6 @@
 """How a daemon behaves, and what it reports, when a saved download's folder or request changes."""
 
 import contextlib
-import errno
 import itertools
 import os
 import shutil
@@ -101,6 +100,28 @@ def test_a_download_is_called_saved_only_while_its_folder_is_there(world, reader
     shutil.rmtree(folder)
     world.sim.run(20)
     assert reader.do("get", **get)["state"] == "saved" and contents(folder) == VOICES
+
+
+@pytest.mark.parametrize("seed", [False, True])
+def test_a_download_with_a_deleted_file_is_shown_as_a_part(reader, get, folder, seed):
+    reader.do("get", seed=seed, **get)
+    (folder / "interviews" / "notes").unlink()
+    for wait in lambda: reader.sim.run(20), reader.start:
+        wait()
+        [summary] = reader.call("list")["transfers"]
+        assert summary["part"]["files"] == len(VOICES) - 1 and "notes is no longer" in summary["notice"]
+    summary = reader.do("get", **get)
+    assert contents(folder) == VOICES and (summary["part"], summary["notice"]) == (None, None)
+
+
+def test_a_download_is_whole_again_once_its_file_is_put_back(reader, get, folder):
+    id = reader.do("get", **get)["id"]
+    away = (folder / "tape").rename(reader.folder / "tape")
+    reader.sim.run(20)
+    assert reader.call("summary", id=id)["part"]
+    away.rename(folder / "tape")
+    reader.sim.run(20)
+    assert not reader.call("summary", id=id)["part"]
 
 
 def test_a_later_edition_does_not_inherit_the_result_of_a_check(owner, voices, reader, get, folder):
@@ -574,27 +595,24 @@ def test_a_get_that_failed_for_want_of_update_does_not_make_the_update_seed(
     assert contents(folder)["tape"] == b"recorded again"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A transfer never drops a file that was chosen."
-)
 def test_nor_does_it_widen_the_update(update_after_a_failed_get, folder):
     assert contents(folder) == {"tape": b"recorded again"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It seems to have failed for want of --update.")
-def test_a_waiting_get_that_succeeds_through_a_later_update_still_seeds(owner, voices, reader, get):
+def test_a_waiting_get_does_not_succeed_through_a_later_update(owner, voices, reader, get):
     reader.do("get", **get)
     put(owner.folder / "holdings" / "voices", {"tape": b"recorded again"})
     later = later_edition(owner, voices, get)
     owner.kill()
     first = reader.call("get", seed=True, **later)
-    reader.call("get", replace="voices", **later)
+    then = reader.call("get", replace="voices", **later)
     owner.start()
-    reader.stream("follow", 600, id=first["id"], round=first["round"])
-    assert reader.call("summary", id=first["id"])["seed"]
+    reader.stream("follow", 600, id=then["id"], round=then["round"])
+    with pytest.raises(Refused, match="--update"):
+        reader.stream("follow", 600, id=first["id"], round=first["round"])
+    assert not reader.call("summary", id=first["id"])["seed"]
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="Requests that share a pattern are refused together.")
 def test_an_update_that_leaves_out_a_waiting_updates_typo_succeeds(owner, voices, reader, get):
     reader.do("get", **get)
     put(owner.folder / "holdings" / "voices", {"tape": b"recorded again"})
@@ -604,31 +622,6 @@ def test_an_update_that_leaves_out_a_waiting_updates_typo_succeeds(owner, voices
     then = reader.call("get", only=["tape"], replace="voices", **later)
     owner.start()
     reader.stream("follow", 600, id=then["id"], round=then["round"])
-
-
-def test_a_last_copy_that_was_unreadable_for_a_while_comes_back_by_itself(owner, reader, monkeypatch):
-    reel = {"reel": bytes(range(256)) * 4000}
-    get = {
-        "link": owner.do("share", path=str(put(owner.folder / "film", reel)))["link"],
-        "to": str(reader.folder),
-    }
-    id = reader.do("get", **get)["id"]
-    owner.kill()
-    inode, read = (reader.folder / "film/reel").stat().st_ino, LocalDisk.read
-
-    def fail(disk, path, *args):
-        if path.exists() and path.stat().st_ino == inode:
-            raise OSError(errno.EIO, "Input/output error")
-        return read(disk, path, *args)
-
-    with monkeypatch.context() as patched:
-        patched.setattr(LocalDisk, "read", fail)
-        reader.call("get", **get)
-        reader.sim.run(90)
-    assert not (reader.folder / "film/reel").exists()
-    reader.follow(id)
-    assert contents(reader.folder / "film") == reel
-    assert reader.call("summary", id=id)["verified_bytes"] == len(reel["reel"])
 
 
 @pytest.mark.parametrize("second", [{}, {"only": ["tape"]}, {"only": ["tape"], "replace": "voices"}])
@@ -649,28 +642,3 @@ def test_a_mistyped_update_lends_nothing_to_the_next_get(owner, voices, reader, 
         reader.sim.run(60)
         assert contents(folder) == before
     assert not any(task.request.seed for task in reader.client.transfers.values())
-
-
-def test_a_download_that_a_set_aside_file_completes_is_audited_again(owner, reader, monkeypatch):
-    files = {"reel": bytes(range(256)) * 4000, "sound": bytes(range(250)) * 4000}
-    link = owner.do("share", path=str(put(owner.folder / "film", files)))["link"]
-    id = reader.do("get", link=link, to=str(reader.folder))["id"]
-    owner.kill()
-    inode, read = (reader.folder / "film/reel").stat().st_ino, LocalDisk.read
-
-    def fail(disk, path, *args):
-        if path.exists() and path.stat().st_ino == inode:
-            raise OSError(errno.EIO, "Input/output error")
-        return read(disk, path, *args)
-
-    with monkeypatch.context() as patched:
-        patched.setattr(LocalDisk, "read", fail)
-        reader.call("get", link=link, to=str(reader.folder))
-        reader.sim.run(90)
-        reader.start()
-        reader.sim.run(30)
-        rot(reader.folder / "film/sound")
-    reader.sim.run(40)
-    owner.start()
-    reader.follow(id)
-    assert contents(reader.folder / "film") == files

@@ -161,10 +161,10 @@ def test_a_file_and_its_copies_are_withdrawn_while_another_paths_disk_hangs(
     away = str(put(owner.folder / "nas" / "maps", {"sheet": b"sheet"}))
     owner.do("publish", paths=[away, voices], title="Harbour")
     owner.do("share", path=str(put(owner.folder / "reprints", {"list": b"private"})))
-    real, meanwhile = Library.add_transfers, []
+    real, meanwhile = Library.accept_requests, []
     # Everything that reads a collection's disk is inside this call.
     monkeypatch.setattr(
-        Library, "add_transfers", lambda *given: meanwhile.append(served(owner)) or real(*given)
+        Library, "accept_requests", lambda *given: meanwhile.append(served(owner)) or real(*given)
     )
     if method == "publish":
         owner.call("publish", keep=True, exclude=[f"{voices}/interviews/names.csv"])

@@ -287,12 +287,9 @@ def refused_publish_takes_archive_down():
     """A request to publish replaces the signed edition before its paths have been read."""
 
     def asked_again(real, *arguments):
-        transfer = real(*arguments)
-        return (
-            replace(transfer, answered=0)
-            if isinstance(transfer.request, PublishCatalogueRequest)
-            else transfer
-        )
+        transfer, round = real(*arguments)
+        is_publication = isinstance(transfer.request, PublishCatalogueRequest)
+        return (replace(transfer, answered=0) if is_publication else transfer), round
 
     return [around(library, "asked_again", asked_again)]
 

@@ -1,5 +1,7 @@
 """A reader who downloads parts of a collection, works in its folder, and updates it to other editions."""
 
+import dataclasses
+import re
 from dataclasses import dataclass
 
 from hypothesis import strategies as st
@@ -13,6 +15,7 @@ MAX_EDITIONS = 6
 OWN_NOTES = "mine.txt"  # no edition has a file of that name
 REVISIONS = ["rewrite", "add", "drop", "swap", "twins", "folder for a file"]
 AT_REST = ("saved", "failed", "paused")
+CAUSES_OF_FAILURE = re.compile("holds other data|since it was saved|another edition|more files were saved")
 
 
 @dataclass
@@ -21,18 +24,35 @@ class Edition:
     files: dict[str, bytes]
 
 
+@dataclass
+class Request:
+    round: int
+    paths: set[str]
+    is_update: bool
+
+
 class Reading(Scene):
     def __init__(self) -> None:
         super().__init__()
         self.room = self.disk / "room"
         self.editions: list[Edition] = []
-        self.selections: dict[str, set[str]] = {}  # the files that were asked for, by link
-        self.may_replace: set[str] = set()  # the links that have been asked for as updates
+        self.requests: dict[str, list[Request]] = {}  # by link, without those that have failed
+        self.round = 0  # of the request that was confirmed last
         self.fetched: dict[str, bytes] = {}  # the folder's files that came from an edition
         self.handiwork: set[bytes] = set()  # edits, additions and rot
         self.touched: set[str] = set()
         self.edits: dict[str, bytes] = {}  # these stay in place until their owner asks to undo them
         self.notes: bytes | None = None
+
+    @property
+    def selections(self) -> dict[str, set[str]]:
+        """The files that were asked for, by link."""
+        return {link: {path for one in asked for path in one.paths} for link, asked in self.requests.items()}
+
+    @property
+    def may_replace(self) -> set[str]:
+        """The links that have been asked for as updates."""
+        return {link for link, asked in self.requests.items() if any(one.is_update for one in asked)}
 
     # The publisher, who may be hostile.
 
@@ -98,7 +118,7 @@ class Reading(Scene):
         paths = sorted(edition.files, key=lambda path: path.split("/"))
         index = file % len(paths)
         if self.ask("choose", fault, may_refuse=True, id=link, files=[index]):
-            self.selections[link].add(paths[index])
+            self.requests[link].append(Request(self.round, {paths[index]}, is_update=False))
             self.suffer(fault)
             self._await(link)
 
@@ -163,16 +183,34 @@ class Reading(Scene):
         for key in [key for key in self.paused if key[0] == "get" and key not in listed]:
             if self.may_replace - {key[1]} or self._saved_editions(listed):
                 del self.paused[key]
+        self._forget_failed_requests(listed)
         self._check_the_folder(listed)
         links = {link for kind, link in self.paused if kind == "get"}
-        self.selections = {link: paths for link, paths in self.selections.items() if link in links}
-        self.may_replace &= links - {edition.link for edition in self._saved_editions(listed)}
+        self.requests = {link: asked for link, asked in self.requests.items() if link in links}
+        for edition in self._saved_editions(listed):
+            for request in self.requests[edition.link]:
+                request.is_update = False
         for link in self.may_replace & {link for _, link in listed}:
-            error = listed["get", link]["error"] or ""
-            if "if it is an earlier edition" in error:
-                is_edited = any(path in error for path in self.touched)
-                require(is_edited, "a choice is lost: an update has become a plain download")
+            if max(self.requests[link], key=lambda one: one.round).is_update:
+                self._check_still_an_update(listed["get", link]["error"] or "")
         super().check_choices(listed)
+
+    def _forget_failed_requests(self, listed) -> None:
+        """A request may be passed over only if it has failed, and only for a cause in the folder."""
+        for link, asked in self.requests.items():
+            transfer = self.owner.client.choices.transfers.get(listed.get(("get", link), {}).get("id"))
+            for request in [*asked] if transfer else []:
+                if (result := transfer.result_of(request.round)) and result.error:
+                    require(CAUSES_OF_FAILURE.search(result.error), f"a choice is lost: {result.error}")
+                    if request.is_update:
+                        self._check_still_an_update(result.error)
+                    asked.remove(request)
+                    tally["failed requests passed over"] += 1
+
+    def _check_still_an_update(self, error: str) -> None:
+        if "if it is an earlier edition" in error:
+            is_edited = any(path in error for path in self.touched)
+            require(is_edited, "a choice is lost: an update has become a plain download")
 
     def _check_the_folder(self, listed) -> None:
         shown = read_tree(self.room / NAME)
@@ -205,6 +243,15 @@ class Reading(Scene):
 
     # Helpers.
 
+    def call_and_confirm(self, method: str, params: dict):
+        answer = super().call_and_confirm(method, params)
+        if method in ("get", "choose", "resume"):
+            self.round = answer["round"]
+        # `resume` makes the last request again, if that has failed.
+        if method == "resume" and (asked := self.requests.get(answer["link"])):
+            asked.append(dataclasses.replace(max(asked, key=lambda one: one.round), round=self.round))
+        return answer
+
     def _edition(self, which: int) -> Edition:
         if not self.editions:
             sizes = {"edition.txt": SMALL, "photo.jpg": SMALL, "talk.wav": LARGE, "text/talk.txt": SMALL}
@@ -231,9 +278,9 @@ class Reading(Scene):
         if not self.ask("get", fault, may_refuse=True, **params):
             return False
         self.paused["get", edition.link] = False
-        self.selections.setdefault(edition.link, set()).update(paths or edition.files)
+        request = Request(self.round, {*(paths or edition.files)}, is_update=bool(replace))
+        self.requests.setdefault(edition.link, []).append(request)
         if replace:
-            self.may_replace.add(edition.link)
             self.edits.clear()
         return True
 

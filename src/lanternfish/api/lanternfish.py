@@ -164,10 +164,12 @@ class Lanternfish:
     ) -> Event:
         """Adds a transfer, blocks until it is saved or shared, and returns the event that says so."""
         with self._as_caller_of(request) as callers:
-            callers.task = task = self._bridge.run(self._client.add_transfer(request))
-            last_reported = None
+            task, round = self._bridge.run(self._client.add_transfer(request))
+            callers.task, last_reported = task, None
             try:
-                while isinstance(found := self._bridge.run(self._next_event(task, last_reported)), Progress):
+                while isinstance(
+                    found := self._bridge.run(self._next_event(task, round, last_reported)), Progress
+                ):
                     last_reported = found
                     if progress:
                         progress(found)
@@ -199,16 +201,13 @@ class Lanternfish:
                     with contextlib.suppress(Refused):  # The node may have been closed.
                         self._bridge.run(self._client.change_transfer(RemoveTransfer(task.id)))
 
-    async def _next_event(self, task: TransferTask, last_reported: Progress | None) -> Event:
+    async def _next_event(self, task: TransferTask, round: int, last_reported: Progress | None) -> Event:
         """Waits for a progress event other than the one last reported, or for the transfer's outcome."""
 
         def news() -> Event | None:
-            if task.refusal_reason:
-                raise Refused(task.refusal_reason)
-            if not (task.goal_reached or task.id in client.transfers):
-                raise Refused("Another request has taken this transfer's place.")
+            outcome = task.outcome_of(round)
             latest = next((event for event in task.latest_events() if isinstance(event, Progress)), None)
-            return latest if latest and latest != last_reported else task.success_event
+            return latest if latest and latest != last_reported else outcome
 
         client = self._client
         idle_s, step_s = 0.0, min(LOCAL_WORK_CHECK_INTERVAL_S, self._timeout_s / 4)

@@ -153,12 +153,13 @@ class Client:
 
     # Requests from the user.
 
-    async def add_transfer(self, request: requests.TransferRequest) -> TransferTask:
+    async def add_transfer(self, request: requests.TransferRequest) -> tuple[TransferTask, int]:
         return (await self.add_transfers(request))[0]
 
     async def add_transfers(
         self, request: requests.TransferRequest, *more: requests.TransferRequest
-    ) -> list[TransferTask]:
+    ) -> list[tuple[TransferTask, int]]:
+        """Stores requests, and returns the task of each, with the round that its `outcome_of` takes."""
         # Validating a request reads the disk. Each path gets its own job queue, so that one hung disk does
         # not block requests for other paths.
         match request:
@@ -175,13 +176,13 @@ class Client:
                 queue = f"validating {type(request).__name__}"
         withdrawn = await self._withdraw_before_reading([request, *more])
         try:
-            ids = await self.host.await_blocking_job(
-                queue, partial(self.library.add_transfers, request, *more)
+            added = await self.host.await_blocking_job(
+                queue, partial(self.library.accept_requests, request, *more)
             )
         except Refused as refusal:
             self.reconcile_tasks(self.host.now)  # Even a refused request may have withdrawn a file.
             raise refusal_after_withdrawal(refusal, withdrawn) from None
-        return self._retry_transfers(*ids)
+        return self._retry_transfers(*added)
 
     async def _withdraw_before_reading(self, wanted: Sequence[requests.TransferRequest]) -> list[str]:
         """Withdraws what a request with several paths excludes, even while one of their disks hangs."""
@@ -195,7 +196,7 @@ class Client:
 
         return await self.run_library_transaction(partial(withdraw_before_reading, self.library, offers))
 
-    async def change_transfer(self, request: requests.TransferChange) -> TransferTask:
+    async def change_transfer(self, request: requests.TransferChange) -> tuple[TransferTask, int]:
         if (task := self.transfers.get(request.id)) is None:
             raise Refused(NO_SUCH_TRANSFER_MESSAGE)
         discards = isinstance(request, requests.RemoveTransfer) and request.discard
@@ -215,13 +216,14 @@ class Client:
             places.difference_update(
                 *(other.collection_paths for other in self.transfers.values() if other is not task)
             )
-        await self.host.await_blocking_job("library", partial(self.library.change_transfer, request, places))
+        change = partial(self.library.change_transfer, request, places)
+        round = await self.host.await_blocking_job("library", change)
         if not isinstance(request, requests.RemoveTransfer):
-            return self._retry_transfers(request.id)[0]
+            return self._retry_transfers((request.id, round))[0]
         self.reconcile_tasks(self.host.now)
         if discards and isinstance(task, DownloadTask) and not resume_data.saved:
             await task.discard_partial_data()
-        return task
+        return task, round
 
     def start_one_shot(
         self, work: Callable[[OneShotTask], Awaitable[object]], side: Side | None = Side.DOWNLOAD
@@ -244,13 +246,14 @@ class Client:
             one_shot.stop(now)
         self._timer.set_no_later_than(now)
 
-    def _retry_transfers(self, *ids: str) -> list[TransferTask]:
+    def _retry_transfers(self, *rounds: tuple[str, int]) -> list[tuple[TransferTask, int]]:
+        ids = [id for id, _ in rounds]
         for task in filter(None, map(self.transfers.get, ids)):
             task.failure = None
         self.reconcile_tasks(self.host.now)
         if not all(id in self.transfers for id in ids):
             raise Refused("Another request removed this transfer while it was being changed.")
-        return [self.transfers[id] for id in ids]
+        return [(self.transfers[id], round) for id, round in rounds]
 
     # Access to the library and the home folder, for tasks.
 

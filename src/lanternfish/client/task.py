@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 from msgspec.structs import replace
 
 from lanternfish import host
-from lanternfish.client.events import Event, TaskFailed, WaitingEvent
+from lanternfish.client.events import DownloadSaved, Event, TaskFailed, WaitingEvent
 from lanternfish.directory import Side
 from lanternfish.library.choices import ResumeData, Transfer
 from lanternfish.manifest import Manifest
@@ -205,14 +205,35 @@ class OneShotTask(Task):
 class TransferTask(Task):
     """Carries out one stored transfer, such as a download or a share.
 
-    The task restarts whenever the transfer's `round` increases, which happens when the user repeats or
-    changes the request.
+    The task restarts whenever the transfer's `round` changes, as it does when another request begins.
     """
 
     def __init__(self, client: "Client", id: str, transfer: Transfer) -> None:
         super().__init__(client, id)
         self.transfer = transfer  # The client replaces this whenever the stored transfer changes.
         self.has_read_ledger = True  # False while the home's figures await `read_progress_from_ledger`.
+
+    def outcome_of(self, round: int) -> Event | None:
+        """Returns the success of the request of this round, or None for now. Raises Refused if it failed."""
+        if result := self.transfer.result_of(round):
+            if not result.saved:
+                raise Refused(result.error)
+            return DownloadSaved(self.link or "", result.saved, result.part)
+        if self.client.transfers.get(self.id) is not self:
+            raise Refused("The transfer has been removed, or another has taken its place.")
+        if self.is_waiting_for_turn(round):
+            return None
+        if round not in self.transfer.rounds:
+            raise Refused(
+                "The daemon no longer has this request, probably because its home was restored from a backup."
+                " Run the command again."
+            )
+        if self.refusal_reason:
+            raise Refused(self.refusal_reason)
+        return self.success_event
+
+    def is_waiting_for_turn(self, round: int) -> bool:
+        return any(one.round == round for one in self.transfer.waiting)
 
     def read_progress_from_ledger(self) -> None:
         """Replaces the home's figures, which may be old or unwritten, with the destination's own."""

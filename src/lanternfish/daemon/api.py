@@ -67,7 +67,8 @@ class ShowTransfer(SummariseTransfer, tag="show", frozen=True):
 class FollowTransfer(SummariseTransfer, tag="follow", frozen=True):
     """An API request for a stream of one transfer's events."""
 
-    round: NonNegativeCount | None = None  # From the summary with which the request was answered.
+    # From the summary with which the request was answered.
+    round: Annotated[int, msgspec.Meta(ge=0, le=1 << 53)] | None = None
 
 
 class ListTransferFiles(SummariseTransfer, tag="files", frozen=True):
@@ -296,18 +297,20 @@ class Api:
                 raise Refused("Call `look` before giving indices in `files`, or name the files in `only`.")
             if max(request.files) >= len(manifest.files):
                 raise Refused("There is no file with that index. Choose from what `files` lists.")
-        return await self._summary(await self._client.add_transfer(request))
+        task, round = await self._client.add_transfer(request)
+        return await self._summary(task) | {"round": round}
 
     async def _share_all(self, request: requests.SharePathsRequest) -> list[dict[str, Any]]:
-        return [self._describe(task) for task in await self._client.add_transfers(*request.shares)]
+        added = await self._client.add_transfers(*request.shares)
+        return [self._describe(task) | {"round": round} for task, round in added]
 
     async def _change(self, request: requests.TransferChange) -> dict[str, Any]:
         task = self._find(request.id)
         last_summary = self._describe(task)
-        await self._client.change_transfer(replace(request, id=task.id))
+        _, round = await self._client.change_transfer(replace(request, id=task.id))
         if isinstance(request, requests.RemoveTransfer):
             return last_summary | {"state": "removed"}
-        return await self._summary(task)
+        return await self._summary(task) | {"round": round}
 
     async def _verify(self, request: requests.ScheduleFixityChecks) -> None:
         if request.accept and request.every is not None:

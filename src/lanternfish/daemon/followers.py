@@ -5,10 +5,10 @@ from collections.abc import Sequence
 from typing import Any
 
 from lanternfish.client.client import Client
-from lanternfish.client.events import Event, Progress, event_to_json
+from lanternfish.client.events import Event, Progress, WaitingEvent, event_to_json
 from lanternfish.client.task import OneShotTask, Task, TransferTask
-from lanternfish.client.tasks.publish import PublishTask
 from lanternfish.client.tasks.share import SeedingTask
+from lanternfish.runtime.errors import Refused
 
 # The most events buffered for a client that is not reading. Beyond this, the oldest are dropped.
 MAX_BUFFERED_EVENTS = 1024
@@ -24,8 +24,14 @@ class EventStream:
         """`round` identifies the request that the client made, and is by default the transfer's latest."""
         self._client = client
         self._task = task
-        self._backlog = deque(client.latest_events(task, now), MAX_BUFFERED_EVENTS)
-        self._round = round or (task.transfer.round if isinstance(task, TransferTask) else 0)
+        self._backlog: deque[Event] = deque(maxlen=MAX_BUFFERED_EVENTS)
+        self._round = round or (task.transfer.latest_round if isinstance(task, TransferTask) else 0)
+        # Once another request has begun, the task's latest events are that one's.
+        if not isinstance(task, TransferTask) or self._round in task.transfer.rounds:
+            self._backlog += client.latest_events(task, now)
+        elif task.is_waiting_for_turn(self._round):
+            cause = "an earlier request for this download runs first"
+            self._backlog += *client.latest_events(task, now), WaitingEvent("queue", cause, None, task.link)
         client.listeners.append(self._on_event)
 
     def close(self, now: float) -> None:
@@ -38,42 +44,35 @@ class EventStream:
 
         The final line of a stream has the key `over` or `error`.
         """
-        await self._client.news.wait_until(lambda: self._backlog or self._last_line(), HEARTBEAT_INTERVAL_S)
-        events, last_line, outcome = list(self._backlog), self._last_line(), self._task.success_event
+        await self._client.news.wait_until(lambda: self._backlog or self._ending(), HEARTBEAT_INTERVAL_S)
+        # The outcome comes last, because scripts read the last event, and seeding may produce later ones.
+        ending = self._ending()
+        lines = [event_to_json(event) for event in self._backlog if not self._task.is_success_event(event)]
         self._backlog.clear()
-        # Move the outcome to the end, because scripts read the last event, and seeding may have produced
-        # later ones.
-        if outcome and last_line == {"over": True}:
-            events = [*(event for event in events if event != outcome), outcome]
-        else:
-            events = [event for event in events if not self._task.is_success_event(event)]
         await self._client.save_resume_data()
-        return [*map(event_to_json, events), *([last_line] if last_line else [])]
+        return [*(line for line in lines if line not in ending), *ending]
 
-    def _last_line(self) -> dict[str, Any] | None:
+    def _ending(self) -> list[dict[str, Any]]:
+        """Returns the stream's last lines, or none if it goes on."""
         task = self._task
-        if task.id not in self._client.one_shot_tasks and self._client.transfers.get(task.id) is not task:
-            return {"error": "The transfer has been removed from the daemon."}
-        if isinstance(task, TransferTask) and task.transfer.round < self._round:
-            return {
-                "error": "The daemon no longer has this request, probably because its home was restored from"
-                " a backup. Run the command again."
-            }
-        if isinstance(task, TransferTask) and task.transfer.replaced_in > self._round:
-            if isinstance(task, PublishTask) and task.transfer.answered < self._round:
-                return {"error": "A later `publish` has taken this one's place, so this list was not signed."}
-            return {
-                "error": "A later request has taken this one's place. See `lanternfish list` for the result."
-            }
-        if isinstance(task, SeedingTask) and task.failure and task.transfer.has_pending_request:
-            return {
-                "error": f"{task.failure.rstrip('.')}. The daemon keeps trying, so this may yet be given out."
-                f" To prevent that, run: lanternfish remove {task.id}"
-            }
-        refused = task.transfer.refused_rounds if isinstance(task, TransferTask) and not task.error else ()
-        if task.refusal_reason and (self._round in refused or not refused):
-            return {"error": task.refusal_reason}
-        return {"over": True} if task.goal_reached else None
+        if not isinstance(task, TransferTask):
+            return [{"error": task.error}] if task.error else [{"over": True}] if task.is_finished else []
+        try:
+            outcome = task.outcome_of(self._round)
+        except Refused as refusal:
+            error, is_running = str(refusal), self._round in task.transfer.rounds
+            if (
+                isinstance(task, SeedingTask)
+                and task.failure
+                and task.transfer.has_pending_request
+                and is_running
+            ):
+                error = (
+                    f"{error.rstrip('.')}. The daemon keeps trying, so this may yet be given out."
+                    f" To prevent that, run: lanternfish remove {task.id}"
+                )
+            return [{"error": error}]
+        return [event_to_json(outcome), {"over": True}] if outcome else []
 
     def _on_event(self, event: Event, tasks: Sequence[Task]) -> None:
         if self._task in tasks or not (tasks or getattr(event, "link", None)):

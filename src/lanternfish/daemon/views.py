@@ -4,6 +4,7 @@ import os
 from collections import deque
 from collections.abc import Collection
 from dataclasses import dataclass, field
+from functools import reduce
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +17,7 @@ from lanternfish.client.task import TransferTask
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.client.tasks.publish import PublishTask
 from lanternfish.library.requests import DownloadRequest
+from lanternfish.library.rounds import union_of_files
 from lanternfish.manifest import PIECE_SIZE, Manifest
 from lanternfish.runtime.traffic_meter import TrafficMeter
 from lanternfish.store import LOCAL_DISK, LocalCollection, PieceSet, join_manifest_path
@@ -154,17 +156,20 @@ class TransferStatusViews:
             known = replace(known, verified_bytes=0, total_bytes=None)
         if isinstance(transfer, DownloadTask) and saved and transfer.request.files and not known.part:
             transfer.load_manifest_and_pieces(now)
+        if isinstance(transfer, DownloadTask) and saved and (deleted := transfer.deletions):
+            notice = " ".join(filter(None, [known.notice, deleted.notice]))
+            known = replace(known, part=deleted.rest, notice=notice)
         return {
             "id": transfer.id,
             "kind": request.__struct_config__.tag,
-            "round": transfer.transfer.round,
+            "round": transfer.transfer.latest_round,
             "name": known.name,
             "link": transfer.link,
             "path": transfer.path,
             "saved": saved,
             "part": known.part if saved else None,
             "public": not isinstance(request, DownloadRequest) and request.public,
-            "seed": isinstance(request, DownloadRequest) and request.seed,
+            "seed": isinstance(transfer, DownloadTask) and any(one.seed for one in transfer.open_requests),
             "verified_bytes": known.verified_bytes,
             "total_bytes": known.total_bytes,
             "state": activity["state"],
@@ -191,7 +196,7 @@ class TransferStatusViews:
         files = None
         if isinstance(transfer, DownloadTask):
             transfer.load_manifest_and_pieces(now)
-            files = transfer.request.files
+            files = reduce(union_of_files, (one.files for one in transfer.open_requests))
         if transfer.manifest is None:
             return None
         held = (

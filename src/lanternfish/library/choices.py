@@ -21,10 +21,13 @@ from lanternfish.library.contents import ContentId, content_id, split_ids
 from lanternfish.library.path_table import PathTable, folded_components
 from lanternfish.library.requests import (
     CollectionDescription,
+    DownloadRequest,
     FixityCheckOptions,
     PublishCatalogueRequest,
+    RequestResult,
     ShareRequest,
     TransferRequest,
+    WaitingRequest,
 )
 from lanternfish.manifest import Manifest
 from lanternfish.manifest.names import file_name_collision_key
@@ -54,7 +57,9 @@ class Transfer(StoredRecord, frozen=True):
 
     request: TransferRequest
     paused: bool = False
-    round: int = 1  # Incremented by each request that makes the transfer's task start again.
+    round: int = 1  # The id of the running request. The task restarts when it changes. See `rounds.py`.
+    repeats: tuple[int, ...] = ()  # The earlier rounds of that same request.
+    results: tuple[RequestResult, ...] = ()  # Of the requests before it.
     # Why the latest request was refused. The results of earlier requests remain in effect.
     refusal: str | None = None
     # For an update, the edition that was saved when it was requested (see `store.place.edition_saved_as`).
@@ -62,12 +67,10 @@ class Transfer(StoredRecord, frozen=True):
     replaces_edition: str | None = None
     # For a mirror, the last round that a request began, and not a `resume`. Earlier releases left it 0.
     limit_set_in: int = 0
-    # The `only` patterns that have yet to be matched, each after the round of the request that gave it.
-    patterns_by_round: tuple[tuple[int, str], ...] = ()
-    # The rounds whose requests the `refusal` is for, if the download goes on for others. Otherwise empty.
-    refused_rounds: tuple[int, ...] = ()
-    # The rounds that asked for `seed` or `replace`, if only requests whose patterns may yet be refused did.
-    terms_by_round: tuple[tuple[int, str], ...] = ()
+    # For a download: the requests that are still to run, and the terms that those before have established.
+    waiting: tuple[WaitingRequest, ...] = ()
+    kept: DownloadRequest | None = None
+    asked: DownloadRequest | None = None  # `request` as it was made, without `kept` and matched files.
     # The remaining fields apply only to shares and published catalogues.
     roots: dict[str, str] = {}
     # For each real path, fingerprints of the files that existed when the pending request was made. Only those
@@ -81,11 +84,21 @@ class Transfer(StoredRecord, frozen=True):
     follows: int = 0
     # The version of the newest edition from elsewhere that the user has agreed to sign over.
     supersedes: int = 0
-    replaced_in: int = 0  # The last round in which a different request took the place of the one before.
 
     @property
     def has_pending_request(self) -> bool:
         return self.answered < self.round
+
+    @property
+    def rounds(self) -> tuple[int, ...]:
+        return *self.repeats, self.round
+
+    @property
+    def latest_round(self) -> int:
+        return self.waiting[-1].round if self.waiting else self.round
+
+    def result_of(self, round: int) -> RequestResult | None:
+        return next((result for result in self.results if result.round == round), None)
 
 
 class ResumeData(StoredRecord, frozen=True):
@@ -101,6 +114,7 @@ class ResumeData(StoredRecord, frozen=True):
     # The mount point of the disk that the download saves to, used to notice when that disk is missing.
     mount: str | None = None
     notice: str | None = None
+    result: RequestResult | None = None  # A download's first success in a round, or else its last failure.
 
 
 class IssuedLink(StoredRecord, frozen=True):

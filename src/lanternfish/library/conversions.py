@@ -11,11 +11,44 @@ from typing import Any
 # Records as JSON has them, by table and key. A field that has its default value is absent.
 PlainTables = dict[str, dict[str, dict[str, Any]]]
 
+
+def _separate_merged_requests(tables: PlainTables) -> None:
+    """Gives a download one request for its chosen files, and one for each round's unmatched patterns."""
+    for id, transfer in tables["transfers"].items():
+        if (get := transfer["request"])["method"] != "get":
+            continue
+        is_refused, has_files = "refusal" in transfer, get.get("files") != []
+        if not get.get("only"):
+            has_begun = tables["resume_data"].get(id, {}).get("verified_bytes")
+            if is_refused and not has_files:
+                transfer["request"] = get | {"seed": False, "replace": None}
+            elif (has_begun and not get.get("replace")) or (is_refused and not transfer.get("paused")):
+                transfer["kept"] = get | {"replace": None}
+            continue
+        asked, terms = transfer.get("patterns_by_round", []), transfer.get("terms_by_round", [])
+        dated = {pattern for _, pattern in asked}  # The first releases did not record the rounds.
+        patterns = {0: [one for one in get["only"] if one not in dated]}
+        for round, pattern in asked:
+            patterns.setdefault(round, []).append(pattern)
+        requests = []
+        for round, only in [(-1, []), *patterns.items()]:
+            # A term without rounds of its own was every request's.
+            lent = {term for _, term in terms} - {term for one, term in terms if one == round}
+            own = {name: value for name, value in get.items() if name not in lent}
+            if only or (round < 0 and has_files):
+                requests.append(own | ({"files": [], "only": only} if only else {"only": []}))
+        first, *rest = (
+            {"round": round, "request": request, "replaces_edition": transfer.get("replaces_edition")}
+            for round, request in enumerate(requests, transfer.get("round", 1) + 1)
+        )
+        transfer |= first | {"waiting": rest, "refusal": None}
+
+
 # Only ever append to this list, and raise `HOME_FORMAT_VERSION` in each release that does.
 # A conversion changes the records in place. It is given every table, but the daemon's (`DAEMON_TABLES`) may
 # be converted apart from the others, and damage may have cost any record. Several commands may run it before
 # one stores the result, so it must give the same result each time.
-CONVERSIONS: list[Callable[[PlainTables], None]] = []
+CONVERSIONS: list[Callable[[PlainTables], None]] = [_separate_merged_requests]
 
 _COUNT_FIELD = "conversions"
 

@@ -9,7 +9,7 @@ import contextlib
 import dataclasses
 import os
 import threading
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -17,6 +17,7 @@ import msgspec
 from msgspec.structs import replace
 
 from lanternfish import system
+from lanternfish.library import rounds
 from lanternfish.library.choices import (
     EffectiveExclusionRules,
     FixityCheckSchedule,
@@ -31,15 +32,7 @@ from lanternfish.library.choices import (
 )
 from lanternfish.library.database import EXCLUSIONS_LOST_MARKER_FILE, Database
 from lanternfish.library.moves import follow_moves, locate_inner_paths
-from lanternfish.library.repeats import (
-    asked_again,
-    find_repeated_transfer,
-    union_of_files,
-    widened,
-    with_terms_noted,
-    with_terms_settled,
-    without_refused_terms,
-)
+from lanternfish.library.repeats import asked_again, find_repeated_transfer
 from lanternfish.library.requests import (
     AddFilesToDownload,
     DownloadRequest,
@@ -141,9 +134,11 @@ class Library:
             self.database.read_snapshot()
 
     def add_transfers(self, *requests: TransferRequest) -> list[str]:
-        """Adds transfers atomically, and returns their ids.
+        return [id for id, _ in self.accept_requests(*requests)]
 
-        A request for a transfer that exists already resumes that transfer, and adds any newly selected files.
+    def accept_requests(self, *requests: TransferRequest) -> list[tuple[str, int]]:
+        """Stores requests atomically, and returns the id of each one's transfer, with its round.
+
         A refusal changes nothing, except that it never holds up the withdrawal of a file.
         """
         try:
@@ -179,7 +174,7 @@ class Library:
                 return True
         return False
 
-    def _add_transfers(self, requests: Sequence[TransferRequest]) -> list[str]:
+    def _add_transfers(self, requests: Sequence[TransferRequest]) -> list[tuple[str, int]]:
         with errors_as_refusals(), contextlib.ExitStack() as stack:
             validated = [self._validated(request) for request in requests]
             review = self._require_shareable(validated) if any(one.roots for one in validated) else None
@@ -190,13 +185,14 @@ class Library:
                 for one in validated
             ]
             with self.database.transaction(transfers_only=review is None) as draft:
-                ids = [self._add(draft, *pair) for pair in zip(validated, staged, strict=True)]
+                added = [self._add(draft, *pair) for pair in zip(validated, staged, strict=True)]
+                ids = [id for id, _ in added]
                 if review:
                     review.record_approval(self, draft, ids)
                 for transfer in (draft.transfers[id] for id in ids):
                     if isinstance(transfer.request, PublishCatalogueRequest):
                         draft.remember_unsigned_publication(None if self.database.for_daemon else transfer)
-            return ids
+            return added
 
     def exclude_files(self, request: ExcludeFiles) -> None:
         """Stores more exclusions for a path. It removes none, and gives out nothing."""
@@ -252,8 +248,8 @@ class Library:
         content = self.database.load_document(document)
         return msgspec.msgpack.decode(content, type=tuple[str, HashesByPath])[1] if content else {}
 
-    def change_transfer(self, request: TransferChange, places: Collection[str] = ()) -> None:
-        """Pauses, resumes, widens or removes a transfer.
+    def change_transfer(self, request: TransferChange, places: Collection[str] = ()) -> int:
+        """Pauses, resumes, widens or removes a transfer, and returns the round that is to be followed.
 
         Removing a transfer also cancels the scheduled fixity checks of the paths in `places`, except for
         regular checks that were requested by path.
@@ -268,27 +264,25 @@ class Library:
         ):
             if (transfer := draft.transfers.get(request.id)) is None:
                 raise Refused(NO_SUCH_TRANSFER_MESSAGE)
-            if isinstance(request, ResumeTransfer | AddFilesToDownload):
-                transfer = without_refused_terms(transfer)
+            progress, round = self.resume_data.get(request.id, ResumeData()), None
             match request, transfer.request:
                 case PauseTransfer(), _:
                     transfer = replace(transfer, paused=True)
-                case ResumeTransfer(), DownloadRequest(seed=seed) if not staged and (
-                    seed or not self._is_saved(request.id)
-                ):
-                    transfer = replace(transfer, paused=False, round=transfer.round + 1)
+                case ResumeTransfer(), DownloadRequest(seed=seed):
+                    transfer = replace(rounds.retried(transfer, progress), paused=False)
+                    if not staged and (seed or not progress.saved):
+                        transfer = rounds.restarted(transfer)
                 case ResumeTransfer(), _:
                     transfer = replace(transfer, paused=False)
-                case AddFilesToDownload(files=files), DownloadRequest() as old:
-                    transfer = widened(transfer, replace(old, files=union_of_files(old.files, files)))
+                case AddFilesToDownload(files=files), DownloadRequest():
+                    transfer, round = rounds.with_files_chosen(transfer, progress, files)
                 case AddFilesToDownload(), _:
                     raise Refused("Files can be chosen only in a download.")
                 case RemoveTransfer(), _:
                     self._remove(draft, request.id, places)
-                    return
-            # An update that was paused by a refusal stays marked, so that a later `get` does not inherit it.
-            is_asked_again = isinstance(transfer.request, DownloadRequest) and not transfer.paused
-            draft.transfers[request.id] = replace(transfer, refusal=None) if is_asked_again else transfer
+                    return transfer.latest_round
+            draft.transfers[request.id] = transfer
+            return round or transfer.latest_round
 
     def schedule_fixity_checks(
         self,
@@ -368,40 +362,13 @@ class Library:
                     f" `lanternfish remove {id}`, and then unsubscribe."
                 )
 
-    # Tasks call the next four methods to update a stored request as they carry it out.
+    # Tasks call the next three methods to update a stored request as they carry it out.
 
-    def pause_refused_update(self, id: str, round: int, refusal: str) -> None:
-        """Pauses an update and records why, unless it has been requested again meanwhile."""
+    def amend_transfer(self, id: str, round: int, change: Callable[[Transfer], Transfer]) -> None:
+        """Changes a transfer, unless another round has begun meanwhile."""
         with self.using_reserve(), self.database.transaction(transfers_only=True) as draft:
             if (transfer := draft.transfers.get(id)) and transfer.round == round:
-                draft.transfers[id] = replace(transfer, paused=True, refusal=refusal, refused_rounds=())
-
-    def replace_patterns_with_files(
-        self,
-        id: str,
-        patterns: Collection[str],
-        files: Sequence[int],
-        refusal: str | None = None,
-        void: Collection[str] = (),
-    ) -> None:
-        """Replaces a download's `--only` patterns with the indexes of the files that they match.
-
-        `refusal` is the message for a pattern that matched nothing. It is for the requests that gave any of
-        the `void` patterns, or for all if no file is left to download.
-        """
-        with self.database.transaction(transfers_only=True) as draft:
-            if (transfer := draft.transfers.get(id)) and isinstance(get := transfer.request, DownloadRequest):
-                only = [pattern for pattern in get.only if pattern not in patterns]
-                get = replace(get, files=union_of_files(get.files, files), only=only)
-                asked, rounds = transfer.patterns_by_round, []
-                if refusal:
-                    rounds = sorted(
-                        {round for round, pattern in asked if pattern in void and get.files != []}
-                    )
-                    transfer = replace(transfer, refusal=refusal, refused_rounds=tuple(rounds))
-                pending = tuple(one for one in asked if one[1] in only)
-                transfer = replace(transfer, request=get, patterns_by_round=pending)
-                draft.transfers[id] = with_terms_settled(transfer, rounds)
+                draft.transfers[id] = change(transfer)
 
     def record_edition_update(self, id: str, round: int, superseded: Collection[str]) -> None:
         """Records that a new edition has been saved, and removes the replaced editions' transfers."""
@@ -575,27 +542,21 @@ class Library:
 
     # Methods that apply a validated request inside the transaction.
 
-    def _add(self, draft: LibrarySnapshot, new: Transfer, staged: bool) -> str:
+    def _add(self, draft: LibrarySnapshot, new: Transfer, staged: bool) -> tuple[str, int]:
         request = new.request
         if isinstance(request, PublishCatalogueRequest) and draft.published_edition:
             new = replace(new, follows=draft.published_edition.number)
-        old = None
         if (id := find_repeated_transfer(draft, request)) is None:
             id = new_transfer_id(draft.transfers)
             if isinstance(request, DownloadRequest):
                 draft.resume_data[id] = ResumeData(mount=mount_point(Path(request.to)))
-            draft.transfers[id] = new
+            draft.transfers[id], round = new, new.round
         else:
-            old = draft.transfers[id]
-            merged = asked_again(id, old, new, self.resume_data.get(id, ResumeData()), staged)
-            draft.transfers[id] = replace(merged, paused=False, refusal=None)
-        if isinstance(request, DownloadRequest):
-            added = with_terms_noted(old, draft.transfers[id], request)
-            patterns = (*added.patterns_by_round, *((added.round, one) for one in request.only))
-            draft.transfers[id] = replace(added, patterns_by_round=patterns)
+            progress = self.resume_data.get(id, ResumeData())
+            draft.transfers[id], round = asked_again(id, draft.transfers[id], new, progress, staged)
         if new.roots:
             self._propose_all(draft, id, new)
-        return id
+        return id, round
 
     def _propose_all(self, draft: LibrarySnapshot, id: str, transfer: Transfer) -> None:
         assert isinstance(transfer.request, ShareRequest | PublishCatalogueRequest)
@@ -671,9 +632,6 @@ class Library:
                 system.write_file_at_offset(
                     self.home.path / DISK_RESERVE_FILE, 0, os.urandom(DISK_RESERVE_BYTES), DISK_RESERVE_BYTES
                 )
-
-    def _is_saved(self, id: str) -> bool:
-        return bool((resume_data := self.resume_data.get(id)) and resume_data.saved)
 
 
 def _roots_of(request: ShareRequest | PublishCatalogueRequest) -> dict[str, str]:

@@ -11,7 +11,7 @@ import msgspec
 from lanternfish.archive.dublin_core import DublinCore
 from lanternfish.runtime.control_socket import MAX_FIXED_CIRCUITS
 from lanternfish.runtime.units import MAX_PARSED_DURATION_S, MAX_PARSED_SIZE_BYTES, MIN_RATE_LIMIT_BYTES_PER_S
-from lanternfish.store import KEEP_STORED_RULES, FileSelectionRules
+from lanternfish.store import KEEP_STORED_RULES, FileSelectionRules, PartialCopySize
 
 NonNegativeCount = Annotated[int, msgspec.Meta(ge=0, le=1 << 32)]
 FileIndexes = Annotated[list[NonNegativeCount], msgspec.Meta(min_length=1)]
@@ -89,6 +89,26 @@ class DownloadRequest(Request, tag="get", frozen=True):
     circuits: Annotated[int, msgspec.Meta(ge=1, le=MAX_FIXED_CIRCUITS)] | None = None
     # The name of an earlier download in the `to` folder, which this one replaces as a new edition.
     replace: str | None = None
+
+
+class WaitingRequest(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A request for a download, which waits for the ones before it. Its fields are those of `Transfer`."""
+
+    round: int
+    request: DownloadRequest
+    replaces_edition: str | None = None
+
+
+class RequestResult(msgspec.Struct, frozen=True, omit_defaults=True):
+    """How the request of one round has ended: with an error, or with a download saved at a path."""
+
+    round: int = 0
+    error: str | None = None
+    saved: str | None = None
+    part: PartialCopySize | None = None
+
+    def __repr__(self) -> str:
+        return f"<RequestResult of round {self.round}>"  # File names must stay out of logs.
 
 
 class ShareRequest(RequestWithExclusionRules, tag="share", frozen=True):

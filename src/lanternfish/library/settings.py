@@ -10,6 +10,7 @@ from msgspec.structs import asdict, replace
 from lanternfish.library.choices import SINGLE_ROW_KEY
 from lanternfish.library.library import Library
 from lanternfish.library.requests import ChangeSettings, DownloadRequest
+from lanternfish.library.rounds import with_every_request
 from lanternfish.library.validation import absolute_path, errors_as_refusals
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
@@ -34,8 +35,8 @@ def apply_settings_change(library: Library, request: ChangeSettings) -> None:
             old = draft.current_settings
             draft.settings[SINGLE_ROW_KEY] = new = replace(old, **changes)
             for id, transfer in draft.transfers.items() if request.seed is False else ():
-                if isinstance(transfer.request, DownloadRequest) and transfer.request.seed:
-                    draft.transfers[id] = replace(transfer, request=replace(transfer.request, seed=False))
+                if isinstance(transfer.request, DownloadRequest):
+                    draft.transfers[id] = with_every_request(lambda get: replace(get, seed=False), transfer)
             if "at_login" in changes:
                 _register_at_login(library.home, new.at_login)
                 registered_before = old.at_login

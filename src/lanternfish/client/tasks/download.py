@@ -2,22 +2,25 @@
 
 import contextlib
 import errno
-import math
-from collections.abc import Collection
+import itertools
+from collections.abc import Callable, Collection
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
+from msgspec.structs import replace
+
 from lanternfish import system
 from lanternfish.client import events
 from lanternfish.client.events import Event
-from lanternfish.client.task import TransferTask, close_on_exit
+from lanternfish.client.task import TransferTask, close_on_exit, user_message_for_error
 from lanternfish.client.tasks.premises import (
     SupersededError,
     edition_to_replace,
     is_superseded,
     remove_superseded,
 )
+from lanternfish.client.tasks.saved_copy import Deletions, SavedCopy, SavedCopyWatcher
 from lanternfish.client.tasks.stored_download import (
     PlaybackStore,
     match_patterns,
@@ -25,8 +28,9 @@ from lanternfish.client.tasks.stored_download import (
     unmatched_pattern_message,
 )
 from lanternfish.host import no_op_callback
+from lanternfish.library import rounds
 from lanternfish.library.choices import ResumeData, Transfer
-from lanternfish.library.requests import DownloadRequest, seeder_visibility_of
+from lanternfish.library.requests import DownloadRequest, RequestResult, seeder_visibility_of
 from lanternfish.library.roles import seeding_roles_of
 from lanternfish.library.validation import has_staging_folder
 from lanternfish.manifest import Manifest, ShareUri
@@ -61,11 +65,6 @@ PLAYBACK_STORE_IDLE_S = 20
 # A download whose disk or folder is missing checks for it at this interval.
 MISSING_DISK_RETRY_S = 3.0
 
-# The interval between checks that a finished download's files are still present. It is lengthened for each
-# transfer, which bounds the load on the disk.
-SAVED_FILE_CHECK_INTERVAL_S = 5
-CHECK_DELAY_PER_TRANSFER_S = 0.02
-
 
 class _Claim(NamedTuple):
     """A locked download destination, with its disk's mount point and whether it already held data."""
@@ -92,12 +91,9 @@ class DownloadTask(TransferTask):
         # The pieces on disk, as last known. This is used only while the download is not running.
         self._held: Collection[int] = ()
         self._contents_requested = False
-        # The collection's resolved path, followed by its new path if it has moved since.
-        self._real_paths: list[str] = []
-        # A cache for `find_excluded_file`: the hash of the exclusion rules, and the result for those rules.
-        self._excluded: tuple[int, str | None] = 0, None
-        self._saved_files_missing = False  # Whether the saved files were missing when they were last checked.
-        self._next_check_at = 0.0
+        self._copy = SavedCopyWatcher(self.host, self.staging, self._on_copy_checked)
+        # A cache for `find_excluded_file`: the exclusion rules' hash and the real paths, and their result.
+        self._excluded: tuple[object, str | None] = None, None
         self._playback_store = PlaybackStore(self._uri)
         self._playback_timer = self.host.timer(self._close_playback_store)
         self._look_for_replaced_editions()
@@ -128,22 +124,43 @@ class DownloadTask(TransferTask):
 
     @property
     def has_looked_at_destination(self) -> bool:
-        return self.has_read_ledger and self._next_check_at < math.inf
+        return self.has_read_ledger and (self._copy.has_looked or not self._copy.is_looking)
 
     async def run(self) -> None:
-        try:
-            await self._download_and_seed()
-        except Refused:
-            refusal = self._download and self._download.store_refusal
-            if isinstance(refusal, UpdateRefusedError) and self.client.library.database.for_daemon:
-                await self._pause_refused_update(refusal)
-            raise
+        """Runs one request to its end, and then lets the next one begin, which restarts the task."""
+        result = rounds.result_so_far(self.transfer, self.resume_data)
+        if not (result and self.transfer.waiting):
+            self._note_result(result if result and result.saved else None)
+            try:
+                await self._download_and_seed()
+            except Exception as error:
+                if not rounds.result_so_far(self.transfer, self.resume_data):
+                    self._note_result(RequestResult(error=user_message_for_error(error)))
+                refusal = self._download and self._download.store_refusal
+                if isinstance(refusal, UpdateRefusedError) and self.client.library.database.for_daemon:
+                    await self._pause_refused_update(refusal)
+                if not self.transfer.waiting:
+                    raise
+        if self.transfer.waiting:
+            await self._amend(partial(rounds.advanced, progress=self.resume_data))
+
+    def _note_result(self, result: RequestResult | None) -> None:
+        self.update_resume_data(result=result and replace(result, round=self.transfer.round))
+
+    async def _amend(self, change: Callable[[Transfer], Transfer]) -> None:
+        await self._commit(partial(self.client.library.amend_transfer, self.id, self.transfer.round, change))
+
+    async def _commit(self, transaction: Callable[[], None]) -> None:
+        """Waits for room in the home, since a request that failed for want of it would be passed over."""
+        await self.client.wait_out_full_disk(partial(self.client.run_library_transaction, transaction), self)
 
     async def _pause_refused_update(self, refusal: UpdateRefusedError) -> None:
         """Keeps the daemon from retrying, or the editions would be exchanged after a command had failed."""
-        pause = partial(self.client.library.pause_refused_update, self.id, self.transfer.round, str(refusal))
+        pause = partial(rounds.with_update_refused, str(refusal))
         try:
-            await self.client.run_library_transaction(pause)
+            await self.client.run_library_transaction(
+                partial(self.client.library.amend_transfer, self.id, self.transfer.round, pause)
+            )
         except (OSError, Refused):
             raise Refused(f"{refusal}; the daemon tries again by itself, until you `remove` this") from None
 
@@ -165,17 +182,17 @@ class DownloadTask(TransferTask):
                 manifest = await self.news.wait_until(lambda: download.manifest)
                 assert manifest
                 self._manifest = manifest
-                self._real_paths = [str(join_manifest_path(destination.directory, manifest.name))]
-                self._excluded = 0, None
+                self._copy.start_afresh(str(join_manifest_path(destination.directory, manifest.name)))
                 self.update_resume_data(name=manifest.name)
                 if files == []:
                     download.select_files(await self._chosen_files(manifest), host.now)
                 self.client.schedule_reconcile()
                 await self._until_saved(download)
                 # If seeding finds damaged pieces, the download fetches them again and is saved once more.
-                while request.seed:
-                    await self.news.wait_until(lambda: not download.saved)
-                    await self._until_saved(download)
+                while request.seed and not self.transfer.waiting:
+                    await self.news.wait_until(lambda: not download.saved or self.transfer.waiting)
+                    if not self.transfer.waiting:
+                        await self._until_saved(download)
 
     async def _claim_destination(self) -> DownloadDestination:
         """Locks the download's destination, waiting for as long as its disk is full or missing."""
@@ -215,7 +232,8 @@ class DownloadTask(TransferTask):
                 # Rejoin the queue for re-verification, because the reconnected disk may hold thousands of
                 # downloads.
                 self.client.reconcile_tasks(self.host.now)
-        self._missing_disk_wait, self._saved_files_missing = None, False
+        self._missing_disk_wait = None
+        self._copy.start_afresh()
         if asked_again:
             self.update_resume_data(round=self.transfer.round, saved=None, notice=None)
         if not found.was_staged:
@@ -279,28 +297,10 @@ class DownloadTask(TransferTask):
             matches = await self.host.await_blocking_job(
                 self._queue, partial(match_patterns, manifest, patterns)
             )
-            files, refusal = (
-                [file for files in matches.values() for file in files],
-                unmatched_pattern_message(manifest, matches),
-            )
-            void = [pattern for pattern, matched in matches.items() if not matched]
-            # A refused request changes nothing. In a later round, some patterns may be an earlier request's.
-            if refusal and (self.transfer.round == 1 or self.request.replace):
-                asked = self.transfer.patterns_by_round
-                mistyped = {round for round, pattern in asked if pattern in void}
-                void = [one for round, one in asked if round in mistyped]
-                sound = {one for round, one in asked if mistyped and round not in mistyped} - {*void}
-                files = [file for pattern in sound for file in matches.get(pattern, ())]
-                void = [pattern for pattern in patterns if pattern not in sound]
-            if refusal and (files or self.request.files != []):
-                refusal += ". The download goes on with the other files that were chosen"
-            await self.client.run_library_transaction(
-                partial(
-                    self.client.library.replace_patterns_with_files, self.id, patterns, files, refusal, void
-                )
-            )
-            if refusal and self.request.files == []:
+            if refusal := unmatched_pattern_message(manifest, matches):
+                await self._amend(partial(rounds.with_patterns_refused, refusal))
                 raise Refused(refusal)
+            await self._amend(partial(rounds.with_matches, [*itertools.chain(*matches.values())]))
         if self.request.files == []:
             self.update_resume_data(total_bytes=manifest.total_bytes)
             self.client.schedule_reconcile()
@@ -316,13 +316,11 @@ class DownloadTask(TransferTask):
         # later.
         for other in self.client.transfers.values():
             if isinstance(other, DownloadTask) and other is not self and other.resume_data.saved == path:
-                other._saved_files_missing = True
+                other._copy.mark_as_gone()
         # An update also fetches the files that were saved from the earlier edition, so record those as
         # chosen.
         if request.files and not set(chosen) <= set(request.files):
-            await self.client.run_library_transaction(
-                partial(library.replace_patterns_with_files, self.id, [], list(chosen))
-            )
+            await self._amend(partial(rounds.with_matches, chosen))
         if (superseded := self._superseded(path)) or request.replace:
             if not request.seed and any(
                 seeder_visibility_of(self.client.transfers[id].transfer.request) for id in superseded
@@ -330,11 +328,12 @@ class DownloadTask(TransferTask):
                 notice = "The earlier edition is no longer seeded. To seed this one, get it with --seed."
                 self.update_resume_data(notice=" ".join(filter(None, [self.resume_data.notice, notice])))
                 self.emit_event(events.TransferChangedNotice(request.link, notice))
-            await self.client.run_library_transaction(
+            await self._commit(
                 partial(library.record_edition_update, self.id, self.transfer.round, superseded)
             )
         if download.saved:
             self.update_resume_data(saved=path, part=download.store.part)
+            self._note_result(RequestResult(saved=path, part=download.store.part))
         self.client.schedule_reconcile()
 
     def _superseded(self, path: str) -> list[str]:
@@ -380,41 +379,25 @@ class DownloadTask(TransferTask):
 
     def check_saved_files(self, now: float) -> None:
         """Checks in the background whether the saved files are still present, and whether they have moved."""
+        if self.goal_reached or (self.request.seed and self._copy.found.real_paths):
+            known, transfers = self.resume_data, len(self.client.transfers)
+            saved = known.saved if self.goal_reached else None
+            self._copy.check(saved, self.request.files is None, known.mount, transfers, now)
 
-        def look() -> tuple[bool, list[str]]:
-            missing = bool(saved) and not (
-                (marks := LOCAL_DISK.stat(self.staging / "saved"))
-                and LOCAL_DISK.stat(Path(saved))
-                # Another command may since have saved only some files of the same link there.
-                and not (is_whole and 0 in LOCAL_DISK.read(self.staging / "saved", 0, marks.size))
-            )
-            return missing, list(
-                dict.fromkeys([*first, *(str(LOCAL_DISK.resolve(Path(one))) for one in first)])
-            )
+    def _on_copy_checked(self, before: SavedCopy) -> None:
+        if not self._copy.has_looked:  # Only `Client.wait_for_ledgers` waits for a check.
+            self.client.news.notify()
+        if before.real_paths != self._copy.found.real_paths:
+            self.client.schedule_reconcile()
 
-        def found(result: tuple[bool, list[str]], now: float) -> None:
-            self._saved_files_missing = result[0] and self.goal_reached
-            self._next_check_at = (
-                now + SAVED_FILE_CHECK_INTERVAL_S + CHECK_DELAY_PER_TRANSFER_S * len(self.client.transfers)
-            )
-            if is_first:  # Only `Client.wait_for_ledgers` waits for a check.
-                self.client.news.notify()
-            if result[1][1:] and result[1] != self._real_paths:
-                self._real_paths, self._excluded = result[1], (0, None)
-                self.client.schedule_reconcile()
-
-        if (self.goal_reached or (self.request.seed and self._real_paths)) and now >= self._next_check_at:
-            saved = (self.goal_reached and self.resume_data.saved) or ""
-            is_whole, is_first = self.request.files is None, not self._next_check_at
-            first, self._next_check_at = self._real_paths[:1], math.inf
-            self.host.run(
-                f"file checks {self.resume_data.mount}", look, found, lambda _, now: found((True, []), now)
-            )
+    @property
+    def deletions(self) -> Deletions | None:
+        return self._copy.found.deletions
 
     @property
     def missing_files_event(self) -> events.WaitingEvent | None:
         """An event saying that a finished download's files are missing, or None if they are present."""
-        if not (self._saved_files_missing and self.goal_reached):
+        if not (self._copy.found.is_gone and self.goal_reached):
             return None
         cause = (
             f"it is no longer at {self.resume_data.saved}, or another edition has taken its place."
@@ -460,10 +443,14 @@ class DownloadTask(TransferTask):
         return self.transfer.request
 
     @property
+    def open_requests(self) -> list[DownloadRequest]:
+        return [self.request, *(one.request for one in self.transfer.waiting)]
+
+    @property
     def success_event(self) -> events.DownloadSaved | None:
         """The `Saved` event for the user's latest request. A save from before that request does not count."""
         known = self.resume_data
-        if known.saved and known.round == self.transfer.round:
+        if known.saved and known.round == self.transfer.round and not self.transfer.waiting:
             return events.DownloadSaved(self.request.link, known.saved, known.part)
         return None
 
@@ -500,7 +487,7 @@ class DownloadTask(TransferTask):
 
     @property
     def _is_choosing(self) -> bool:
-        return bool(self._manifest and self.request.files == [] and not self.request.only)
+        return bool(self._manifest and rounds.is_listing(self.request))
 
     def is_stalled(self, now: float) -> bool:
         """Returns whether the download is stalled, waiting for a seeder or for its disk."""
@@ -520,13 +507,12 @@ class DownloadTask(TransferTask):
         choices = self.client.choices
         if not (self.request.seed and self._manifest):
             return None
-        if self._excluded[0] != choices.exclusions_version:
+        if self._excluded[0] != (key := (choices.exclusions_version, self._copy.found.real_paths)):
             # Check the location again now, because the files may have just been moved.
-            if choices.exclusion_rules_by_path and self._next_check_at < math.inf:
-                self._next_check_at = 0
+            if choices.exclusion_rules_by_path:
+                self._copy.check_soon()
                 self.check_saved_files(self.host.now)
-            name = choices.find_withdrawn_file(self._manifest, self._real_paths)
-            self._excluded = choices.exclusions_version, name
+            self._excluded = key, choices.find_withdrawn_file(self._manifest, key[1])
         return self._excluded[1]
 
     @property

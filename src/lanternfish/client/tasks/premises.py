@@ -35,7 +35,7 @@ def is_superseded(transfer: Transfer) -> bool:
 def remove_superseded(library: Library, id: str, round: int) -> None:
     """Removes a transfer, as the update would have in this home, unless it has been requested again."""
     with library.database.transaction(transfers_only=True) as draft:
-        if (transfer := draft.transfers.get(id)) and transfer.round == round:
+        if (transfer := draft.transfers.get(id)) and transfer.latest_round == transfer.round == round:
             del draft.transfers[id]
             draft.resume_data.pop(id, None)
 

@@ -1,0 +1,120 @@
+"""Watches what has become of a download's saved files. The destination, and not the home, knows that."""
+
+import contextlib
+import math
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+from lanternfish.host import Host
+from lanternfish.manifest import shown
+from lanternfish.store import LOCAL_DISK, PartialCopySize, partial_copy_size
+from lanternfish.store.saved import DownloadRecord, LocalCollection
+
+# The interval between checks that a saved download is still there. It is lengthened for each transfer, which
+# bounds the load on the disk.
+CHECK_INTERVAL_S = 5
+CHECK_DELAY_PER_TRANSFER_S = 0.02
+# Its files are counted at those checks too, but all transfers together look for at most this many a second.
+MAX_FILES_COUNTED_PER_S = 500
+
+
+class Deletions(NamedTuple):
+    """The saved files that are no longer in a download's folder."""
+
+    files: int
+    first: Path
+    rest: PartialCopySize | None  # What is still there.
+
+    @property
+    def notice(self) -> str:
+        others = f" and {self.files - 1} more are" if self.files > 1 else " is"
+        return (
+            f"{shown(self.first.name)}{others} no longer in its folder. To restore that, download it again."
+        )
+
+
+class SavedCopy(NamedTuple):
+    """What a check has found."""
+
+    is_gone: bool = False
+    deletions: Deletions | None = None
+    files_counted: int = 0  # By this check. It is 0 if `deletions` is an earlier one's.
+    # The collection's resolved path, followed by its new path if it has moved since.
+    real_paths: tuple[str, ...] = ()
+
+
+class SavedCopyWatcher:
+    """Checks one download's destination in the background, as often as the number of transfers allows."""
+
+    def __init__(self, host: Host, staging: Path, on_found: Callable[[SavedCopy], object]) -> None:
+        """`on_found` is given the state from before each check, once `found` has the new one."""
+        self.found = SavedCopy()
+        self.has_looked = False
+        self._host = host
+        self._staging = staging
+        self._on_found = on_found
+        self._check_at = self._count_at = 0.0
+
+    @property
+    def is_looking(self) -> bool:
+        return self._check_at == math.inf
+
+    def start_afresh(self, *real_paths: str) -> None:
+        """Forgets what was found, including by a check that is under way, because the files may change."""
+        self.found, self._count_at = SavedCopy(real_paths=real_paths or self.found.real_paths), 0.0
+
+    def mark_as_gone(self) -> None:
+        self.found = self.found._replace(is_gone=True)
+
+    def check_soon(self) -> None:
+        if not self.is_looking:
+            self._check_at = 0.0
+
+    def check(self, saved: str | None, is_whole: bool, mount: str | None, transfers: int, now: float) -> None:
+        """Starts a check if one is due. `saved` is the path at which the download was saved, if it was."""
+
+        def done(found: SavedCopy, now: float) -> None:
+            self._check_at = now + CHECK_INTERVAL_S + CHECK_DELAY_PER_TRANSFER_S * transfers
+            earlier = self.found
+            if earlier is before:
+                self.found = found
+                if found.files_counted:
+                    self._count_at = now + found.files_counted * transfers / MAX_FILES_COUNTED_PER_S
+            self._on_found(earlier)
+            self.has_looked = True
+
+        if now >= self._check_at:
+            before, self._check_at = self.found, math.inf
+            look = partial(_look, self._staging, saved, is_whole, before, now >= self._count_at)
+            failed = before._replace(is_gone=bool(saved), files_counted=0)
+            self._host.run(f"file checks {mount}", look, done, lambda _, now: done(failed, now))
+
+
+def _look(staging: Path, saved: str | None, is_whole: bool, before: SavedCopy, counts: bool) -> SavedCopy:
+    first = before.real_paths[:1]
+    moved = [path for one in first if (path := str(LOCAL_DISK.resolve(Path(one)))) != one]
+    paths = (*first, *moved) if moved else before.real_paths
+    if not saved:
+        return SavedCopy(real_paths=paths)
+    record = LOCAL_DISK.stat(staging / "saved")
+    marks = LOCAL_DISK.read(staging / "saved", 0, record.size) if record else b""
+    # Another command may since have saved only some files of the same link there.
+    if not (record and LOCAL_DISK.stat(Path(saved))) or (is_whole and 0 in marks):
+        return before._replace(is_gone=True, files_counted=0, real_paths=paths)
+    with contextlib.suppress(OSError):  # A file that cannot be looked for is not known to have gone.
+        is_due = counts or (before.deletions and LOCAL_DISK.stat(before.deletions.first))
+        if is_due and (manifest := DownloadRecord(LOCAL_DISK, staging, None).manifest()):
+            files = [file for file, mark in enumerate(marks[: len(manifest.files)]) if mark]
+            return SavedCopy(
+                False, _deletions(LocalCollection(Path(saved), manifest, files)), len(files), paths
+            )
+    return SavedCopy(False, before.deletions, 0, paths)
+
+
+def _deletions(copy: LocalCollection) -> Deletions | None:
+    if not (gone := [file for file in copy.files if not LOCAL_DISK.stat(copy.path_of(file))]):
+        return None
+    rest = partial_copy_size(copy.manifest, {*copy.files}.difference(gone))
+    return Deletions(len(gone), copy.path_of(gone[0]), rest)
