@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import stat
 import sys
 import threading
 import time
@@ -16,7 +17,7 @@ from lanternfish.archive import fixity
 from lanternfish.runtime import ControlServer, Home, call_api_method, running_command_statuses
 from lanternfish.store import LOCAL_DISK, SharedPath, download_saved_at_path
 from lanternfish.system.sockets import ControlChannelListener, monotonic
-from tests.store.rig import FILES, Fetch, contents, put, rot
+from tests.store.rig import FILES, Fetch, contents, linux_only, posix_only, put, rot
 
 on_windows = pytest.mark.skipif(sys.platform != "win32", reason="only Windows does this")
 
@@ -30,6 +31,43 @@ def test_a_key_can_be_made_on_a_disk_without_hard_links(tmp_path, monkeypatch):
     with pytest.raises(FileExistsError):
         system.rename_exclusively(put(tmp_path, {"draft": b"later"}) / "draft", tmp_path / "relay.key")
     assert Home(tmp_path).load_or_create_secret("relay") == secret
+
+
+def refusing(code):
+    def refuse(*_):
+        raise OSError(code, os.strerror(code))
+
+    return refuse
+
+
+@posix_only
+@pytest.mark.parametrize("code", [errno.EINVAL, errno.ENOTSUP])
+def test_a_download_is_saved_and_repaired_without_folder_syncs_or_permissions(tmp_path, monkeypatch, code):
+    def fsync(descriptor, real=os.fsync):
+        (refusing(code) if stat.S_ISDIR(os.fstat(descriptor).st_mode) else real)(descriptor)
+
+    fetch = Fetch(tmp_path)
+    monkeypatch.setattr(os, "fsync", fsync)
+    rot(file := fetch.fill(fetch.start()).verify_and_move_into_place() / "b/large")
+    file.chmod(0o700)
+    monkeypatch.setattr(os, "chmod", refusing(errno.EPERM))
+    assert (store := fetch.start()).reverify_pieces(store.pieces_awaiting_audit())
+    assert contents(fetch.fill(store).verify_and_move_into_place()) == FILES
+    fetch.destination.close()
+
+
+@linux_only
+@pytest.mark.parametrize(
+    ("call", "code", "lack"), [("os.fsync", errno.EINVAL, "sync"), ("fcntl.flock", errno.ENOLCK, "lock")]
+)
+def test_an_operation_that_a_download_needs_is_named_with_the_path(tmp_path, monkeypatch, call, code, lack):
+    fetch = Fetch(tmp_path)
+    monkeypatch.setattr(call, refusing(code))
+    with pytest.raises(OSError, match=f"its disk cannot {lack} files") as error:
+        fetch.start()
+    assert error.value.filename.startswith(str(fetch.out)) and error.value.errno == errno.ENOTSUP
+    if fetch.destination:
+        fetch.destination.close()
 
 
 def test_a_rename_replaces_nothing_unless_it_is_told_to(tmp_path):

@@ -1,5 +1,6 @@
 """The file-system operations that the store needs, and their implementation on a real disk."""
 
+import contextlib
 import os
 import sqlite3
 import stat
@@ -171,7 +172,8 @@ class LocalDisk:
     def copy_permissions(self, original: Path, copy: Path) -> None:
         original, copy = system.to_long_path_form(original), system.to_long_path_form(copy)
         if (mode := os.lstat(original).st_mode | stat.S_IWUSR) != os.lstat(copy).st_mode:
-            os.chmod(copy, mode & 0o777)
+            with contextlib.suppress(OSError):  # FAT and many network drives have no permissions to set.
+                os.chmod(copy, mode & 0o777)
 
     def permits(self, folder: Path, *, writing: bool) -> bool:
         return os.access(system.to_long_path_form(folder), os.R_OK | os.X_OK | os.W_OK * writing)

@@ -28,6 +28,8 @@ _RENAME_NOREPLACE = 1  # The flag that stops a rename from overwriting its targe
 _RENAME_EXCL = 4  # The flag that stops a rename from overwriting its target, on macOS.
 _RENAME_EXCHANGE = 2  # The flag that makes a rename exchange two names, on Linux and on macOS.
 _SYNC_FILE_RANGE_WRITE = 2
+# The errors with which a file system says that it has no such operation.
+_UNSUPPORTED = errno.EINVAL, errno.ENOSYS, errno.ENOTSUP, errno.EOPNOTSUPP, errno.ENOTTY
 _FS_IOC_GETVERSION = 0x80007601 | ctypes.sizeof(ctypes.c_long) << 16
 # These locks belong to an open file. An ordinary one ends when the process closes any copy of the file.
 _F_OFD_SETLK, _F_OFD_GETLK = (37, 36) if sys.platform == "linux" else (90, 92)
@@ -109,7 +111,10 @@ def write_file_at_offset(path: Path, offset: int, content: bytes | memoryview, l
 
 
 def fsync_path(path: Path) -> None:
-    """Blocks until a file's contents, or a folder's entries, would survive a power cut."""
+    """Blocks until a file's contents, or a folder's entries, would survive a power cut.
+
+    Some network drives cannot sync a folder, and keep their folders durable by themselves.
+    """
     with _opened(path, os.O_RDONLY) as file:
         # On macOS, `fsync` does not flush the drive's own cache, so F_FULLFSYNC is tried first. Some network
         # disks support only `fsync`.
@@ -118,9 +123,15 @@ def fsync_path(path: Path) -> None:
                 fcntl.fcntl(file, fcntl.F_FULLFSYNC)
                 return
             except OSError as error:
-                if error.errno not in (errno.ENOTSUP, errno.ENOTTY, errno.EINVAL):
+                if error.errno not in _UNSUPPORTED:
                     raise
-        os.fsync(file)
+        try:
+            os.fsync(file)
+        except OSError as error:
+            if error.errno not in _UNSUPPORTED:
+                raise
+            if not stat.S_ISDIR(os.fstat(file).st_mode):
+                raise OSError(errno.ENOTSUP, "its disk cannot sync files", str(path)) from error
 
 
 def rename_without_replacing(old: Path, new: Path) -> None:
@@ -146,7 +157,7 @@ def exchange_paths(one: Path, other: Path) -> bool:
     else:
         return False
     code = ctypes.get_errno()
-    if failed and code not in (errno.EINVAL, errno.ENOSYS, errno.ENOTSUP, errno.EPERM):
+    if failed and code not in (*_UNSUPPORTED, errno.EPERM):
         raise OSError(code, os.strerror(code), str(one))
     return not failed
 
@@ -164,7 +175,7 @@ def rename_exclusively(draft: Path, path: Path) -> None:
     try:
         os.link(draft, path)
     except OSError as error:
-        if error.errno not in (errno.EPERM, errno.ENOTSUP, errno.EOPNOTSUPP, errno.ENOSYS):
+        if error.errno not in (*_UNSUPPORTED, errno.EPERM):
             raise
         # The file system has no hard links, so the racing processes take turns.
         with _opened(path.parent.resolve(), os.O_RDONLY) as folder:
@@ -184,7 +195,12 @@ def lock_file(path: Path) -> Callable[[], None]:
     """
     with contextlib.ExitStack() as held:
         file = held.enter_context(open(path, "ab"))
-        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except OSError as error:
+            if error.errno not in {*_UNSUPPORTED, errno.ENOLCK}:
+                raise
+            raise OSError(errno.ENOTSUP, "its disk cannot lock files", str(path)) from error
         if not os.fstat(file.fileno()).st_nlink:
             raise BlockingIOError(errno.EAGAIN, "the lock file has just been removed by its last owner")
         return held.pop_all().close
