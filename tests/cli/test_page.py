@@ -86,6 +86,14 @@ def test_content_comes_in_any_range_and_is_never_wrong_or_runnable(reader, archi
         assert (status, body) == (206, expected)
     assert reader.transfer()["verified_bytes"] < len(original)
     assert visitor.request("GET", tape, Range=f"bytes={len(original)}-")[0] == 416
+    assert visitor.request("GET", tape, Range="bytes=-0")[0] == 416
+    for ignored in (
+        {"Range": "bytes=0-1,5-6"},
+        {"Range": "items=0-1"},
+        {"Range": "bytes=0-1", "If-Range": '"other"'},
+    ):
+        status, headers, body = visitor.request("GET", visitor.address(id, "drawing.svg"), **ignored)
+        assert (status, body) == (200, SCRIPT) and "Content-Range" not in headers
     assert visitor.request("GET", f"/content/{id}/{'0' * 32}/0")[0] == 403
     assert visitor.request("GET", f"{tape}9")[0] == 404
     for name in HOSTILE_NAME, "drawing.svg":

@@ -47,7 +47,7 @@ class MediaRequestHandler:
         if file >= len(manifest.files):
             raise Refused("There is no file with that index. Choose from what `files` lists.")
         path, size, _ = manifest.files[file]
-        start, stop = _range(request, size)
+        start, stop = (part := _requested_part(request, size)) or (0, size)
         kind = mime_type_of_file(path[-1])
         disposition = "inline" if kind else "attachment"
         response = web.StreamResponse(
@@ -59,7 +59,7 @@ class MediaRequestHandler:
                 "Content-Security-Policy": SANDBOX_CONTENT_SECURITY_POLICY,
             }
         )
-        if "Range" in request.headers:
+        if part:
             response.set_status(206)
             response.headers["Content-Range"] = f"bytes {start}-{stop - 1}/{size}"
         await response.prepare(request)
@@ -109,9 +109,18 @@ def read_ahead_piece_count(name: str, pieces_read: int) -> int:
     )
 
 
-def _range(request: web.Request, size: int) -> tuple[int, int]:
-    with contextlib.suppress(ValueError):
+def _requested_part(request: web.Request, size: int) -> tuple[int, int] | None:
+    """Returns the one range of bytes to send, or None for the whole file, as RFC 9110 (14.2) allows.
+
+    `If-Range` can never match, since responses carry neither a date nor a tag.
+    """
+    asked = request.headers.get("Range")
+    if not (asked and size) or request.method != "GET" or "If-Range" in request.headers:
+        return None
+    try:
         start, stop, _ = request.http_range.indices(size)
-        if start < stop or "Range" not in request.headers:
-            return start, stop
-    raise web.HTTPRequestRangeNotSatisfiable(headers={"Content-Range": f"bytes */{size}"})
+    except ValueError:  # Several ranges, another unit, or no valid range.
+        return None
+    if start >= stop or asked.rstrip("0").endswith("=-"):  # The parser takes the last 0 bytes for all.
+        raise web.HTTPRequestRangeNotSatisfiable(headers={"Content-Range": f"bytes */{size}"})
+    return start, stop
