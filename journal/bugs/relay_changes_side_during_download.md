@@ -18,8 +18,8 @@ when it votes (`directory/authority/sides.py`).
 The saved sides are the only record of three things: delisted keys and families, exceptions that do not fit in a table,
 and, in a large network, most subnets of second addresses. Many exceptions arise only in a testing network with over 50
 relays, or in a network that was large before this change and whose volunteers chose their sides. If a majority of the
-authorities lose their disks while such a subnet has no listed relay, it can change sides once. That is open, and
-`tests/directory/test_sides.py` has three expected failures: for subnets, keys and families. The list's header has no room for the whole record.
+authorities lose their disks while such a subnet has no listed relay, they may list it on the other side. The list's header has no room for the whole
+record, so users keep their own: [a running user leaves out whatever it has seen on both sides](../users-remember-sides.md).
 
 **Test.** `tests/directory/test_sides.py`. An earlier test required that a wiped relay be listed on the other side. It
 now returns on its own side.

@@ -1,20 +1,34 @@
 """A subnet keeps its side, whatever happens to its relays and to the authorities."""
 
+from collections import Counter
 from dataclasses import replace
+from random import Random
 
 import pytest
 
-from lab.rigs.directory import Federation, OfflineDirectoryClient, directory_client, fake_relay, listing
+from lab import MBIT
+from lab.rigs.directory import (
+    NETWORK,
+    UNIX_TIME_AT_START,
+    Federation,
+    OfflineDirectoryClient,
+    consensus_of,
+    directory_client,
+    fake_relay,
+    listing,
+)
+from lab.world import Original, World
+from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Side
 from lanternfish.directory.addresses import provider_subnet
 from lanternfish.directory.authority.sides import MAX_SIDE_TABLE_BYTES, SideRegister
+from lanternfish.directory.client import DirectoryClient
 from lanternfish.directory.enrolment import as_outbound_only
 from lanternfish.directory.records import FAMILY_ID_SIZE
 from lanternfish.directory.relays import side_of_subnet
-
-
-def opposite(side):
-    return Side.SEED if side is Side.DOWNLOAD else Side.DOWNLOAD
+from lanternfish.host import Host
+from lanternfish.link import Links
+from lanternfish.node.relay import RelayNode
 
 
 @pytest.mark.parametrize("authorities", ["running", "restarted", "wiped in turn", "wiped together"])
@@ -33,7 +47,7 @@ def test_a_relay_that_returns_at_its_address_is_refused_on_the_other_side(author
     sim.run_until(lambda: listing(federation.relays[1], federation.c), 60)
     if key == "new":
         relay.wipe()
-    federation.run_relay(relay, opposite(side))
+    federation.run_relay(relay, side.opposite)
     federation.periods(20)
     assert not listing(relay, federation.a)
     assert relay.node.publisher.status(sim.now)["directories"] == ["other side"] * 3
@@ -45,7 +59,7 @@ def test_a_relay_that_returns_at_its_address_is_refused_on_the_other_side(author
 def test_a_new_relay_that_was_given_no_side_takes_that_of_its_subnet():
     federation = Federation().settled()
     relay = federation.relay()
-    kept = opposite(side_of_subnet(provider_subnet(relay.address, testing=True)))
+    kept = side_of_subnet(provider_subnet(relay.address, testing=True)).opposite
     for side in kept, None:
         relay.wipe()
         relay.events.clear()
@@ -63,7 +77,7 @@ def test_a_key_keeps_its_side_at_a_new_address_after_the_authorities_restart():
     for authority in federation.a, federation.b, federation.c:
         authority.restart()
     relay.change_address()
-    federation.run_relay(relay, opposite(side))
+    federation.run_relay(relay, side.opposite)
     federation.periods(20)
     assert directory_client(federation.a).current.relays and not listing(relay, federation.a)
 
@@ -94,7 +108,7 @@ def test_in_a_small_network_a_new_subnet_chooses_its_side():
     founders = [fake_relay(number) for number in range(20)]
     register = register_after_wipe(founders)
     assert all(register.allows(fake_relay(20, side)) for side in Side)
-    assert not any(register.allows(successor(relay, opposite(relay.side))) for relay in founders)
+    assert not any(register.allows(successor(relay, relay.side.opposite)) for relay in founders)
 
 
 def test_three_thousand_subnets_keep_their_sides_with_no_disk_and_no_listed_relay():
@@ -103,7 +117,7 @@ def test_three_thousand_subnets_keep_their_sides_with_no_disk_and_no_listed_rela
     register = register_after_wipe(founders, volunteers[:100], volunteers)
     for relay in founders + volunteers:
         assert register.allows(successor(relay, relay.side))
-        assert not register.allows(successor(relay, opposite(relay.side)))
+        assert not register.allows(successor(relay, relay.side.opposite))
     assert all(register.allows(as_outbound_only(fake_relay(4000, side))) for side in Side)
     second = ("2600:1::1", 7)
     assert all(register.allows(replace(relay, address6=second)) for relay in volunteers[:10])
@@ -123,34 +137,79 @@ def test_a_large_network_from_before_the_tables_keeps_every_relay_on_its_side():
     client = register_after_wipe(relays)._directory_client
     register = SideRegister(node.host, client)
     assert all(map(register.allows, relays))
-    assert not any(register.allows(successor(relay, opposite(relay.side))) for relay in relays)
+    assert not any(register.allows(successor(relay, relay.side.opposite)) for relay in relays)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the list has room for only so many exceptions")
+def usable_after(*lists):
+    """Returns the relays that a user may use, once it has followed these lists, with an empty one between."""
+    host = Host(Random(1), UNIX_TIME_AT_START, None)
+    host.saves_at_once = True
+    client = DirectoryClient(host, Links(host), NETWORK, 0, caches=lambda now: [])
+    for number, relays in enumerate(each for one in lists for each in ([], one)):
+        client.adopt_consensus(consensus_of(relays, UNIX_TIME_AT_START + number, after=client.consensus), 0)
+    return set(client.current.relays + client.current.outbound)
+
+
 def test_a_large_network_from_before_the_tables_keeps_its_sides_with_no_disk_and_no_listed_relay():
     relays = [fake_relay(number) for number in range(1000)]
     register = register_after_wipe(relays)
-    assert not any(register.allows(successor(relay, opposite(relay.side))) for relay in relays)
+    successors = [replace(successor(relay, relay.side.opposite), key=relay.key[::-1]) for relay in relays]
+    assert any(map(register.allows, successors)) and not usable_after(relays, successors)
+    assert len(usable_after(relays, [replace(each, side=each.side.opposite) for each in successors])) == 1000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the list records the sides of subnets only")
 def test_a_delisted_key_keeps_its_side_in_a_new_subnet_after_the_authorities_are_wiped():
-    relay = fake_relay(0, Side.SEED)
+    relay, newcomer = fake_relay(0, Side.SEED), fake_relay(2, Side.DOWNLOAD)
     moved = replace(relay, address=fake_relay(1).address, side=Side.DOWNLOAD)
-    assert not register_after_wipe([relay]).allows(moved)
+    assert usable_after([relay], [moved, newcomer]) == {newcomer}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the list records the sides of subnets only")
 def test_a_delisted_family_keeps_its_side_after_the_authorities_are_wiped():
     member = fake_relay(0, Side.SEED, family=bytes(range(FAMILY_ID_SIZE)))
-    assert not register_after_wipe([member]).allows(fake_relay(1, Side.DOWNLOAD, family=member.family))
+    assert not usable_after([member], [fake_relay(1, Side.DOWNLOAD, family=member.family)])
+
+
+def test_a_relay_that_has_been_on_both_sides_is_used_on_neither_except_as_outbound_only():
+    relay = fake_relay(0, Side.SEED)
+    turned = replace(relay, side=Side.DOWNLOAD)
+    assert not usable_after([relay], [turned], [relay])
+    assert usable_after([relay], [as_outbound_only(turned)])
+
+
+def test_a_download_never_enters_through_the_seeders_former_guard_after_the_authorities_are_wiped():
+    world, maps, sent = World(1, relays=10), Original.make("maps", [20_000_000]), Counter()
+    sim, seeder = world.sim, world.seeder(maps)
+    world.settle()
+    reader = world.downloader(maps)
+    reader.machine.node.set_rate_limits(None, 10_000)
+    sim.taps.append(lambda sender, to, *_: sent.update([(sender, to)]))
+    sim.run(10)
+    turncoat = max(world.relays, key=lambda relay: sent[seeder.machine, relay.address])
+    key = PrivateKey(turncoat.memory["identity"])
+    turncoat.kill()
+    sim.run(40)
+    for authority in world.authorities:
+        authority.wipe()
+        authority.restart()
+    sim.run(40)
+    turncoat.change_address()
+    turncoat.events.clear()
+    turncoat.start(
+        lambda host, now: RelayNode(host, world.network, key, turncoat.address, 20 * MBIT, Side.DOWNLOAD, now)
+    )
+    sim.run_until(lambda: turncoat.reported("ready"), 120)
+    for relay in world.relays[1::2]:  # The reader's guards leave, and one honest relay comes.
+        relay.kill()
+    honest = world.relay(side=Side.DOWNLOAD)
+    sim.run_until(lambda: any(sent[reader.machine, r.address] > 200 for r in (honest, turncoat)), 120)
+    assert not reader.saved_at and not sent[reader.machine, turncoat.address]
 
 
 def test_a_relay_that_never_moved_is_told_to_check_its_side_option():
     """Its port was closed at first, so it has served on the wrong side as an outbound-only relay."""
     federation = Federation().settled()
     sim, relay = federation.sim, federation.relays[0]
-    wrong_side = opposite(listing(relay, federation.a).side)
+    wrong_side = listing(relay, federation.a).side.opposite
     relay.kill()
     sim.run_until(lambda: not listing(relay, federation.a), 60)
     relay.wipe()

@@ -8,6 +8,7 @@ from enum import Enum
 from functools import cached_property
 from operator import itemgetter
 
+from lanternfish.directory.addresses import provider_subnet
 from lanternfish.directory.shared_random import NO_SHARED_RANDOM, SharedRandom
 from lanternfish.directory.versions import SUPPORTED_PROTOCOL_VERSIONS, ProtocolVersionRange
 from lanternfish.wire import NO_EXTENSIONS, Address, Extensions
@@ -27,6 +28,10 @@ class Side(Enum):
 
     DOWNLOAD = "download"
     SEED = "seed"
+
+    @property
+    def opposite(self) -> "Side":
+        return Side.SEED if self is Side.DOWNLOAD else Side.DOWNLOAD
 
 
 # The unroutable placeholder address in an outbound-only relay's record. Each side has a placeholder in a
@@ -81,6 +86,24 @@ class Relay:
     @property
     def addresses(self) -> tuple[Address, ...]:
         return (self.address,) if self.address6 is None else (self.address, self.address6)
+
+
+def subnet_ownership_group(address: Address, testing: bool) -> bytes:
+    return b"subnet" + provider_subnet(address, testing)
+
+
+def family_ownership_group(relay: Relay) -> bytes:
+    return b"family" + relay.family
+
+
+def ownership_groups(relay: Relay, testing: bool) -> list[bytes]:
+    """Returns identifiers for a relay's subnets and family.
+
+    Relays that share any identifier may have the same operator, so they must be on the same side of the
+    network.
+    """
+    subnets = [subnet_ownership_group(address, testing) for address in relay.addresses]
+    return [*subnets, family_ownership_group(relay)] if relay.family else subnets
 
 
 class RelayList:

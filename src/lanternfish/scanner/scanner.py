@@ -18,9 +18,9 @@ from lanternfish.directory import Relay, RelayList, Side
 from lanternfish.directory.anchors import AnchorGuardAssignment
 from lanternfish.directory.authority.bandwidth import MIN_RATED_BYTES_PER_S
 from lanternfish.directory.authority.history import RelayHistory
-from lanternfish.directory.authority.votes import ownership_groups
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.directory.periods import MINUTE
+from lanternfish.directory.relays import ownership_groups
 from lanternfish.host import Host, evict_oldest_entries
 from lanternfish.link import Links
 from lanternfish.scanner.trial import TRIAL_DURATION_RANGE_S, TRIAL_RAMP_UP_S, BandwidthTrial

@@ -3,11 +3,15 @@
 from collections import deque
 
 from lanternfish.directory.addresses import is_public_address, subscriber_ip_prefix
-from lanternfish.directory.authority.votes import ownership_groups, subnet_ownership_group
 from lanternfish.directory.enrolment import ListingRuling
 from lanternfish.directory.periods import DAY
 from lanternfish.directory.records import MAX_RELAYS_IN_CONSENSUS
-from lanternfish.directory.relays import OUTBOUND_ONLY_ADDRESSES, Relay
+from lanternfish.directory.relays import (
+    OUTBOUND_ONLY_ADDRESSES,
+    Relay,
+    ownership_groups,
+    subnet_ownership_group,
+)
 from lanternfish.host import evict_oldest_entries
 from lanternfish.wire import Address
 

@@ -7,7 +7,8 @@ handful of volunteers cover both. Once one has overflowed, a subnet's side follo
 and the tables keep only the subnets that had already chosen otherwise.
 
 An authority also saves the side of every subnet, family and key that it has seen listed. That covers whatever
-the tables do not hold, for as long as a majority of the authorities keep their disks.
+the tables do not hold, for as long as a majority of the authorities keep their disks. Users do not rely on
+that: see `client/seen_sides.py`.
 """
 
 from contextlib import suppress
@@ -15,13 +16,15 @@ from dataclasses import dataclass, field
 from functools import lru_cache
 
 from lanternfish.directory.addresses import provider_subnet
-from lanternfish.directory.authority.votes import (
+from lanternfish.directory.client import DirectoryClient
+from lanternfish.directory.relays import (
+    Relay,
+    Side,
     family_ownership_group,
     ownership_groups,
+    side_of_subnet,
     subnet_ownership_group,
 )
-from lanternfish.directory.client import DirectoryClient
-from lanternfish.directory.relays import Relay, Side, side_of_subnet
 from lanternfish.host import Host, evict_oldest_entries
 from lanternfish.wire import Extensions, Malformed, Reader
 

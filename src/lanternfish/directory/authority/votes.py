@@ -15,7 +15,6 @@ from dataclasses import dataclass, field
 from statistics import median_low
 from typing import TypeVar
 
-from lanternfish.directory.addresses import provider_subnet
 from lanternfish.directory.consensus import (
     DIGEST_SIZE,
     MAX_HEADER_EXTENSIONS_SIZE,
@@ -40,10 +39,10 @@ from lanternfish.directory.records import (
     records_by_relay_key,
     self_declared_fields,
 )
-from lanternfish.directory.relays import Relay, Side
+from lanternfish.directory.relays import Relay, Side, ownership_groups
 from lanternfish.directory.shared_random import SHARED_RANDOM_SIZE, SharedRandom
 from lanternfish.directory.versions import NO_UPGRADE_ADVICE, UpgradeAdvice
-from lanternfish.wire import NO_EXTENSIONS, Address, Extensions, Malformed, Reader
+from lanternfish.wire import NO_EXTENSIONS, Extensions, Malformed, Reader
 
 # One vote changes at most this many relay records, to keep it small. Further changes wait for the next vote.
 MAX_CHANGES_PER_VOTE = 480
@@ -104,24 +103,6 @@ def limit_vote_changes(
 
 def hash_commitment(reveal: bytes) -> bytes:
     return hashlib.sha256(b"lanternfish commitment" + reveal).digest()[:RANDOM_COMMITMENT_SIZE]
-
-
-def subnet_ownership_group(address: Address, testing: bool) -> bytes:
-    return b"subnet" + provider_subnet(address, testing)
-
-
-def family_ownership_group(relay: Relay) -> bytes:
-    return b"family" + relay.family
-
-
-def ownership_groups(relay: Relay, testing: bool) -> list[bytes]:
-    """Returns identifiers for a relay's subnets and family.
-
-    Relays that share any identifier may have the same operator, so they must be on the same side of the
-    network.
-    """
-    subnets = [subnet_ownership_group(address, testing) for address in relay.addresses]
-    return [*subnets, family_ownership_group(relay)] if relay.family else subnets
 
 
 def merge_votes(

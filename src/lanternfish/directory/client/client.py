@@ -21,6 +21,7 @@ from typing import Any
 from lanternfish.directory.addresses import is_ipv6
 from lanternfish.directory.client.clock import NetworkClock
 from lanternfish.directory.client.request import DirectoryRequest
+from lanternfish.directory.client.seen_sides import SeenSides
 from lanternfish.directory.client.silence import SilenceMeter
 from lanternfish.directory.client.unsaved_lists import UnsavedLists
 from lanternfish.directory.consensus import FURTHEST_SERIAL_EXTENSION_TYPE, Consensus, decode_relay_records
@@ -125,6 +126,7 @@ class DirectoryClient:
         self._caches = caches
         self._authorities = authorities or self.listed_authorities
         self._relays: dict[bytes, Relay] = {}  # A cache of parsed relays, keyed by their encoded records.
+        self._seen_sides = SeenSides(network.testing)
         self._is_authority = authorities is not None
         # The link keys of the sources that have shown, before any consensus was in use, that they have none
         # newer than ours.
@@ -336,7 +338,8 @@ class DirectoryClient:
     def _usable_relay_list(self) -> RelayList:
         """Builds the relay list from the consensus.
 
-        For a user, the list omits relays that share no protocol version with this release.
+        For a user, the list omits relays that share no protocol version with this release, and those
+        that have changed sides.
         """
         relays = list(self._relays.values())
         if self._caches is not None:
@@ -345,6 +348,7 @@ class DirectoryClient:
                 if self.upgrade_advice.mandatory_upgrade_message
                 else [r for r in relays if r.protocols.overlaps(SUPPORTED_PROTOCOL_VERSIONS)]
             )
+            relays = self._seen_sides.without_changed_sides(relays)
         header = self.consensus.header
         went_back = FURTHEST_SERIAL_EXTENSION_TYPE in header.extensions
         return RelayList(header.serial, relays, header.shared_random, went_back, header.counter)

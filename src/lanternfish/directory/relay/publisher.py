@@ -310,8 +310,7 @@ class RelayPublisher:
         ):
             self._side_switches += 1
             self._may_switch_side = self._side_switches < 2
-            other = next(side for side in Side if side is not self._relay.side)
-            self._set_own_record(replace(self._relay, side=other))
+            self._set_own_record(replace(self._relay, side=self._relay.side.opposite))
             self._remember_side(SAVED_SIDE_KEY)
             self.request_relisting(now)
 
