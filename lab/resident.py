@@ -14,6 +14,7 @@ from lab.records import Recorder
 from lab.workload import Member
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Network, Side
+from lanternfish.directory.keys import SAVED_SINCE_KEYGEN_KEY
 from lanternfish.host import SAVED_CONSENSUS_KEY as RELAY_LIST
 from lanternfish.host import Event, Node
 from lanternfish.manifest import ShareUri
@@ -70,6 +71,7 @@ class Resident:
     def _assemble(self, address: Address, now: float) -> Node:
         site, member, host = self._site, self._member, self._driver.host
         if member.role == "directory":
+            host.save_value(SAVED_SINCE_KEYGEN_KEY, b"\1")
             return AuthorityNode(host, site.network, secret(member), now)
         if member.role == "relay":
             wipes = sum(at <= site.recorder.now() for at in member.wiped_at)

@@ -19,6 +19,7 @@ from lab.memory_disk import MemoryDisk
 from lab.simulator import CALM, Machine, Nat, Simulator, Tap
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Network, Side, format_address, public_key_text
+from lanternfish.directory.keys import SAVED_SINCE_KEYGEN_KEY
 from lanternfish.host import Event, Host, Node
 from lanternfish.manifest import ShareUri
 from lanternfish.node.authority import AuthorityNode
@@ -214,6 +215,7 @@ class World:
         self.sim.run_until(settled, SETTLING_TIME, step=0.1)
 
     def _start_authority(self, machine: Machine, secret: bytes) -> None:
+        machine.memory[SAVED_SINCE_KEYGEN_KEY] = b"\1"
         machine.start(lambda host, now: AuthorityNode(host, self.network, secret, now))
 
     def _machine(self, role: str, up: float, down: float, buffer: float, nat: bool = False) -> Machine:

@@ -8,14 +8,15 @@ signed empty lists, which a newcomer would have used, until a relay gave them th
 **Cause.** Founding waits half a period for relays to knock. Relays knock after three missed probes, which is three minutes
 on a real network, but three whole periods on a testing one.
 
-**Fix.** Open. The new lists have low counters, so no node that holds the real list accepts them, unless it runs an earlier
-release. Real networks are not affected.
+**Fix.** `directory keygen` leaves a mark in the directory's saved state when it makes a key. A directory without the mark has lost its state, or
+was given its key, so it waits 21 s for relays before it founds a network. A new network starts as quickly as before. Dating the network file was
+the alternative, but it would slow any network whose file is made a minute early, and miss a wipe in the first minute.
 
-**Test.** `test_a_testing_network_is_not_founded_again_when_all_its_authorities_lose_their_disks`, an expected failure.
+**Test.** `test_a_testing_network_is_not_founded_again_when_all_its_authorities_lose_their_disks`, and the next test in its file.
 
-**Cost.** None.
+**Cost.** A testing network that reuses keys starts 20 s later. Beyond 300 relays, they knock later in proportion, and from about 700 too late.
 
-**Failed attempts.** Three were built, and each passed the test. The authorities cannot tell a wiped network from a new one
+**Failed attempts.** Three were built, and each passed the test. Without the mark, the authorities cannot tell a wiped network from a new one
 until a relay knocks, which can take 15 s, so each also delayed new networks.
 
 1. Founding only after some relay had said that it has no list. A network whose only relay is behind a firewall then never

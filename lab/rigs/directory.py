@@ -13,6 +13,7 @@ from lanternfish.directory.addresses import provider_subnet
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.directory.consensus import NO_RANDOM_COMMITMENT, Consensus, ConsensusHeader, SignedHeader
 from lanternfish.directory.enrolment import as_outbound_only
+from lanternfish.directory.keys import SAVED_SINCE_KEYGEN_KEY
 from lanternfish.directory.records import digest_records, encode_relay
 from lanternfish.directory.relay import DirectoryCache
 from lanternfish.directory.relays import SUBNET_EXTENSION_TYPE
@@ -104,6 +105,7 @@ class Federation:
         )
 
     def start(self, name: str, network: Network, **options) -> None:
+        self.machines[name].memory[SAVED_SINCE_KEYGEN_KEY] = b"\1"
         self.machines[name].start(
             lambda host, now: AuthorityNode(host, network, secret(name), now, **options)
         )

@@ -116,7 +116,6 @@ def test_a_reader_is_told_that_udp_is_blocked_only_once_ipv6_has_failed_too(has_
     assert is_told_of_a_block(sim, user, 18) != has_ipv6  # That leaves two seconds for reporting it.
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="there is no time to try IPv6 first")
 def test_a_reader_who_loses_only_ipv4_while_running_is_not_told_that_udp_is_blocked():
     network = DualStack()
     network.blocked = None
@@ -124,6 +123,18 @@ def test_a_reader_who_loses_only_ipv4_while_running_is_not_told_that_udp_is_bloc
     network.sim.run(12)
     network.blocked = "IPv4"
     assert not is_told_of_a_block(network.sim, user, 30)
+
+
+def test_a_reader_who_loses_both_while_running_hears_of_ipv4_first_and_of_the_block_within_twenty_seconds():
+    network = DualStack()
+    network.blocked = None
+    user, sim = network.user(), network.sim
+    sim.run(12)
+    user.cut()
+    cut_at = sim.now
+    sim.run_until(lambda: directory_client(user).wait_reason, 15, 0.1)
+    assert "IPv4" in directory_client(user).wait_reason
+    assert is_told_of_a_block(sim, user, cut_at + 20 - sim.now)
 
 
 def test_a_reader_whose_ipv4_works_never_uses_ipv6():

@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import pytest
+from click.testing import CliRunner
 
 from lab.internet import Weather
 from lab.rigs.directory import (
@@ -13,10 +14,12 @@ from lab.rigs.directory import (
     production_federation,
     run_to_second,
 )
+from lanternfish.cli.federation import keygen
 from lanternfish.directory.consensus import COUNTER_EXTENSION_TYPE
 from lanternfish.directory.messages import ConsensusPart, document_id
 from lanternfish.directory.periods import DAY, HOUR, MINUTE
 from lanternfish.host import SAVED_CONSENSUS_KEY
+from lanternfish.runtime import Home
 from lanternfish.wire import NO_EXTENSIONS
 from tests.directory.test_attackers import serve
 
@@ -135,7 +138,6 @@ def test_a_restarted_node_holds_the_very_list_that_it_last_used():
     assert directory_client(relay).consensus == held
 
 
-@pytest.mark.xfail(strict=True, reason="on a testing network, founding does not wait for the relays to knock")
 def test_a_testing_network_is_not_founded_again_when_all_its_authorities_lose_their_disks():
     federation = Federation().settled()
     for authority in federation.a, federation.b, federation.c:
@@ -144,6 +146,21 @@ def test_a_testing_network_is_not_founded_again_when_all_its_authorities_lose_th
     sizes = sizes_of_next_lists(federation.a)
     federation.periods(10)
     assert set(sizes) == {4}
+
+
+@pytest.mark.parametrize("home", ["new", "given a key"])
+def test_a_testing_network_is_founded_at_once_only_from_the_homes_that_made_its_keys(home, tmp_path):
+    if home == "given a key":
+        Home(tmp_path).load_or_create_secret("directory")
+    assert not CliRunner().invoke(keygen, ["--home", str(tmp_path)]).exit_code
+    federation = Federation(relays=0)
+    for authority in federation.a, federation.b, federation.c:
+        authority.wipe()
+        authority.memory = Home(tmp_path).open_saved_state("directory").load()
+        authority.restart()
+    federation.sim.run(10)
+    assert bool(directory_client(federation.a).current) == (home == "new")
+    federation.sim.run_until(lambda: directory_client(federation.a).current, 20)
 
 
 @pytest.mark.parametrize("disk", ["old", "empty"])

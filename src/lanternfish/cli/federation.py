@@ -19,6 +19,7 @@ from lanternfish.cli.options import (
 from lanternfish.cli.output import print_json, print_notice, print_result
 from lanternfish.cli.process import NodeProcess
 from lanternfish.directory import Network, public_key_text
+from lanternfish.directory.keys import SAVED_SINCE_KEYGEN_KEY
 from lanternfish.directory.versions import ReleaseVersion, UpgradeAdvice
 from lanternfish.runtime import Refused
 from lanternfish.runtime.network_file import require_network
@@ -37,7 +38,10 @@ def directory() -> None:
 @common
 def keygen(common: CommonOptions) -> None:
     """Print this home's public directory key, making it if need be."""
+    is_new = not (common.home.path / "directory.key").exists()
     word = public_key_text(common.home.load_or_create_secret("directory"))
+    if is_new:
+        common.home.open_saved_state("directory").compare_and_save(SAVED_SINCE_KEYGEN_KEY, b"\1")
     if common.json:
         print_json({"key": word})
     else:

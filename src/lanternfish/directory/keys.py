@@ -8,6 +8,8 @@ from dataclasses import dataclass, field
 from lanternfish.crypto import KEY_SIZE, PrivateKey, SigningKey, verify_signature
 
 CHECKSUM_SIZE = 1  # The checksum catches a mistyped key, and makes the key a whole number of base32 groups.
+# A value that is saved when a key is made. An authority that lacks it may have lost earlier lists.
+SAVED_SINCE_KEYGEN_KEY = "kept-since-keygen"
 
 
 @dataclass(frozen=True, slots=True)

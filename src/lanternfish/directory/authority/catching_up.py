@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterator
 
 from lanternfish.directory.client.client import AddressAndKey, DirectoryClient
 from lanternfish.directory.consensus import SignedHeader, read_signed_headers
+from lanternfish.directory.keys import SAVED_SINCE_KEYGEN_KEY
 from lanternfish.directory.messages import NO_DOCUMENT_ID, ConsensusPart, ConsensusRequest, MessageType
 from lanternfish.directory.network import AuthorityInfo
 from lanternfish.host import Host, evict_oldest_entries
@@ -33,6 +34,8 @@ MAX_UNANSWERED_POLLS = 64  # When more sources than this have not answered, the 
 FOUNDING_TIMEOUT_PERIODS = 12
 # An empty authority first waits this long for the relays of an existing network to miss its probes and knock.
 FOUNDING_DELAY_PERIODS = 0.5
+# On a testing network that is too short for them, so one that has lost its state waits at least this long.
+FOUNDING_DELAY_AFTER_WIPE_S = 21.0
 
 
 class CatchUp:
@@ -57,6 +60,8 @@ class CatchUp:
         self._lifetime = ANSWER_LIFETIME_PROBES * self._periods.probe
         self._unanswered: dict[Link, AddressAndKey] = {}
         self._found_at = now + FOUNDING_DELAY_PERIODS * self._periods.consensus
+        if not host.load_saved_value(SAVED_SINCE_KEYGEN_KEY):
+            self._found_at = max(self._found_at, now + FOUNDING_DELAY_AFTER_WIPE_S)
         self._found_without_all_at = now + FOUNDING_TIMEOUT_PERIODS * self._periods.consensus
         # One of this network's authorities that has signed a list as a member of another set.
         self._earlier_signer: AuthorityInfo | None = None

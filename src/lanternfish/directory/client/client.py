@@ -62,13 +62,14 @@ STALE_CONSENSUS_AGE_S = 3 * HOUR
 # The node reports that it is offline after requesting a consensus for this long without receiving any cell.
 ASSUME_OFFLINE_AFTER_S = 10.0
 SUSPECT_BLOCK_AFTER_S = 5.0  # A newcomer, who has never had an answer, is given the advice sooner.
-# After a start, both times are longer if the authorities have IPv6 addresses, which have yet to be tried.
+# On IPv4, both times are longer if the authorities have IPv6 addresses, which have yet to be tried.
 ASSUME_OFFLINE_WITH_IPV6_AFTER_S, SUSPECT_BLOCK_WITH_IPV6_AFTER_S = 16.5, 9.0
 
 UDP_BLOCKED_ADVICE = (
     "this network probably blocks UDP, which Lanternfish needs, or this machine is offline. Waiting will not"
     " lift a block, so try another network; `lanternfish doctor` also checks the network file and connection"
 )
+IPV4_SILENT_MESSAGE = "nothing answers over IPv4, which this network may be blocking, so IPv6 is tried next"
 NO_RELAY_ANSWERS_MESSAGE = (
     "no circuit can be built, as no relay answers: unless the few that this machine contacts are all down, "
     + UDP_BLOCKED_ADVICE
@@ -189,13 +190,20 @@ class DirectoryClient:
         return self.unanswered_for_s >= patience
 
     @property
+    def is_ipv4_silent(self) -> bool:
+        """Whether the node would count as offline, if it did not still have IPv6 to try."""
+        return self.unanswered_for_s >= ASSUME_OFFLINE_AFTER_S and not self.is_offline
+
+    @property
     def _may_turn_to_ipv6(self) -> bool:
         members = self.network.authorities
-        return not self._ever_answered and any(len(member.addresses) > 1 for member in members)
+        return self._host.has_ipv4 and any(len(member.addresses) > 1 for member in members)
 
     @property
     def wait_reason(self) -> str | None:
         """A message for the user that says why no consensus is available or usable, or None."""
+        if self.current and self.is_ipv4_silent:
+            return IPV4_SILENT_MESSAGE
         if self.current:
             return (
                 NO_RELAY_ANSWERS_MESSAGE if self.is_offline else self.upgrade_advice.mandatory_upgrade_message

@@ -162,6 +162,8 @@ class ConnectionPool:
         if self._directory_client.current is None:
             cause = self._directory_client.wait_reason or "asking the directories"
             return WaitReason("relay list", cause, self._directory_client.next_request_in_s(now))
+        if self._directory_client.is_ipv4_silent and (cause := self._directory_client.wait_reason):
+            return WaitReason("busy", cause)
         if self._circuits.budget.is_backing_off(now):
             cause = "relays are busy or do not answer, so new circuits are tried more slowly for now"
             return WaitReason("busy", cause, self._circuits.build_delay_s(now))
