@@ -39,6 +39,9 @@ class Router(BaseHTTPRequestHandler):
         if action == "AddPortMapping" and router.taken:
             self._reply(500, "<errorCode>718</errorCode>")
             return
+        if action == "AddPortMapping" and not router.has_timed_leases and int(fields["LeaseDuration"]):
+            self._reply(500, "<errorCode>725</errorCode>")
+            return
         if action == "AddPortMapping":
             router.mappings[fields["Protocol"], fields["ExternalPort"]] = fields
         elif action == "DeletePortMapping":
@@ -59,6 +62,7 @@ class Router(BaseHTTPRequestHandler):
 def router():
     with ThreadingHTTPServer(("127.0.0.1", 0), Router) as server:
         server.mappings, server.outside, server.taken = {}, "203.0.113.9", False
+        server.has_timed_leases = True
         server.url = f"http://127.0.0.1:{server.server_port}/description.xml"
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
         yield server
@@ -73,6 +77,15 @@ def test_the_port_is_leased_follows_a_new_address_and_is_given_back(router):
     assert int(leased["LeaseDuration"]) > 0
     router.outside = "203.0.113.10"
     assert mapping.renew() == ("203.0.113.10", 7400)
+    mapping.close()
+    assert router.mappings == {}
+
+
+def test_a_router_that_grants_only_permanent_leases_maps_the_port_until_it_is_given_back(router):
+    router.has_timed_leases = False
+    mapping = PortMapping(("0.0.0.0", 7400), allow_private=True, router=router.url)
+    assert mapping.address == mapping.renew() == ("203.0.113.9", 7400)
+    assert router.mappings["UDP", "7400"]["LeaseDuration"] == "0"
     mapping.close()
     assert router.mappings == {}
 

@@ -2,15 +2,18 @@
 
 import contextlib
 import select
+import socket
 from collections import Counter
 from random import Random
 
 import pytest
 
 from lanternfish.runtime import udp
+from lanternfish.system import sockets
 from lanternfish.wire import sizes
 
 TIMEOUT = 20
+UDP_GRO, UNKNOWN_OPTION = 104, 999
 SIZES = [sizes.CELL_SIZE] * 20 + [0, 1, sizes.CELL_SIZE - 1, sizes.CELL_SIZE + 1, 5000]
 
 
@@ -79,3 +82,14 @@ def test_every_datagram_counts_as_its_true_size_and_no_more(new_socket):
         sender.send([(bytes(size), address_of(end))] * 3, Counter())
         assert [len(datagram) for datagram, _ in read(end, 3)] == [min(size, sizes.CELL_SIZE + 1)] * 3
         assert end.received_bytes == sender.sent_bytes
+
+
+def test_cells_are_not_joined_where_the_kernel_does_not_know_segmentation(new_socket, monkeypatch):
+    """Such a kernel ignores the request, so a receiver that asks for joined cells shows what was sent."""
+    monkeypatch.setattr(sockets, "UDP_SEGMENT", UNKNOWN_OPTION)
+    sender, receiver = new_socket(), new_socket()
+    with contextlib.suppress(OSError):  # Only Linux has the option, and only Linux joins cells.
+        receiver._v4.setsockopt(socket.IPPROTO_UDP, UDP_GRO, 1)
+    cell = bytes(sizes.CELL_SIZE)
+    sender.send([(cell, address_of(receiver))] * 5, Counter())
+    assert [len(datagram) for datagram, _ in read(receiver, 1)] == [len(cell)] * 5

@@ -8,6 +8,7 @@ import contextlib
 import os
 import shutil
 import socket
+import sqlite3
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -26,11 +27,14 @@ from lanternfish.link.probe import PathMtuProbe
 from lanternfish.runtime import Home, Refused, UdpSockets, describe_os_error
 from lanternfish.runtime.network_file import remember_network
 from lanternfish.runtime.units import format_duration, format_size
+from lanternfish.system.sockets import can_segment_udp, make_socket_poller, monotonic
 from lanternfish.wire import Address, sizes
 
 POLL_INTERVAL_S = 0.1
 LOW_DISK_SPACE_BYTES = 1_000_000_000
 SMALL_UDP_BUFFER_BYTES = 1_000_000
+COARSE_TIMER_S = 0.008
+TIMER_TRIALS = 5
 MIN_RELAYS_FOR_PUBLIC_SEEDERS = 3
 MIN_RELAYS_FOR_HIDDEN_SEEDERS = 8
 
@@ -55,7 +59,7 @@ class DiagnosticResult(NamedTuple):
 @click.option("--patience", type=SECONDS_PARAM_TYPE, default="20", help="How long to wait for the network.")
 @common
 def doctor(common: CommonOptions, to: Path, patience: float) -> None:
-    """Check the network file, UDP, the clock and the disk."""
+    """Check the system, the network file, UDP, the clock and the disk."""
     problems = 0
     for finding in _examine(common, to, patience):
         problems += finding.verdict == "problem"
@@ -74,6 +78,9 @@ def doctor(common: CommonOptions, to: Path, patience: float) -> None:
 def _examine(common: CommonOptions, to: Path, patience: float) -> Iterator[DiagnosticResult]:
     yield (home := check_folder_is_usable("home", common.home.path, private=True))
     yield check_folder_is_usable("downloads", to.absolute())
+    yield from (check_sqlite(), check_timer(), check_udp_segmentation())
+    if home.verdict != "problem":
+        yield check_locks(common.home.path)
     try:
         network = common.require_network()
     except Refused as refusal:
@@ -109,8 +116,12 @@ def _outside_an_operators_home(common: CommonOptions) -> Iterator[CommonOptions]
         yield CommonOptions(visitor, None, common.json)
 
 
+def _nearest_existing(path: Path) -> Path:
+    return next(folder for folder in (path, *path.parents) if os.path.exists(folder))
+
+
 def check_folder_is_usable(check: str, path: Path, private: bool = False) -> DiagnosticResult:
-    nearest = next(folder for folder in (path, *path.parents) if os.path.exists(folder))
+    nearest = _nearest_existing(path)
     try:
         with tempfile.TemporaryFile(dir=nearest) as probe:
             probe.write(bytes(4096))
@@ -135,6 +146,49 @@ def check_folder_is_usable(check: str, path: Path, private: bool = False) -> Dia
             check, "warning", found, "Make room. A download waits while its disk is full."
         )
     return DiagnosticResult(check, "ok", found)
+
+
+def check_sqlite() -> DiagnosticResult:
+    from lanternfish.library.database import MIN_SQLITE_VERSION
+
+    found = f"version {sqlite3.sqlite_version}"
+    if sqlite3.sqlite_version_info < MIN_SQLITE_VERSION:
+        advice = "Use a Python that has SQLite {}.{} or later.".format(*MIN_SQLITE_VERSION)
+        return DiagnosticResult("SQLite", "problem", f"{found} is too old", advice)
+    return DiagnosticResult("SQLite", "ok", found)
+
+
+def check_timer() -> DiagnosticResult:
+    """Times the event loop's shortest wait. The best of several counts, since the machine may be busy."""
+    waits = []
+    with socket.socket(type=socket.SOCK_DGRAM) as idle:
+        poll = make_socket_poller([idle.fileno()])
+        poll(1)  # A coarse timer's first wait ends at the next tick, which may be near.
+        for _ in range(TIMER_TRIALS):
+            began = monotonic()
+            poll(1)
+            waits.append(monotonic() - began)
+    found = f"a wait of 1 ms takes {1000 * min(waits):.0f} ms"
+    if min(waits) > COARSE_TIMER_S:
+        advice = "Cells will leave in bursts, which slows transfers. Turn off the system's power saving."
+        return DiagnosticResult("timer", "warning", found, advice)
+    return DiagnosticResult("timer", "ok", found)
+
+
+def check_udp_segmentation() -> DiagnosticResult:
+    with socket.socket(type=socket.SOCK_DGRAM) as sock:
+        found = "available" if can_segment_udp(sock) else "absent, which only costs a relay processor time"
+    return DiagnosticResult("UDP segmentation", "ok", found)
+
+
+def check_locks(home: Path) -> DiagnosticResult:
+    try:
+        with tempfile.TemporaryFile(dir=_nearest_existing(home)) as probe:
+            system.lock_name(probe, b"doctor")
+    except OSError as error:
+        found = f"do not work in {home} ({error.strerror}), so hidden sharing and some downloads would wait"
+        return DiagnosticResult("locks", "problem", found, "Name a home on a local disk, with --home.")
+    return DiagnosticResult("locks", "ok", "work in the home")
 
 
 def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:

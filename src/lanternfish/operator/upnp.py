@@ -13,10 +13,12 @@ log = logging.getLogger(__name__)
 UPNP_DISCOVERY_TIMEOUT_MS = 2000
 # The port mapping expires after this long, so that a killed relay's port does not stay open.
 PORT_MAPPING_LEASE_S = 3600
+PERMANENT_LEASE = 0  # Some routers grant no other kind.
 # The port mapping is renewed this often, which also restores it after the router restarts.
 LEASE_RENEWAL_INTERVAL_S = 600
 MAPPING_RETRY_INTERVAL_S = 60  # The router is asked this often while the port is not mapped.
 
+_ONLY_PERMANENT_LEASES_ERROR = "OnlyPermanentLeasesSupported"  # As miniupnpc words UPnP's error 725.
 _MANUAL_FORWARDING_ADVICE = (
     "Forward the UDP port in the router's settings, and give its public address with --announce."
 )
@@ -78,10 +80,7 @@ class PortMapping:
         outside = self._ask_for_public_address()
         self._is_mapped = False
         try:
-            inside = self._inside or self._upnp.lanaddr
-            self._upnp.addportmapping(
-                self._port, "UDP", inside, self._port, "Lanternfish relay", "", PORT_MAPPING_LEASE_S
-            )
+            self._add_mapping(PORT_MAPPING_LEASE_S)
         except Exception as error:
             raise Refused(
                 f"The router will not forward UDP port {self._port} ({error}). {_MANUAL_FORWARDING_ADVICE}"
@@ -89,8 +88,17 @@ class PortMapping:
         self._is_mapped = True
         return outside, self._port
 
+    def _add_mapping(self, lease_s: int) -> None:
+        inside = self._inside or self._upnp.lanaddr
+        try:
+            self._upnp.addportmapping(self._port, "UDP", inside, self._port, "Lanternfish relay", "", lease_s)
+        except Exception as error:
+            if lease_s == PERMANENT_LEASE or str(error) != _ONLY_PERMANENT_LEASES_ERROR:
+                raise
+            self._add_mapping(PERMANENT_LEASE)
+
     def close(self) -> None:
-        # A failure to delete the mapping is ignored, because its lease expires anyway.
+        # A failure to delete the mapping is ignored, because nothing listens on the port any more.
         with contextlib.suppress(Exception):
             if self._is_mapped:
                 self._upnp.deleteportmapping(self._port, "UDP")

@@ -16,7 +16,7 @@ from collections import Counter
 
 from lanternfish.host import budget
 from lanternfish.runtime.errors import Refused, describe_os_error
-from lanternfish.system.sockets import SUPPORTS_UDP_SEGMENTATION, enlarge_socket_buffers
+from lanternfish.system.sockets import UDP_SEGMENT, can_segment_udp, enlarge_socket_buffers
 from lanternfish.wire import Address, sizes
 
 try:
@@ -38,11 +38,8 @@ MAX_RECEIVE_BATCH = 192
 HEADER_BYTES = 48
 MAX_DATAGRAM_BYTES = 65_535
 
-# The socket option for UDP segmentation offload, with which Linux splits a buffer of up to 64 KB into equal
-# datagrams. Python has no name for UDP_SEGMENT, which is 103.
-_SEGMENTING = (
-    [(socket.IPPROTO_UDP, 103, struct.pack("H", sizes.CELL_SIZE))] if SUPPORTS_UDP_SEGMENTATION else []
-)
+# The control message that asks for UDP segmentation offload.
+_SEGMENTING = [(socket.IPPROTO_UDP, UDP_SEGMENT, struct.pack("H", sizes.CELL_SIZE))]
 MAX_GSO_SEGMENTS = 44
 
 # The temporary port for an authority's reachability calls is replaced after this long. Answers still in
@@ -92,6 +89,7 @@ class UdpSockets:
         self._index_sockets()
         if not self.sockets:
             raise Refused("Cannot open a UDP socket. Check that this program may use the network.")
+        self.can_segment = all(map(can_segment_udp, self.sockets.values()))
 
     def receive(self, descriptor: int) -> list[tuple[bytes, Address]]:
         """Returns up to `MAX_RECEIVE_BATCH` datagrams that are waiting on one socket."""
@@ -127,9 +125,10 @@ class UdpSockets:
         if self.is_muted:
             return
         self.sent_bytes += _wire_bytes(outbox)
+        segments = self.can_segment and self.may_segment
         if _batches and self._v4:
             self.sent += len(outbox)
-            outbox = _batches.send(self._v4.fileno(), outbox, self.datagram_bytes if self.may_segment else 0)
+            outbox = _batches.send(self._v4.fileno(), outbox, self.datagram_bytes if segments else 0)
             self.sent -= len(outbox)
         refused = False
         runs: dict[Address, list[bytes]] = {}
@@ -144,7 +143,7 @@ class UdpSockets:
                 drops["send: no such address family"] += len(datagrams)
                 self.sent_bytes -= sum(len(datagram) + HEADER_BYTES for datagram in datagrams)
                 continue
-            done = self._send_segmented(sock, datagrams, address) if len(datagrams) > 1 else 0
+            done = self._send_segmented(sock, datagrams, address) if segments and len(datagrams) > 1 else 0
             for datagram in datagrams[done:]:
                 try:
                     sock.sendto(datagram, address)
@@ -203,9 +202,8 @@ class UdpSockets:
         Returns how many cells were sent.
         """
         done = 0
-        if _SEGMENTING and self.may_segment and set(map(len, datagrams)) == {sizes.CELL_SIZE}:
-            # An old kernel or an unsupported network device raises an error, and the caller then sends the
-            # cells one by one.
+        if set(map(len, datagrams)) == {sizes.CELL_SIZE}:
+            # An unsupported network device raises an error, and the caller then sends the cells one by one.
             with contextlib.suppress(OSError):
                 while run := datagrams[done : done + MAX_GSO_SEGMENTS]:
                     sock.sendmsg(run, _SEGMENTING, 0, address)

@@ -12,8 +12,8 @@ from pathlib import Path
 # A Unix socket's path is limited to 108 bytes on Linux, and to 104 on macOS.
 MAX_UNIX_SOCKET_PATH_BYTES = 100
 
-# Whether the kernel can split one buffer into many datagrams (UDP segmentation offload).
-SUPPORTS_UDP_SEGMENTATION = sys.platform == "linux"
+# Linux's option for splitting a buffer of up to 64 KB into equal datagrams. Python has no name for it.
+UDP_SEGMENT = 103
 
 # Before Python 3.13, `time.monotonic` on Windows has a resolution of 16 ms, which is too coarse to measure
 # queueing delay.
@@ -28,6 +28,15 @@ def make_socket_poller(descriptors: Sequence[int]) -> Callable[[int], list[tuple
     for descriptor in descriptors:
         poller.register(descriptor, select.POLLIN)
     return poller.poll
+
+
+def can_segment_udp(sock: socket.socket) -> bool:
+    """Whether the kernel knows UDP_SEGMENT. Linux before 4.18 would ignore it, and send one huge datagram."""
+    with contextlib.suppress(OSError):
+        if sys.platform == "linux":
+            sock.getsockopt(socket.IPPROTO_UDP, UDP_SEGMENT)
+            return True
+    return False
 
 
 def enlarge_socket_buffers(sock: socket.socket, size: int) -> None:

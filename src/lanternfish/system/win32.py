@@ -17,6 +17,7 @@ _INVALID_HANDLE = HANDLE(-1).value
 _THIS_PROCESS = HANDLE(-1)
 _TOKEN_QUERY, _TOKEN_USER = 8, 1
 _LOCK_WITHOUT_WAITING, _LOCK_EXCLUSIVELY = 1, 2
+_PROCESS_POWER_THROTTLING, _THROTTLING_VERSION, _IGNORE_TIMER_RESOLUTION = 4, 1, 4
 _SDDL_REVISION = 1
 _OWNER, _DACL, _PROTECTED_DACL = 1, 4, 0x80000000
 # Large enough for any security descriptor, because an access control list is limited to 64 KiB.
@@ -100,6 +101,17 @@ def lock_range(file: BinaryIO, offset: int, length: int, *, exclusive: bool) -> 
     handle, start = msvcrt.get_osfhandle(file.fileno()), _Overlapped(offset=offset)
     _LockFileEx(handle, _LOCK_WITHOUT_WAITING | _LOCK_EXCLUSIVELY * exclusive, 0, length, 0, byref(start))
     return lambda: _UnlockFileEx(handle, 0, length, 0, byref(start))
+
+
+def keep_timer_resolution() -> None:
+    """Stops Windows 11 from ignoring `timeBeginPeriod` while the process has no visible window.
+
+    Earlier versions never do that, and lack this setting.
+    """
+    state = (DWORD * 3)(_THROTTLING_VERSION, _IGNORE_TIMER_RESOLUTION, 0)  # The last turns the policy off.
+    with contextlib.suppress(AttributeError, OSError):
+        set_information = _bind(_kernel.SetProcessInformation, HANDLE, DWORD, LPVOID, DWORD)
+        set_information(_THIS_PROCESS, _PROCESS_POWER_THROTTLING, state, ctypes.sizeof(state))
 
 
 def working_set_bytes() -> int:

@@ -338,6 +338,7 @@ def configure_encoding_and_limits() -> None:
     # The timer resolution is raised to 1 ms. Otherwise every wait would last 16 ms, and paced cells would
     # leave in bursts.
     ctypes.WinDLL("winmm").timeBeginPeriod(1)
+    win32.keep_timer_resolution()
 
 
 def _open(path: Path, access: int, how: int = _OPEN_EXISTING, flags: int = 0, security: object = None) -> int:
