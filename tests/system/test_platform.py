@@ -63,4 +63,4 @@ def test_a_command_on_windows_opts_out_of_the_throttling_of_timers(version):
         "1",
         "4",
         "0",
-    ]  # ProcessPowerThrottling, and its state's three fields.
+    ]  # ProcessPowerThrottling, and its three fields.

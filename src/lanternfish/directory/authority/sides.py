@@ -8,7 +8,7 @@ and the tables keep only the subnets that had already chosen otherwise.
 
 An authority also saves the side of every subnet, family and key that it has seen listed. That covers whatever
 the tables do not hold, for as long as a majority of the authorities keep their disks. Users do not rely on
-that: see `client/seen_sides.py`.
+that: see `directory/client/seen_sides.py`.
 """
 
 from contextlib import suppress
