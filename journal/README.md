@@ -75,6 +75,7 @@ If you read only a few entries, read these five:
 
 | entry | the question that it answers |
 |---|---|
+| [Users remember sides](users-remember-sides.md) | What stops a relay from changing sides after the authorities have lost their disks? |
 | [Side channels](side-channels.md) | How is a guard hidden from a peer who measures round trips and handshake times? |
 | [Lanes](lanes.md) | Why does a seeder pair each guard with one fixed middle, and when are guards replaced? |
 | [A downloader's middles](downloader-paths.md) | Should a downloader use fresh middles, long-lived ones, or none? |
