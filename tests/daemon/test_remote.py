@@ -1,14 +1,16 @@
 """What a command reports when the daemon is slow, stops, or has a full disk."""
 
+import contextlib
+import errno
 import threading
 
 import pytest
 
 from lanternfish.cli import work
 from lanternfish.daemon import remote
-from lanternfish.library.database import DISK_FULL_MESSAGE
 from lanternfish.library.requests import CheckFixityNow, DownloadRequest, ShareRequest
-from lanternfish.runtime import Home, Refused
+from lanternfish.library.validation import errors_as_refusals
+from lanternfish.runtime import ControlServer, Home, Refused
 from lanternfish.runtime.control_socket import REQUEST_TIMEOUT_S
 
 
@@ -82,7 +84,7 @@ def test_a_change_that_was_not_answered_is_not_called_a_failure(daemon_that, end
 def test_a_download_waits_for_room_on_the_homes_disk(daemon_that, monkeypatch):
     def answer(timeout):
         if not shown:
-            raise Refused(f"library.db: {DISK_FULL_MESSAGE}, so nothing was changed")
+            raise Refused("There is no room.", "full_disk")
         return {"id": "a"}
 
     shown = []
@@ -134,3 +136,14 @@ def test_a_restart_during_one_check_withdraws_the_permission_over_edits_from_the
     for path in "/maps", "/diary", "/letters":
         list(daemon.run_one_shot(CheckFixityNow(path, **{permission: True})))
     assert sent[-2:] == [[] if ending in ("closed", "killed") else None] * 2
+
+
+def test_a_command_learns_that_a_disk_is_full_without_reading_the_message(tmp_path):
+    def refuse(method, params):
+        with errors_as_refusals():
+            raise OSError(errno.ENOSPC, "Kein Platz")
+
+    with contextlib.closing(ControlServer(home := Home(tmp_path), "daemon", refuse)):
+        with pytest.raises(Refused) as refusal:
+            remote.DaemonClient(home).send_request(DownloadRequest("link", "/to"))
+        assert refusal.value.reason == "full_disk"

@@ -92,7 +92,8 @@ def withdrawing_first(
     except (Refused, click.BadParameter) as refusal:
         if not withdrawn:
             raise
-        raise refusal_after_withdrawal(Refused(str(refusal)), withdrawn) from None
+        refused = refusal if isinstance(refusal, Refused) else Refused(str(refusal))
+        raise refusal_after_withdrawal(refused, withdrawn) from None
 
 
 def perform_transfers(
@@ -177,14 +178,13 @@ def _keeps_something_back(request: "TransferRequest") -> bool:
 
 def _send(daemon: DaemonClient, request: "TransferRequest", show: EventHandler) -> Any:
     """Sends a request. A download waits for room on the home's disk, as it would once it had begun."""
-    from lanternfish.library.database import DISK_FULL_MESSAGE
     from lanternfish.library.requests import DownloadRequest
 
     while True:
         try:
             return daemon.send_request(request)
         except Refused as refusal:
-            if not (isinstance(request, DownloadRequest) and DISK_FULL_MESSAGE in str(refusal)):
+            if not (isinstance(request, DownloadRequest) and refusal.reason == "full_disk"):
                 raise
             show(full_disk.WAITING, monotonic())
             time.sleep(full_disk.RETRY_S)

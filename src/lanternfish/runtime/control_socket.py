@@ -14,7 +14,12 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish import system
-from lanternfish.runtime.errors import Refused, describe_os_error, describe_unexpected_error
+from lanternfish.runtime.errors import (
+    Refused,
+    describe_os_error,
+    describe_unexpected_error,
+    is_due_to_full_disk,
+)
 from lanternfish.runtime.home import Home
 from lanternfish.system.sockets import ControlChannel, ControlChannelListener, connect_control_channel
 
@@ -108,7 +113,8 @@ class ControlServer:
 
 def _refusal(error: Exception) -> dict[str, Any]:
     if isinstance(error, Refused):
-        return {"error": str(error)}
+        code = error.reason or ("full_disk" if is_due_to_full_disk(error) else None)
+        return {"error": str(error)} | ({"reason": code} if code else {})
     reason = describe_os_error(error) if isinstance(error, OSError) else describe_unexpected_error(error)
     return {"error": f"The request failed: {reason}."}
 
@@ -157,7 +163,7 @@ def call_api_method(
         raise ConnectionResetError("the command ended before it answered")
     reply = json.loads(line)
     if "error" in reply:
-        raise Refused(reply["error"])
+        raise Refused(reply["error"], reply.get("reason"))
     return reply["result"]
 
 

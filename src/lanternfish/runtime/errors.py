@@ -1,6 +1,7 @@
 """Errors whose messages are shown to users."""
 
 import errno
+from typing import Literal
 
 HOME_DISK_FULL_CAUSE = "the disk that holds the home is full"
 
@@ -8,8 +9,13 @@ HOME_DISK_FULL_CAUSE = "the disk that holds the home is full"
 class Refused(Exception):
     """A request was refused, and nothing was changed.
 
-    The message is one line that tells the user what to do.
+    The message is one line that tells the user what to do. Code that must tell one refusal from another
+    reads `reason`, which the control socket passes on.
     """
+
+    def __init__(self, message: str | None, reason: Literal["full_disk", "withdrawn"] | None = None) -> None:
+        super().__init__(message)
+        self.reason = reason
 
 
 class Interrupted(Refused):
