@@ -109,6 +109,7 @@ If you read only a few entries, read these five:
 | [Other systems](other-systems.md) | How are the promises kept on Windows and macOS? |
 | [Upgrades](upgrades.md) | How do different releases share a network, and a home folder? |
 | [One client](one-client.md) | How does every command use the same client code, with or without a daemon? |
+| [Requests in order](requests-in-order.md) | What should happen when a second request names a download that exists already? |
 | [One store for choices](one-store.md) | How does the design make it impossible to forget an exclusion, or to act on a refused request? |
 | [Asking first](asking-first.md) | When does a request stop and ask before it gives out a file, and why was guessing tried first? |
 | [Names](names.md) | Whose terms does the code use, and how was it renamed without changing its behaviour? |

@@ -7,17 +7,11 @@ exited with 0. The `get` lacked files that would never be fetched, and the `shar
 
 **Cause.** A command follows its transfer by id and round. The daemon noticed a later round, but not an earlier one.
 
-**Fix.** `follow` ends with an error if the transfer has not reached the follower's round.
+**Fix.** A round is [drawn at random](../requests-in-order.md), and `follow` ends with an error unless the transfer knows that very round.
 
-**Open.** Rounds are only counted, so this does not notice a
-restored transfer that other requests bring up to that round before the command has connected again, which it tries to do every 0.4 s.
+**Test.** `test_a_follower_is_not_given_an_earlier_result_by_a_restored_home` and
+`test_nor_is_it_given_the_result_of_another_request_that_reached_its_round`.
 
-**Test.** `test_a_follower_is_not_given_an_earlier_result_by_a_restored_home`.
-`test_nor_is_it_given_the_result_of_another_request_that_reached_its_round` is the strict expected failure.
+**Cost.** `round` no longer counts requests.
 
-**Cost.** None.
-
-**Failed attempts.** A repeated request raised the round by a random step, the transfer stored its earlier rounds, and `follow` refused any other round. The
-seven tests of `test_overtaking.py` passed, the expected failure among them. It was not kept. The API promises that `round` counts requests, the stored
-list grows without a bound, and a round that is raised elsewhere, as by `resume`, drops out of the list, so that its follower would be refused wrongly.
-A random name for each request, beside its round, is left to try.
+**Failed attempts.** Refusing only a round that the transfer had not reached missed a restored transfer that other requests had brought up to it.
