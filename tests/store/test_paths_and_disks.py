@@ -287,19 +287,23 @@ def test_an_unreadable_file_that_is_edited_meanwhile_is_not_replaced(fetch):
     assert contents(fetch.final) == edited
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
 @pytest.mark.parametrize(("unreadable", "rotten"), [("a", "b/c"), ("b/c", "a"), ("b/large", "d")])
-def test_rot_beside_an_unreadable_file_is_repaired_while_that_file_stays(fetch, unreadable, rotten):
-    store, _ = unreadable_after_saving(fetch, [unreadable])
+def test_rot_beside_an_unreadable_file_is_repaired_while_that_file_stays(
+    fetch, unreadable, rotten, is_restarted
+):
+    store, disk = unreadable_after_saving(fetch, [unreadable])
     rot(fetch.final / rotten)
     with pytest.raises(DamagedPiecesError):
         patiently(fetch.fill(store).verify_and_move_into_place)
     assert contents(fetch.final) == {name: FILES[name] for name in FILES if name != rotten}
+    store = fetch.start(disk=disk) if is_restarted else store
     assert contents(patiently(fetch.fill(store).verify_and_move_into_place)) == FILES
 
 
 @pytest.mark.parametrize("names", [["b/large"], ["a", "d"]])
-@pytest.mark.parametrize("is_sound", [True, False])
-def test_files_that_an_earlier_release_set_aside_are_taken_back_if_sound(fetch, names, is_sound):
+@pytest.mark.parametrize("fault", [None, "rot", "bad sector"])
+def test_files_that_an_earlier_release_set_aside_are_taken_back_if_sound(fetch, names, fault):
     store = fetch.fill(fetch.start())
     store.verify_and_move_into_place()
     for name in names:  # That release moved the file aside, and put zeros in the draft.
@@ -309,10 +313,12 @@ def test_files_that_an_earlier_release_set_aside_are_taken_back_if_sound(fetch, 
         store.verify_and_move_into_place()
     for copy in store.set_aside:
         copy.write_bytes(FILES["/".join(copy.parts[copy.parts.index("maps") + 1 :])])
-    if not is_sound:
-        rot(store.set_aside[-1])
-    store = fetch.start()
-    lost = [] if is_sound else [*store.manifest.pieces_of_file([*FILES].index(names[-1]))]
+    last, disk = store.set_aside[-1], Faulty()
+    if fault == "rot":
+        rot(last)
+    disk.fails = lambda path, *_: fault == "bad sector" and path == last
+    store = fetch.start(disk=disk)
+    lost = [] if not fault else [*store.manifest.pieces_of_file([*FILES].index(names[-1]))]
     assert [*(store.wanted_pieces() - store.pieces())] == lost
     assert contents(fetch.fill(store).verify_and_move_into_place()) == FILES
 

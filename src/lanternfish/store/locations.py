@@ -326,12 +326,10 @@ class FileLocations:
             if not ((entry := disk.stat(copy)) and entry[:2] == (EntryKind.FILE, size)):
                 continue
             try:
-                if (tree := MerkleTree(hash_pieces(self.reader, copy, size))).root != root:
+                if (tree := MerkleTree(hash_pieces(disk, copy, size))).root != root:
                     continue
                 for at in range(0, size, PIECE_SIZE):
-                    disk.write(
-                        draft, at, read_exactly(self.reader, copy, at, min(PIECE_SIZE, size - at)), size
-                    )
+                    disk.write(draft, at, read_exactly(disk, copy, at, min(PIECE_SIZE, size - at)), size)
             except OSError as error:
                 if error.errno not in FILE_DAMAGE_ERRORS | {errno.EACCES}:
                     raise

@@ -36,7 +36,7 @@ from lanternfish.store.locations import FileLocations
 from lanternfish.store.pieceset import PieceSet
 from lanternfish.store.place import Place
 from lanternfish.store.removal import delete_working_files
-from lanternfish.store.retrying_reader import RetryingReader
+from lanternfish.store.retrying_reader import UNREADABLE_ERRORS, RetryingReader
 from lanternfish.store.saved import (
     DownloadRecord,
     PartialCopySize,
@@ -51,6 +51,7 @@ from lanternfish.store.source import (
     StoreError,
     hash_pieces,
     matches_merkle_root,
+    read_piece_with_proof,
     require_disk_present,
 )
 from lanternfish.store.update import EditionUpdate
@@ -135,15 +136,17 @@ class PieceStore:
 
     def _take_back_sound_copies(self) -> None:
         """Restores the drafts of files that an earlier release set aside only because of read errors."""
-        restored: set[int] = set()
+        disk, manifest, locations = self._disk, self.manifest, self._locations
+        proofs: dict[int, bytes] = {}
         for file in self._files:
-            if proofs := self._locations.redraft_from_sound_copy(file):
-                self._ledger.add({piece: proof for piece, proof in proofs.items() if proof})
-                restored.update(proofs)
-        sound = [
-            piece for piece in sorted(restored) if self.manifest.proof_size(piece) or self._is_sound(piece)
-        ]
-        self._ledger.add({piece: b"" for piece in sound if not self.manifest.proof_size(piece)})
+            proofs |= locations.redraft_from_sound_copy(file)
+        # A piece of small files, which has no proof, may also need a file that has not come back.
+        sound = {
+            piece: proof
+            for piece, proof in proofs.items()
+            if proof or read_piece_with_proof(disk, manifest, piece, proof, locations.path_of)
+        }
+        self._ledger.add(sound)
         self._held.update(sound)
         self._unaudited.update(sound)
 
@@ -183,9 +186,6 @@ class PieceStore:
                     return locations.path_of(span.file)
             contents.append(content)
         return build_verified_parcel(manifest, piece, proof, contents)
-
-    def _is_sound(self, piece: int) -> bool:
-        return isinstance(self._read(piece), bytes)
 
     def write_pieces(self, parcels: Mapping[int, bytes]) -> None:
         """Stores pieces that have passed `verify_piece`, with their proofs. They are durable on return."""
@@ -279,7 +279,7 @@ class PieceStore:
         """
         suspects = []
         for piece in self._held.filter_members(pieces):
-            if not self._is_sound(piece):
+            if not isinstance(self._read(piece), bytes):
                 suspects.append(piece)
             else:  # At once, so that an error in a later read does not undo the progress.
                 self._unaudited.difference_update([piece])
@@ -559,8 +559,18 @@ class PieceStore:
         proofs, entries = {}, {}
         for file in files:
             path = locations.path_under_root(locations.final, file)
-            entries[file] = self._disk.stat(path)
-            tree = MerkleTree(hash_pieces(self._disk, path, manifest.files[file].size))
+            entry = self._disk.stat(path)
+            try:
+                tree = MerkleTree(hash_pieces(self._disk, path, manifest.files[file].size))
+            except OSError as error:
+                marks = DownloadRecord(self._disk, self._staging, None).saved_file_flags(manifest)
+                needs_proofs = manifest.files[file].size > PIECE_SIZE
+                if error.errno not in UNREADABLE_ERRORS or needs_proofs or not any(marks[file : file + 1]):
+                    raise
+                # This download saved the file, so it stays, and is left to the audit.
+                proofs.update(dict.fromkeys(manifest.pieces_of_file(file), b""))
+                continue
+            entries[file] = entry
             if tree.root != manifest.files[file].root:
                 raise locations.path_occupied_error(path)
             proofs.update({piece: tree.proof(at) for at, piece in enumerate(manifest.pieces_of_file(file))})
