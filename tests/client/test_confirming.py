@@ -13,10 +13,10 @@ from lanternfish.library.choices import SharedPathRecord
 from lanternfish.library.library import Library
 from lanternfish.library.requests import ShareRequest
 from lanternfish.runtime import Home, Refused
-from lanternfish.store import LOCAL_DISK, FileSelectionRules, SharedPath
+from lanternfish.store import LOCAL_DISK, FileSelectionRules
 from tests.client.test_reconciling import INVALID_BAG, confirm, question, served, settle, voices  # noqa: F401
 from tests.library.rig import files_in_question, offer
-from tests.store.rig import link, put, rot
+from tests.store.rig import link, put
 
 # ruff: noqa: F811
 
@@ -149,13 +149,6 @@ def test_an_excluded_file_cannot_go_out_as_a_shared_one_of_its_size_and_date(own
     assert asked_about(owner, "share", path=maps) == {"maps/sheet"}
 
 
-def test_a_file_that_was_replaced_keeping_its_size_and_date_is_asked_about_in_any_home(owner, maps):
-    before = owner.do("share", path=maps)["link"]
-    replace_keeping_the_date(Path(maps, "sheet"), b"XXXXX")
-    assert "bad copy" in question(owner, "share", path=maps, all_new_files=True)[0]
-    assert confirm(owner, "share", path=maps)["link"] != before
-
-
 def test_files_of_one_size_and_date_that_swap_names_are_not_taken_for_bad_copies(owner, maps):
     for path in put(Path(maps), {"other": b"OTHER"}).iterdir():
         os.utime(path, (1, 1))
@@ -170,78 +163,6 @@ def test_a_home_whose_stopped_daemon_has_a_public_request_shares_nothing_as_hidd
     Library(Home(home), for_daemon=True).add_transfers(ShareRequest(str(folder), public=True))
     with pytest.raises(Refused, match="public shares"):
         offer(folder, home)
-
-
-def test_a_file_that_was_overwritten_keeping_its_size_and_date_is_asked_about(owner, maps):
-    owner.do("share", path=maps)
-    shutil.copystat(sheet := Path(maps, "sheet"), redacted := put(owner.folder, {"new": b"XXXXX"}) / "new")
-    shutil.copy2(redacted, sheet)
-    question(owner, "share", path=maps)
-
-
-def overwrite_keeping_the_date(path):
-    before = LOCAL_DISK.inode_and_ctime(path)
-    rot(path)
-    while LOCAL_DISK.inode_and_ctime(path) == before:
-        path.chmod(path.stat().st_mode)  # File timestamps are coarse.
-
-
-@pytest.mark.parametrize("shared", ["folder", "file", "removed folder"])
-def test_an_overwritten_file_gets_a_new_link_once_it_is_confirmed(owner, maps, shared):
-    path = f"{maps}/sheet" if shared == "file" else maps
-    before = owner.do("share", path=path)
-    if shared == "removed folder":
-        owner.call("remove", id=before["id"])
-    overwrite_keeping_the_date(Path(maps, "sheet"))
-    assert "bad copy" in question(owner, "share", path=path, all_new_files=True)[0]
-    assert confirm(owner, "share", path=path)["link"] == str(SharedPath.open(Path(path)).manifest.uri)
-    owner.do("share", path=path)
-
-
-@pytest.mark.parametrize("method", ["share", "publish"])
-def test_the_code_of_a_refusal_that_made_the_first_exclusion_is_accepted(owner, voices, method):
-    request = {"path": voices} if method == "share" else {"paths": [voices], "title": "Harbour"}
-    owner.do(method, **request)
-    overwrite_keeping_the_date(put(Path(voices), {"added": b"later"}) / "tape")
-    confirm(owner, method, exclude=["*.csv"], **request)
-    assert settle(owner) == {"tape", "notes", "added"}
-
-
-def test_a_first_exclusion_adds_nothing_to_a_question_about_an_overwritten_file(owner, voices):
-    owner.do("share", path=voices)
-    overwrite_keeping_the_date(put(Path(voices), {"added": b"later"}) / "tape")
-    assert asked_about(owner, "share", path=voices, exclude=["*.csv"]) == {"voices/tape"}
-
-
-@pytest.mark.parametrize("name", ["added", "renamed"])
-def test_that_code_gives_out_nothing_that_has_changed_since_the_first_exclusion(owner, voices, name):
-    owner.do("share", path=voices)
-    overwrite_keeping_the_date(put(Path(voices), {"added": b"later"}) / "tape")
-    with pytest.raises(Refused, match="no longer served") as refusal:
-        owner.call("share", path=voices, exclude=["*.csv"])
-    put(Path(voices), {name: b"an edited copy of the names"})
-    code = str(refusal.value).split()[-1]
-    assert f"voices/{name}" in asked_about(owner, "share", path=voices, exclude=["*.csv"], confirm=code)
-
-
-def test_a_file_whose_permissions_changed_is_not_asked_about(owner, maps):
-    before = owner.do("share", path=maps)["link"]
-    Path(maps, "sheet").chmod(0o600)
-    assert owner.do("share", path=maps)["link"] == before
-
-
-@pytest.mark.parametrize(
-    "at_terminal",
-    [
-        True,
-        pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="A service must go on after rot.")),
-    ],
-)
-def test_a_command_without_a_daemon_asks_about_an_overwritten_file(tmp_path, at_terminal):
-    offer(folder := put(tmp_path / "maps", {"sheet": b"sheet"}), home := tmp_path / "home")
-    overwrite_keeping_the_date(folder / "sheet")
-    with pytest.raises(Refused, match="bad copy"):
-        Library(Home(home), at_terminal=at_terminal).add_transfers(ShareRequest(str(folder)))
 
 
 @pytest.mark.parametrize("consent", ["confirmed", "waived"])
@@ -264,18 +185,3 @@ def test_a_share_that_an_earlier_release_confirmed_does_not_stand_in_for_a_first
     owner.start()
     owner.do("share", path=voices)
     assert "voices/for a friend" in asked_about(owner, "publish", paths=[voices], title="Harbour")
-
-
-def test_the_waiver_accepts_no_bad_copy_of_a_file_whose_exclusion_is_lifted(owner, voices):
-    owner.do("share", path=voices)
-    owner.do("share", path=voices, exclude=["*.csv"])
-    overwrite_keeping_the_date(Path(voices, "interviews/names.csv"))
-    assert "bad copy" in question(owner, "share", path=voices, exclude=[""], all_new_files=True)[0]
-
-
-@pytest.mark.xfail(strict=True, reason="FAT and exFAT keep no change time, so the write looks like rot.")
-def test_an_overwritten_file_is_asked_about_on_a_disk_without_change_times(owner, maps, monkeypatch):
-    monkeypatch.setattr(type(LOCAL_DISK), "inode_and_ctime", lambda _, path: (path.lstat().st_ino, 1))
-    owner.do("share", path=maps)
-    rot(Path(maps, "sheet"))
-    question(owner, "share", path=maps)

@@ -429,7 +429,8 @@ def test_links_and_hashes_follow_a_folder_behind_a_symbolic_link(owner, voices):
     before = {offer.link for offer in owner.client.choices.links_to_serve.values()}
     rot(Path(voices, "second"))
     link(Path(voices), Path(voices).rename(owner.folder / "larger disk"))
-    assert "second (replaced by other content" in question(owner, "publish", **request)[0]
+    with pytest.raises(Refused, match=r"bad copy: in .*larger disk: second\."):
+        owner.call("publish", **request)
     rot(Path(voices, "second"))  # This flips the bit back.
     owner.do("publish", **request)
     assert {offer.link for offer in owner.client.choices.links_to_serve.values()} == before

@@ -11,8 +11,8 @@ import pytest
 from lanternfish.library import choices
 from lanternfish.library.choices import hashed_record_key
 from lanternfish.library.library import Library
-from lanternfish.library.links import MAX_LINKS_PER_PATH, share_health
-from lanternfish.library.requests import RemoveTransfer
+from lanternfish.library.links import MAX_LINKS_PER_PATH, scan_path, share_health
+from lanternfish.library.requests import RemoveTransfer, ShareRequest
 from lanternfish.manifest import PIECE_SIZE
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import LOCAL_DISK, DamagedPiecesError, FileSelectionRules, SharedPath
@@ -151,14 +151,19 @@ def test_files_of_one_size_and_date_that_swap_names_make_a_new_link(folder, home
 
 
 def test_a_file_replaced_by_one_of_its_size_and_date_makes_a_new_link(folder, home, tmp_path):
-    SharedPath.open(folder, home / "hashes")
+    sharing.offer(folder, home)
     (other := tmp_path / "other").write_bytes(b"FIRST")
     shutil.copystat(folder / "a", other)
     # File timestamps are coarse, so repeat until the two files' change times differ.
     while LOCAL_DISK.inode_and_ctime(other)[1] == LOCAL_DISK.inode_and_ctime(folder / "a")[1]:
         shutil.copystat(folder / "a", other)
     other.replace(folder / "a")
-    assert SharedPath.open(folder, home / "hashes").manifest.uri == SharedPath.open(folder).manifest.uri
+    with pytest.raises(Refused, match="bad copy") as refusal:
+        sharing.offer(folder, home)
+    library = Library(Home(home))
+    [id] = library.add_transfers(ShareRequest(str(folder), confirm=str(refusal.value).split()[-1]))
+    reading = scan_path(library, id, library.database.choices.transfers[id], str(folder))
+    assert reading.shared_path.manifest.uri == SharedPath.open(folder).manifest.uri
 
 
 def test_the_owner_is_told_of_each_older_link_that_ends(folder, home):

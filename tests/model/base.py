@@ -210,7 +210,10 @@ class Scene(RuleBasedStateMachine):
             if not (question and self.would_confirm(files_in_question(question))):
                 raise
             tally["questions confirmed"] += 1
-            return self.owner.call(method, confirm=code, **params)
+            # Damage and privacy are asked about in turn. No question may come back once it is answered.
+            if len(code) <= len(params.get("confirm", "")):
+                raise
+            return self.call_and_confirm(method, params | {"confirm": code})
 
     def would_confirm(self, listed_files: list[str]) -> bool:
         """Whether the owner agrees to give out the files that the daemon has asked about."""

@@ -214,13 +214,15 @@ def _descriptions(elements: Sequence[tuple[str, str, str]]) -> "dict[str, str | 
 
 def _show_changes(preview: dict[str, Any]) -> None:
     for one in (one for one in preview["collections"] if one["status"] != "unchanged"):
-        details = [f"{one[what]:,} {what}" for what in ("added", "edited", "deleted") if one[what]]
+        details = [f"{one[what]:,} {what}" for what in ("added", "edited", "deleted", "damaged") if one[what]]
         if one["status"] == "new":
             details = [describe_size(one["files"], one["bytes"])]
         details += ["new description"] * one["described"]
         print_result(f"{one['status']:9}{one['name']}" + f" ({', '.join(details)})" * bool(details))
         if one["trouble"]:
             print_result(f"{'':9}{one['trouble']}")
+    if question := preview["damage_question"]:
+        print_result(f"{question['text']} If you made these changes, add --confirm {question['code']}")
     if question := preview["question"]:
         print_result(f"{question['text']} To give them all out, add --confirm {question['code']}")
     counts = ", ".join(f"{count:,} {status}" for status, count in preview["counts"].items())

@@ -1,6 +1,5 @@
-"""Previews how a new catalogue edition would differ from the last, comparing only file sizes and dates."""
+"""Previews how a new catalogue edition would differ from the last."""
 
-import dataclasses
 import os
 from collections import Counter
 from pathlib import Path
@@ -9,16 +8,18 @@ from typing import Any
 from msgspec.structs import replace
 
 from lanternfish.library.choices import PublishedCollection
+from lanternfish.library.contents import content_of_hashed, read_content
 from lanternfish.library.descriptions import MetadataResolver, expand_publish_request
 from lanternfish.library.library import Library
 from lanternfish.library.lineage import last_published_catalogue
 from lanternfish.library.requests import PublishCatalogueRequest
-from lanternfish.library.review import FilesSelectedFromPath
+from lanternfish.library.review import SharingReview
 from lanternfish.library.spreadsheets import read_descriptions_from_csv
 from lanternfish.library.validation import absolute_path, errors_as_refusals
 from lanternfish.manifest import shown
 from lanternfish.runtime import Refused
 from lanternfish.store import LOCAL_DISK, join_manifest_path
+from lanternfish.store.hashes import HashesByPath
 
 # The preview lists collections in this order of status.
 COLLECTION_CHANGE_STATUSES = ("new", "changed", "removed", "unchanged")
@@ -40,10 +41,7 @@ def preview_edition(library: Library, request: PublishCatalogueRequest) -> dict[
         review = library.review_files_to_share(
             library.with_rules_resolved(replace(request, paths=there, choices=own))
         )
-        selections = {
-            path: review.selections.get(str(LOCAL_DISK.resolve(Path(path)))) for path in request.paths
-        }
-        rows = [_row(library, describer, path, selected) for path, selected in selections.items()]
+        rows = [_row(library, describer, path, review) for path in request.paths]
     for row in rows:
         if stated := imported.get(row["path"]):
             row["imported"] = stated.specified_elements()
@@ -55,7 +53,7 @@ def preview_edition(library: Library, request: PublishCatalogueRequest) -> dict[
     return {
         "title": request.title or (last and last.title),
         "publisher": (last and last.publisher) if request.publisher is None else request.publisher,
-        "question": review.question and dataclasses.asdict(review.question),
+        **review.questions_as_json(),
         "counts": {status: counts[status] for status in COLLECTION_CHANGE_STATUSES},
         "collections": sorted(
             rows, key=lambda row: (COLLECTION_CHANGE_STATUSES.index(row["status"]), row["name"].casefold())
@@ -67,28 +65,35 @@ def _blank(path: str, status: str) -> dict[str, Any]:
     row = {"path": path, "name": shown(Path(path).name), "status": status, "about": {}, "described": False}
     return (
         row
-        | dict.fromkeys(("files", "bytes", "added", "edited", "deleted"), 0)
+        | dict.fromkeys(("files", "bytes", "added", "edited", "deleted", "damaged"), 0)
         | {"cover": None, "trouble": None}
     )
 
 
-def _row(
-    library: Library, describer: MetadataResolver, path: str, selected: FilesSelectedFromPath | None
-) -> dict[str, Any]:
+def _row(library: Library, describer: MetadataResolver, path: str, review: SharingReview) -> dict[str, Any]:
+    selected = review.selections.get(str(root := LOCAL_DISK.resolve(Path(path))))
     listing, item = describer.previous_record_and_entry(path)
     row = _blank(path, "changed" if listing else "new")
     try:
         if selected is None:
             raise Refused(f"{shown(path)} is missing or unreadable. Connect its disk, or leave it out.")
         _, selection, trouble = selected
-        now = {"/".join(parts): (entry.size, entry.modified) for parts, entry in selection.files.items()}
-        before = _listed_files(library, listing)
+        now = {"/".join(parts): entry for parts, entry in selection.files.items()}
+        before, survey = _listed_files(library, listing), review.comparisons[str(root)].survey
+
+        def is_edited(name: str) -> bool:
+            place = join_manifest_path(root, *filter(None, name.split("/")))
+            return now[name].size != before[name].size or content_of_hashed(before[name]) != (
+                survey.contents.get(name) or read_content(place, now[name])
+            )
+
         row |= {
             "files": len(now),
-            "bytes": sum(size for size, _ in now.values()),
+            "bytes": sum(entry.size for entry in now.values()),
             "added": len(now.keys() - before.keys()),
-            "edited": sum(before[name] != now[name] for name in now.keys() & before.keys()),
+            "edited": sum(map(is_edited, now.keys() & before.keys())),
             "deleted": len(before.keys() - now.keys()),
+            "damaged": len(survey.in_doubt),
         }
         with errors_as_refusals():
             entry = describer.metadata_for_path(
@@ -104,13 +109,12 @@ def _row(
         return row | {"trouble": (selected and selected.fault) or str(refusal)}
     if listing and item:
         row["described"] = (entry.about, entry.cover) != (item.to_dublin_core(), listing.cover)
-        if not (row["described"] or trouble or now != before):
+        if not (trouble or any(row[what] for what in ("described", "added", "edited", "deleted", "damaged"))):
             row["status"] = "unchanged"
     return row
 
 
-def _listed_files(library: Library, listing: PublishedCollection | None) -> dict[str, tuple[int, int]]:
-    """Returns the size and modification time of each file that the last edition listed for a collection."""
+def _listed_files(library: Library, listing: PublishedCollection | None) -> HashesByPath:
+    """Returns the files that the last edition listed for a collection."""
     document = listing and library.database.choices.document_of_listing(listing)
-    hashes = library.file_hashes_of_link(document) if document else {}
-    return {name: (hashed.size, hashed.modified) for name, hashed in hashes.items()}
+    return library.file_hashes_of_link(document) if document else {}

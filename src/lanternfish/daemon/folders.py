@@ -95,5 +95,5 @@ def preview_share(library: Library, path: Path, asked: FileSelectionRules) -> di
         "excluded": listed(selection.excluded),
         "unacceptable": listed([*selection.unacceptable]),
         "trouble": trouble or fault,
-        "question": review.question and dataclasses.asdict(review.question),
+        **review.questions_as_json(),
     }

@@ -1,12 +1,13 @@
 """Identifies a file by its content, so that it is recognised under any name and in any collection."""
 
+import contextlib
 from functools import lru_cache
 from pathlib import Path
 
 from lanternfish.manifest import MerkleTree
 from lanternfish.store import LOCAL_DISK
 from lanternfish.store.disk import FileStat
-from lanternfish.store.hashes import HashedFile
+from lanternfish.store.hashes import HashedFile, reports_writes
 from lanternfish.store.source import hash_pieces
 
 SIZE_BYTES = 8
@@ -34,9 +35,19 @@ def content_of_hashed(file: HashedFile) -> ContentId:
 def read_content(path: Path, stat: FileStat) -> ContentId | None:
     """Reads a file and returns its content's id, or None if it cannot be read. This blocks."""
     try:
-        return _read_content(path, stat, LOCAL_DISK.inode_and_ctime(path))
+        identity = LOCAL_DISK.inode_and_ctime(path)
+        read = _read_content if reports_writes(stat, identity) else _read_content.__wrapped__
+        return read(path, stat, identity)
     except OSError:
         return None
+
+
+def present_content(path: Path, stat: FileStat, known: HashedFile | None) -> ContentId | None:
+    """Like `read_content`, but takes the `known` hashes' word for a file that is untouched."""
+    with contextlib.suppress(OSError):
+        if known and known.is_untouched(stat, LOCAL_DISK.inode_and_ctime(path)):
+            return content_of_hashed(known)
+    return read_content(path, stat)
 
 
 @lru_cache(maxsize=MAX_REMEMBERED_FILES)

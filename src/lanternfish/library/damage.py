@@ -1,33 +1,102 @@
-"""Follows the corrupted files that a scan has found, so that its warning ends when they are repaired.
+"""Finds the files in doubt before a request is accepted, and follows them until they are repaired.
 
-A seed cannot do that, because it learns of corruption only when a reader asks for the piece.
+`store/hashes.py` says which files are in doubt. Everything here blocks.
 """
 
 import contextlib
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from functools import cache
+from pathlib import Path
 
-from lanternfish.archive.repair import versions_in
-from lanternfish.manifest import shown
-from lanternfish.store import LOCAL_DISK, LocalCollection, SharedPath
-from lanternfish.store.selection import join_truncated
+from lanternfish.library.choices import LibrarySnapshot, SharedPathRecord, hashed_record_key
+from lanternfish.library.contents import ContentId, content_of_hashed, present_content
+from lanternfish.library.library import Library
+from lanternfish.manifest import MerkleTree, shown
+from lanternfish.store import LOCAL_DISK, SharedPath, join_manifest_path
+from lanternfish.store.hashes import HashedFile, HashesByPath, load_cached_hashes
+from lanternfish.store.selection import FileSelection, join_truncated
 from lanternfish.store.source import matches_merkle_root
 
 MAX_NAMES_SHOWN = 3
 
 
+@dataclass(slots=True)
+class Survey:
+    """What has become of those files of a path that have their recorded size and date."""
+
+    # The content that a link would give each of them, by name. A file in doubt keeps its recorded content.
+    contents: dict[str, ContentId] = field(default_factory=dict)
+    in_doubt: dict[Path, ContentId] = field(default_factory=dict)  # The present content of those in doubt.
+    has_replacements: bool = False  # Whether any of those in doubt is another file than was recorded.
+
+
+def survey_files(library: Library, choices: LibrarySnapshot, root: str, selection: FileSelection) -> Survey:
+    """Reads only the files that their disk reports as written to. Hashing finds any others in doubt."""
+    known = load_cached_hashes(LOCAL_DISK, library.home.path / "hashes", Path(root))
+    record = choices.paths.get(hashed_record_key(root), SharedPathRecord())
+    if not known and (
+        document := record.removed_document or next((one.document for one in record.links), None)
+    ):
+        known = library.file_hashes_of_link(document)
+    survey, familiar = Survey(), cache(lambda: {*map(content_of_hashed, known.values())})
+    for parts, stat in selection.files.items():
+        if not ((old := known.get(name := "/".join(parts))) and old.fits(stat.size, stat.modified)):
+            continue
+        path, recorded = join_manifest_path(Path(root), *parts), content_of_hashed(old)
+        survey.contents[name] = content = present_content(path, stat, old) or recorded
+        if content != recorded and content not in familiar():
+            survey.contents[name], survey.in_doubt[path] = recorded, content
+            survey.has_replacements |= old.was_replaced(LOCAL_DISK.inode_and_ctime(path))
+    return survey
+
+
+def by_place(top: Path, hashes: HashesByPath) -> dict[Path, HashedFile]:
+    """Keys a path's files by their own real paths."""
+    return {join_manifest_path(top, *filter(None, key.split("/"))): one for key, one in hashes.items()}
+
+
+def contradicted_records(
+    cache: Path, found: SharedPath, new: dict[Path, HashedFile], others: Iterable[SharedPath]
+) -> Iterator[tuple[Path, Path]]:
+    """Yields each of a path's `new` files that is in doubt by another path's record, with that other path.
+
+    Whether that path was shared or only checked, it has a hash cache. The `others` links stand in for a cache
+    that has been lost. Only the home is read, since the other paths' disks may hang.
+    """
+    linked = {link.path: link for link in others}
+    tops = {*new}
+    for folder in {place.parent for place in new}:
+        tops.update((folder, *folder.parents))
+    for top in sorted(tops - {found.path}):
+        cached = load_cached_hashes(LOCAL_DISK, cache, top)
+        for record in filter(None, [cached, top in linked and linked[top].file_hashes()]):
+            familiar = {one.piece_hashes for one in record.values()}
+            for place, old in by_place(top, record).items():
+                if (
+                    (now := new.get(place))
+                    and old.fits(now.size, now.modified)
+                    and now.piece_hashes not in familiar
+                ):
+                    yield place, top
+
+
 class KnownDamage:
-    """The files of a scanned path that were corrupted, and have not been found intact since."""
+    """The files of a scanned path that were in doubt, and have not been found intact since.
+
+    A seed cannot follow them, because it learns of corruption only when a reader asks for the piece.
+    """
 
     def __init__(self, scanned: SharedPath) -> None:
-        """This blocks."""
-        files, corrupted = scanned.manifest.files, {*scanned.corrupted}
-        damaged = [index for index, file in enumerate(files) if file.path in corrupted]
-        versions = versions_in(LocalCollection(scanned.path, scanned.manifest, damaged), damaged)
-        self._versions = {shown("/".join(files[file].path)): one for file, one in versions.items()}
-        self._as_read: dict[str, object] = {}
+        recorded = scanned.file_hashes() if scanned.in_doubt else {}
+        self._root = scanned.path
+        self._recorded = by_place(scanned.path, {name: recorded[name] for name in sorted(scanned.in_doubt)})
+        self._as_read: dict[Path, object] = {}
 
     @property
     def notice(self) -> str | None:
-        if not (names := [*self._versions]):
+        top = self._root.parent if self._root in self._recorded else self._root
+        if not (names := [shown(place.relative_to(top).as_posix()) for place in self._recorded]):
             return None
         return (
             f"Damaged, so readers cannot finish: {join_truncated(names, MAX_NAMES_SHOWN)}. Repair that with"
@@ -35,12 +104,15 @@ class KnownDamage:
         )
 
     def forget_repaired_files(self) -> None:
-        """Reads each file that has changed since the last call. This blocks."""
-        remaining = dict(self._versions)
-        for name, version in self._versions.items():
+        """Reads each file that has changed since the last call."""
+        remaining = dict(self._recorded)
+        for place, old in self._recorded.items():
             with contextlib.suppress(OSError):
-                state = LOCAL_DISK.stat(version.place), LOCAL_DISK.inode_and_ctime(version.place)
-                if state != self._as_read.get(name) and matches_merkle_root(LOCAL_DISK, *version):
-                    del remaining[name]
-                self._as_read[name] = state
-        self._versions = remaining
+                state = LOCAL_DISK.stat(place), LOCAL_DISK.inode_and_ctime(place)
+                root = MerkleTree(old.piece_hashes).root
+                if state != self._as_read.get(place) and matches_merkle_root(
+                    LOCAL_DISK, place, old.size, root
+                ):
+                    del remaining[place]
+                self._as_read[place] = state
+        self._recorded = remaining

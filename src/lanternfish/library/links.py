@@ -30,10 +30,11 @@ from lanternfish.library.choices import (
     Transfer,
     hashed_record_key,
 )
-from lanternfish.library.contents import content_id, split_ids
-from lanternfish.library.damage import KnownDamage
+from lanternfish.library.contents import content_id, content_of_hashed, split_ids
+from lanternfish.library.damage import KnownDamage, by_place, contradicted_records
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
+from lanternfish.library.questions import damage_question
 from lanternfish.library.requests import (
     DownloadRequest,
     MirrorCatalogueRequest,
@@ -41,7 +42,7 @@ from lanternfish.library.requests import (
     exclusion_rules_for_path,
     seeder_visibility_of,
 )
-from lanternfish.library.review import find_approved_overwrites, require_files_unchanged_since_review
+from lanternfish.library.review import files_vouched_for, require_files_unchanged_since_review
 from lanternfish.library.validation import refuse_if_excluded_by_parent
 from lanternfish.manifest import Manifest, ManifestFile, shown
 from lanternfish.manifest.names import file_name_collision_key
@@ -58,14 +59,11 @@ from lanternfish.store import (
     to_manifest_names,
 )
 from lanternfish.store.hashes import (
-    HashedFile,
     HashesByPath,
     hash_cache_path,
-    is_unmodified_since_hashing,
-    load_cached_hashes,
-    outdate_cached_hashes,
     read_checksummed_cache,
     restore_cached_hashes,
+    update_cached_hashes,
 )
 from lanternfish.store.selection import FileSelection, join_truncated, select_files_to_share
 
@@ -125,19 +123,21 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
         raise StoreError(f"{shown(path)} no longer leads to {shown(root)}; share it again")
     cache = library.home.ensure_folder("hashes")
     shared_path = open_shared_path_validating_bag(Path(path), cache, rules, is_provisional=True)
-    if overwritten := find_approved_overwrites(shared_path, transfer.approvals.get(root, b"")):
-        outdate_cached_hashes(LOCAL_DISK, cache, Path(root), overwritten)
+    if vouched := files_vouched_for(shared_path.in_doubt, transfer.approvals.get(root, b"")):
+        update_cached_hashes(LOCAL_DISK, cache, Path(root), vouched)
         shared_path = open_shared_path_validating_bag(Path(path), cache, rules, is_provisional=True)
-        if find_approved_overwrites(shared_path, transfer.approvals[root]):
+        if vouched.keys() & shared_path.in_doubt:
             raise Refused(
                 f"Cannot record the new content of {shown(path)}. See that the home's disk has room"
             )
     refuse_to_share_corrupt_download(Path(path), shared_path.manifest)
     if corruption := describe_corruption_known_to_other_shares(
-        library, shared_path, earlier.values(), overwritten
+        library, shared_path, earlier.values(), vouched
     ):
         raise Refused(f"{shown(root)} was not given out: {corruption} and share it again")
     shared_path.save_hashes()  # Any sooner, and the cache would vouch for corruption that was refused.
+    if library.can_ask and (in_doubt := by_place(Path(root), shared_path.in_doubt)):
+        raise damage_question({at: content_of_hashed(one) for at, one in in_doubt.items()}).to_refusal_error()
     if root in transfer.approvals:
         require_files_unchanged_since_review(Path(root), shared_path.file_hashes(), transfer.approvals[root])
     else:
@@ -181,38 +181,24 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
 def describe_corruption_known_to_other_shares(
     library: Library, found: SharedPath, earlier: Iterable[SharedPath] = (), confirmed: Iterable[str] = ()
 ) -> str | None:
-    """Describes a file that has the size and date, but not the content, that an overlapping share gave out.
+    """Describes a file that is in doubt by the record of a path above or inside this one.
 
-    Content that the owner has given out or confirmed is exempt. The other shares' disks may hang, so only the
-    home's records of them are read.
+    Content that the owner has given out or confirmed is exempt.
     """
-    if not (others := [*_latest_shares_overlapping(library, found.path)]):
-        return None
-
-    def by_place(top: Path, hashes: HashesByPath) -> dict[Path, HashedFile]:
-        return {join_manifest_path(top, *filter(None, key.split("/"))): one for key, one in hashes.items()}
-
-    hashes = found.file_hashes()
+    others, hashes = [*_latest_shares_overlapping(library, found.path)], found.file_hashes()
     for key in confirmed:
         hashes.pop(key, None)
-    new, known = by_place(found.path, hashes), []
+    new = by_place(found.path, hashes)
     for link in (*earlier, *others):
         for place, old in by_place(link.path, link.file_hashes()).items():
             if place in new and new[place].piece_hashes == old.piece_hashes:
                 del new[place]
-    for link in others:
-        cached = load_cached_hashes(LOCAL_DISK, library.home.ensure_folder("hashes"), link.path)
-        given = link.file_hashes()
-        # The cache also knows a file's inode, and its date after a repair.
-        given |= {k: v for k, v in cached.items() if k in given and v.piece_hashes == given[k].piece_hashes}
-        known += [(link.path, *one) for one in by_place(link.path, given).items() if one[0] in new]
-    for other, place, old in known:
-        if is_unmodified_since_hashing(LOCAL_DISK, place, old):
-            return (
-                f"{shown(place)} changed while the size and date did not, which usually means corruption."
-                f" Repair it with `lanternfish verify {system.quote_for_shell(shown(other))}`. If it is an"
-                " edit that kept the date, `touch` the file"
-            )
+    for place, other in contradicted_records(library.home.ensure_folder("hashes"), found, new, others):
+        return (
+            f"{shown(place)} changed while the size and date did not, which usually means corruption."
+            f" Repair it with `lanternfish verify {system.quote_for_shell(shown(other))}`. If it is an"
+            " edit that kept the date, `touch` the file"
+        )
     return None
 
 

@@ -1,6 +1,6 @@
 """Works out which files a request would share, before the request is committed. Every function here blocks.
 
-Two rules prevent a file from being shared without its owner's knowledge.
+Three rules prevent a file from being shared without its owner's knowledge.
 
 1. A request shares only the files that existed when it was made, as they were then. However much later a
 folder is hashed, `require_files_unchanged_since_review` refuses anything else.
@@ -9,14 +9,13 @@ folder is hashed, `require_files_unchanged_since_review` refuses anything else.
 previous link with the same name and content, or that the owner has confirmed. An exclusion matches paths, and
 nothing can tell reliably that a new file is not a private one under another name. The request is refused with
 a list of the new files, and the owner confirms by repeating it with a code, which is a hash of that list.
+
+3. In any home, the present content of a file in doubt (see `store/hashes.py`) goes out only if the owner
+answers a question about that alone. It then counts as an edit.
 """
 
-import contextlib
 import hashlib
-from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass
-from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
@@ -34,28 +33,31 @@ from lanternfish.library.choices import (
     hashed_record_key,
 )
 from lanternfish.library.contents import ContentId, content_of_hashed, read_content, size_of
+from lanternfish.library.damage import Survey, survey_files
 from lanternfish.library.keys import refuse_to_share_secrets
 from lanternfish.library.library import Library
+from lanternfish.library.questions import (
+    CODE_SEPARATOR,
+    Question,
+    damage_question,
+    first_unanswered,
+    privacy_question,
+)
 from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest
 from lanternfish.library.validation import refuse_if_excluded_by_parent
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused, describe_os_error
-from lanternfish.store import LOCAL_DISK, FileSelectionRules, SharedPath, StoreError, join_manifest_path
+from lanternfish.store import LOCAL_DISK, FileSelectionRules, StoreError, join_manifest_path
 from lanternfish.store.disk import FileStat
-from lanternfish.store.hashes import HashedFile, HashesByPath, is_unmodified_since_hashing, load_cached_hashes
+from lanternfish.store.hashes import HashesByPath
 from lanternfish.store.selection import FileSelection, join_truncated, select_files_to_share
 
 FILE_METADATA_HASH_BYTES = 8
-CONFIRMATION_CODE_CHARACTERS = 6
 MAX_NAMES_SHOWN = 3
 
-_OVERWRITTEN = b"overwritten with "  # Marks the stamp of a file whose cached hashes are to be replaced.
+_VOUCHED = b"overwritten with "  # Marks the stamp of a file in doubt whose present content is meant.
 _WAS_EXCLUDED = "which you had excluded"
 _WAS_WITHDRAWN = "the same as a file that you have withdrawn"
-_WAS_REPLACED = "replaced by other content of the same size and date, which may be a bad copy"
-_WAS_EXCLUDED_AND_REPLACED = f"{_WAS_EXCLUDED}, and which was {_WAS_REPLACED}"
-# The waiver is for new files. It neither undoes a withdrawal nor accepts a bad copy.
-_NEVER_WAIVED = _WAS_WITHDRAWN, _WAS_REPLACED, _WAS_EXCLUDED_AND_REPLACED
 
 
 class FilesSelectedFromPath(NamedTuple):
@@ -64,20 +66,6 @@ class FilesSelectedFromPath(NamedTuple):
     rules: FileSelectionRules
     selection: FileSelection
     fault: str | None  # Why the path cannot be shared, or None if it can.
-
-
-@dataclass(frozen=True, slots=True)
-class ConfirmationRequest:
-    """Asks the user to confirm that some possibly private files are meant to be shared."""
-
-    text: str
-    code: str
-
-    def to_refusal_error(self) -> Refused:
-        return Refused(
-            f"{self.text} Nothing new was given out. Add an --exclude or --without for any that is private."
-            f" To give them all out, repeat the command with --confirm {self.code}"
-        )
 
 
 class _NewFile(NamedTuple):
@@ -94,6 +82,7 @@ class _Comparison(NamedTuple):
     approval: bytes  # What `require_files_unchanged_since_review` is to accept.
     new_files: list[_NewFile]
     released: list[ContentId]  # The withdrawn content among the new files.
+    survey: Survey
     # A hash of the new files. It is stored once they are agreed, so that an interrupted request is not
     # questioned again when it is repeated.
     digest: str | None
@@ -103,12 +92,20 @@ class SharingReview(NamedTuple):
     """The files that some requests would share, and any question that the user must answer first."""
 
     selections: dict[str, FilesSelectedFromPath]  # The selected files of each shared path, by its real path.
-    question: ConfirmationRequest | None
     comparisons: dict[str, _Comparison]
     withdrawn: dict[str, set[ContentId]]  # The content that the requests' exclusions withdraw, by real path.
     has_excluded: bool  # Whether the home has excluded anything, counting these requests.
+    damage_question: Question | None = None
+    privacy_question: Question | None = None
+    # The first of them that stops the requests. Its code includes the answers that they already have.
+    question: Question | None = None
     supersedes: int = 0  # The version of the newer edition that the question warns of, if any.
     is_strict: bool = False  # Whether every new file needs a confirmation or the waiver.
+
+    def questions_as_json(self) -> dict[str, dict[str, str] | None]:
+        """Returns the fields in which a preview has the questions."""
+        asked = {"damage_question": self.damage_question, "question": self.privacy_question}
+        return {name: question.to_json() if question else None for name, question in asked.items()}
 
     def record_exclusions(self, library: Library, draft: LibrarySnapshot) -> None:
         """Records what the requests withdraw. Call this inside a transaction, once their rules are in it."""
@@ -150,7 +147,7 @@ class SharingReview(NamedTuple):
                 draft.paths[key] = replace(draft.paths[key], agreed=one.digest)
 
 
-_UNREVIEWED = _Comparison(b"", [], [], None)
+_UNREVIEWED = _Comparison(b"", [], [], Survey(), None)
 
 
 def review_files_to_share(
@@ -183,12 +180,24 @@ def review_files_to_share(
     )
     has_excluded = is_strict or draft.has_excluded or bool(publication and publication.left_out)
     if only_excluding:
-        return SharingReview(selections, None, {}, withdrawn, has_excluded)
+        return SharingReview(selections, {}, withdrawn, has_excluded)
     listings = _listings_by_root(before, [draft.transfers[id] for id in {*transfers.values()}])
     # The newer edition may have withdrawn any file, so none counts as having been given out already.
     warning = f"{lineage.describe_newer_edition(newer)} " if newer and (publication or doubted) else ""
     warning += "" if copied.isdisjoint(selections) else f"{COPIED_HOME_REASON.capitalize()}. "
-    comparer = _Comparer(library, draft, before.withdrawn_contents.union(*withdrawn.values()), warning)
+    surveys = {root: survey_files(library, before, root, one.selection) for root, one in selections.items()}
+    in_doubt = {path: content for one in surveys.values() for path, content in one.in_doubt.items()}
+    damage = damage_question(in_doubt) if in_doubt else None
+    answers = {
+        code
+        for one in requests
+        if isinstance(one, ShareRequest | PublishCatalogueRequest)
+        for code in (one.confirm or "").split(CODE_SEPARATOR)
+    }
+    # A service that starts again after rot must serve its intact files. Rot never puts a new file in place.
+    is_asked = library.can_ask or any(one.has_replacements for one in surveys.values())
+    is_vouched = bool(damage and (is_asked or damage.code in answers))  # Unless the requests are refused.
+    comparer = _Comparer(draft, before.withdrawn_contents.union(*withdrawn.values()), warning, is_vouched)
     comparisons, unconfirmed, unwaived = {}, list[_NewFile](), list[_NewFile]()
     for root, selected in selections.items():
         request = draft.transfers[transfers[root]].request
@@ -203,20 +212,26 @@ def review_files_to_share(
             document = before.document_of_listing(listings[root]) if root in listings and not newer else None
         is_trusted = root not in doubted and root not in copied
         previous = library.file_hashes_of_link(document) if document and is_trusted else {}
-        comparisons[root] = found = comparer.compare(transfers[root], root, selected.selection, previous)
+        comparisons[root] = found = comparer.compare(
+            transfers[root], root, selected.selection, previous, surveys[root]
+        )
         if found.digest != record.agreed:
-            unconfirmed += [file for file in found.new_files if file.remark in _NEVER_WAIVED]
+            # The waiver is for new files, and undoes no withdrawal.
+            unconfirmed += [file for file in found.new_files if file.remark == _WAS_WITHDRAWN]
             unwaived += [
-                file for file in found.new_files if file.remark in _NEVER_WAIVED or not request.all_new_files
+                file for file in found.new_files if file.remark == _WAS_WITHDRAWN or not request.all_new_files
             ]
     unconfirmed = unwaived if is_strict else unconfirmed
     # A refusal commits a first exclusion that withdraws a file, so the repetition is reviewed strictly. The
     # code therefore also covers the new files that needed no confirmation, for as long as they are unchanged.
-    question = (
-        _question(warning, unconfirmed, unwaived if withdrawn else unconfirmed) if unconfirmed else None
-    )
+    covered = _digest(warning, unwaived if withdrawn else unconfirmed)
+    remarks = [(file.path, file.remark) for file in unconfirmed]
+    privacy = privacy_question(warning, remarks, covered) if remarks else None
+    question = first_unanswered([damage if is_asked else None, privacy], answers)
     supersedes = newer.version if newer else before.outdating_version
-    return SharingReview(selections, question, comparisons, withdrawn, has_excluded, supersedes, is_strict)
+    return SharingReview(
+        selections, comparisons, withdrawn, has_excluded, damage, privacy, question, supersedes, is_strict
+    )
 
 
 def _listings_by_root(
@@ -234,48 +249,42 @@ class _Comparer:
     """Compares selected files with a previous link, reading only those whose size and date leave a doubt."""
 
     def __init__(
-        self, library: Library, draft: LibrarySnapshot, withdrawn: frozenset[ContentId], warning: str
+        self, draft: LibrarySnapshot, withdrawn: frozenset[ContentId], warning: str, is_vouched: bool
     ) -> None:
         self._warning = warning
-        self._can_ask = library.can_ask
-        self._cache = library.home.path / "hashes"
+        self._is_vouched = is_vouched  # Whether the files in doubt count as edited.
         self._draft = draft
         self._withdrawn = withdrawn
         self._withdrawn_sizes = {*map(size_of, withdrawn)}
 
-    def compare(self, id: str, root: str, selection: FileSelection, previous: HashesByPath) -> _Comparison:
-        draft, cached = self._draft, load_cached_hashes(LOCAL_DISK, self._cache, Path(root))
+    def compare(
+        self, id: str, root: str, selection: FileSelection, previous: HashesByPath, survey: Survey
+    ) -> _Comparison:
+        draft = self._draft
         # These rules stay in force until the request has been carried out, even if it lifts them.
         old_rules = draft.effective_rules(
             root, FileSelectionRules(exclude=tuple(draft.own_exclusion_patterns(root))), id
         )
-        familiar = cache(lambda: {*map(content_of_hashed, previous.values())})
-        once_hashed = cache(lambda: {*map(content_of_hashed, cached.values())})
         stamps, new_files, released = [], [], []
         for parts, stat in sorted(selection.files.items()):
             name, path = "/".join(parts), join_manifest_path(Path(root), *parts)
             old = previous.get(name)
             old = old if old and old.size == stat.size else None
-            content: ContentId | None = None
-            remark: str | None
-            known = cached.get(name) or old
-            if overwritten := known and self._can_ask and _content_if_overwritten(path, stat, known):
-                content = overwritten
-                stamps.append(_stamp(name, stat.size, stat.modified, _OVERWRITTEN + content))
-            elif old or stat.size in self._withdrawn_sizes:
-                content = _content(path, stat, known)
+            content = survey.contents.get(name)
+            if self._is_vouched and path in survey.in_doubt:
+                content = survey.in_doubt[path]
+                stamps.append(_stamp(name, stat.size, stat.modified, _VOUCHED + content))
+            elif not content and (old or stat.size in self._withdrawn_sizes):
+                content = read_content(path, stat)
             if content and content in self._withdrawn:
                 released.append(content)
             if old_rules.barred_by or old_rules.excludes(parts):
-                remark = _WAS_EXCLUDED_AND_REPLACED if overwritten else _WAS_EXCLUDED
+                remark = _WAS_EXCLUDED
             elif content in self._withdrawn:
                 remark = _WAS_WITHDRAWN
             elif old and content == content_of_hashed(old):
                 stamps.append(_stamp(name, stat.size, stat.modified, content))
                 continue
-            elif overwritten or (old and old.modified == stat.modified):
-                # Files that have merely swapped names are not bad copies.
-                remark = None if content in (familiar() if old else once_hashed()) else _WAS_REPLACED
             else:
                 remark = None
             stamps.append(_stamp(name, stat.size, stat.modified))
@@ -284,39 +293,17 @@ class _Comparer:
         is_share, edition = isinstance(draft.transfers[id].request, ShareRequest), draft.published_edition
         kind = f"{'share' if is_share else 'publish'} after edition {edition.number if edition else 0}"
         digest = _digest(kind + self._warning, new_files) if new_files else None
-        return _Comparison(b"".join(stamps), new_files, released, digest)
+        return _Comparison(b"".join(stamps), new_files, released, survey, digest)
 
 
-def _content(path: Path, stat: FileStat, known: HashedFile | None) -> ContentId | None:
-    if known and is_unmodified_since_hashing(LOCAL_DISK, path, known):
-        return content_of_hashed(known)
-    return read_content(path, stat)
-
-
-def _content_if_overwritten(path: Path, stat: FileStat, known: HashedFile) -> ContentId | None:
-    """Returns the new content of a file that something has written to, while keeping its size and date.
-
-    Rot leaves a file's change time alone, so a file whose change time is as it was is not read.
-    """
-    with contextlib.suppress(OSError):
-        if (
-            is_unmodified_since_hashing(LOCAL_DISK, path, known)
-            and (known.identity is None or known.identity[1] != LOCAL_DISK.inode_and_ctime(path)[1])
-            and (content := read_content(path, stat)) != content_of_hashed(known)
-        ):
-            return content
-    return None
-
-
-def find_approved_overwrites(shared_path: SharedPath, approval: bytes) -> list[str]:
-    """Returns the files that hashing took for damaged, but whose new content their owner has confirmed."""
-    approved, found = _split_stamps(approval), []
-    for parts in (one if shared_path.manifest.is_folder else () for one in shared_path.corrupted):
-        name, stat = "/".join(parts), LOCAL_DISK.stat(path := join_manifest_path(shared_path.path, *parts))
-        content = stat and read_content(path, stat)
-        if stat and content and _stamp(name, stat.size, stat.modified, _OVERWRITTEN + content) in approved:
-            found.append(name)
-    return found
+def files_vouched_for(in_doubt: HashesByPath, approval: bytes) -> HashesByPath:
+    """Returns those of the files in doubt whose present content their owner has confirmed."""
+    approved = _split_stamps(approval) if in_doubt else set()
+    return {
+        name: one
+        for name, one in in_doubt.items()
+        if _stamp(name, one.size, one.modified, _VOUCHED + content_of_hashed(one)) in approved
+    }
 
 
 def _split_stamps(approval: bytes) -> set[bytes]:
@@ -360,11 +347,7 @@ def _select_files(library: Library, draft: LibrarySnapshot, id: str, root: str) 
         refuse_if_excluded_by_parent(root, rules)
         selection.require_shareable(path, rules)
         refuse_to_share_secrets(library.home, path, selection)
-        # Once a BagIt bag has been validated and shared, a stray hidden file does not make it invalid.
-        require_complete_bag(
-            path,
-            FileSelection(excluded=selection.excluded) if draft.issued_links_of_path(root) else selection,
-        )
+        require_complete_bag(path, selection)
     except (StoreError, Refused) as error:
         return FilesSelectedFromPath(rules, selection, str(error))
     except OSError as error:
@@ -375,17 +358,3 @@ def _select_files(library: Library, draft: LibrarySnapshot, id: str, root: str) 
 def _digest(purpose: str, files: Sequence[_NewFile]) -> str:
     subject = purpose, sorted((bytes(file.path), *file.stat[1:3], file.remark or "") for file in files)
     return hashlib.sha256(ascii(subject).encode()).hexdigest()
-
-
-def _question(warning: str, files: Sequence[_NewFile], covered: Sequence[_NewFile]) -> ConfirmationRequest:
-    """Names all the `files`, however many there are. The code lapses if any of the `covered` ones changes."""
-    by_folder: dict[Path, dict[str, None]] = defaultdict(dict)
-    for file in files:
-        by_folder[file.path.parent][shown(file.path.name) + (f" ({file.remark})" if file.remark else "")] = (
-            None
-        )
-    groups = (f"in {shown(folder)}: {', '.join(names)}" for folder, names in sorted(by_folder.items()))
-    return ConfirmationRequest(
-        f"{warning}These files would go out, and may be private: {'; '.join(groups)}.",
-        _digest(warning, covered)[:CONFIRMATION_CODE_CHARACTERS],
-    )

@@ -1,4 +1,4 @@
-"""Records the modification time that each downloaded file had when it was last verified.
+"""Compares files' dates, and records the one that each downloaded file had when it was last verified.
 
 Disk corruption leaves a file's size and modification time unchanged, whereas an edit changes them. If this
 record is itself damaged, corruption can only be mistaken for an edit, in which case the user is asked before
@@ -13,7 +13,18 @@ from lanternfish.manifest import Manifest
 from lanternfish.store.disk import Disk, EntryKind, FileStat
 from lanternfish.store.source import read_or_empty_if_damaged
 
-_DATE = struct.Struct("<Q")  # A modification time in nanoseconds. Zero means that no time has been recorded.
+_DATE = struct.Struct("<q")  # A modification time in nanoseconds. Zero means that no time has been recorded.
+_TIME_ZONE_STEP_NS = 15 * 60 * 10**9
+_MAX_TIME_ZONE_SHIFT_NS = 26 * 3600 * 10**9  # From UTC-12 to UTC+14.
+
+
+def is_same_date(one: int, other: int) -> bool:
+    """Whether two modification times (ns) may be the same one, seen from different time zones.
+
+    FAT stores local time, so all its dates move when the clocks change or the disk travels.
+    """
+    shift = abs(one - other)
+    return shift % _TIME_ZONE_STEP_NS == 0 and shift <= _MAX_TIME_ZONE_SHIFT_NS
 
 
 class ModificationTimes:
@@ -33,7 +44,7 @@ class ModificationTimes:
             return True
         recorded: int = _DATE.unpack_from(self._stored, _DATE.size * file)[0]
         if recorded:
-            return recorded != _unsigned(entry)
+            return not is_same_date(recorded, entry.modified)
         # Earlier releases recorded no modification times. An unedited file from such a release is no newer
         # than the `saved` marker file.
         return self._saved is not None and entry.modified > self._saved.modified
@@ -43,11 +54,7 @@ class ModificationTimes:
         dates = bytearray(self._stored)
         for file, entry in verified.items():
             if entry:
-                _DATE.pack_into(dates, _DATE.size * file, _unsigned(entry))
+                _DATE.pack_into(dates, _DATE.size * file, entry.modified)
         if dates != self._stored:
             self._disk.write(self._path, 0, bytes(dates), len(dates))
             self._disk.sync(self._path)
-
-
-def _unsigned(entry: FileStat) -> int:
-    return entry.modified % (1 << 64)

@@ -1,16 +1,24 @@
-"""Caches the hashes of shared files, so that unchanged files need not be read again at every start."""
+"""Caches the hashes of shared files, so that unchanged files need not be read again at every start.
+
+The cache also says what a file's changed bytes mean. With a new size or date they are an edit. Otherwise the
+file is *in doubt*, since rot, a bad copy and an edit that kept the date all look alike. A file in doubt keeps
+its recorded hashes until its owner vouches for it.
+"""
 
 import contextlib
 import hashlib
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
 
 from lanternfish.manifest import HASH_SIZE, shown
+from lanternfish.store.dates import is_same_date
 from lanternfish.store.disk import Disk, EntryKind, FileStat, join_manifest_path
 from lanternfish.store.source import StoreError, hash_pieces, read_or_empty_if_damaged
+
+_FAT_TIME_STEP_NS = 10_000_000
 
 
 class HashedFile(NamedTuple):
@@ -19,8 +27,26 @@ class HashedFile(NamedTuple):
     size: int
     modified: int
     piece_hashes: bytes  # The Merkle hash of each of the file's pieces, concatenated.
-    # The inode number and inode change time. Early releases did not record them.
+    # The inode number and inode change time, or None if only reading the file can tell what it holds.
     identity: tuple[int, int] | None = None
+
+    def fits(self, size: int, modified: int) -> bool:
+        """Whether a file with this size and date shows no sign of having been edited."""
+        return size == self.size and is_same_date(modified, self.modified)
+
+    def is_untouched(self, entry: FileStat, identity: tuple[int, int]) -> bool:
+        """Whether the disk reports no write since the file was hashed."""
+        return (self.size, self.modified, self.identity) == (entry.size, entry.modified, identity)
+
+    def was_replaced(self, identity: tuple[int, int]) -> bool:
+        """Whether another file has taken this one's place.
+
+        Both the inode number and the inode change time must differ, because exFAT renumbers inodes at each
+        mount, and chmod alters the change time.
+        """
+        return (
+            self.identity is not None and self.identity[0] != identity[0] and self.identity[1] != identity[1]
+        )
 
 
 HashesByPath = dict[str, HashedFile]  # Keyed by the file's path within the collection.
@@ -40,30 +66,38 @@ def load_cached_hashes(disk: Disk, cache: Path, root: Path) -> HashesByPath:
     return latest or read_checksummed_cache(disk, hash_cache_path(cache, root), HashesByPath) or {}
 
 
+def reports_writes(entry: FileStat, identity: tuple[int, int]) -> bool:
+    """Whether a file's change time can be relied on to show a write that kept the date.
+
+    FAT and exFAT keep none. Systems report the creation time or the date instead, in steps of 10 ms.
+    """
+    return identity[1] >= entry.modified and identity[1] % _FAT_TIME_STEP_NS != 0
+
+
 def hash_files(
     disk: Disk, root: Path, entries: Mapping[tuple[str, ...], FileStat], cache: Path | None
-) -> tuple[HashesByPath, list[tuple[str, ...]], HashesByPath | None]:
-    """Hashes the files that are new, edited or replaced.
+) -> tuple[HashesByPath, HashesByPath, HashesByPath | None]:
+    """Hashes the files that may have been written to.
 
-    Returns the hashes of all files, the paths of files found to be corrupted, and the cache's new content if
-    it has changed. A file counts as corrupted if its contents have changed while its size and date have not,
-    unless another file has taken its place. A corrupted file keeps its earlier hashes.
+    Returns the hashes of all files, the present hashes of the files in doubt, and the cache's new content if
+    it has changed. Files that have merely swapped names are not in doubt.
     """
     known = load_cached_hashes(disk, cache, root) if cache else {}
     familiar = {old.piece_hashes for old in known.values()}
     hashes: HashesByPath = {}
-    corrupted = []
+    in_doubt: HashesByPath = {}
     for parts, entry in entries.items():
         key, path = "/".join(parts), join_manifest_path(root, *parts)
         old, identity = known.get(key), disk.inode_and_ctime(path)
-        looks_alike = old and old[:2] == (entry.size, entry.modified)
-        if old and looks_alike and old.identity == identity:
+        if old and old.is_untouched(entry, identity) and reports_writes(entry, identity):
             hashes[key] = old
             continue
         hashes[key] = new = HashedFile(entry.size, entry.modified, _hash(disk, path, entry), identity)
-        if old and looks_alike and new.piece_hashes not in familiar and not _is_another_file(old, identity):
-            hashes[key] = old
-            corrupted.append(parts)
+        if old and old.fits(new.size, new.modified) and new.piece_hashes not in familiar:
+            in_doubt[key] = new
+            # The record must not pass for untouched, or the doubt would be forgotten.
+            earlier = None if old.identity == identity else old.identity
+            hashes[key] = old._replace(modified=new.modified, identity=earlier)
     # Keep the hashes of files that are now excluded. If such a file is shared again, only its old hashes can
     # reveal that it was corrupted in the meantime.
     left_out = {
@@ -71,7 +105,7 @@ def hash_files(
         for key in known
         if key and key not in hashes and disk.stat(join_manifest_path(root, *key.split("/")))
     }
-    return hashes, corrupted, hashes | left_out if cache and hashes | left_out != known else None
+    return hashes, in_doubt, hashes | left_out if cache and hashes | left_out != known else None
 
 
 def refresh_cached_mtimes(disk: Disk, root: Path, cache: Path) -> None:
@@ -93,9 +127,7 @@ def refresh_cached_mtimes(disk: Disk, root: Path, cache: Path) -> None:
                 if _hash(disk, path, entry) == old.piece_hashes:
                     refreshed[key] = old._replace(modified=entry.modified, identity=identity)
     if refreshed:
-        write_checksummed_cache(
-            disk, hash_cache_path(cache, root, ".files"), load_cached_hashes(disk, cache, root) | refreshed
-        )
+        update_cached_hashes(disk, cache, root, refreshed)
 
 
 def restore_cached_hashes(disk: Disk, cache: Path, root: Path, recorded: HashesByPath) -> None:
@@ -106,7 +138,7 @@ def restore_cached_hashes(disk: Disk, cache: Path, root: Path, recorded: HashesB
     known = load_cached_hashes(disk, cache, root)
 
     def is_lacking(key: str, hashed: HashedFile) -> bool:
-        if key in known and known[key][:2] == hashed[:2]:
+        if key in known and known[key].fits(hashed.size, hashed.modified):
             return False
         with contextlib.suppress(OSError):
             return is_unmodified_since_hashing(
@@ -115,30 +147,19 @@ def restore_cached_hashes(disk: Disk, cache: Path, root: Path, recorded: HashesB
         return False
 
     if lacking := {key: hashed for key, hashed in recorded.items() if not known or is_lacking(key, hashed)}:
-        write_checksummed_cache(disk, hash_cache_path(cache, root, ".files"), known | lacking)
+        update_cached_hashes(disk, cache, root, lacking)
 
 
-def outdate_cached_hashes(disk: Disk, cache: Path, root: Path, names: Collection[str]) -> None:
-    """Makes these files count as edited, whatever their dates, so that they get new hashes."""
+def update_cached_hashes(disk: Disk, cache: Path, root: Path, files: HashesByPath) -> None:
     known = load_cached_hashes(disk, cache, root)
-    known |= {name: known[name]._replace(modified=known[name].modified - 1) for name in known.keys() & names}
-    write_checksummed_cache(disk, hash_cache_path(cache, root, ".files"), known)
+    write_checksummed_cache(disk, hash_cache_path(cache, root, ".files"), known | files)
 
 
 def is_unmodified_since_hashing(disk: Disk, path: Path, old: HashedFile) -> bool:
-    """Whether the path is still the same file that was hashed, with the same size and modification time."""
+    """Whether the path is still the same file that was hashed, with the same size and date."""
     entry = disk.stat(path)
-    same = entry is not None and entry[:3] == (EntryKind.FILE, old.size, old.modified)
-    return same and not _is_another_file(old, disk.inode_and_ctime(path))
-
-
-def _is_another_file(old: HashedFile, identity: tuple[int, int]) -> bool:
-    """Whether the file at a path was replaced by a different file since it was hashed.
-
-    Both the inode number and the inode change time must differ, because exFAT renumbers inodes at each mount,
-    and chmod alters the change time.
-    """
-    return old.identity is not None and old.identity[0] != identity[0] and old.identity[1] != identity[1]
+    same = entry is not None and entry.kind is EntryKind.FILE and old.fits(entry.size, entry.modified)
+    return same and not old.was_replaced(disk.inode_and_ctime(path))
 
 
 def _hash(disk: Disk, path: Path, entry: FileStat) -> bytes:

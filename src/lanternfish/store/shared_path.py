@@ -8,6 +8,7 @@ from pathlib import Path
 
 from lanternfish import system
 from lanternfish.manifest import PIECE_SIZE, BadManifest, Manifest, ManifestFile, MerkleTree, merkle, shown
+from lanternfish.store.dates import is_same_date
 from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, join_manifest_path
 from lanternfish.store.hashes import (
     HashedFile,
@@ -54,7 +55,7 @@ class SharedPath:
         """Builds the manifest from hashes that are already known, without reading any file."""
         self.path = root
         self.left_out = FileSelection()
-        self.corrupted: list[tuple[str, ...]] = []  # The files that `open` found to be corrupted.
+        self.in_doubt: HashesByPath = {}  # The present hashes of the files that `open` found in doubt.
         self._disk = disk
         self._unsaved: tuple[Path, HashesByPath] | None = None  # The cache's file, and its new content.
         # The Merkle trees of files larger than one piece, keyed by root hash.
@@ -85,8 +86,8 @@ class SharedPath:
     ) -> "SharedPath":
         """Hashes the files under `path`, using the hashes in the `cache` folder for unchanged files.
 
-        An edited file gets new hashes, and so produces a new collection. A corrupted file keeps its old
-        hashes, and is reported as damaged. Without `rules`, every file is included.
+        An edited file gets new hashes, and so produces a new collection. A file in doubt keeps its old
+        hashes, and is not served. Without `rules`, every file is included.
 
         The cache decides later what counts as corruption. A caller that may yet find the files corrupted
         passes `is_provisional`, which leaves the cache alone until `save_hashes` is called.
@@ -101,7 +102,7 @@ class SharedPath:
         _build_manifest(
             root, name, [ManifestFile(parts or (name,), 0, b"") for parts in entries], () not in entries
         )
-        hashes, corrupted, to_cache = hash_files(disk, root, entries, cache)
+        hashes, in_doubt, to_cache = hash_files(disk, root, entries, cache)
         del entries  # With 100,000 files, keeping this mapping would raise peak memory use.
         shared_path = cls(disk, root, name, hashes)
         if cache and to_cache is not None:
@@ -109,7 +110,7 @@ class SharedPath:
         if not is_provisional:
             shared_path.save_hashes()
         shared_path.left_out = selection
-        shared_path.corrupted = [parts or (name,) for parts in corrupted]
+        shared_path.in_doubt = in_doubt
         return shared_path
 
     def save_hashes(self) -> None:
@@ -169,15 +170,19 @@ class SharedPath:
         piece.
         """
         self._require_disk()
-        missing, edited = [], []
+        missing, edited, damaged = [], [], set()
         for index, file in enumerate(self.manifest.files):
             entry = self._disk.stat(self._path_of(index))
             if not entry or entry.kind is not EntryKind.FILE:
                 missing.append(index)
-            elif entry.size != file.size or not self._is_unedited(index, entry.modified):
+            elif entry.size == file.size and self._is_unedited(index, entry.modified):
+                continue
+            elif entry.size == file.size and is_same_date(entry.modified, self._dates[index]):
+                damaged.add(index)
+            else:
                 edited.append(index)
-        failing = {file for files in self._failing.copy().values() for file in files}
-        return ChangedFiles(tuple(missing), tuple(edited), tuple(sorted(failing.difference(missing, edited))))
+        damaged.update(file for files in self._failing.copy().values() for file in files)
+        return ChangedFiles(tuple(missing), tuple(edited), tuple(sorted(damaged.difference(missing, edited))))
 
     def _is_unedited(self, file: int, date: int) -> bool:
         if date not in (self._dates[file], self._edited.get(file)):

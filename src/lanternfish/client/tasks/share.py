@@ -177,16 +177,31 @@ class SeedingTask(TransferTask):
             if (error := self.error) != reported_error and error:
                 self.emit_event(TaskFailed(self.link, error))
             reported_notice, reported_error = notice, error
-            for seed in self._seeds():
+            in_doubt = self._paths_in_doubt()
+            for seed in (one for one in self._seeds() if one.offer.root not in in_doubt):
                 if seed.shared_path and seed.is_announced and seed.offer.link not in findable:
                     findable.add(seed.offer.link)
                     self.emit_event(ShareAnnounced(seed.shared_path.manifest.name, seed.offer.link))
-            if (outcome := self._current_outcome()) != self._outcome:
+            if in_doubt and (wait := self._wait_for_repairs(in_doubt)) != self._latest.get(WaitingEvent):
+                self.emit_event(wait)
+            if (outcome := None if in_doubt else self._current_outcome()) != self._outcome:
                 self._outcome = outcome
                 if outcome and not isinstance(outcome, ShareAnnounced):
                     self.emit_event(outcome)
                 self.client.news.notify()
             await self.news.wait()
+
+    def _paths_in_doubt(self) -> list[str]:
+        """Their intact files are served, but their links may name content that the owner has replaced."""
+        return [root for root, damage in self._damage.items() if damage.notice]
+
+    def _wait_for_repairs(self, roots: list[str]) -> WaitingEvent:
+        names = join_truncated([shown(PurePath(root).name) for root in roots], links.MAX_NAMES_SHOWN)
+        cause = (
+            f"files of {names} have changed although their size and date have not, so only the others are"
+            " served. Repair them with `lanternfish verify`, or `touch` any that you edited and start again"
+        )
+        return WaitingEvent("damaged", cause, None)
 
     @contextlib.contextmanager
     def _watching_seeds(self) -> Iterator[None]:

@@ -13,6 +13,7 @@ import { decodeText, filesAndSize, joinWithDots, size, t } from "./words.js";
 const MAX_CSV_BYTES = 8_000_000;
 const ROWS_PER_PAGE = 20;
 const STATUS_COLOURS = { new: "good", changed: "warm", removed: "bad" };
+const ANSWER_LABELS = { damage_question: "review.vouch", question: "review.confirm" };
 const PICTURE = /\.(jpe?g|png|gif|webp)$/i;
 
 const PublishModeTabs = ({ page }) => html`
@@ -63,16 +64,19 @@ function Key({ link, fingerprint, backup, needs_backup }) {
       <//>`}`;
 }
 
-// Asks the user to confirm the new files. A confirmation is valid only for that list.
-function useQuestion(asked) {
-  const [answered, setAnswered] = useState(null);
-  const confirm = asked && asked.code === answered ? answered : null;
-  const question = asked && html`
-    <${Notice} bad>
-      <p id="question" dir="auto">${asked.text}</p>
-      <${Check} label=${t("review.confirm")} checked=${Boolean(confirm)} onChange=${() => setAnswered(confirm ? null : asked.code)} />
-    <//>`;
-  return { question, confirm, isUnanswered: Boolean(asked) && !confirm };
+// Asks each question that a preview has, with a box of its own. An answer is valid only for that list of files.
+function useQuestions(preview) {
+  const [answers, setAnswers] = useState([]);
+  const asked = Object.keys(ANSWER_LABELS).filter((name) => preview?.[name]).map((name) => ({ name, ...preview[name] }));
+  const given = asked.map(({ code }) => code).filter((code) => answers.includes(code));
+  const questions = asked.map(({ name, text, code }) => html`
+    <${Notice} key=${name} bad>
+      <p id=${name} dir="auto">${text}</p>
+      ${name === "damage_question" && html`<p>${t("review.repairFirst")}</p>`}
+      <${Check} label=${t(ANSWER_LABELS[name])} checked=${given.includes(code)}
+        onChange=${() => setAnswers(given.includes(code) ? given.filter((one) => one !== code) : [...given, code])} />
+    <//>`);
+  return { questions, confirm: given.join("-") || null, isUnanswered: given.length < asked.length };
 }
 
 // The draft of an edition exists only in this tab, so the browser asks before the tab is closed or reloaded.
@@ -97,7 +101,7 @@ function Edition({ publication, hasEdition }) {
   }
   const isBegun = hasEdition || Object.keys(draft).length > 0;
   const { result: preview, error, isStale } = useQuery(isBegun && "preview_edition", request(), { every: null, version: publication?.state });
-  const { question, confirm, isUnanswered } = useQuestion(isBegun && preview?.question);
+  const { questions, confirm, isUnanswered } = useQuestions(isBegun ? preview : null);
 
   // Validates a change with the daemon, and adds it to the draft only if it is accepted. The user may make
   // other changes in the meantime, so each change is a function that is applied to the latest draft.
@@ -153,7 +157,7 @@ function Edition({ publication, hasEdition }) {
       <${Describe} collection=${one} rules=${draft.choices?.[path]} onSave=${(fields) => change(setting("descriptions", path, fields))} onClose=${close} />`);
     const review = () => setDialog(html`
       <${ReviewDialog} collection=${one} rules=${draft.choices?.[path]} onSave=${(rules) => saveRules(path, rules)} onClose=${close} />`);
-    const changes = status === "changed" ? ["added", "edited", "deleted"].map((kind) => one[kind] && t(`publish.${kind}`, { count: one[kind] })) : [];
+    const changes = status === "changed" ? ["added", "edited", "deleted", "damaged"].map((kind) => one[kind] && t(`publish.${kind}`, { count: one[kind] })) : [];
     return html`
       <li key=${path} class="stack tight">
         <div class="actions">
@@ -196,7 +200,7 @@ function Edition({ publication, hasEdition }) {
           <${Field} label=${t("publish.publisher")} ...${field("publisher")} />
         </div>
         <${Check} label=${t("common.public")} checked=${terms.public} onChange=${() => setHeading({ ...heading, public: !terms.public })} />
-        ${question}
+        ${questions}
         <div class="actions">
           <button id="go" class="primary" disabled=${busy || isUnanswered || isStale || Boolean(error) || listed.length === 0 || listed.some(({ trouble }) => trouble)}>
             ${hasEdition ? t("publish.goAgain") : listed.length ? t("publish.go", { count: listed.length }) : t("tabs.publish")}
@@ -294,7 +298,7 @@ function useReview(path, initial) {
     <${Check} label=${t("review.takeHidden")} ...${toggle("hidden")} />
     <${Field} key="exclude" as="textarea" rows="2" label=${t("review.exclude")} hint=${t("hint.exclude")} value=${exclusions}
       onInput=${({ target }) => exclude(target.value)} />`;
-  return { form, rules, asked: preview.question, isBlocked: isStale || Boolean(error ?? preview.trouble) || (preview.unacceptable.count > 0 && !rules.skip_bad_names) };
+  return { form, rules, preview, isBlocked: isStale || Boolean(error ?? preview.trouble) || (preview.unacceptable.count > 0 && !rules.skip_bad_names) };
 }
 
 function ReviewDialog({ collection: { path, name }, rules: initial, onSave, onClose }) {
@@ -318,8 +322,8 @@ export function SharePage({ here: { path, openly = false } }) {
 }
 
 function Share({ path, openly }) {
-  const { form, rules, asked, isBlocked } = useReview(path);
-  const { question, confirm, isUnanswered } = useQuestion(asked);
+  const { form, rules, preview, isBlocked } = useReview(path);
+  const { questions, confirm, isUnanswered } = useQuestions(preview);
   const { act, busy, errorMessage } = useAction();
   const share = async () => open({ page: "collection", id: (await call("share", { path, ...rules, public: openly, confirm })).id });
   return html`
@@ -327,7 +331,7 @@ function Share({ path, openly }) {
       <h2 dir="auto">${path}</h2>
       ${form}
       <${Check} label=${t("common.public")} checked=${openly} onChange=${() => updateRoute({ openly: !openly })} />
-      ${question} ${errorMessage}
+      ${questions} ${errorMessage}
       <div class="actions"><button class="primary" disabled=${busy || !rules || isBlocked || isUnanswered} onClick=${act(share)}>${t("share.go")}</button></div>
     </section>`;
 }
