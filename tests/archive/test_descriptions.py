@@ -3,6 +3,7 @@
 import base64
 import io
 import json
+import os
 import random
 import shutil
 from pathlib import Path
@@ -470,3 +471,25 @@ def test_a_command_does_not_undo_the_request_that_a_stopped_daemon_has_yet_to_si
     owner.kill()
     done = CliRunner().invoke(catalogue, ["publish", "--keep", "--preview", "--home", str(owner.home)])
     assert "has not been signed yet" in str(done.exception)
+
+
+def test_a_renamed_folder_keeps_its_description_and_a_stranger_does_not_get_it(owner):
+    holdings = {"subfolders": [str(owner.holdings)], "keep": False}
+    publish(owner, descriptions={owner.maps: {"title": "Typed"}, owner.voices: {"title": "Gone"}}, **holdings)
+    put(Path(owner.maps).rename(owner.holdings / "charts"), {"1900.tif": b"added"})
+    shutil.rmtree(owner.voices)
+    for name in (files := {"tape.wav": b"TAPE", "photos/quay.png": picture()}):
+        os.utime(put(owner.holdings / "other", {name: files[name]}) / name, (1, 1))
+    rows = {row["name"]: row for row in owner.call("preview_edition", **holdings)["collections"]}
+    assert (rows["charts"]["about"], rows["other"]["about"]) == ({"title": "Typed"}, {})
+    publish(owner, **holdings)
+    abouts = {name: one["about"] for name, one in listed(owner).items()}
+    assert abouts == {"charts": {"title": "Typed"}, "other": {}}
+
+
+def test_a_preview_says_that_an_exclusion_has_stopped_a_collection_until_the_next_edition(owner):
+    publish(owner, paths=[owner.voices])
+    owner.call("exclude", path=owner.voices, exclude=["tape.wav"])
+    assert owner.call("preview_edition", keep=True)["collections"][0]["withdrawn"] == 1
+    publish(owner)
+    assert owner.call("preview_edition", keep=True)["collections"][0]["withdrawn"] == 0

@@ -35,7 +35,7 @@ def preview_edition(library: Library, request: PublishCatalogueRequest) -> dict[
         choices, last = library.database.read_snapshot(), last_published_catalogue(library)
         csv, request = request.csv, expand_publish_request(request, choices)
         imported = {} if csv is None else read_descriptions_from_csv(csv, request.paths)
-        describer = MetadataResolver(request, choices, last)
+        describer = MetadataResolver(library, request, last)
         there = [path for path in request.paths if os.access(path, os.R_OK)]
         own = {path: rules for path, rules in request.choices.items() if absolute_path(path) in there}
         review = library.review_files_to_share(
@@ -65,7 +65,7 @@ def _blank(path: str, status: str) -> dict[str, Any]:
     row = {"path": path, "name": shown(Path(path).name), "status": status, "about": {}, "described": False}
     return (
         row
-        | dict.fromkeys(("files", "bytes", "added", "edited", "deleted", "damaged"), 0)
+        | dict.fromkeys(("files", "bytes", "added", "edited", "deleted", "damaged", "withdrawn"), 0)
         | {"cover": None, "trouble": None}
     )
 
@@ -77,7 +77,7 @@ def _row(library: Library, describer: MetadataResolver, path: str, review: Shari
     try:
         if selected is None:
             raise Refused(f"{shown(path)} is missing or unreadable. Connect its disk, or leave it out.")
-        _, selection, trouble = selected
+        rules, selection, trouble = selected
         now = {"/".join(parts): entry for parts, entry in selection.files.items()}
         before, survey = _listed_files(library, listing), review.comparisons[str(root)].survey
 
@@ -94,12 +94,13 @@ def _row(library: Library, describer: MetadataResolver, path: str, review: Shari
             "edited": sum(map(is_edited, now.keys() & before.keys())),
             "deleted": len(before.keys() - now.keys()),
             "damaged": len(survey.in_doubt),
+            "withdrawn": sum(rules.excludes(tuple(name.split("/"))) for name in before if name),
         }
         with errors_as_refusals():
             entry = describer.metadata_for_path(
                 path,
                 now,
-                row["bytes"],
+                {name: (entry.size, entry.modified) for name, entry in now.items()},
                 lambda name, most: (
                     LOCAL_DISK.read(join_manifest_path(Path(path), name), 0, most) if name in now else b""
                 ),

@@ -70,7 +70,7 @@ def contradicted_records(
         tops.update((folder, *folder.parents))
     for top in sorted(tops - {found.path}):
         cached = load_cached_hashes(LOCAL_DISK, cache, top)
-        for record in filter(None, [cached, top in linked and linked[top].file_hashes()]):
+        for record in cached, linked[top].file_hashes() if top in linked else {}:
             familiar = {one.piece_hashes for one in record.values()}
             for place, old in by_place(top, record).items():
                 if (

@@ -25,6 +25,7 @@ from lanternfish.library.choices import (
     SharedPathRecord,
     hashed_record_key,
 )
+from lanternfish.library.library import Library
 from lanternfish.library.links import MAX_NAMES_SHOWN
 from lanternfish.library.requests import (
     CollectionDescription,
@@ -36,12 +37,15 @@ from lanternfish.library.validation import absolute_path, require_readable_path
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import LOCAL_DISK, STAGING_FOLDER, EntryKind
+from lanternfish.store.hashes import HashedFile
 from lanternfish.store.selection import is_hidden_file, join_truncated
 
 # Unless the user names another file, a collection's cover is the first of these files that it contains.
 DEFAULT_COVER_FILES = [
     f"{top}cover.{kind}" for top in ("", "data/") for kind in ("jpg", "jpeg", "png", "webp")
 ]
+
+SizesAndDates = Mapping[str, tuple[int, int]]  # Of a collection's files, by their names in the hash cache.
 
 
 class CollectionMetadata(NamedTuple):
@@ -224,15 +228,13 @@ def _as_description(stated: str | CollectionDescription) -> CollectionDescriptio
 class MetadataResolver:
     """Assembles the metadata for each path of a publish request, from the request and earlier editions."""
 
-    def __init__(
-        self, request: PublishCatalogueRequest, choices: LibrarySnapshot, last: Catalogue | None
-    ) -> None:
-        self._request = request
+    def __init__(self, library: Library, request: PublishCatalogueRequest, last: Catalogue | None) -> None:
+        self._request, choices = request, library.database.read_snapshot()
         self._paths, edition = choices.paths, choices.published_edition
         self._listings = {listing.path: listing for listing in edition.listings} if edition else {}
         self._items = {item.link: item for item in last.collections} if last else {}
         # A folder that has moved since the last edition is recognised by its name, if that name is
-        # unambiguous.
+        # unambiguous, and otherwise by its files.
         wanted = {*request.paths}
         in_place = {
             one.link for path, one in self._listings.items() if path in wanted or os.path.exists(path)
@@ -241,6 +243,23 @@ class MetadataResolver:
         names = Counter(PurePath(path).name for path in request.paths if path not in self._listings)
         self._moved = {item.name: item for item in gone if names[item.name] == 1}
         self._typed = {listing.link: listing.typed for listing in self._listings.values()}
+        self._unclaimed_files: dict[tuple[str, int], list[tuple[str, HashedFile]]] = {}  # By name and size.
+        unclaimed = {item.link for item in gone if item.name not in self._moved} if names else set()
+        for link, listing in {one.link: one for one in self._listings.values()}.items():
+            if link in unclaimed and (document := choices.document_of_listing(listing)):
+                for name, file in library.file_hashes_of_link(document).items():
+                    self._unclaimed_files.setdefault((name, file.size), []).append((link, file))
+
+    def _entry_before_renaming(self, stats: SizesAndDates) -> CatalogueEntry | None:
+        """Returns the one entry whose path has gone, and most of whose files are among these."""
+        found = Counter(
+            link
+            for name, (size, modified) in stats.items()
+            for link, file in self._unclaimed_files.get((name, size), ())
+            if file.fits(size, modified)
+        )
+        alike = [self._items[link] for link, count in found.items() if 2 * count > self._items[link].files]
+        return alike[0] if len(alike) == 1 else None
 
     def previous_record_and_entry(
         self, path: str
@@ -249,18 +268,18 @@ class MetadataResolver:
         return listing, self._items.get(listing.link) if listing else self._moved.get(PurePath(path).name)
 
     def metadata_for_path(
-        self, path: str, files: Collection[str], size: int, read: Callable[[str, int], bytes]
+        self, path: str, files: Collection[str], stats: SizesAndDates, read: Callable[[str, int], bytes]
     ) -> CollectionMetadata:
         """Returns the metadata and cover for one path.
 
-        `files` lists the shared files, which total `size` bytes. `read` returns one, up to a size limit.
+        `files` lists the shared files. `read` returns one, up to a size limit.
         """
         stated = _as_description(self._request.descriptions.get(path, CollectionDescription()))
         try:
             bagged = bags.read_bag_metadata(read) if BAG_INFO_FILE in files else DublinCore()
         except ValueError as fault:
             raise Refused(f"{shown(path)} cannot be described, since its {fault}.") from None
-        typed = stated.with_defaults_from(self._typed_before(path, stated, bagged, size))
+        typed = stated.with_defaults_from(self._typed_before(path, stated, bagged, stats))
         spellings = {_folded(name): name for name in files}
         wanted = DEFAULT_COVER_FILES if typed.cover is None else [typed.cover]
         cover = next(filter(None, (spellings.get(_folded(name)) for name in wanted)), None)
@@ -277,9 +296,10 @@ class MetadataResolver:
         )
 
     def _typed_before(
-        self, path: str, stated: CollectionDescription, bagged: DublinCore, size: int
+        self, path: str, stated: CollectionDescription, bagged: DublinCore, stats: SizesAndDates
     ) -> CollectionDescription:
         listing, item = self.previous_record_and_entry(path)
+        item = item or self._entry_before_renaming(stats)
         own = self._paths.get(hashed_record_key(LOCAL_DISK.resolve(Path(path))), SharedPathRecord()).typed
         typed = listing.typed if listing else own or (self._typed.get(item.link) if item else None)
         if typed or not item:
@@ -293,7 +313,7 @@ class MetadataResolver:
         }
         is_changed_bag = (
             not listing
-            and item.bytes != size
+            and item.bytes != sum(size for size, _ in stats.values())
             and (bagged.specified_elements() or BAG_INFO_FILE in (item.names or ()))
         )
         if is_changed_bag and (unsure := sorted(inferred.keys() - stated.specified_elements().keys())):

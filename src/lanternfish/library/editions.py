@@ -69,12 +69,12 @@ def draft_edition(
     This is slow, because it makes the cover images.
     """
     last = last_published_catalogue(library)
-    describer = MetadataResolver(request, library.database.read_snapshot(), last)
+    describer = MetadataResolver(library, request, last)
     entries = {
         path: describer.metadata_for_path(
             path,
             _names(one.shared_path),
-            one.shared_path.manifest.total_bytes,
+            {name: (file.size, file.modified) for name, file in one.shared_path.file_hashes().items()},
             one.shared_path.read_verified_file,
         )
         for path, one in readings.items()

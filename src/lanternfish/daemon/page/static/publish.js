@@ -167,6 +167,7 @@ function Edition({ publication, hasEdition }) {
         </div>
         <small>${joinWithDots(path, status !== "removed" && filesAndSize(one.files, one.bytes), status === "new" && !one.cover && t("publish.noCover"),
           ...changes, status === "changed" && one.described && t("publish.described"))}</small>
+        ${one.withdrawn > 0 && html`<p class="error">${t("publish.withdrawn", { count: one.withdrawn })}</p>`}
         ${trouble && html`<p class="error">${trouble.includes("--skip-bad-names") ? t("publish.badNames") : trouble}</p>`}
       </li>`;
   }
@@ -301,11 +302,12 @@ function useReview(path, initial) {
   return { form, rules, preview, isBlocked: isStale || Boolean(error ?? preview.trouble) || (preview.unacceptable.count > 0 && !rules.skip_bad_names) };
 }
 
-function ReviewDialog({ collection: { path, name }, rules: initial, onSave, onClose }) {
+function ReviewDialog({ collection: { path, name, status }, rules: initial, onSave, onClose }) {
   const { form, rules } = useReview(path, initial);
   return html`
     <${Dialog} title=${t("publish.reviewNamed", { name })} action=${rules && t("common.save")} onSubmit=${() => onSave(rules)} onClose=${onClose}>
       ${form}
+      ${status !== "new" && html`<small>${t("review.stopsAll")}</small>`}
     <//>`;
 }
 
