@@ -31,7 +31,7 @@ from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.manifest import PIECE_SIZE, ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.runtime import Home
-from lanternfish.store import SharedPath, StoreError
+from lanternfish.store import DownloadDestination, SharedPath, StoreError
 from lanternfish.wire import Malformed
 from lanternfish.wire.sizes import CHUNK_SIZE
 
@@ -347,6 +347,24 @@ def test_a_mirror_fetches_and_stores_only_what_a_new_edition_has_changed(world):
     assert mirror.has(old) and 0 < sum(received) * CHUNK_SIZE < 1_500_000
     large = (mirrored_copy_folder(one.uri, HOME) / "tapes" / next(iter(one.files)) for one in (old, new))
     assert mirror.disk.is_same_file(*large)
+
+
+def test_a_mirror_keeps_the_pieces_of_an_edition_that_it_never_finished(world):
+    old, new = Original.make("tapes", [3_000_000, 5]), Original.make("tapes", [3_000_000, 6])
+    publisher, mirror, received = Person(world).announce(*signed(100, listing(old))), Person(world), []
+    place = DownloadDestination(old.uri, mirrored_copy_folder(old.uri, HOME), disk=mirror.disk)
+    origin = MemoryDisk()
+    origin.put(HOME / old.name, old.files)
+    source = SharedPath.open(HOME / old.name, disk=origin)
+    place.open_piece_store(source.manifest).write_pieces({n: source.read_piece(n) for n in range(1, 11)})
+    place.close()
+    mirror.mirror()
+    world.sim.run_until(lambda: mirror.machine.reported("edition"), 90)
+    world.seeder(new)
+    world.sim.taps.append(lambda _, to, *rest: received.append(to == mirror.machine.address))
+    publisher.announce(*signed(200, listing(new)))
+    world.sim.run_until(lambda: mirror.has(new), 150)
+    assert sum(received) * CHUNK_SIZE < 2_000_000
 
 
 @pytest.mark.parametrize("thin", ["line", "limit"])

@@ -22,7 +22,7 @@ import hashlib
 import math
 import os
 import re
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -50,6 +50,7 @@ from lanternfish.store.removal import (
 )
 from lanternfish.store.saved import DownloadRecord, download_records_in_folder
 from lanternfish.store.source import REPAIR_FOLDER_PREFIX, REPLACED_FILES_FOLDER
+from lanternfish.store.unfinished import drafts_in_folder
 
 PENDING_DELETION_SUFFIX = ".withdrawn"
 _COPY_NAME = re.compile(rf"[0-9a-f]{{12}}({re.escape(PENDING_DELETION_SUFFIX)})?")
@@ -159,8 +160,17 @@ class MirrorFolder:
         earlier: Callable[[str], LocalCollection | None] | None = None,
         *,
         keep: bool = False,
+        former_links: Callable[[], Iterable[str]] = list,
     ) -> DownloadDestination:
-        """Opens a copy for downloading and seeding. With `keep`, no mirror may ever delete a new copy."""
+        """Opens a copy for downloading and seeding. With `keep`, no mirror may ever delete a new copy.
+
+        Pieces are reused from the `earlier` edition, and from unfinished copies of its `former_links`.
+        """
+
+        def drafts() -> list[LocalCollection]:
+            places = (self.folder_of_copy(ShareUri.parse(link)) for link in sorted(former_links()))
+            return [draft for one in places for draft in drafts_in_folder(disk, one)]
+
         disk, place = self._disk, self.folder_of_copy(uri)
         self._recover(place)
         if not disk.stat(self._mark(place)):
@@ -172,7 +182,9 @@ class MirrorFolder:
                 disk.write(mark, 0, b"", 0)
             for path in mark, self._marks, disk.resolve(self._folder):
                 disk.sync(path)
-        return DownloadDestination(uri, place, disk=disk, earlier=earlier, admit=self._admit)
+        return DownloadDestination(
+            uri, place, disk=disk, earlier=earlier, earlier_drafts=drafts, admit=self._admit
+        )
 
     def _is_occupied(self, place: Path) -> bool:
         """Whether a copy's folder exists, and is more than what a deleted copy leaves after a repair."""

@@ -142,6 +142,7 @@ def list_(common: CommonOptions, links: bool) -> None:
             part and f"A partial copy: {describe_partial_copy(part)}",
             one["waiting"] and describe_wait_reason(one["waiting"]),
             one["notice"],
+            _newer_edition(one, links),
             _check(one),
             links and one["link"],
         ):
@@ -152,6 +153,14 @@ def list_(common: CommonOptions, links: bool) -> None:
     month = overview["month"]
     limit = f" of {format_size(month['limit_bytes'])}" if month["limit_bytes"] else ""
     print_notice(f"Traffic this month: {format_size(month['used_bytes'])}{limit}.")
+
+
+def _newer_edition(transfer: dict[str, Any], with_link: bool) -> str | None:
+    if not (newer := transfer.get("newer_edition")):
+        return None
+    fate = "" if transfer["saved"] else ", so it may never finish"
+    link = newer["link"] if with_link else "see `lanternfish list --links`"
+    return f"Its publisher has replaced this edition{fate}. Get the new one with --update: {link}"
 
 
 def _check(transfer: dict[str, Any]) -> str | None:

@@ -81,6 +81,14 @@ class DownloadSaved(_Event, tag="saved", frozen=True):
     part: PartialCopySize | None = None
 
 
+class NewerEditionListed(_Event, tag="newer_edition", frozen=True):
+    """A catalogue has replaced the collection that an unfinished download is fetching."""
+
+    link: str
+    newer_link: str
+    message: str
+
+
 class HashingStarted(_Event, tag="reading", frozen=True):
     """A path is being read and hashed so that it can be shared."""
 
@@ -198,6 +206,7 @@ Event = (
     | RepairingPieces
     | FileMovedAside
     | DownloadSaved
+    | NewerEditionListed
     | HashingStarted
     | ShareAnnounced
     | TransferChangedNotice

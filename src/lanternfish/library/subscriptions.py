@@ -150,6 +150,12 @@ class SubscriptionTable:
                     del found[link]
         return found
 
+    def find_earlier_editions(self, link: str) -> set[str]:
+        """Returns the links of which this one is the current edition."""
+        followed = self._database.read_snapshot().catalogues.values()
+        former = {old for record in followed for old, now in record.former_links.items() if now == link}
+        return {*self.find_newer_editions(former)}
+
     def load_edition(self, digest: str | None) -> Catalogue | None:
         """Returns a stored edition, or None if it is damaged. A daemon must not hold on to it."""
         if digest and (document := self._database.load_document(digest)):

@@ -11,6 +11,7 @@
     DIR/.lanternfish/ID/dates          their modification dates, which distinguish corruption from an edit
     DIR/.lanternfish/ID/leaving-N      exists while damaged file N is being moved back to staging
     DIR/.lanternfish/ID/mending        exists until the files that were moved back are saved again
+    DIR/.lanternfish/ID/spares/N-AT    a fetched part of saved file N, which cannot be read at offset AT
     DIR/.lanternfish/ID/updating-N     exists while this download is replacing an earlier edition
     DIR/.lanternfish/ID/succeeds-OTHER this download takes over from an unfinished one (see `unfinished`)
     DIR/.lanternfish/ID/lineage        a hash of the editions that were saved as DIR/NAME before this one
@@ -27,10 +28,11 @@ import errno
 from collections.abc import Callable, Collection
 from pathlib import Path
 
+from lanternfish import system
 from lanternfish.manifest import Manifest, ShareUri, shown
 from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, join_manifest_path
 from lanternfish.store.ledger import PieceLedger
-from lanternfish.store.locations import NAMELESS_FOLDER, FileLocations
+from lanternfish.store.locations import NAMELESS_FOLDER, SPARES_FOLDER, FileLocations
 from lanternfish.store.mounts import is_mount_point
 from lanternfish.store.pieces import PieceStore
 from lanternfish.store.pieceset import PieceSet
@@ -55,7 +57,13 @@ from lanternfish.store.source import (
     read_or_empty_if_damaged,
     require_disk_present,
 )
-from lanternfish.store.unfinished import drafts_taken_over, forget_draft, is_still_useful, take_over_drafts
+from lanternfish.store.unfinished import (
+    drafts_taken_over,
+    forget_draft,
+    is_still_useful,
+    other_drafts_named,
+    take_over_drafts,
+)
 from lanternfish.store.unjournaled import recover_unjournaled_update, unjournaled_updates
 from lanternfish.store.update import EditionUpdate, inherited_files, overtaken_error
 
@@ -79,8 +87,10 @@ class DownloadDestination:
         begin: bool = True,
         fetch_missing: bool = True,
         replace: str | None = None,
+        replace_is_guess: bool = False,
         replaces_edition: str | None = None,
         earlier: Callable[[str], LocalCollection | None] | None = None,
+        earlier_drafts: Callable[[], list[LocalCollection]] = list,
         admit: Callable[[Manifest], None] | None = None,
     ) -> None:
         """Takes the lock on the staging folder. Raises StoreError if another download holds the lock.
@@ -90,10 +100,11 @@ class DownloadDestination:
         - Without `fetch_missing`, a selected file that is missing is assumed to have been deleted on purpose.
         - `replace` names the collection in this directory, saved or unfinished, of which this download is a
           new edition.
+        - With `replace_is_guess`, a collection of another name is saved too, and replaces nothing.
         - `replaces_edition` is what `edition_saved_as` returned when that update was requested. No other
           edition is replaced. By default, the update is requested now.
         - `earlier` finds an earlier edition elsewhere, whose pieces are copied but which is never modified.
-          Pieces are copied from no other collection.
+          `earlier_drafts` finds unfinished ones. Pieces are copied from no other collection.
         - `admit` is called with the manifest before anything is stored, and can refuse it by raising
           StoreError.
         """
@@ -101,7 +112,9 @@ class DownloadDestination:
         # edition.
         self.reuse: EarlierEditionPieceCopier | None = None
         self.replace = replace
+        self._replace_is_guess = replace_is_guess
         self._earlier = earlier
+        self._earlier_drafts = earlier_drafts
         self._admit = admit
         self.uri = uri
         self.directory = disk.resolve(directory)
@@ -176,6 +189,13 @@ class DownloadDestination:
             raise StoreError(
                 f"{manifest.name} has no such file; choose from the files that the collection lists"
             )
+        if self._replace_is_guess and self.replace != manifest.name:
+            self.replace = None
+            if other_drafts_named(disk, self._staging, manifest.name):
+                raise StoreError(
+                    f"{shown(self.directory)} holds several downloads; if this is a new edition of the"
+                    f" unfinished one, use --replace {system.quote_for_shell(shown(manifest.name))}"
+                )
         if self.replace not in (None, manifest.name):
             raise StoreError(
                 f"this link is to {manifest.name}, and not to an edition of {shown(self.replace or '')};"
@@ -230,7 +250,7 @@ class DownloadDestination:
         self.reuse = None
         if lacks_pieces:
             earlier = update.earlier_edition() if update else self._earlier and self._earlier(manifest.name)
-            if (drafts := drafts_taken_over(disk, self._staging)) or earlier:
+            if (drafts := drafts_taken_over(disk, self._staging) + self._earlier_drafts()) or earlier:
                 self.reuse = EarlierEditionPieceCopier(disk, store, earlier, drafts)
         return store
 
@@ -324,7 +344,7 @@ class DownloadDestination:
                     for piece in manifest.pieces_of_file(file)
                 }
                 self._ledger.remove({*self._ledger.load_piece_numbers()} - kept)
-                for name in "draft", NAMELESS_FOLDER:
+                for name in "draft", NAMELESS_FOLDER, SPARES_FOLDER:
                     delete_working_files(self._disk, self._staging / name)
             else:
                 self._ledger.close()

@@ -22,13 +22,18 @@ def drafts_in_folder(disk: Disk, folder: Path) -> list[LocalCollection]:
     return [*filter(None, (_draft_of(record) for record in download_records_in_folder(folder, disk)))]
 
 
+def other_drafts_named(disk: Disk, staging: Path, name: str) -> list[Path]:
+    """Returns the staging folders of the unfinished downloads of this name, except for later updates."""
+    drafts = drafts_in_folder(disk, staging.parent.parent)
+    others = (draft.path.parent for draft in drafts if draft.manifest.name == name)
+    return [other for other in others if other != staging and not disk.stat(_marker(other, staging))]
+
+
 def take_over_drafts(disk: Disk, staging: Path, name: str) -> None:
-    """Notes the unfinished downloads of this name, except later updates. The caller must sync the folder."""
-    for draft in drafts_in_folder(disk, staging.parent.parent):
-        other = draft.path.parent
-        if draft.manifest.name == name and other != staging and not disk.stat(_marker(other, staging)):
-            disk.write(_marker(staging, other), 0, b"", 0)
-            disk.sync(_marker(staging, other))
+    """Notes the drafts that an update of this name takes over. The caller must sync the staging folder."""
+    for other in other_drafts_named(disk, staging, name):
+        disk.write(_marker(staging, other), 0, b"", 0)
+        disk.sync(_marker(staging, other))
 
 
 def drafts_taken_over(disk: Disk, staging: Path) -> list[LocalCollection]:

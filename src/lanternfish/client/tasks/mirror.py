@@ -134,6 +134,7 @@ class CatalogueMirror:
         self._without_keeper: deque[ShareUri] = deque()
         self._before_first_turn: dict[ShareUri, None] = {}
         self._copies = MirrorFolder(disk, folder, uri, limit=limit)
+        self._subscriptions = subscriptions
         self._editions = MirrorEditionDeduplicator(disk, folder, uri)
         self._curator = (
             None
@@ -299,9 +300,14 @@ class CatalogueMirror:
             too_slow = turn.has_expired(fetching.download.verified_bytes, host.now)
             return self._slots.has_waiters and (too_slow or fetching.idle_s() > MIRROR_STALL_TIMEOUT_S)
 
+        def former_links() -> Collection[str]:
+            with contextlib.suppress(OSError, Refused):  # The copy does not depend on the home's disk.
+                return self._subscriptions.find_earlier_editions(str(uri))
+            return ()
+
         def claim() -> DownloadDestination:
             destination = self._copies.open_copy(
-                uri, self._editions.latest_saved_edition, keep=not self._curator
+                uri, self._editions.latest_saved_edition, keep=not self._curator, former_links=former_links
             )
             with contextlib.suppress(OSError):
                 held.extend(
