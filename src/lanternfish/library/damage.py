@@ -14,7 +14,7 @@ from lanternfish.library.contents import ContentId, content_of_hashed, present_c
 from lanternfish.library.library import Library
 from lanternfish.manifest import MerkleTree, shown
 from lanternfish.store import LOCAL_DISK, SharedPath, join_manifest_path
-from lanternfish.store.hashes import HashedFile, HashesByPath, load_cached_hashes
+from lanternfish.store.hashes import HashedFile, HashesByPath, load_cached_hashes, paths_with_cached_hashes
 from lanternfish.store.selection import FileSelection, join_truncated
 from lanternfish.store.source import matches_merkle_root
 
@@ -34,11 +34,7 @@ class Survey:
 def survey_files(library: Library, choices: LibrarySnapshot, root: str, selection: FileSelection) -> Survey:
     """Reads only the files that their disk reports as written to. Hashing finds any others in doubt."""
     known = load_cached_hashes(LOCAL_DISK, library.home.path / "hashes", Path(root))
-    record = choices.paths.get(hashed_record_key(root), SharedPathRecord())
-    if not known and (
-        document := record.removed_document or next((one.document for one in record.links), None)
-    ):
-        known = library.file_hashes_of_link(document)
+    known = known or hashes_of_latest_link(library, choices, root)
     survey, familiar = Survey(), cache(lambda: {*map(content_of_hashed, known.values())})
     for parts, stat in selection.files.items():
         if not ((old := known.get(name := "/".join(parts))) and old.fits(stat.size, stat.modified)):
@@ -49,6 +45,13 @@ def survey_files(library: Library, choices: LibrarySnapshot, root: str, selectio
             survey.contents[name], survey.in_doubt[path] = recorded, content
             survey.has_replacements |= old.was_replaced(LOCAL_DISK.inode_and_ctime(path))
     return survey
+
+
+def hashes_of_latest_link(library: Library, choices: LibrarySnapshot, root: str) -> HashesByPath:
+    """Returns the record that stands in for a path's hash cache, even if the link has been removed."""
+    path = choices.paths.get(hashed_record_key(root), SharedPathRecord())
+    document = path.removed_document or next((one.document for one in path.links), None)
+    return library.file_hashes_of_link(document) if document else {}
 
 
 def by_place(top: Path, hashes: HashesByPath) -> dict[Path, HashedFile]:
@@ -68,7 +71,7 @@ def contradicted_records(
     tops = {*new}
     for folder in {place.parent for place in new}:
         tops.update((folder, *folder.parents))
-    for top in sorted(tops - {found.path}):
+    for top in sorted({*linked, *paths_with_cached_hashes(LOCAL_DISK, cache, tops)} - {found.path}):
         cached = load_cached_hashes(LOCAL_DISK, cache, top)
         for record in cached, linked[top].file_hashes() if top in linked else {}:
             familiar = {one.piece_hashes for one in record.values()}

@@ -31,7 +31,7 @@ from lanternfish.library.choices import (
     hashed_record_key,
 )
 from lanternfish.library.contents import content_id, content_of_hashed, split_ids
-from lanternfish.library.damage import KnownDamage, by_place, contradicted_records
+from lanternfish.library.damage import KnownDamage, by_place, contradicted_records, hashes_of_latest_link
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
 from lanternfish.library.questions import damage_question
@@ -188,8 +188,13 @@ def describe_corruption_known_to_other_shares(
     others, hashes = [*_latest_shares_overlapping(library, found.path)], found.file_hashes()
     for key in confirmed:
         hashes.pop(key, None)
+    for link in earlier:
+        given = link.file_hashes() if hashes else {}
+        hashes = {
+            k: v for k, v in hashes.items() if k not in given or v.piece_hashes != given[k].piece_hashes
+        }
     new = by_place(found.path, hashes)
-    for link in (*earlier, *others):
+    for link in others:
         for place, old in by_place(link.path, link.file_hashes()).items():
             if place in new and new[place].piece_hashes == old.piece_hashes:
                 del new[place]
@@ -459,10 +464,7 @@ def _restore_cache(library: Library, root: str) -> None:
     The cache may have been lost, or its disk may have been full when that link's files were hashed. Without a
     file's earlier modification time, corruption could not be distinguished from an edit.
     """
-    path = library.database.read_snapshot().paths.get(hashed_record_key(root), SharedPathRecord())
-    document = path.removed_document or next((one.document for one in path.links), None)
-    if document and (content := library.database.load_document(document)):
-        _, hashes = msgspec.msgpack.decode(content, type=LinkNameAndFileHashes)
+    if hashes := hashes_of_latest_link(library, library.database.read_snapshot(), root):
         restore_cached_hashes(LOCAL_DISK, library.home.ensure_folder("hashes"), Path(root), hashes)
 
 
