@@ -112,6 +112,7 @@ If you read only a few entries, read these five:
 | [Requests in order](requests-in-order.md) | What should happen when a second request names a download that exists already? |
 | [One store for choices](one-store.md) | How does the design make it impossible to forget an exclusion, or to act on a refused request? |
 | [Asking first](asking-first.md) | When does a request stop and ask before it gives out a file, and why was guessing tried first? |
+| [Files in doubt](files-in-doubt.md) | Who says whether a file's changed bytes are damage or an edit, and which files stay at home? |
 | [Names](names.md) | Whose terms does the code use, and how was it renamed without changing its behaviour? |
 
 ## Testing and measuring

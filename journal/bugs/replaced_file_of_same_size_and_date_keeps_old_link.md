@@ -8,31 +8,17 @@ mirror.
 **Cause.** 18396da1 took every such file for a bad copy, so that corruption would not be published, and inverted the
 test that said otherwise. The two cases cannot be told apart.
 
-**Fix.** A file that has been replaced by another gets its own hashes again. `share` and `catalogue publish` ask about
-it in any home, even with `--all-new-files`, and `verify --accept` still refuses it until it is touched.
+**Fix.** Such a file is [in doubt](../files-in-doubt.md), and goes out only on its owner's answer to a question about that alone. An
+unattended command serves the intact files and reports `waiting` instead of a link, which is the second answer in the list below. On a
+disk without change times, every request reads every file.
 
-A file that is overwritten in place, as `cp -p` does, has a new change time. The daemon, and a command at a terminal, then
-read it, and ask the same question if its content differs. A confirmed file gets new hashes.
+On Windows, Python reports a file's creation time in place of its change time, so `system.change_stamp` adds the change time that
+Windows itself reports. `tests/system/test_changed_files.py` fails under Wine without that. It has not been run on real NTFS.
 
-Open: a program, or a command with neither a daemon nor a terminal, or with `--json`, still warns and keeps the old link. Rot followed by
-`chmod` leaves exactly the same file, and a service that starts again after that must go on serving its intact files
-(`test_rot_does_not_pass_for_an_edit_when_the_cache_has_been_deleted`). No rule can satisfy both without somebody to ask.
-The remedy is to `touch` the file, and share again.
-One case of `test_a_command_without_a_daemon_asks_about_an_overwritten_file` is the expected failure.
+**Test.** `tests/client/test_files_in_doubt.py`, and `tests/cli/test_damage_question.py` on real processes.
 
-On Windows, Python reports a file's creation time in place of its change time, so at first no command noticed a write in
-place. `system.change_stamp` now adds the change time that Windows itself reports. `tests/system/test_changed_files.py`
-fails under Wine without that, and passes with it. It has not been run on real NTFS. FAT and exFAT keep no change time, so
-there such a write leaves exactly what rot does, and no fix is possible. Any `share` may then keep the old link without a warning.
-`test_an_overwritten_file_is_asked_about_on_a_disk_without_change_times` imitates that, and is an expected failure.
-
-**Test.** `test_a_file_replaced_by_one_of_its_size_and_date_makes_a_new_link` in `tests/library/test_links.py` is
-restored, and `tests/client/test_confirming.py` has the question.
-
-**Cost.** After a bad copy to another disk, `share` stops with the question, where it used to warn and serve the old
-link. After a change of owner or permissions, the next request reads the affected files twice, and stops with the question
-if one has rotted. The daemon serves the old link meanwhile. On Windows, the first request after an upgrade reads every file
-twice likewise, and each later one opens every file to ask for its change time.
+**Cost.** After a change of owner or permissions, the next request reads the affected files twice. A script that waits for `sharing`
+after rot waits until the repair.
 
 **Failed attempts.** The first version also asked about two files that had swapped names, which stopped
 `accept_undoes_edit` in a home with no exclusions.
@@ -51,7 +37,7 @@ as the yardstick does it, and were killed and started again. Unchanged, both pri
   or ever would, although the collection could be found. Scripts are promised that event after a restart, and would wait for good.
 
 A refusal, a new link, silence and the old link are all the answers there are, and the command cannot tell the two histories
-apart. Only the old link keeps the promises about a restarted seeder.
+apart. Silence with a reason was chosen in the end, since a script that waits does less harm than a wrong link.
 
 We also asked wherever the contract does not forbid it: in `catalogue publish`, in the Python interface, and in any home that has
 excluded something. An independent tester then showed that one rotten file and a `chmod` took an unattended publisher's whole

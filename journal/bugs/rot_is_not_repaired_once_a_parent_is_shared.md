@@ -8,13 +8,14 @@ question. `verify`, even with `--repair`, then reported the damage, but said tha
 **Cause.** Since 8860c725, an overlapping link with the present content counts as a confirmed edit. But `share` compares files only with other
 shares and downloads, so this link needed no confirmation.
 
-**Fix.** Open. That commit stays, because without it a check undoes a confirmed redaction, which is worse.
+**Fix.** A share also compares its new files with the hash caches of the paths above and inside it, whether those were shared or only
+checked, and refuses a file that is [in doubt](../files-in-doubt.md) there.
 
-**Test.** `test_rot_in_a_recorded_folder_is_repaired_although_its_parent_was_then_shared` is a strict expected failure.
+**Test.** `test_rot_in_a_checked_folder_is_not_shared_through_an_overlapping_one`.
 
-**Cost.** None.
+**Cost.** The owner of an edit that kept its date must `touch` the file.
 
 **Failed attempts.** An overlapping link objected to the repair of apparent rot only if a download or a link had the recorded version, since only then had the
 owner been asked. The expected failure then passed, but a plain `verify` set out to undo a shared edit that had kept its size and date. That is worse, and the
 change was dropped. `test_a_shared_edit_that_kept_its_date_in_a_recorded_folder_is_not_taken_for_rot` fails with it. After the share, the two cases leave the
-same records. Making `share` consult the baselines, and refuse, has not been tried.
+same records.
