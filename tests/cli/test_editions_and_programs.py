@@ -163,12 +163,12 @@ def test_getting_again_does_not_end_the_seeding_that_a_program_asked_for(archivi
         archivist.ask("get", link, "--to", "back")
 
 
-def test_a_program_is_warned_that_a_file_which_it_shares_is_damaged(archivist, network_file):
+def test_a_program_is_asked_about_a_file_that_may_be_damaged(archivist, network_file):
     folder = put(archivist.folder / "tapes", {"tape": Random(7).randbytes(1000)})
     with Lanternfish(archivist.home, network_file) as node:
         node.share(folder)
         rot(folder / "tape")
-        with pytest.warns(UserWarning, match="Damaged"):
+        with pytest.raises(Refused, match="may be damaged"):
             node.share(folder)
 
 
@@ -248,11 +248,18 @@ def test_reading_files_for_longer_than_the_patience_is_no_timeout(archivist, net
         assert node.share(put(archivist.folder / "maps", {"coast.tif": b"read slowly"}), public=True)
 
 
-def test_a_program_in_a_copied_home_is_asked_before_it_shares_again(archivist, network_file):
+def test_a_program_in_a_copied_home_confirms_it_and_is_asked_before_it_shares_again(archivist, network_file):
     folder = put(archivist.folder / "tapes", {"tape": Random(9).randbytes(1000)})
     with Lanternfish(archivist.home, network_file) as node:
-        node.share(folder)
+        link = node.share(folder)
     copy = archivist.folder / "server" / "home"
     shutil.copytree(archivist.home, copy, ignore=shutil.ignore_patterns("run"))
-    with Lanternfish(copy, network_file) as node, pytest.raises(Refused, match="restored"):
-        node.share(folder)
+    with Lanternfish(copy, network_file) as node:
+        for call in lambda: node.share(folder), lambda: node.get(link), lambda: node.open(link, "tape"):
+            with pytest.raises(Refused, match="confirm_home"):
+                call()
+        assert node.describe_home().exclusions == {str(folder): []} and not node.describe_home().confirmed
+        assert node.confirm_home().confirmed
+        with pytest.raises(Refused, match="restored") as question:
+            node.share(folder)
+        assert node.share(folder, confirm=str(question.value).split()[-1].rstrip(".")) == link

@@ -26,6 +26,7 @@ def test_a_restored_home_never_calls_published_what_readers_would_ignore(archivi
 
     shutil.rmtree(archivist.home)
     backup.rename(archivist.home)
+    archivist.ask("home", "confirm")
     tape.write_bytes(b"first")
     restored = archivist.start("catalogue", "publish", tape)
     with pytest.raises(AssertionError, match="ended without saying published"):

@@ -15,6 +15,7 @@ from lanternfish.library.library import Library
 from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import LocalDisk, StoreError
+from tests.client.restoring import put_back, restore, what_it_does_unconfirmed
 from tests.client.test_reconciling import VOICES, voices  # noqa: F401
 from tests.client.test_saved_downloads import checked, folder, get  # noqa: F401
 from tests.daemon.test_player import read
@@ -36,13 +37,6 @@ def copy_home(daemon, backup):
     daemon.start()
 
 
-def restore_home(daemon, backup):
-    daemon.kill()
-    shutil.rmtree(daemon.home)
-    shutil.copytree(backup, daemon.home)
-    daemon.start()
-
-
 def share(owner, path):
     """Shares a path, and agrees to give out whatever it has gained."""
     try:
@@ -61,7 +55,7 @@ def test_a_waiting_update_does_not_undo_a_later_one(world, reader, folder, tmp_p
     copy_home(reader, tmp_path / "backup")
     (reader if restored else SimulatedDaemon(world, tmp_path / "other")).do("get", link=third, **update)
     if restored:
-        restore_home(reader, tmp_path / "backup")
+        restore(reader, tmp_path / "backup")
     seeder.start()
     world.sim.run_until(
         lambda: reader.client.transfers[id].error or reader.client.transfers[id].is_finished, 300
@@ -109,7 +103,7 @@ def test_progress_does_not_fall_with_a_home_that_is_behind(world, owner, reader,
     reader.kill()
     owner.kill()
     reader.full = False
-    restore_home(reader, tmp_path / "backup") if fault == "old home" else reader.start()
+    restore(reader, tmp_path / "backup") if fault == "old home" else reader.start()
     assert reader.run(reader.api._summary(reader.client.transfers[id]))["verified_bytes"] >= reported
 
 
@@ -129,7 +123,7 @@ def test_an_old_home_does_not_call_a_completed_copy_partial(reader, get, tmp_pat
     id = reader.do("get", only=["tape"], **get)["id"]
     copy_home(reader, tmp_path / "backup")
     reported = reader.do("get", **get)["verified_bytes"]
-    restore_home(reader, tmp_path / "backup")
+    restore(reader, tmp_path / "backup")
     summary = reader.call("summary", id=id)
     assert (summary["part"], summary["verified_bytes"]) == (None, reported)
 
@@ -140,7 +134,7 @@ def test_an_old_home_does_not_call_a_partial_copy_whole(reader, get, folder, tmp
     reader.call("remove", id=id)
     shutil.rmtree(folder.parent)
     reader.do("get", only=["tape"], **get)
-    restore_home(reader, tmp_path / "backup")
+    restore(reader, tmp_path / "backup")
     assert reader.run(reader.api._summary(reader.client.transfers[id]))["saved"] is None
 
 
@@ -379,7 +373,7 @@ def test_an_old_home_does_not_revive_a_download_that_an_update_has_replaced(worl
     saved = reader.do("get", link=first, to=str(folder.parent))
     copy_home(reader, tmp_path / "backup")
     reader.do("get", link=second, to=str(folder.parent), replace="voices")
-    restore_home(reader, tmp_path / "backup")
+    restore(reader, tmp_path / "backup")
     world.sim.run(60)
     listed = [one for one in reader.call("list")["transfers"] if one["id"] == saved["id"]]
     assert not listed, [(one["state"], one["verified_bytes"]) for one in listed]
@@ -401,7 +395,7 @@ def test_an_old_home_does_not_bring_back_a_file_that_an_update_dropped(
     copy_home(reader, tmp_path / "backup")
     reader.do("get", **get)
     reader.do("get", link=second, to=get["to"], replace="voices")
-    restore_home(reader, tmp_path / "backup")
+    restore(reader, tmp_path / "backup")
     first_answer = reader.call("list")["transfers"]
     world.sim.run(60)
     assert contents(folder) == {"a": b"a"}
@@ -414,10 +408,12 @@ def test_an_old_home_does_not_revive_a_replaced_download_whose_disk_returns(worl
     copy_home(reader, tmp_path / "backup")
     reader.do("get", link=second, to=str(folder.parent), replace="voices")
     folder.parent.rename(tmp_path / "away")
-    restore_home(reader, tmp_path / "backup")
+    restore(reader, tmp_path / "backup")
     world.sim.run(10)
-    assert reader.call("list")["transfers"]
+    [revived] = reader.call("list")["transfers"]
+    assert reader.client.choices.transfers[revived["id"]].paused
     (tmp_path / "away").rename(folder.parent)
+    reader.call("resume", id=revived["id"])
     world.sim.run(10)
     assert not reader.call("list")["transfers"]
 
@@ -444,11 +440,13 @@ def test_an_old_home_does_not_revive_a_download_that_a_larger_edition_has_adopte
     reader.do("get", **get)
     copy_home(reader, tmp_path / "backup")
     reader.do("get", **get | {"link": share(owner, put(Path(voices), {"more": b"more"}))["link"]})
-    restore_home(reader, tmp_path / "backup")
+    restore(reader, tmp_path / "backup")
     assert not reader.call("list")["transfers"]
 
 
-def restore_after_an_earlier_releases_update(world, reader, folder, tmp_path, editions, erased=()):
+def restore_after_an_earlier_releases_update(
+    world, reader, folder, tmp_path, editions, erased=(), restore=restore
+):
     seeders = [SimulatedDaemon(world, tmp_path / name) for name in ("first", "second")]
     first, second = (
         seeder.do("share", path=str(put(seeder.folder / "voices", files)), public=True)["link"]
@@ -461,7 +459,7 @@ def restore_after_an_earlier_releases_update(world, reader, folder, tmp_path, ed
     next(folder.parent.glob(".lanternfish/former-*")).unlink()
     for name in erased:
         next(folder.parent.glob(f".lanternfish/*/{name}")).unlink()
-    restore_home(reader, tmp_path / "backup")
+    restore(reader, tmp_path / "backup")
     world.sim.run(60)
 
 
@@ -479,11 +477,23 @@ def test_an_old_home_does_not_revive_a_download_that_a_lineage_names(world, read
     assert not reader.call("list")["transfers"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says that the edition was ever there")
-def test_an_old_home_does_not_revive_a_download_whose_update_left_no_trace(world, reader, folder, tmp_path):
+def test_an_old_home_whose_update_left_no_trace_lists_its_download_and_lets_it_be_removed_first(
+    world, reader, folder, tmp_path
+):
     editions = {"a": b"a"}, {"a": b"a", "b": b"b"}
-    restore_after_an_earlier_releases_update(world, reader, folder, tmp_path, editions, ["lineage"])
-    assert not reader.call("list")["transfers"]
+    restore_after_an_earlier_releases_update(
+        world, reader, folder, tmp_path, editions, ["lineage"], look_first
+    )
+    assert (contents(folder), reader.call("list")["transfers"]) == (editions[1], [])
+
+
+def look_first(reader, backup):
+    reader.kill()
+    put_back(backup, reader.home)
+    assert not what_it_does_unconfirmed(reader, seconds=60)
+    [revived] = reader.call("home")["transfers"]
+    reader.call("remove", id=revived["id"])
+    reader.call("confirm_home")
 
 
 @pytest.mark.parametrize("was_replaced_by", ["this home", "another home"])

@@ -10,7 +10,7 @@ from unittest.mock import Mock
 import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
-from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
+from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer, unix_time_of_version
 from lanternfish.client.tasks import mirror as mirroring
 from lanternfish.client.tasks import publish
 from lanternfish.client.tasks.curator import MirrorCurator
@@ -18,30 +18,11 @@ from lanternfish.library.keys import WORKING_KEY_FILE, rotate_working_key
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.rendezvous.client import DescriptorLookup
 from lanternfish.runtime import Refused
+from tests.client.restoring import back_up, restore, roll_back
 from tests.client.test_reconciling import confirm, question, served, settle, voices  # noqa: F401
 from tests.store.rig import put
 
 # ruff: noqa: F811
-
-
-def back_up(daemon):
-    return shutil.copytree(daemon.home, daemon.folder / "backup", ignore=shutil.ignore_patterns("run"))
-
-
-def restore(daemon, backup):
-    daemon.kill()
-    shutil.rmtree(daemon.home)
-    shutil.copytree(backup, daemon.home)
-    daemon.start()
-
-
-def roll_back(daemon, backup):
-    """Leaves no local sign of a restore, like a machine's snapshot, or an edition from another computer."""
-    daemon.kill()
-    for record in daemon.folder.glob(".lanternfish-*"):
-        record.unlink()
-    shutil.copytree(backup, daemon.home, dirs_exist_ok=True, ignore=shutil.ignore_patterns("exclusions.*"))
-    daemon.start()
 
 
 def rekey(daemon, path):
@@ -134,8 +115,11 @@ def test_a_mirror_offers_the_newest_edition_in_its_folder(world, owner, reader, 
         relay.restart()
     restore(mirror, backup)
     world.sim.run(60)
-    reader.stream("update_catalogues", links=[link])
-    assert reader.call("catalogues")[0]["title"] == ("Second" if trouble == "restored" else "First")
+    with contextlib.nullcontext() if trouble == "restored" else pytest.raises(Refused, match="outdated"):
+        reader.stream("update_catalogues", links=[link])
+    [held] = reader.call("catalogues")
+    assert held["title"] == ("Second" if trouble == "restored" else "First")
+    assert held["newest_edition"] == unix_time_of_version(second.version)
 
 
 @pytest.mark.parametrize("shared", [".", "interviews", ".."])

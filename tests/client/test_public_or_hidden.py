@@ -7,7 +7,7 @@ import pytest
 from lanternfish.library.library import Library
 from lanternfish.library.requests import ShareRequest
 from lanternfish.runtime import Home, Refused
-from tests.client.test_other_editions import back_up, restore
+from tests.client.restoring import back_up, restore
 from tests.client.test_reconciling import INVALID_BAG, settle, voices  # noqa: F401
 from tests.library.rig import change_kind, offer
 from tests.store.rig import put
@@ -75,13 +75,7 @@ def test_a_first_share_that_failed_keeps_out_the_other_kind_only_until_it_is_rem
     owner.do("share", path=voices, public=not public)
 
 
-@pytest.mark.parametrize(
-    "seeded",
-    [
-        "share",
-        pytest.param("get", marks=pytest.mark.xfail(strict=True, reason="It keeps no record outside.")),
-    ],
-)
+@pytest.mark.parametrize("seeded", ["share", "get"])
 def test_a_home_that_is_restored_from_before_it_seeded_stays_hidden(owner, reader, voices, seeded):
     owner.sim.run(1)
     backup = back_up(owner)

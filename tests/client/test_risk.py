@@ -15,7 +15,8 @@ from lanternfish.daemon.checks import _read_logs
 from lanternfish.library.library import Library
 from lanternfish.library.requests import FixityCheckOptions, ScheduleFixityChecks
 from lanternfish.runtime import Home
-from tests.client.test_destinations import copy_home, restore_home, share
+from tests.client.restoring import restore
+from tests.client.test_destinations import copy_home, share
 from tests.client.test_reconciling import VOICES, voices  # noqa: F401
 from tests.client.test_saved_downloads import folder, get  # noqa: F401
 from tests.store.rig import link, put, rot
@@ -251,7 +252,7 @@ def test_an_old_homes_first_answer_has_a_mirrors_progress(world, owner, voices, 
     copy_home(reader, tmp_path / "backup")
     reader.call("resume", id=id)
     world.sim.run_until(lambda: reader.call("summary", id=id)["verified_bytes"], 300)
-    restore_home(reader, tmp_path / "backup")
+    restore(reader, tmp_path / "backup")
     summary = reader.run(reader.api._summary(reader.client.transfers[id]))
     assert summary["verified_bytes"] == sum(map(len, VOICES.values()))
 

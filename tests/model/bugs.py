@@ -246,7 +246,7 @@ def exclusion_forgotten_silently():
     return [
         patch.object(Database, "were_exclusions_lost", False),
         patch.object(library.LibrarySnapshot, "has_excluded", False),
-        patch("lanternfish.library.rollback.RollbackGuard.save", lambda *_: None),
+        patch("lanternfish.library.rollback.RecordFiles.load", lambda _: []),
     ]
 
 

@@ -24,6 +24,7 @@ from lanternfish.store import (
     staging_folder_name,
 )
 from tests.model.base import Scene, picks, require, tally
+from tests.model.confirming import restore_and_confirm
 from tests.model.files import read_tree
 from tests.store.rig import Stopped
 
@@ -134,7 +135,7 @@ class Competing(Scene):
             shutil.copytree(self.root / f"backup{which % self.backups}", self.owner.home)
 
         tally["restored homes"] += 1
-        self.kill_and_start(restore)
+        restore_and_confirm(self, restore)
 
     @precondition(lambda self: has_folder(self) and not self.is_interrupted)
     @rule()

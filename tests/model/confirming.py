@@ -9,6 +9,7 @@ from hypothesis import strategies as st
 from hypothesis.stateful import precondition, rule
 
 from lanternfish.runtime import Refused
+from tests.client.restoring import what_it_does_unconfirmed
 from tests.library.rig import files_in_question
 from tests.model.base import Scene, job_counts, pick, picks, require, tally
 from tests.model.files import identity, read_tree
@@ -22,6 +23,18 @@ File = tuple[Path, Content]
 answers = st.sampled_from(["confirm", "confirm", "decline", "waive"])
 patterns = st.sampled_from([None, None, "*.csv", "private"])
 kills = st.none() | job_counts
+
+
+def restore_and_confirm(scene: Scene, restore) -> None:
+    """Kills the daemon, restores its home, and sees that it does nothing until it is carelessly confirmed."""
+
+    def restore_and_watch():
+        restore()
+        deeds = what_it_does_unconfirmed(scene.owner, seconds=3)
+        require(not deeds, f"a home has not been confirmed, but {sorted(deeds)}")
+        scene.owner.call("confirm_home")
+
+    scene.kill_and_start(restore_and_watch)
 
 
 @dataclass
@@ -114,7 +127,7 @@ class Confirming(Scene):
             }
 
         if self.backup:
-            self.kill_and_start(restore)
+            restore_and_confirm(self, restore)
             tally["homes restored"] += 1
         elif self.known.edition:
             self.kill_and_start(lambda: shutil.copytree(self.owner.home, self.root / "backup"))

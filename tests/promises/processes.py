@@ -57,10 +57,9 @@ class Command:
         return subprocess.check_output(command, env=self._environment(), text=True)
 
     def start(self) -> None:
-        command = [sys.executable, "-m", "tests.promises.launch", self.folder, *self.argv, "--json"]
         with open(self.folder / "events", "wb") as events, open(self.folder / "log", "ab") as log:
             self._process = subprocess.Popen(
-                map(str, command), stdout=events, stderr=log, env=self._environment(), cwd=REPOSITORY
+                self._command(), stdout=events, stderr=log, env=self._environment(), cwd=REPOSITORY
             )
         self._read["events"] = 0
         self._record.add(self.part.name, "started")
@@ -96,6 +95,8 @@ class Command:
             shutil.rmtree(self.disk)
             shutil.copytree(self.folder / "copy", self.disk, True)
             (self.folder / "writes").write_text("")
+        if harm == "old" and (self.disk / "home/library.db").exists():
+            self._confirm_home()
         if harm == "empty":
             for path in [*self.disk.glob("home/*"), self.disk / "out"]:
                 if path.is_dir():
@@ -109,6 +110,28 @@ class Command:
                 content = bytearray(draft.read_bytes())
                 content[re.search(b"[^\0]|$", content).start() % len(content)] ^= 1
                 draft.write_bytes(content)
+
+    def _confirm_home(self) -> None:
+        """Runs the command in its restored home first, where it must only wait, and send nothing."""
+        sent = (self.folder / "sent").read_bytes()
+        with subprocess.Popen(
+            self._command(),
+            stdout=subprocess.PIPE,
+            stderr=subprocess.DEVNULL,
+            env=self._environment(),
+            cwd=REPOSITORY,
+        ) as unconfirmed:
+            said = [unconfirmed.stdout.readline()]
+            time.sleep(1)
+            unconfirmed.kill()
+            said += unconfirmed.stdout.readlines()
+        events = {(event["event"], event.get("stage")) for event in map(json.loads, said)}
+        assert events == {("waiting", "home")}, f"{self.part.name} was not confirmed, but said {events}"
+        assert (self.folder / "sent").read_bytes() == sent, f"{self.part.name} was not confirmed, but sent"
+        self.ask("home", "confirm", "--json")
+
+    def _command(self) -> list[str]:
+        return [*map(str, [sys.executable, "-m", "tests.promises.launch", self.folder, *self.argv, "--json"])]
 
     def visible(self) -> dict[str, bytes]:
         return {str(path.relative_to(self._shown())): path.read_bytes() for path in self._files()}

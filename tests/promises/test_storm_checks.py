@@ -3,7 +3,11 @@
 import pytest
 
 from tests.promises.machines.check_commands import exit_status_is_true, requests_survive
-from tests.promises.machines.check_sharing import catalogue_is_newest, catalogue_never_goes_back
+from tests.promises.machines.check_sharing import (
+    catalogue_is_newest,
+    catalogue_never_goes_back,
+    unconfirmed_home_does_nothing,
+)
 from tests.promises.machines.record import Record
 
 
@@ -98,3 +102,24 @@ def test_a_subscription_may_fail_only_with_an_outdated_edition_while_the_publish
         {"kind": "last", "t": 100},
     ]
     assert any(exit_status_is_true(Record([{"t": 0} | entry for entry in entries]))) == is_broken
+
+
+@pytest.mark.parametrize(
+    ("sent", "said", "status", "is_broken"),
+    [
+        (0, ["ready", "waiting"], -9, False),
+        (1, ["ready", "waiting"], -9, True),
+        (0, ["ready"], -9, True),
+        (0, ["waiting", "sharing"], -9, True),
+        (0, ["waiting"], 1, True),
+    ],
+)
+def test_an_unconfirmed_home_may_only_wait(sent, said, status, is_broken):
+    run, stages = {"node": "seeder", "run": 0, "t": 0}, {"waiting": "home"}
+    entries = [
+        run | {"kind": "start", "argv": ["share"]},
+        *(run | {"kind": "event", "event": {"event": one, "stage": stages.get(one)}} for one in said),
+        run | {"kind": "exit", "status": status},
+        run | {"kind": "unconfirmed", "sent": sent},
+    ]
+    assert any(unconfirmed_home_does_nothing(Record(entries))) == is_broken

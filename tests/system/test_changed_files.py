@@ -29,7 +29,7 @@ def test_an_overwritten_file_is_asked_about(tmp_path):
         Library(Home(home), at_terminal=True).add_transfers(ShareRequest(str(folder)))
 
 
-def test_a_restored_home_catches_up_and_only_a_copy_elsewhere_is_held(tmp_path):
+def test_a_restored_home_catches_up_and_only_a_copy_elsewhere_has_its_links_held(tmp_path):
     offer(folder := put(tmp_path / "maps", {"a": b"a", "b": b"b"}), home := tmp_path / "home")
     time.sleep(0.05)
     backup = shutil.copytree(home, tmp_path / "elsewhere" / "home", copy_function=shutil.copy)

@@ -16,6 +16,7 @@ from lanternfish.client.events import DownloadSaved, Event, Progress, ShareAnnou
 from lanternfish.client.task import TransferTask
 from lanternfish.library.library import Library
 from lanternfish.library.requests import DownloadRequest, RemoveTransfer, ShareRequest, seeder_visibility_of
+from lanternfish.library.restores import HomeSummary, confirm_home, describe_home
 from lanternfish.library.validation import normalise_share_link
 from lanternfish.runtime import EventLoopDriver, Home, Refused, UdpSockets
 from lanternfish.runtime.bridge import ThreadBridge
@@ -153,7 +154,25 @@ class Lanternfish:
 
         Only the parts that are read are fetched, with some read-ahead.
         """
+        self._require_confirmed_home()
         return RemoteFile(self._bridge, self._client, normalise_share_link(link), path, self._timeout_s)
+
+    def describe_home(self) -> HomeSummary:
+        """Returns what the home holds, and whether it is a copy that has yet to be confirmed."""
+        return describe_home(self._client.library)
+
+    def confirm_home(self) -> HomeSummary:
+        """Lets a copied or restored home go on. Until then, it contacts nobody, and refuses to work."""
+        return self._bridge.run(
+            self._client.run_library_transaction(lambda: confirm_home(self._client.library))
+        )
+
+    def _require_confirmed_home(self) -> None:
+        if self._client.library.database.is_unconfirmed and not self.describe_home().confirmed:
+            raise Refused(
+                "This home has been copied or restored. Look at `describe_home()`, and call `confirm_home()`"
+                " or run `lanternfish home confirm`."
+            )
 
     def _run(self) -> None:
         with self._resources:
@@ -163,6 +182,7 @@ class Lanternfish:
         self, request: DownloadRequest | ShareRequest, progress: Callable[[Progress], object] | None
     ) -> Event:
         """Adds a transfer, blocks until it is saved or shared, and returns the event that says so."""
+        self._require_confirmed_home()
         with self._as_caller_of(request) as callers:
             task, round = self._bridge.run(self._client.add_transfer(request))
             callers.task, last_reported = task, None

@@ -19,6 +19,7 @@ from lanternfish.cli import (
     desktop,
     doctor,
     federation,
+    home,
     invitation,
     monitor,
     preservation,
@@ -41,7 +42,7 @@ HELP_SECTIONS = {
     "Reading and sharing": (desktop, invitation, transfers, daemon),
     "Keeping an archive": (preservation, catalogue),
     "Running the network": (relay, monitor, federation),
-    "For everyone": (status, doctor, completion),
+    "For everyone": (status, home, doctor, completion),
 }
 
 

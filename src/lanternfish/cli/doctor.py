@@ -95,11 +95,24 @@ def _examine(common: CommonOptions, to: Path, patience: float) -> Iterator[Diagn
         )
     else:
         yield DiagnosticResult("network file", "ok", found)
-    if home.verdict != "problem":
+    if home.verdict == "problem":
+        return
+    if _is_unconfirmed(common.home):
+        found = "it has been copied or restored, so the network was not tried"
+        yield DiagnosticResult("home", "problem", found, "Run: lanternfish home confirm")
+    else:
         if not common.json:
             print_notice("Joining the network...")
         with _outside_an_operators_home(common) as options:
             yield from _join(options, patience)
+
+
+def _is_unconfirmed(home: Home) -> bool:
+    from lanternfish.library.database import Database
+
+    if (database := Database(home)).path.exists():
+        database.read_snapshot()
+    return database.is_unconfirmed
 
 
 @contextlib.contextmanager

@@ -44,7 +44,7 @@ FAILED_TRANSFER_RETRY_S = 120
 LEDGER_READING_PATIENCE_S = 5.0
 RECONCILE_INTERVAL_S = 10
 # While anything is seeded, the library is re-read this often, to notice files that another process has
-# excluded from sharing.
+# excluded from sharing. So it is in a home that another process may confirm.
 LIBRARY_POLL_INTERVAL_S = 1
 
 # `reconcile_tasks` examines every transfer, so changes are batched before it runs. The batching delay is this
@@ -52,6 +52,12 @@ LIBRARY_POLL_INTERVAL_S = 1
 RECONCILE_DELAY_PER_100_TRANSFERS_S = 0.005
 
 WAITING_FOR_NETWORK = WaitingEvent("network", "no invitation has been accepted yet", None)
+WAITING_FOR_CONFIRMATION = WaitingEvent(
+    "home",
+    "this home has been copied or restored. See what it holds with `lanternfish home show`, and let it go on"
+    " with `lanternfish home confirm`",
+    None,
+)
 
 # A listener receives each event, with the tasks that the event is about, if any.
 EventListener = Callable[[Event, Sequence[Task]], object]
@@ -96,6 +102,7 @@ class Client:
         self.receive: Callable[[bytes, Address, float], None] = self._receive_once_connected
         # The stored choices as they were when the tasks and seeds were last reconciled.
         self.choices = LibrarySnapshot()
+        self.is_unconfirmed = False  # Likewise, whether the home is a copy, and so must contact nobody.
         self.transfers: dict[str, TransferTask] = {}  # Keyed by transfer id, with the oldest first.
         self.one_shot_tasks: dict[str, OneShotTask] = {}
         self.seeds = SeedManager(self)
@@ -119,9 +126,9 @@ class Client:
         self._queue = DownloadQueue(DownloadTask.is_stalled)
         self._rechecks: dict[str | None, DownloadQueue[DownloadTask]] = {}  # By disk, since one may hang.
         self._timer = host.timer(self._periodic_reconcile, now)
+        self._sync_tasks_with_choices(now)
         if network:
             self.connect_to_network(network, now)
-        self._sync_tasks_with_choices(now)
         self._unread = [*self.transfers.values()]
         self._unread_until = now + LEDGER_READING_PATIENCE_S
         for task in self._unread:
@@ -129,18 +136,29 @@ class Client:
         host.spawn(self._watch_other_commands())
 
     def connect_to_network(self, network: Network, now: float) -> None:
-        """Connects the client to a network. This may be called only once."""
-        assert self._user is None
-        self.network, self._user = network, UserNode(self.host, network, now)
-        self._user.set_rate_limits(self.limits.upload, self.limits.download)
-        self._user.keep_guards_only_for([], now)
-        self.receive = self._user.receive
+        """Connects the client to a network, as soon as its home is confirmed. Call this only once."""
+        assert self.network is None
+        self.network = network
+        self._start_node_if_allowed(now)
         self._timer.set_no_later_than(now)
+
+    def _start_node_if_allowed(self, now: float) -> None:
+        if self.network and not (self._user or self.is_unconfirmed):
+            self._user = UserNode(self.host, self.network, now)
+            self._user.set_rate_limits(self.limits.upload, self.limits.download)
+            self._user.keep_guards_only_for([], now)
+            self.receive = self._user.receive
+
+    @property
+    def is_connected(self) -> bool:
+        return self._user is not None
 
     @property
     def user_node(self) -> UserNode:
         if self._user is None:
-            raise Refused(f"This request needs a network, but {WAITING_FOR_NETWORK.cause}.")
+            raise Refused(
+                f"This request needs a network, but {(self._suspension or WAITING_FOR_NETWORK).cause}."
+            )
         return self._user
 
     def _receive_once_connected(self, datagram: bytes, source: Address, now: float) -> None:
@@ -381,6 +399,8 @@ class Client:
 
     @property
     def _suspension(self) -> WaitingEvent | None:
+        if self.is_unconfirmed:
+            return WAITING_FOR_CONFIRMATION
         return self._reason_to_suspend if self._user else WAITING_FOR_NETWORK
 
     def schedule_reconcile(self) -> None:
@@ -396,6 +416,7 @@ class Client:
         self._sync_tasks_with_choices(now)
         if self._closed:
             return
+        self._start_node_if_allowed(now)
         self.seeds.reconcile_seeds({} if self._suspension else self.choices.links_to_serve, now)
         ready = [task for task in self.transfers.values() if not (task.failure or task.is_finished)]
         ready = [task for task in ready if not self._reason_not_to_run(task, now)]
@@ -470,7 +491,12 @@ class Client:
 
     def _sync_tasks_with_choices(self, now: float) -> None:
         """Loads the latest stored choices, and adds, updates or removes tasks to give each transfer one."""
-        before, self.choices = self.choices, self.library.database.choices
+        database, was_unconfirmed = self.library.database, self.is_unconfirmed
+        # Another thread may be reading the database, so the flag is read on both sides of the choices.
+        is_unconfirmed, before, self.choices = database.is_unconfirmed, self.choices, database.choices
+        self.is_unconfirmed = is_unconfirmed or database.is_unconfirmed
+        if self.is_unconfirmed and not was_unconfirmed:
+            self.host.report("waiting", **WAITING_FOR_CONFIRMATION.summary_fields())
         if before.settings != self.choices.settings:
             self._apply_limits()
         if (
@@ -586,9 +612,10 @@ class Client:
     async def _watch_other_commands(self) -> None:
         while not self._closed:
             await self.host.sleep(LIBRARY_POLL_INTERVAL_S)
-            if any(requests.seeder_visibility_of(one.request) for one in self.choices.transfers.values()):
+            transfers, database = self.choices.transfers.values(), self.library.database
+            if self.is_unconfirmed or any(requests.seeder_visibility_of(one.request) for one in transfers):
                 # If the library cannot be read, the choices that were last read stay in force.
                 with contextlib.suppress(OSError, Refused):
                     await self.host.await_blocking_job("library", self.library.reload_from_database)
-                if self.library.database.choices is not self.choices:
+                if database.choices is not self.choices or database.is_unconfirmed != self.is_unconfirmed:
                     self.reconcile_tasks(self.host.now)

@@ -133,6 +133,14 @@ class ShowSettings(Request, tag="settings", frozen=True):
     """An API request for the current settings."""
 
 
+class DescribeHome(Request, tag="home", frozen=True):
+    """An API request for what the home holds, and for whether it is a copy that awaits confirmation."""
+
+
+class ConfirmHome(Request, tag="confirm_home", frozen=True):
+    """An API request to let a copied or restored home go on."""
+
+
 STREAMING_REQUESTS = (
     FollowTransfer,
     requests.ListFiles,
@@ -194,6 +202,8 @@ class Api:
         self.register_handler(setup.change_settings, requests.ChangeSettings)
         self.register_handler(lambda query: setup.describe_invitation(query.text), ReadInvitation)
         self.register_handler(lambda _: setup.describe_settings(), ShowSettings)
+        self.register_handler(lambda _: setup.describe_home(), DescribeHome)
+        self.register_handler(lambda _: setup.confirm_home(), ConfirmHome)
         self.register_handler(self._list, ListTransfers)
         self.register_handler(lambda query: self._summary(self._find(query.id)), SummariseTransfer)
         self.register_handler(self._show, ShowTransfer)

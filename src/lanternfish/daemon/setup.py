@@ -1,4 +1,4 @@
-"""The API methods for setting up a daemon: accepting invitations, and changing settings."""
+"""The API methods for setting up a daemon: invitations, settings, and the confirmation of its home."""
 
 from functools import partial
 from pathlib import Path
@@ -10,7 +10,7 @@ from lanternfish.archive.invitation import Invitation
 from lanternfish.client.client import Client
 from lanternfish.daemon.catalogues import CatalogueService
 from lanternfish.directory import is_same_network
-from lanternfish.library import joining, settings
+from lanternfish.library import joining, restores, settings
 from lanternfish.library.requests import ChangeSettings, JoinByInvitation
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.network_file import reaches_by_ipv4
@@ -46,7 +46,19 @@ class SetupService:
             and {"name": stored.federation_name_for_network(network.digest), "testing": network.testing},
             "folder": self._folder if "folder" in self._fixed else stored.folder or self._folder,
             "seed": stored.seed,
+            "unconfirmed": self._client.is_unconfirmed,
         }
+
+    async def describe_home(self) -> dict[str, Any]:
+        describe = partial(restores.describe_home, self._client.library)
+        return (await self._client.run_library_transaction(describe)).to_json()
+
+    async def confirm_home(self) -> dict[str, Any]:
+        summary = await self._client.run_library_transaction(
+            partial(restores.confirm_home, self._client.library)
+        )
+        self._catalogues.start_updates([])
+        return summary.to_json()
 
     async def describe_settings(self) -> dict[str, Any]:
         # The desktop's own record decides, because the user or an earlier release may have removed the entry.

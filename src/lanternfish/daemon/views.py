@@ -118,7 +118,7 @@ class TransferStatusViews:
 
     def describe_all_transfers(self, now: float) -> dict[str, Any]:
         client = self._client
-        directory_client = client.user_node.directory_client if client.network else None
+        directory_client = client.user_node.directory_client if client.is_connected else None
         relays = directory_client and directory_client.current
         return {
             "upgrade": directory_client and directory_client.upgrade_advice.warning,

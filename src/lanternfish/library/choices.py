@@ -177,8 +177,7 @@ class SharedPathRecord(StoredRecord, frozen=True):
     unreviewed_code: str | None = None  # The `confirm` that their request will carry, if a command made them.
     # Whether any file went out only on a confirmation or the waiver. None if an earlier release did not say.
     needed_consent: bool | None = None
-    revision: int = 0  # Counts the changes to what this path keeps private. See `rollback.py`.
-    guarded_by: str | None = None  # Identifies the key of the file to which those changes are copied.
+    guarded_by: str | None = None  # Only format 3 set this, to name its home's key. See `earlier_homes.py`.
     # Set if the home was found to be a copy that may lack this path's later exclusions. Its links are not
     # served until a request that was accepted after that has issued one.
     copy_hold: Literal["found", "accepted"] | None = None
@@ -225,8 +224,7 @@ class PublishedEdition(StoredRecord, frozen=True):
 class ExcludedFilesRecord(StoredRecord, frozen=True):
     """Marks a home in which something has been excluded or left out. It is never removed.
 
-    A row under any other key than `SINGLE_ROW_KEY` only repeats the `revision` of the path with that key.
-    Earlier releases drop the path's own, but leave such a row alone.
+    Format 3 also had a row under each path's key, whose `revision` `earlier_homes.py` reads.
     """
 
     # Earlier releases kept a list of the excluded files here. They take a missing one for damage, and ask.
@@ -282,7 +280,7 @@ class Settings(StoredRecord, frozen=True):
     at_login: bool = False
     # The digest of the joined network, and the federation's name from the first invitation to it.
     invited_by: tuple[bytes, str] | None = None
-    network_move: int = 0  # Raised by each `join --leave-network`. A backup from before one has less.
+    network_move: int = 0  # Format 3 counted each `join --leave-network`. See `earlier_homes.py`.
     key_backup: str | None = None  # The file to which the catalogue's secret key was last backed up.
     # A command's publication that has not been signed, after the `number` of the edition that it follows.
     # Only the daemon stores its transfers, and the next attempt must not restore what this one left out.

@@ -1,10 +1,5 @@
 """The SQLite database, `library.db`, that stores the user's choices. Several commands may use it at once.
 
-Each field of `LibrarySnapshot` is a table of keys and JSON records. SQLite does not detect corruption inside
-a row, nor every missing row, and a lost exclusion would publish a private file. So each record begins with
-its checksum, and the `seals` table holds the sum of each table's checksums. The `documents` table holds
-values that are too large to keep in memory, keyed by their SHA-256.
-
 A damaged database is moved aside, and its intact records are copied into a new one. If exclusion rules may
 have been lost, the marker file `exclusions-lost` is created, and no path is shared until the user states its
 exclusions again.
@@ -12,35 +7,29 @@ exclusions again.
 
 import contextlib
 import errno
-import hashlib
-import json
 import os
-import re
 import sqlite3
 import threading
-import zlib
-from collections.abc import Collection, Iterable, Iterator
-from dataclasses import fields, replace
+from collections.abc import Iterator
+from dataclasses import replace
 from pathlib import Path
-from typing import Any, NamedTuple, get_args
 
 import msgspec
 
 from lanternfish import system
-from lanternfish.library.choices import COPIED_HOME_REASON, LibrarySnapshot
-from lanternfish.library.conversions import PlainTables, convert, marked_as_current
+from lanternfish.library import rows
+from lanternfish.library.choices import LibrarySnapshot
+from lanternfish.library.guard import CopyGuard
 from lanternfish.library.roles import is_any_role_held
-from lanternfish.library.rollback import RollbackGuard, hold_published_paths, raise_revisions
+from lanternfish.library.rollback import take_on_restrictions
+from lanternfish.library.rows import DAEMON_TABLES, SCHEMA, TABLES, document_digest
+from lanternfish.library.stamps import FIRST_STAMP, Stamp, Standing
 from lanternfish.runtime.control_socket import is_daemon_listening
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption, quarantine_damaged_file
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import FIRST_FORMAT_WITH_LIBRARY, HOME_FORMAT_VERSION, Home
 
 DATABASE_FILE = "library.db"
-LEFT_NETWORK_MESSAGE = (
-    "This home has been restored from before it left its network, so it seeds nothing. Stop Lanternfish, and"
-    " run `lanternfish join --leave-network` with an invitation to the network that you want, even this one."
-)
 EXCLUSIONS_LOST_MARKER_FILE = "exclusions-lost"
 MIN_SQLITE_VERSION = 3, 24  # The first with `ON CONFLICT … DO UPDATE`.
 # SQLite commits by deleting its journal file. The EXTRA setting syncs that deletion, so a power cut cannot
@@ -53,27 +42,9 @@ DISK_FULL_MESSAGE = "database or disk is full"  # How SQLite, and so a refusal, 
 # SQLite gives these without a cause, for example if there is no inode for its journal, or a quota is used up.
 _UNEXPLAINED_ERROR_CODES = sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_IOERR
 
-TABLES: dict[str, type] = {table.name: get_args(table.type)[1] for table in fields(LibrarySnapshot)}
-# Only the daemon stores these tables. Other commands keep their own versions in memory.
-DAEMON_TABLES = "transfers", "resume_data", "schedules"
-SCHEMA = [
-    *(f"CREATE TABLE {table} (key TEXT PRIMARY KEY, record TEXT NOT NULL)" for table in TABLES),
-    "CREATE TABLE seals (name TEXT PRIMARY KEY, seal INTEGER NOT NULL)",
-    "CREATE TABLE documents (digest TEXT PRIMARY KEY, content BLOB NOT NULL)",
-]
-
 
 class _Damaged(sqlite3.DatabaseError):
     """Database corruption that was found by our own checks, rather than by SQLite."""
-
-
-class _Contents(NamedTuple):
-    """The intact records of some tables, converted to their current form."""
-
-    records: dict[str, dict[str, Any]]
-    checksums: dict[str, dict[str, int]]  # Those of the rows as they are stored, by table and key.
-    whole: set[str]  # The tables that are provably complete.
-    is_outdated: bool  # Whether any record is stored in an earlier form.
 
 
 class Database:
@@ -88,11 +59,11 @@ class Database:
         self.choices = (
             LibrarySnapshot()
         )  # The choices as last read or committed. Any thread may read this attribute.
-        self.warning: str | None = None  # A message for the user, if the database was damaged or copied.
+        self.warning: str | None = None  # A message for the user, if the database was damaged.
         self._lock = threading.RLock()
-        self._rollback_guard = RollbackGuard(home, self.load_document, for_daemon=for_daemon)
-        # The choices as the file has them. In a restored home, they lack what `choices` has caught up with.
-        self._stored = self.choices
+        self.guard = CopyGuard(home)
+        self.is_unconfirmed = False  # Whether the home is a copy that awaits its owner. Any thread may ask.
+        self._restamp: Standing | None = None  # What the current transaction has asked `restamp` for.
         # The checksum of each loaded row, by table and key. None forces a full integrity check at the next
         # read.
         self._checksums: dict[str, dict[str, int]] | None = None
@@ -126,60 +97,96 @@ class Database:
                 self.choices = draft
                 return
             self._prepare(create=True)
-            self._documents = {}
-            with self._as_only_writer(), self._begin("IMMEDIATE") as connection:
-                assert self._checksums is not None
-                self._catch_up(self.choices)  # A copy of this home, in the same folder, may be in use too.
-                yield (draft := self.choices.copy())
-                raise_revisions(self._stored, draft)
-                self._rollback_guard.name_key_in(draft)
-                checksums = {table: dict(sums) for table, sums in self._checksums.items()}
-                if self._is_outdated:
-                    checksums = _rewrite(connection, self._stored, self._tables())
-                _write(connection, self._stored, draft, self._tables(), checksums, self._documents)
-                connection.commit()
-                self._rollback_guard.save(self.choices, draft)
-            self._checksums, self._documents, self._is_outdated = checksums, {}, False
-            if draft != self.choices:
-                self.choices = draft
-            self._stored = self.choices
+            with self._as_only_writer():
+                self._adopt_if_copied()
+                with self._committing() as draft:
+                    yield draft
 
-    def upgrade(self) -> None:
-        """Closes the home to earlier releases, and converts their records, if the disk allows."""
-        is_earlier = FIRST_FORMAT_WITH_LIBRARY <= self.home.check_format() < HOME_FORMAT_VERSION
+    def restamp(self, standing: Standing | None = None) -> None:
+        """Has the current transaction count as a change of choices, even if it changes no table."""
+        self._restamp = standing or self.guard.standing
+
+    def open(self) -> None:
+        """Upgrades an earlier home, and adopts a copied one, as far as the disk allows."""
+        is_earlier = self._has_earlier_format()
         # Whatever runs in a home of an earlier format is of that release, and would miss new exclusions.
-        if is_earlier and (
-            is_any_role_held(self.home) or (not self._is_daemon and is_daemon_listening(self.home))
-        ):
+        if is_earlier and self._is_in_use() and self._has_earlier_format():
             raise Refused(
                 f"An earlier release of Lanternfish is still running in {self.home.path}. End its daemon with"
                 " `lanternfish stop`, and any other command with Ctrl-C, and try again."
             )
-        if is_earlier or self._is_outdated:
-            with contextlib.suppress(OSError), self.transaction():
-                pass
-
-    def update_rollback_guard(self) -> None:
-        """Stores what a restored home has caught up with, and guards an upgraded one, if the disk allows."""
-        self.upgrade()
-        if self.choices.paths or self._rollback_guard.has_stranded_removals:
-            with contextlib.suppress(OSError), self.transaction():
-                pass
-
-    def has_seeded_hidden(self) -> bool:
-        """Whether the home has, perhaps only after the backup from which it has been restored."""
-        return self._rollback_guard.has_seeded_hidden()
-
-    def next_network_move(self) -> int:
-        """Returns a number above that of any move, even one that a restore has undone."""
-        return max(self.choices.current_settings.network_move, self._rollback_guard.last_network_move()) + 1
-
-    def require_chosen_network(self) -> None:
-        """Raises Refused if a restore has put the home back on a network that it has left."""
-        if not self._was_read and self._rollback_guard.last_network_move():
+        with contextlib.suppress(OSError, Refused):
+            if not self.path.exists():
+                return
             self.read_snapshot()
-        if self._rollback_guard.is_on_left_network:
-            raise Refused(LEFT_NETWORK_MESSAGE)
+            is_unstamped = self.guard.is_copy or self.guard.stamp == FIRST_STAMP
+            # A daemon also renews the record, since the home may have been moved.
+            if is_earlier or is_unstamped or self._is_outdated or self._is_daemon:
+                with self.transaction():
+                    self.restamp()
+
+    def _has_earlier_format(self) -> bool:
+        return FIRST_FORMAT_WITH_LIBRARY <= self.home.check_format() < HOME_FORMAT_VERSION
+
+    def _is_in_use(self) -> bool:
+        return is_any_role_held(self.home) or (not self._is_daemon and is_daemon_listening(self.home))
+
+    def _adopt_if_copied(self) -> None:
+        if not self._was_read:
+            self.read_snapshot()
+        if self.guard.is_copy:
+            # The daemon's tables catch up too, whichever command comes first.
+            whole = self if self.for_daemon else Database(self.home, for_daemon=True, is_onlooker=True)
+            whole._is_writer = True
+            with whole._committing():
+                pass
+
+    @contextlib.contextmanager
+    def _committing(self) -> Iterator[LibrarySnapshot]:
+        self._documents, self._restamp = {}, None
+        with self._begin("IMMEDIATE") as connection:
+            assert self._checksums is not None
+            yield (draft := self.choices.copy())
+            stamp = self._stamp_for(draft, connection)
+            checksums = {table: dict(sums) for table, sums in self._checksums.items()}
+            if self._is_outdated:
+                checksums = rows.rewrite_tables(connection, self.choices, self._tables())
+            rows.write_changes(connection, self.choices, draft, self._tables(), checksums, self._documents)
+            if stamp:
+                rows.write_stamp(connection, stamp)
+            connection.commit()
+        if stamp:
+            self.guard.finish_commit(stamp)
+        self._checksums, self._documents, self._is_outdated = checksums, {}, False
+        self._publish(draft if draft != self.choices else self.choices)
+
+    def _publish(self, choices: LibrarySnapshot) -> None:
+        """Shows other threads the choices, which they never see as confirmed too soon or too long."""
+        is_unconfirmed = self.guard.standing != "confirmed"
+        self.is_unconfirmed |= is_unconfirmed
+        self.choices, self.is_unconfirmed = choices, is_unconfirmed
+
+    def _stamp_for(self, draft: LibrarySnapshot, connection: sqlite3.Connection) -> Stamp | None:
+        """Returns the stamp to commit with a draft, or None if no choice has changed."""
+        if self.guard.is_copy:
+            if not self.for_daemon:
+                raise self._failure("the home has just been replaced", is_busy=True)
+            changed_at = int(self.path.stat().st_mtime)
+            return self.guard.adopt(draft, changed_at, were_exclusions_lost=self.were_exclusions_lost)
+        # Progress is saved often, and is no choice.
+        tables = {*self._tables()} - {"resume_data"}
+        if not (self._restamp or any(getattr(draft, name) != getattr(self.choices, name) for name in tables)):
+            return None
+        return self.guard.prepare_commit(
+            self._with_daemon_transfers(draft, connection), self._restamp or self.guard.standing
+        )
+
+    def _with_daemon_transfers(
+        self, choices: LibrarySnapshot, connection: sqlite3.Connection
+    ) -> LibrarySnapshot:
+        if self.for_daemon:
+            return choices
+        return replace(choices, **rows.read_tables(connection, ["transfers"]).records)
 
     def add_document(self, content: bytes) -> str:
         """Stores a large value in the current transaction, and returns the digest that refers to it."""
@@ -190,7 +197,7 @@ class Database:
         """Returns a stored document by its digest, or None if it is damaged or has been deleted."""
         try:
             with self._lock, self._connect(self.path) as connection:
-                return self._documents.get(digest) or _document(connection, digest)
+                return self._documents.get(digest) or rows.read_document(connection, digest)
         except DATABASE_ERRORS as error:
             raise self._as_os_error(error) from None
 
@@ -216,9 +223,11 @@ class Database:
             if not (create or migration.needs_legacy_migration(self.home)):
                 return False
             if not migration.needs_legacy_migration(self.home):
-                self._rollback_guard.create_key()
+                with self._as_only_writer():
+                    if not self.path.exists():
+                        self.guard.begin_new_home()
             try:
-                with self._new_file(*migration.read_legacy_state(self.home)) as draft:
+                with self._new_file(*migration.read_legacy_state(self.home), FIRST_STAMP) as draft:
                     system.rename_without_replacing(draft, self.path)
             except OSError:
                 # If the database exists now, another command migrated first and deleted the old files, which
@@ -293,34 +302,22 @@ class Database:
             return connection
 
     def _refresh(self, connection: sqlite3.Connection) -> None:
-        if self._checksums is None and not _is_well_formed(connection):
+        if self._checksums is None and not rows.is_well_formed(connection):
             raise _Damaged("the file is damaged")
-        seals = _seals(connection)
-        if self._checksums and all(
-            seals.get(name) == sum(one.values()) for name, one in self._checksums.items()
-        ):
-            return
-        contents = _read_tables(connection, self._tables())
-        if contents.whole != {*self._tables()}:
-            raise _Damaged("a record is damaged")
-        self._stored, self._checksums = replace(self.choices, **contents.records), contents.checksums
-        self._is_outdated = contents.is_outdated
-        self._catch_up(self._stored)
-        self._was_read = True
-
-    def _catch_up(self, known: LibrarySnapshot) -> None:
-        self.choices = self._rollback_guard.caught_up(known, were_exclusions_lost=self.were_exclusions_lost)
-        if len(self.choices.transfers) < len(known.transfers):
-            self.warning = (
-                "This home has been restored, and the transfers that you had removed since have gone again."
-            )
-        if any(one != known.transfers[id] for id, one in self.choices.transfers.items()):
-            self.warning = (
-                f"Mirrors and seeding downloads have been paused, since {COPIED_HOME_REASON}. Repeat any"
-                " such exclusions, and then resume them."
-            )
-        if self._rollback_guard.is_on_left_network:
-            self.warning = LEFT_NETWORK_MESSAGE
+        if not (stamp := rows.read_stamp(connection)):
+            raise _Damaged("the stamp's name is damaged")
+        seals, choices = rows.read_seals(connection), self.choices
+        checksums, is_outdated = self._checksums, self._is_outdated
+        if not checksums or any(seals.get(name) != sum(one.values()) for name, one in checksums.items()):
+            records, checksums, whole, is_outdated = rows.read_tables(connection, self._tables())
+            if whole != {*self._tables()}:
+                raise _Damaged("a record is damaged")
+            choices = replace(choices, **records)
+        self.guard.examine(
+            stamp, self._with_daemon_transfers(choices, connection) if stamp == FIRST_STAMP else choices
+        )
+        self._checksums, self._is_outdated, self._was_read = checksums, is_outdated, True
+        self._publish(choices)
 
     @contextlib.contextmanager
     def _connect(self, path: Path) -> Iterator[sqlite3.Connection]:
@@ -357,7 +354,9 @@ class Database:
         return OSError(number, f"{cause}, so nothing was changed. {advice}", str(self.path))
 
     @contextlib.contextmanager
-    def _new_file(self, choices: LibrarySnapshot, documents: dict[str, bytes]) -> Iterator[Path]:
+    def _new_file(
+        self, choices: LibrarySnapshot, documents: dict[str, bytes], stamp: Stamp
+    ) -> Iterator[Path]:
         """Builds a complete database under a temporary name, so that a crash cannot leave a partial one."""
         draft = self.home.ensure_folder() / f".draft-{os.urandom(8).hex()}"
         try:
@@ -366,7 +365,8 @@ class Database:
                 connection.execute("BEGIN")
                 for statement in SCHEMA:
                     connection.execute(statement)
-                _rewrite(connection, choices, TABLES, documents)
+                rows.rewrite_tables(connection, choices, TABLES, documents)
+                rows.write_stamp(connection, stamp)
                 connection.commit()
             yield draft
         except DATABASE_ERRORS as error:
@@ -374,34 +374,37 @@ class Database:
         finally:
             draft.unlink(missing_ok=True)
 
-    def _read_intact_records(self) -> tuple[LibrarySnapshot, dict[str, bytes], set[str]]:
-        """Returns the intact records and documents, and the names of the provably complete tables."""
-        choices, documents, whole = LibrarySnapshot(), {}, set[str]()
+    def _read_intact_records(self) -> tuple[LibrarySnapshot, dict[str, bytes], set[str], Stamp | None]:
+        """Returns the intact records, documents and stamp, and the names of the provably complete tables."""
+        choices, documents, whole, stamp = LibrarySnapshot(), {}, set[str](), None
         try:
             with self._connect(self.path) as connection:
-                records, _, whole, _ = _read_tables(connection, TABLES)
+                records, _, whole, _ = rows.read_tables(connection, TABLES)
                 choices = LibrarySnapshot(**records)
                 documents = {
                     one: text
                     for one in choices.referenced_document_digests()
-                    if (text := _document(connection, one))
+                    if (text := rows.read_document(connection, one))
                 }
+                stamp = rows.read_stamp(connection)
         except DATABASE_ERRORS as error:
             # A temporary read error is not damage, and must not cause records to be discarded.
             if not is_database_corruption(error):
                 raise self._as_os_error(error) from None
-        return choices, documents, whole
+        return choices, documents, whole, stamp
 
     def _salvage(self) -> None:
         """Replaces a damaged database with one that holds its intact records.
 
         The caller is the only writer. Safe to repeat after a crash.
         """
-        choices, documents, whole = self._read_intact_records()
+        choices, documents, whole, stamp = self._read_intact_records()
+        if not stamp or stamp == FIRST_STAMP:
+            stamp = self.guard.stamp_after_damage()
         # Search the raw file for records that SQLite can no longer reach. Such a record may be out of
         # date, which is harmless only in the daemon's tables.
         if (lacking := {*DAEMON_TABLES} - whole) and self.path.exists():
-            for table, records in _scavenge(self.path.read_bytes()).items():
+            for table, records in rows.scavenge(self.path.read_bytes()).items():
                 for key, record in records.items() if table in lacking else ():
                     getattr(choices, table).setdefault(key, record)
         # Only the daemon writes these tables, so its in-memory copies are the latest.
@@ -411,14 +414,15 @@ class Database:
             choices.mark_as_having_excluded()
         edition = choices.published_edition
         if (edition.link not in choices.catalogues) if edition else "editions" not in whole:
-            hold_published_paths(choices)
+            _hold_published_paths(choices)
         if "paths" not in whole:
             for key, path in choices.paths.items():
                 choices.paths[key] = msgspec.structs.replace(path, doubted=True)
             self.home.write_file_atomically(
                 EXCLUSIONS_LOST_MARKER_FILE, "Delete this once you have stated your exclusions again.\n"
             )
-        with self._new_file(choices, documents) as draft:
+            take_on_restrictions(choices, self.guard.records(choices), doubted=True)
+        with self._new_file(choices, documents, stamp) as draft:
             advice = (
                 "Add again any transfer or catalogue that `list` and `catalogue list` no longer"
                 " show. No collection was touched."
@@ -431,136 +435,9 @@ class Database:
         self._checksums = None
 
 
-def document_digest(content: bytes) -> str:
-    return hashlib.sha256(content).hexdigest()
-
-
-def _write(
-    connection: sqlite3.Connection,
-    old: LibrarySnapshot,
-    new: LibrarySnapshot,
-    tables: Iterable[str],
-    checksums: dict[str, dict[str, int]],
-    documents: dict[str, bytes],
-) -> None:
-    """Writes the rows that differ between `old` and `new`, and updates `checksums` to match."""
-    for table in tables:
-        before, after = getattr(old, table), getattr(new, table)
-        if before == after:
-            continue
-        for key in before.keys() - after.keys():
-            connection.execute(f"DELETE FROM {table} WHERE key = ?", [json.dumps(key)])
-            del checksums[table][key]
-        for key, record in after.items():
-            if record is not before.get(key):
-                plain = msgspec.to_builtins(record)
-                # Validate the record before storing it, because a field of the wrong type would later be
-                # mistaken for corruption.
-                msgspec.convert(plain, TABLES[table])
-                text = json.dumps([table, key, marked_as_current(plain)])
-                checksums[table][key] = zlib.crc32(text.encode())
-                connection.execute(
-                    f"INSERT INTO {table} VALUES (?, ?)"
-                    " ON CONFLICT (key) DO UPDATE SET record = excluded.record",
-                    [json.dumps(key), f"{checksums[table][key]:08x} {text}"],
-                )
-        connection.execute("REPLACE INTO seals VALUES (?, ?)", [table, sum(checksums[table].values())])
-    if documents or (old.paths, old.editions, old.catalogues) != (new.paths, new.editions, new.catalogues):
-        needed = new.referenced_document_digests()
-        connection.executemany(
-            "DELETE FROM documents WHERE digest = ?", zip(old.referenced_document_digests() - needed)
-        )
-        for digest in needed & documents.keys():
-            if _document(connection, digest) is None:
-                connection.execute("REPLACE INTO documents VALUES (?, ?)", [digest, documents[digest]])
-
-
-def _rewrite(
-    connection: sqlite3.Connection,
-    choices: LibrarySnapshot,
-    tables: Collection[str],
-    documents: dict[str, bytes] | None = None,
-) -> dict[str, dict[str, int]]:
-    """Replaces every row of the tables, and returns the new checksums."""
-    checksums: dict[str, dict[str, int]] = {table: {} for table in tables}
-    for table in tables:
-        connection.execute(f"DELETE FROM {table}")
-        connection.execute("REPLACE INTO seals VALUES (?, 0)", [table])
-    _write(connection, LibrarySnapshot(), choices, tables, checksums, documents or {})
-    return checksums
-
-
-def _is_well_formed(connection: sqlite3.Connection) -> bool:
-    schema = connection.execute("SELECT sql FROM sqlite_master WHERE sql NOT NULL ORDER BY rowid").fetchall()
-    expected = [(statement.encode(),) for statement in SCHEMA]
-    return schema == expected and connection.execute("PRAGMA integrity_check").fetchall() == [(b"ok",)]
-
-
-def _seals(connection: sqlite3.Connection) -> dict[str, object]:
-    seals = dict(connection.execute("SELECT name, seal FROM seals").fetchall())
-    return {table: seals.get(table.encode()) for table in TABLES}
-
-
-def _read_tables(connection: sqlite3.Connection, tables: Iterable[str]) -> _Contents:
-    plain: PlainTables = {table: {} for table in TABLES}
-    checksums: dict[str, dict[str, int]] = {table: {} for table in tables}
-    whole = set()
-    for table, sums in checksums.items():
-        rows = 0
-        try:
-            for (row,) in connection.execute(f"SELECT record FROM {table} ORDER BY rowid"):
-                rows += 1
-                if isinstance(row, bytes) and (found := _decode(row, table)):
-                    key, plain[table][found[0]] = found
-                    sums[key] = int(row[:8], 16)
-            if rows == len(sums) and _seals(connection)[table] == sum(sums.values()):
-                whole.add(table)
-        except DATABASE_ERRORS as error:
-            if not is_database_corruption(error):
-                raise
-    is_outdated = convert(plain)
-    records = {table: _typed(plain, table) for table in checksums}
-    whole = {table for table in whole if len(records[table]) == len(plain[table])}
-    return _Contents(records, checksums, whole, is_outdated)
-
-
-def _typed(plain: PlainTables, table: str) -> dict[str, Any]:
-    """Returns a table's records, without any that has a field of the wrong type."""
-    records: dict[str, Any] = {}
-    for key, record in plain[table].items():
-        with contextlib.suppress(msgspec.ValidationError):
-            records[key] = msgspec.convert(record, TABLES[table])
-    return records
-
-
-def _decode(row: bytes, table: str) -> tuple[str, dict[str, Any]] | None:
-    """Returns the key and record at the start of `row`, or None if they do not match their checksum."""
-    with contextlib.suppress(ValueError, TypeError, RecursionError):
-        (_, key, record), length = json.JSONDecoder().raw_decode(row[9:].decode("latin-1"))
-        if row.startswith(b'%08x ["%s"' % (zlib.crc32(row[9 : 9 + length]), table.encode())):
-            return key, dict(record)
-    return None
-
-
-def _scavenge(content: bytes) -> dict[str, dict[str, Any]]:
-    """Finds the records of the daemon's tables by scanning the raw bytes of a damaged database file.
-
-    Each record is assumed to lie within one 4096-byte page.
-    """
-    plain: PlainTables = {table: {} for table in TABLES}
-    for table in DAEMON_TABLES:
-        for start in re.finditer(rb'[0-9a-f]{8} \["%s"' % table.encode(), content):
-            if found := _decode(content[start.start() : start.start() + 4096], table):
-                plain[table].setdefault(*found)
-    convert(plain)
-    return {table: _typed(plain, table) for table in DAEMON_TABLES}
-
-
-def _document(connection: sqlite3.Connection, digest: str) -> bytes | None:
-    try:
-        row = connection.execute("SELECT content FROM documents WHERE digest = ?", [digest]).fetchone()
-    except DATABASE_ERRORS as error:
-        if not is_database_corruption(error):
-            raise
-        return None
-    return row[0] if row and isinstance(row[0], bytes) and document_digest(row[0]) == digest else None
+def _hold_published_paths(choices: LibrarySnapshot) -> None:
+    """Holds the links that overlap a published path, after damage has lost the record of a newer edition."""
+    listed = {one.root for one in choices.paths.values() if any(link.listed for link in one.links)}
+    for key, path in [*choices.paths.items()]:
+        if path.root and not listed.isdisjoint([path.root, *choices.related_paths(path.root)]):
+            choices.paths[key] = msgspec.structs.replace(path, copy_hold="found")

@@ -72,8 +72,7 @@ def join_by_invitation(
                     settings, invited_by=(network.digest, invitation.name)
                 )
             if leave:
-                move = library.database.next_network_move()
-                draft.settings[SINGLE_ROW_KEY] = replace(draft.current_settings, network_move=move)
+                library.database.restamp("unconfirmed" if library.database.is_unconfirmed else "confirmed")
             if current != network or not path.exists():
                 written, before = True, current if path.exists() else None
                 home.write_file_atomically(NETWORK_FILE_NAME, network.to_toml())

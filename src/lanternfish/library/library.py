@@ -117,15 +117,13 @@ class Library:
         self.home = home
         self.fixity_log_lock = threading.Lock()  # Checks of different disks write the same logs.
         # False for a command that may be a service starting again, which a refusal would keep from seeding.
-        self.can_ask = for_daemon or at_terminal
-        # A program is not asked about a file that may have rotted, but is asked in a home of unknown age.
-        self.can_ask_about_copy = self.can_ask or for_program
+        self.can_ask = for_daemon or at_terminal or for_program
         self.database = Database(home, for_daemon=for_daemon)
         self.roles = SeedingRoleLocks(self.database, self.snapshot_with_daemon_transfers)
         # The latest progress of each transfer, by id. Tasks update it in memory, and `save_resume_data`
         # writes it to the database.
         self.resume_data = dict(self.database.read_snapshot().resume_data) if for_daemon else {}
-        self.database.update_rollback_guard()
+        self.database.open()
         self._make_reserve()
 
     def reload_from_database(self) -> None:

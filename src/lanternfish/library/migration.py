@@ -43,7 +43,7 @@ from lanternfish.library.choices import (
     hashed_record_key,
     with_relative_exclusions,
 )
-from lanternfish.library.database import DATABASE_FILE, document_digest
+from lanternfish.library.database import DATABASE_FILE
 from lanternfish.library.requests import (
     DownloadRequest,
     MirrorCatalogueRequest,
@@ -51,6 +51,7 @@ from lanternfish.library.requests import (
     ShareRequest,
     TransferRequest,
 )
+from lanternfish.library.rows import document_digest
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime.control_socket import call_api_method, daemon_socket_path
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption, quarantine_damaged_file

@@ -64,6 +64,16 @@ def is_any_role_held(home: Home) -> bool:
     return False
 
 
+def kind_of_home(home: Home) -> SeederVisibility | None:
+    kinds: tuple[SeederVisibility, ...] = "hidden", "public"
+    return next((kind for kind in kinds if (home.path / f"seeds-{kind}").exists()), None)
+
+
+def record_kind_of_home(home: Home, kind: SeederVisibility) -> None:
+    system.ensure_owner_only_file(home.path / f"seeds-{kind}")
+    system.fsync_path(home.path.resolve())
+
+
 def _visibility_so_far(choices: LibrarySnapshot) -> SeederVisibility | None:
     """Returns how a home has seeded under an earlier release, which left no file to say so."""
     begun = (one for one in choices.transfers.values() if one.answered or not one.roots)
@@ -90,8 +100,7 @@ class SeedingRoleLocks:
         """Claims the roles, and returns a function that releases them.
 
         A request that may yet fail claims them `tentatively`, so that it decides no home's kind.
-        Raises Refused if another command holds a conflicting role, or the home is of the other kind, or on a
-        network that it has left.
+        Raises Refused if another command holds a conflicting role, or the home is of the other kind.
         """
         with contextlib.ExitStack() as claims:
             for role in roles:
@@ -102,7 +111,6 @@ class SeedingRoleLocks:
                     self._claims[role] += 1
                 claims.callback(partial(self._release, role))
                 if role != "catalogue" and not isinstance(role, MirrorRole):
-                    self._database.require_chosen_network()
                     self._require_kind_of_home(role, tentatively)
             return claims.pop_all().close
 
@@ -157,9 +165,8 @@ class SeedingRoleLocks:
         """Records the home's kind if it has none yet, and raises Refused unless it is the wanted one."""
         other = "hidden" if wanted == "public" else "public"
         files = {kind: self._home.path / f"seeds-{kind}" for kind in (wanted, other)}
-        if not any(file.exists() for file in files.values()):
+        if not kind_of_home(self._home):
             kind = _visibility_so_far(choices := self._read_choices())
-            kind = kind or ("hidden" if self._database.has_seeded_hidden() else None)
             for id, transfer in choices.transfers.items() if kind is None else ():
                 if seeder_visibility_of(transfer.request) == other:
                     raise Refused(
@@ -167,8 +174,9 @@ class SeedingRoleLocks:
                         f" you may instead cancel the {other} request, with: lanternfish remove {id}"
                     )
             if kind := kind or (None if tentatively else wanted):
-                system.ensure_owner_only_file(files[kind])
-                system.fsync_path(self._home.path.resolve())
+                record_kind_of_home(self._home, kind)
+                with contextlib.suppress(OSError), self._database.transaction():
+                    self._database.restamp()
         if files[other].exists():
             raise Refused(
                 f"{MIXED_PUBLIC_AND_HIDDEN_MESSAGE.format(other)}. If it does no harm that this home's"

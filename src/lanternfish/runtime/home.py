@@ -9,13 +9,9 @@ ROLE.db                     what a directory, relay or user remembers: lists, gu
 library.db                  every choice: transfers, exclusions, links, catalogues, checks, settings
 library.reserve             room for the daemon to record a pause, a removal or a refusal on a full disk
 exclusions-lost             exists after damage to library.db that may have cost exclusions
-exclusions.key              encrypts the copy of the exclusions that is kept beside the home (`rollback.py`)
-exclusions.identity         tells whether the home's files have been copied
-exclusions.seeding          the same, for a home that seeds
-exclusions.new              exists if no earlier release has ever used the home
-exclusions.folder           the folder in which that copy was last kept
-exclusions.unkept           exists once a process was not allowed to write that copy
-copied                      exists from when a command finds that they have, until the daemon starts
+stamp-*                     empty files that tell this home from a copy of it (`library/stamps.py`)
+exclusions.key              encrypts the record that is kept beside the home (`library/rollback.py`)
+exclusions.place            where that record was last kept
 claims.lock                 locks on its bytes show which relays each running command has claimed
 seeds-hidden, seeds-public  one of these empty files says how the home seeds, once it has begun to
 ROLE-usage.db               the traffic in each month
@@ -62,7 +58,8 @@ _OWN_ENTRY = re.compile(
     r"""(
         (library|user|relay|directory)(-usage)?\.db(-journal|-unsynced|(-replays)?-reserve\d)?
         | (catalogue|catalogue-working|relay|directory|exclusions)\.key(\.sum)?
-        | exclusions\.(identity|folder|names|removals) | fixity(\.log|\.order)? | disk-[0-9a-f]+
+        | exclusions\.place | stamp-(adrift|(un)?confirmed)-[-.0-9a-f]+
+        | fixity(\.log|\.order)? | disk-[0-9a-f]+
         | hashes | edition | run | daemon\.log | bookmark\.html | network\.toml | claims\.lock
     )(\.damaged-\d+)?""",
     re.VERBOSE,

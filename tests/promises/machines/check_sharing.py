@@ -3,7 +3,7 @@
 import itertools
 from pathlib import Path
 
-from tests.promises.machines.record import at, check, last
+from tests.promises.machines.record import KILLED, at, check, last, last_words
 
 
 @check(
@@ -123,3 +123,15 @@ def catalogue_is_newest(r):
             yield newer and f"{at(e)}: subscribe brought an edition that was superseded at {newer[0]:.1f} s"
     for earlier, e in itertools.pairwise(r.published()):
         yield is_older(r, e, earlier) and f"{at(e)}: an older edition was called published"
+
+
+@check("P12", lambda r: r.all("unconfirmed")[0].update(sent=1))
+def unconfirmed_home_does_nothing(r):
+    """It contacts nobody, and so serves nothing. It claims no success, and waits, saying why."""
+    for e in r.all("unconfirmed"):
+        run = r.runs[e["run"]]
+        said = {(one["event"].get("event"), one["event"].get("stage")) for one in run["events"]}
+        yield e["sent"] and f"{at(e)}: an unconfirmed home tried {e['sent']} times to contact somebody"
+        yield (
+            said - {("ready", None)} != {("waiting", "home")} or run["exit"]["status"] != KILLED
+        ) and f"{at(e)}: in an unconfirmed home, {r.command(run)} said {said}. {last_words(run)}"

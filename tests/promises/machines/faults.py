@@ -36,6 +36,8 @@ DISASTERS = [
 FURTHER_FAULT_EVERY_S = 6
 FURTHER_FAULTS = ["wrong clock", "wrong clock", "lies", "flood", "usual", "usual"]
 FURTHER_VICTIMS = ["rival", "household", "editor", "lender"]
+# An unconfirmed home has this long to say why it waits, and is then watched for this much longer.
+UNCONFIRMED_PATIENCE_S, UNCONFIRMED_WATCH_S = 20, 2
 HOUR_S = 3600
 CLOCK_ERRORS_S = [HOUR_S, -HOUR_S, 8 * HOUR_S, -8 * HOUR_S, -24 * HOUR_S, 365 * 24 * HOUR_S]
 
@@ -152,9 +154,22 @@ class Faults(Town):
             return
         if kind == "old home":
             node.replace_home(random.randint(1, len(node.backups)) if node.backups else 0)
+            if node.role not in ("directory", "relay") and (node.home / "library.db").exists():
+                self.confirm_old_home(node)
         else:
             self.set_up_again(node, random)
         sh("sync", "--file-system", node.disk)
+
+    def confirm_old_home(self, node):
+        """Runs the machine's service, or else a daemon, in its unconfirmed home. Then confirms the home."""
+        before, run = node.attempts_to_send(), Run(node, node.service_argv or ["daemon"], unconfirmed=True)
+        patience = self.stage.now() + UNCONFIRMED_PATIENCE_S
+        run.wait(lambda: run.said("waiting") or self.stage.now() > patience)
+        self.stage.sleep(UNCONFIRMED_WATCH_S)
+        run.send(signal.SIGKILL, "fault")
+        run.wait()
+        self.stage.note("unconfirmed", node=node.name, run=run.number, sent=node.attempts_to_send() - before)
+        Run(node, ["home", "confirm"]).wait()
 
     def set_up_again(self, node, random):
         # The guides say to keep a copy of the key and nothing else. Only some volunteers have done so.

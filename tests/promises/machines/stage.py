@@ -317,6 +317,16 @@ class Node:
         self.rollbacks.append(age)
         self.stage.note("rollback", node=self.name, to=age, new_key=age < 0 and not same_key)
 
+    def attempts_to_send(self):
+        """Counts the datagrams and connections of the machine's programs, even while its line is cut."""
+        lines = self.host.run(["cat", "/proc/net/snmp", "/proc/net/snmp6"], check=True).stdout.splitlines()
+        rows = [line.split() for line in lines]
+        counts = {row[0]: row[1] for row in rows if len(row) == 2}
+        for names, values in itertools.pairwise(rows):
+            if names[0] == values[0]:
+                counts |= {names[0] + name: value for name, value in zip(names, values, strict=True)}
+        return sum(int(counts[name]) for name in ("Udp:OutDatagrams", "Udp6OutDatagrams", "Tcp:ActiveOpens"))
+
     def remembers(self, rollbacks_before, confirmed_at):
         """Whether the home still has a change that was asked for after that many rollbacks."""
         return all(age > confirmed_at for age in self.rollbacks[rollbacks_before:])

@@ -3,6 +3,7 @@
 import { useQuery } from "./api.js";
 import { CollectionPage } from "./collection.js";
 import { connect } from "./connection.js";
+import { UnconfirmedHome } from "./home.js";
 import { LibraryPage } from "./library.js";
 import { LinkPage, WelcomePage } from "./links.js";
 import { currentRoute, open, watchRoute } from "./navigation.js";
@@ -45,10 +46,11 @@ function App({ here, ending }) {
         ${[error, node?.blocked].map((text) => text && html`<${Notice} bad>${sentence(text)}<//>`)}
         ${node && [node.upgrade, ...node.warnings].map((text) => text && html`<${Notice}>${sentence(text)}<//>`)}
       </div>
+      ${node?.unconfirmed && html`<${UnconfirmedHome} />`}
       ${node && html`<${Page} key=${here.page + (here.link ?? here.id)} here=${here} node=${node} />`}
     </main>
     <footer>
-      ${joined && !error && html`<p>${node.relays === null ? t("app.connecting") : t("app.connected", { count: node.relays })}</p>`}
+      ${joined && !error && !node.unconfirmed && html`<p>${node.relays === null ? t("app.connecting") : t("app.connected", { count: node.relays })}</p>`}
       <p>${t("app.caution")}</p>
     </footer>`;
 }

@@ -1,0 +1,84 @@
+"""The `home` commands, with which an owner looks at a copied or restored home, and confirms it."""
+
+import sys
+import time
+from typing import Any
+
+import click
+
+from lanternfish.cli.options import CommonOptions, common
+from lanternfish.cli.output import print_json, print_notice, print_result
+from lanternfish.daemon.remote import DaemonClient
+from lanternfish.runtime import Refused
+from lanternfish.runtime.units import format_size
+
+_VERBS = {"get": "Downloads to", "share": "Shares", "publish": "Publishes", "mirror": "Mirrors to"}
+_STOPS = {"paused": "It is paused.", "held": "It is not served until you share or publish it again."}
+
+
+@click.group()
+def home() -> None:
+    """Look at a copied or restored home, and confirm it."""
+
+
+@home.command()
+@common
+def show(common: CommonOptions) -> None:
+    """Show a home's date, network, shares and exclusions."""
+    summary = _ask(common, confirm=False)
+    print_json(summary) if common.json else _present(summary)
+
+
+@home.command()
+@click.option("--yes", is_flag=True, help="Do not ask, even at a terminal.")
+@common
+def confirm(common: CommonOptions, yes: bool) -> None:
+    """Let a copied or restored home go on with what it holds."""
+    summary = _ask(common, confirm=False)
+    if not (common.json or summary["confirmed"]):
+        _present(summary)
+        if sys.stdin.isatty() and not (
+            yes or summary["has_left_network"] or click.confirm("Go on?", err=True)
+        ):
+            raise Refused("The home has not been confirmed.")
+    confirmed = _ask(common, confirm=True)
+    if common.json:
+        print_json(confirmed)
+    else:
+        print_notice("This home needs no confirmation." if summary["confirmed"] else "Confirmed.")
+
+
+def _ask(common: CommonOptions, *, confirm: bool) -> dict[str, Any]:
+    from lanternfish.library.library import Library
+    from lanternfish.library.restores import confirm_home, describe_home
+
+    if (daemon := DaemonClient(common.home)).get_network_file_text() is not None:
+        return dict(daemon.change("confirm_home") if confirm else daemon.call("home"))
+    if not common.home.path.is_dir():
+        raise Refused(f"There is no home at {common.home.path}. Name it with --home.")
+    return (confirm_home if confirm else describe_home)(Library(common.home)).to_json()
+
+
+def _present(summary: dict[str, Any]) -> None:
+    if not summary["confirmed"]:
+        print_result("This home has been copied or restored, and does nothing until it is confirmed.")
+    if summary["changed_at"]:
+        print_result(
+            f"Last changed: {time.strftime('%Y-%m-%d %H:%M', time.localtime(summary['changed_at']))}"
+        )
+    print_result(
+        f"Network: {summary['network'] or 'none'}" + ", which it has left" * summary["has_left_network"]
+    )
+    print_result(f"Seeds: {summary['kind'] or 'not so far, so it would accept --public'}")
+    for one in summary["transfers"]:
+        terms = f", seeding {one['seeds']}" if one["seeds"] else ""
+        terms += f", within {format_size(one['disk'])}" if one["disk"] else ""
+        line = f"{one['id']}  {_VERBS[one['kind']]} {', '.join(one['paths'])}{terms}."
+        print_result(f"{line} {_STOPS.get(one['stopped'], '')}".rstrip())
+    for path, patterns in summary["exclusions"].items():
+        print_result(f"Excluded from {path}: {', '.join(patterns) or 'nothing'}")
+    if not summary["confirmed"]:
+        print_notice("First repeat any later `exclude`, `remove`, `join` or larger `--disk` that it lacks.")
+
+
+COMMANDS = (home,)

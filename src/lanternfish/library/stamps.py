@@ -1,0 +1,96 @@
+"""Tells a home from a copy or a backup of it, by files that cannot be copied. Every function here blocks.
+
+The database names a stamp, and each change of choices replaces it. A stamp is two empty files in the home:
+
+    stamp-NAME                  the witness
+    stamp-NAME.INODE.CTIME      the label, which says what inode number and change time the witness was given
+
+No program can set those two numbers. So the stamp that a copied database names is missing, or has been
+spoilt, or has a witness that does not match its label. A new stamp is durable before the database names it,
+and the old one goes only afterwards, so that no crash makes a home look like a copy.
+"""
+
+import contextlib
+import os
+import re
+import time
+from pathlib import Path
+from typing import Literal, NamedTuple, Self, cast
+
+from lanternfish import system
+from lanternfish.runtime.home import Home
+from lanternfish.store import LOCAL_DISK
+
+# A home is `adrift` if it has been restored from before it left its network, and has not joined one since.
+Standing = Literal["confirmed", "unconfirmed", "adrift"]
+Identity = tuple[int, int]
+
+_PREFIX = "stamp-"
+_NAME = re.compile(r"(confirmed|unconfirmed|adrift)-([0-9]+)-([0-9a-f]+)-([0-9a-f]+)")
+_LABEL = re.compile(rf"{_PREFIX}({_NAME.pattern})\.(?P<inode>[0-9]+)\.(?P<ctime>-?[0-9]+)")
+
+
+class Stamp(NamedTuple):
+    """The name of one state of a home's choices."""
+
+    standing: Standing
+    changed_at: int  # The Unix time of the last change. Until a copy is confirmed, that of its original's.
+    epoch: str  # Lasts for as long as the record beside the home misses nothing. See `rollback.py`.
+    nonce: str
+
+    def __str__(self) -> str:
+        return "-".join(map(str, self))
+
+    @classmethod
+    def parse(cls, name: str) -> Self | None:
+        found = _NAME.fullmatch(name)
+        return cls(cast(Standing, found[1]), int(found[2]), found[3], found[4]) if found else None
+
+    def successor(self, standing: Standing, *, in_new_epoch: bool) -> "Stamp":
+        changed_at = max(0, int(time.time())) if standing == "confirmed" else self.changed_at
+        epoch = os.urandom(8).hex() if in_new_epoch else self.epoch
+        return Stamp(standing, changed_at, epoch, os.urandom(6).hex())
+
+
+FIRST_STAMP = Stamp("confirmed", 0, "0", "0")  # That of a database which names none: a new or an earlier one.
+
+
+def identity_of(path: Path) -> Identity:
+    """Returns a file's inode number and change time. The generation is mixed in, since ext4 reuses inodes."""
+    inode, changed = LOCAL_DISK.inode_and_ctime(path)
+    return inode ^ system.inode_generation(path) << 32, changed
+
+
+def is_same_file(path: Path, recorded: Identity) -> bool:
+    """One number is enough, since `chown` alters the change time, and some disks renumber their inodes."""
+    inode, changed = identity_of(path)
+    return inode == recorded[0] or changed == recorded[1]
+
+
+def create_stamp(home: Home, stamp: Stamp) -> None:
+    system.ensure_owner_only_file(witness := home.path / f"{_PREFIX}{stamp}")
+    system.fsync_path(witness)
+    system.ensure_owner_only_file(label := home.path / "{}.{}.{}".format(witness.name, *identity_of(witness)))
+    system.fsync_path(label)
+    system.fsync_path(home.path.resolve())
+
+
+def list_stamps(home: Home) -> dict[Stamp, bool]:
+    """Returns the home's stamps, and whether each was made here."""
+    stamps: dict[Stamp, bool] = {}
+    for label in filter(None, map(_LABEL.fullmatch, os.listdir(home.path))):
+        if (stamp := Stamp.parse(label[1])) and not stamps.setdefault(stamp, False):
+            witness, recorded = home.path / f"{_PREFIX}{stamp}", (int(label["inode"]), int(label["ctime"]))
+            with contextlib.suppress(FileNotFoundError):
+                stamps[stamp] = is_same_file(witness, recorded) and not witness.lstat().st_size
+    return stamps
+
+
+def delete_stamps_except(home: Home, kept: Stamp) -> None:
+    """Spoils and deletes the other stamps. Whatever is left by a failure goes at the next call."""
+    with contextlib.suppress(OSError):
+        for path in home.path.glob(f"{_PREFIX}*"):
+            if (stamp := Stamp.parse(path.name.removeprefix(_PREFIX).partition(".")[0])) and stamp != kept:
+                if path.lstat().st_nlink > 1:  # A backup made of hard links has this very file.
+                    system.write_file_at_offset(path, 1, b"", 1)
+                path.unlink()
