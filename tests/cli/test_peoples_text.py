@@ -1,14 +1,17 @@
 """Tests text as people save and send it: files from Windows, and links that have been through a letter."""
 
 import io
+import json
 import os
 import sys
 import textwrap
+import zipfile
 
 import pytest
 from click.testing import CliRunner
 
 from lanternfish.archive.pointer import CatalogueUri
+from lanternfish.cli.catalogue import CATALOGUE_LINK_PARAM_TYPE, catalogue
 from lanternfish.cli.options import SHARE_LINK_PARAM_TYPE, read_link_argument
 from lanternfish.cli.preservation import verify
 from lanternfish.library.joining import open_invitation
@@ -39,6 +42,7 @@ def test_every_kind_of_link_is_found_in_a_letter(letter):
     assert normalise_share_link(letter(str(LINK))) == str(LINK)
     assert normalise_catalogue_link(letter(str(CATALOGUE))) == str(CATALOGUE)
     assert SHARE_LINK_PARAM_TYPE.convert(letter(str(LINK)), None, None) == LINK
+    assert CATALOGUE_LINK_PARAM_TYPE.convert(letter(str(CATALOGUE)), None, None) == CATALOGUE
     assert open_invitation(letter(str(INVITATION))) == INVITATION
 
 
@@ -101,3 +105,23 @@ def test_settings_from_windows_are_read(tmp_path, encoding):
 def test_settings_in_an_unmarked_encoding_are_refused_by_name(tmp_path, encoding):
     done = with_settings(tmp_path, "# Réglages\n".encode(encoding))
     assert "settings.toml is not text in UTF-8" in str(done.exception)
+
+
+def previewed(tmp_path, table):
+    put(tmp_path, {"maps/a": b"a"})
+    words = ["publish", tmp_path / "maps", "--title", "T", "--csv", table, "--preview", "--json"]
+    return CliRunner().invoke(catalogue, [*map(str, words), "--home", str(tmp_path / "home")])
+
+
+@pytest.mark.parametrize("encoding", MARKED)
+def test_a_spreadsheet_from_windows_is_read(tmp_path, encoding):
+    (table := tmp_path / "table.csv").write_bytes(from_windows("folder;title\nmaps;Łódź\n", encoding))
+    assert json.loads(previewed(tmp_path, table).stdout)["collections"][0]["about"] == {"title": "Łódź"}
+
+
+def test_a_workbook_or_a_code_page_is_refused_by_name(tmp_path):
+    with zipfile.ZipFile(tmp_path / "table.xlsx", "w", zipfile.ZIP_DEFLATED) as workbook:
+        workbook.writestr("xl/workbook.xml", "<workbook/>")
+    (tmp_path / "table.csv").write_bytes("folder;title\nmaps;Łódź\n".encode("cp1250"))
+    for table in tmp_path / "table.xlsx", tmp_path / "table.csv":
+        assert str(previewed(tmp_path, table).exception).startswith(f"{table} is not a CSV file in UTF-8.")

@@ -54,7 +54,7 @@ NO_SUBSCRIPTIONS_MESSAGE = "You follow no catalogue yet. Begin with `lanternfish
 def _parse_link(text: str) -> "CatalogueUri":
     from lanternfish.archive.pointer import CatalogueUri
 
-    return CatalogueUri.parse(read_link_argument(text))
+    return CatalogueUri.find(read_link_argument(text))
 
 
 CATALOGUE_LINK_PARAM_TYPE = ParsedParamType("link", _parse_link)
@@ -132,6 +132,7 @@ def publish(
     from lanternfish.library.keys import describe_catalogue_key
     from lanternfish.library.library import Library
     from lanternfish.library.requests import PublishCatalogueRequest, RequestWithExclusionRules
+    from lanternfish.library.spreadsheets import decode_spreadsheet
     from lanternfish.library.validation import errors_as_refusals
 
     if not (paths or subfolders or keep):
@@ -167,10 +168,11 @@ def publish(
         keep=keep,
         subfolders=[*map(os.path.abspath, subfolders)],
         without=[*map(os.path.abspath, without)],
-        csv=csv.read().decode(errors="replace") if csv else None,
     )
     excluding = [] if preview else [replace(typed, exclude=rules.exclude)]
     with withdrawing_first(library, excluding, (*paths, *subfolders)) as code, errors_as_refusals():
+        if csv:  # Only now, since an exclusion must take effect even if the file is refused.
+            typed = replace(typed, csv=decode_spreadsheet(csv.read(), csv.name))
         wanted = expand_publish_request(typed, library.snapshot_with_daemon_transfers())
         refuse_expanded_wildcards(paths, wanted.paths)
         each = library.resolve_exclusion_patterns(wanted.paths, rules, Path.cwd())
