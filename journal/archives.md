@@ -49,8 +49,9 @@ folders are now checked before anything moves.
 ## Bags
 
 A bag is a copy made by `lanternfish bag`, and not a flag of `get`, because what is under `DIR/NAME` must be the
-collection and nothing else. The copy is checked against the manifest before `bagit` vouches for it. A bag is validated
-when first shared and not at every start, so that one rotted file does not take the whole bag off the network.
+collection and nothing else. The copy is checked against the manifest before any checksum vouches for it. A bag is
+validated when its bytes first get a link or a baseline, and not at every start, so that one rotted file does not take the
+whole bag off the network. [Bags and people's text](bags-and-text.md) has the rules.
 
 `bagit` does not decode `%25`, which RFC 8493 asks for in names that hold a percent sign. We read both
 spellings. A bag of ours with such a name declares version 0.97, in which it is written plainly: as 1.0 it would be
