@@ -31,7 +31,6 @@ from lanternfish.cli.work import (
 )
 from lanternfish.daemon.remote import DaemonClient
 from lanternfish.host import Event
-from lanternfish.runtime import Refused
 from lanternfish.runtime.control_socket import MAX_FIXED_CIRCUITS
 from lanternfish.runtime.units import format_size
 
@@ -95,9 +94,15 @@ def get(
     """
     from lanternfish.library.requests import DownloadRequest
 
-    replace = Path(replace).name if replace else _only_download_in(Path(to)) if update else None
+    replace = Path(replace).name if replace else None
     request = DownloadRequest(
-        str(link), os.path.abspath(to), only=[*only], seed=seed, circuits=circuits, replace=replace
+        str(link),
+        os.path.abspath(to),
+        only=[*only],
+        seed=seed,
+        circuits=circuits,
+        replace=replace,
+        update=update,
     )
     if detach:
         added = (connect_to_running_daemon(common) or DaemonClient(common.home)).send_request(request)
@@ -201,16 +206,6 @@ def ping(common: CommonOptions, link: "ShareUri", interval: float) -> None:
     run_on_in_process_node(common, "ping", Limits(), show, one_shot=partial(one_shots.ping, link, interval))
     if not has_answered:
         raise error_for_early_stop("Stopped before any seeder answered.")
-
-
-def _only_download_in(folder: Path) -> str | None:
-    from lanternfish.store import LOCAL_DISK, StoreError
-    from lanternfish.store.place import sole_collection_saved_in
-
-    try:
-        return sole_collection_saved_in(LOCAL_DISK.resolve(folder), LOCAL_DISK)
-    except StoreError as error:
-        raise Refused(str(error)) from None
 
 
 @contextlib.contextmanager

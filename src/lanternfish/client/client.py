@@ -18,6 +18,7 @@ from typing import Any, TypeVar
 
 from lanternfish.client.download_queue import MAX_ACTIVE_DOWNLOADS, MAX_CONCURRENT_RECHECKS, DownloadQueue
 from lanternfish.client.events import Event, TaskFailed, WaitingEvent, event_from_json
+from lanternfish.client.newer_editions import NewerEditionWatcher
 from lanternfish.client.seeds import SeedManager
 from lanternfish.client.task import DISK_RETRY_S, OneShotTask, Task, TransferTask
 from lanternfish.client.tasks.download import DownloadTask
@@ -106,6 +107,7 @@ class Client:
         self.transfers: dict[str, TransferTask] = {}  # Keyed by transfer id, with the oldest first.
         self.one_shot_tasks: dict[str, OneShotTask] = {}
         self.seeds = SeedManager(self)
+        self.newer_editions = NewerEditionWatcher(self)
         self.listeners: list[EventListener] = []
         # Notified after every event, and whenever any task's state may have changed.
         self.news = ConditionVariable(host)
@@ -134,6 +136,7 @@ class Client:
         for task in self._unread:
             task.read_progress_from_ledger()
         host.spawn(self._watch_other_commands())
+        host.spawn(self.newer_editions.run())
 
     def connect_to_network(self, network: Network, now: float) -> None:
         """Connects the client to a network, as soon as its home is confirmed. Call this only once."""

@@ -27,6 +27,7 @@ from lanternfish.daemon.player import NO_MANIFEST_MESSAGE, PlaybackPieceReader
 from lanternfish.daemon.setup import SetupService
 from lanternfish.daemon.views import TransferSnapshot, TransferStatusViews, list_files, render_piece_map
 from lanternfish.library import keys, requests
+from lanternfish.library.earlier_editions import find_earlier_edition
 from lanternfish.library.library import NO_SUCH_TRANSFER_MESSAGE
 from lanternfish.library.requests import NonNegativeCount, Request
 from lanternfish.library.validation import (
@@ -85,6 +86,12 @@ class InspectLink(Request, tag="look", frozen=True):
 
     link: str
     patience: Annotated[float, msgspec.Meta(ge=0, le=30)] = 2
+
+
+class FindEarlierEdition(Request, tag="earlier_edition", frozen=True):
+    """An API request for the download that a followed catalogue has replaced with this link."""
+
+    link: str
 
 
 class ListCatalogues(Request, tag="catalogues", frozen=True):
@@ -207,6 +214,7 @@ class Api:
         self.register_handler(self._list, ListTransfers)
         self.register_handler(lambda query: self._summary(self._find(query.id)), SummariseTransfer)
         self.register_handler(self._show, ShowTransfer)
+        self.register_handler(self._earlier_edition, FindEarlierEdition)
         self.register_handler(self._files, ListTransferFiles)
         self.register_handler(
             lambda query: self.player.describe_link(normalise_share_link(query.link), query.patience),
@@ -387,6 +395,15 @@ class Api:
         return shown | {
             "pieces": await self._host.await_blocking_job("views", partial(render_piece_map, contents))
         }
+
+    async def _earlier_edition(self, query: FindEarlierEdition) -> dict[str, Any] | None:
+        client, link = self._client, normalise_share_link(query.link)
+        await client.newer_editions.refresh()
+        for task in client.newer_editions.downloads_replaced_by(link):
+            find = partial(find_earlier_edition, client.library.database, link, Path(task.path))
+            if earlier := await self._host.await_blocking_job(f"validating {task.path}", find):
+                return earlier._asdict()
+        return None
 
     async def _files(self, query: ListTransferFiles) -> dict[str, Any]:
         if query.id.startswith(SHARE_URI_SCHEME):

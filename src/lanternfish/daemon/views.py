@@ -159,6 +159,11 @@ class TransferStatusViews:
         if isinstance(transfer, DownloadTask) and saved and (deleted := transfer.deletions):
             notice = " ".join(filter(None, [known.notice, deleted.notice]))
             known = replace(known, part=deleted.rest, notice=notice)
+        newer = (
+            self._client.newer_editions.by_link.get(request.link)
+            if isinstance(request, DownloadRequest)
+            else None
+        )
         return {
             "id": transfer.id,
             "kind": request.__struct_config__.tag,
@@ -177,6 +182,7 @@ class TransferStatusViews:
             "left_s": round(((known.total_bytes or 0) - known.verified_bytes) / pace) if pace else None,
             "waiting": activity.get("waiting"),
             "error": transfer.error,
+            "newer_edition": newer and newer._asdict(),
             "notice": known.notice or transfer.transfer.refusal,
         }
 

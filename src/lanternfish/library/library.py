@@ -31,6 +31,7 @@ from lanternfish.library.choices import (
     hashed_record_key,
 )
 from lanternfish.library.database import EXCLUSIONS_LOST_MARKER_FILE, Database
+from lanternfish.library.earlier_editions import with_earlier_edition
 from lanternfish.library.moves import follow_moves, locate_inner_paths
 from lanternfish.library.repeats import asked_again, find_repeated_transfer
 from lanternfish.library.requests import (
@@ -373,7 +374,9 @@ class Library:
         with self.database.transaction(transfers_only=True) as draft:
             if (transfer := draft.transfers.get(id)) and transfer.round == round:
                 assert isinstance(transfer.request, DownloadRequest)
-                draft.transfers[id] = replace(transfer, request=replace(transfer.request, replace=None))
+                draft.transfers[id] = replace(
+                    transfer, request=replace(transfer.request, replace=None, update=False)
+                )
             for other in draft.transfers.keys() & superseded:
                 self._remove(draft, other, ())
 
@@ -456,7 +459,7 @@ class Library:
     def _validated(self, request: TransferRequest) -> Transfer:
         match request:
             case DownloadRequest():
-                get = self._validated_get(request)
+                get = with_earlier_edition(self.database, self._validated_get(request))
                 if get.replace:
                     return Transfer(get, replaces_edition=edition_saved_as(Path(get.to), get.replace))
                 return Transfer(get, replaces_edition=successor_of(ShareUri.parse(get.link), Path(get.to)))

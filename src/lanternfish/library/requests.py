@@ -89,6 +89,8 @@ class DownloadRequest(Request, tag="get", frozen=True):
     circuits: Annotated[int, msgspec.Meta(ge=1, le=MAX_FIXED_CIRCUITS)] | None = None
     # The name of an earlier download in the `to` folder, which this one replaces as a new edition.
     replace: str | None = None
+    # Has the library fill in `replace`. A collection that turns out to have another name replaces nothing.
+    update: bool = False
 
 
 class WaitingRequest(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -79,7 +79,7 @@ def advanced(transfer: Transfer, progress: ResumeData) -> Transfer:
         result = RequestResult(error="A later request has chosen the files. See `lanternfish list`.")
     if not (result and transfer.waiting):
         return transfer
-    kept = replace(_get(transfer), only=[], replace=None) if result.saved else transfer.kept
+    kept = replace(_get(transfer), only=[], replace=None, update=False) if result.saved else transfer.kept
     first, terms = transfer.waiting[0], transfer.waiting[0].request
     if kept:
         terms = replace(terms, files=union_of_files(kept.files, terms.files), seed=kept.seed or terms.seed)

@@ -187,12 +187,12 @@ class DownloadTask(TransferTask):
                 if files == []:
                     download.select_files(await self._chosen_files(manifest), host.now)
                 self.client.schedule_reconcile()
-                await self._until_saved(download)
+                await self._until_saved(download, destination)
                 # If seeding finds damaged pieces, the download fetches them again and is saved once more.
                 while request.seed and not self.transfer.waiting:
                     await self.news.wait_until(lambda: not download.saved or self.transfer.waiting)
                     if not self.transfer.waiting:
-                        await self._until_saved(download)
+                        await self._until_saved(download, destination)
 
     async def _claim_destination(self) -> DownloadDestination:
         """Locks the download's destination, waiting for as long as its disk is full or missing."""
@@ -280,6 +280,7 @@ class DownloadTask(TransferTask):
             folder,
             begin=not staged,
             replace=request.replace,
+            replace_is_guess=request.update,
             replaces_edition=self._edition_to_replace(),
             fetch_missing=asked_again or not (staged and known.saved),
         )
@@ -307,7 +308,7 @@ class DownloadTask(TransferTask):
             await self.news.wait_until(lambda: self.request.files != [])
         return self.request.files
 
-    async def _until_saved(self, download: Download) -> None:
+    async def _until_saved(self, download: Download, destination: DownloadDestination) -> None:
         path = str(await self.news.wait_until(lambda: download.saved))
         assert download.store
         download.store.fetch_missing = False
@@ -322,28 +323,39 @@ class DownloadTask(TransferTask):
         if request.files and not set(chosen) <= set(request.files):
             await self._amend(partial(rounds.with_matches, chosen))
         if (superseded := self._superseded(path)) or request.replace:
-            if not request.seed and any(
-                seeder_visibility_of(self.client.transfers[id].transfer.request) for id in superseded
-            ):
+            if not request.seed and any(seeder_visibility_of(task.request) for task in superseded):
                 notice = "The earlier edition is no longer seeded. To seed this one, get it with --seed."
                 self.update_resume_data(notice=" ".join(filter(None, [self.resume_data.notice, notice])))
                 self.emit_event(events.TransferChangedNotice(request.link, notice))
             await self._commit(
-                partial(library.record_edition_update, self.id, self.transfer.round, superseded)
+                partial(
+                    library.record_edition_update,
+                    self.id,
+                    self.transfer.round,
+                    [task.id for task in superseded],
+                )
             )
+        for task in superseded:  # Each must first have released its folder.
+            await self.host.await_blocking_job(task._queue, no_op_callback)
+        with contextlib.suppress(OSError, StoreError):  # A draft that stays only takes room.
+            discard = partial(destination.discard_drafts_taken_over, download.store)
+            await self.host.await_blocking_job(self._queue, discard)
         if download.saved:
             self.update_resume_data(saved=path, part=download.store.part)
             self._note_result(RequestResult(saved=path, part=download.store.part))
         self.client.schedule_reconcile()
 
-    def _superseded(self, path: str) -> list[str]:
-        """Returns the ids of the downloads that this one replaces.
+    def _superseded(self, path: str) -> list["DownloadTask"]:
+        """Returns the downloads that this one replaces.
 
-        Those are the edition that was saved at `path`, and any earlier updates that would overwrite this one.
+        Those are the edition that was saved at `path`, any earlier updates that would overwrite this one, and
+        any earlier edition of which nothing has arrived.
         """
         others = [task for task in self.client.transfers.values() if isinstance(task, DownloadTask)]
-        overtaken = [task.id for task in others[: others.index(self)] if self.is_update_of(task)]
-        return overtaken + [task.id for task in others if task is not self and task.resume_data.saved == path]
+        overtaken = [task for task in others[: others.index(self)] if self.is_update_of(task)]
+        earlier = self.client.newer_editions.downloads_replaced_by(self.request.link)
+        overtaken += [one for one in earlier if one.path == self.path and not one.resume_data.verified_bytes]
+        return overtaken + [task for task in others if task is not self and task.resume_data.saved == path]
 
     def stop(self, now: float) -> None:
         if self._download and self._download.store:
@@ -497,7 +509,8 @@ class DownloadTask(TransferTask):
     def is_update_of(self, other: "DownloadTask") -> bool:
         """Returns whether this download is an unfinished update of the folder in which `other` is saved."""
         ours, theirs = self.request, other.request
-        return bool(ours.replace) and (theirs.to, theirs.replace or other.resume_data.name) == (
+        is_update = bool(ours.replace) and self.resume_data.name in (None, ours.replace)
+        return is_update and (theirs.to, theirs.replace or other.resume_data.name) == (
             ours.to,
             ours.replace,
         )

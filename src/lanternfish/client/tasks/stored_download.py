@@ -86,6 +86,7 @@ class PlaybackStore:
                 Path(request.to),
                 begin=False,
                 replace=request.replace,
+                replace_is_guess=request.update,
                 replaces_edition=edition_named_by_marker(LOCAL_DISK, staging) or "",
             )
             if (manifest := self._destination.stored_manifest()) is None:

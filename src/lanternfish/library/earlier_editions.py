@@ -1,0 +1,84 @@
+"""Settles which download in a folder a link may replace. Every function here blocks.
+
+That is decided before the link's manifest is seen, because the manifest's author chooses its name. The
+program goes only by the followed catalogues. A person may also say that a link is an update.
+"""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from lanternfish.library.database import Database
+from lanternfish.library.requests import DownloadRequest
+from lanternfish.library.subscriptions import SubscriptionTable
+from lanternfish.manifest import ShareUri
+from lanternfish.store import LOCAL_DISK, LocalCollection, downloads_saved_in_folder, staging_folder_name
+from lanternfish.store.place import settle_places_in, sole_collection_saved_in
+from lanternfish.store.saved import download_records_in_folder
+from lanternfish.store.unfinished import drafts_in_folder
+
+
+class EarlierEdition(NamedTuple):
+    """A download that a catalogue has replaced. It is not `saved` if none of its files is in view yet."""
+
+    folder: str
+    name: str
+    saved: bool
+
+
+def find_earlier_edition(database: Database, link: str, folder: Path) -> EarlierEdition | None:
+    """Returns the download in a folder that the catalogues have replaced with this link.
+
+    An update replaces everything of that name, so there is none if another collection shares the name.
+    """
+    if not (earlier := SubscriptionTable(database).find_earlier_editions(link)):
+        return None
+    saved, drafts = _saved_in(folder), drafts_in_folder(LOCAL_DISK, folder)
+    links = {str(one.manifest.uri): one.manifest.name for one in [*saved, *drafts]}
+    for name in sorted({links[one] for one in earlier & links.keys()}):
+        if all(one in earlier or one == link for one in links if links[one] == name):
+            return EarlierEdition(str(folder), name, name in _names(saved))
+    return None
+
+
+def with_earlier_edition(database: Database, request: DownloadRequest) -> DownloadRequest:
+    """Fills in `replace` for a request that does not name what it replaces.
+
+    Without `update`, only a download that never finished is taken over, since nothing in view changes.
+    """
+    if request.replace:
+        return replace(request, update=False)
+    folder, uri = LOCAL_DISK.resolve(Path(request.to)), ShareUri.parse(request.link)
+    if not request.update:
+        # Most downloads have nothing to take over, and need not wait for the database.
+        others = (
+            one for one in download_records_in_folder(folder) if one.path.name != staging_folder_name(uri)
+        )
+        if not any(LOCAL_DISK.stat(one.path / "draft") for one in others):
+            return request
+    settle_places_in(folder)
+    if (listed := find_earlier_edition(database, request.link, folder)) and (
+        request.update or not listed.saved
+    ):
+        return replace(request, replace=listed.name, update=True)
+    return replace(request, replace=_sole_candidate(folder, uri)) if request.update else request
+
+
+def _sole_candidate(folder: Path, uri: ShareUri) -> str | None:
+    """Returns the name under which the link is saved, or else the only saved or unfinished download's."""
+    if own := _names([one for one in _saved_in(folder) if one.manifest.uri == uri]):
+        return own[0]
+    if saved := sole_collection_saved_in(folder, LOCAL_DISK):
+        return saved
+    begun = _names([one for one in drafts_in_folder(LOCAL_DISK, folder) if one.manifest.uri != uri])
+    return begun[0] if len(begun) == 1 else None
+
+
+def _saved_in(folder: Path) -> list[LocalCollection]:
+    return [one for one in downloads_saved_in_folder(folder) if LOCAL_DISK.stat(one.path)]
+
+
+def _names(collections: Sequence[LocalCollection]) -> list[str]:
+    return sorted({one.manifest.name for one in collections})
