@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 
 import pytest
 from playwright.sync_api import expect
@@ -113,6 +114,32 @@ def test_settings_are_saved_as_they_are_changed(page, reader):
     node = reader.ask("list")
     assert (node["folder"], node["seed"]) == (str(reader.folder / "shelf"), True)
     assert (node["download_limit"], node["month"]["limit_bytes"]) == (1_000_000, 50_000_000_000)
+
+
+def test_a_limit_is_called_saved_only_when_it_is_and_outlasts_a_reload(page, reader):
+    def stored():
+        return reader.ask("list")["month"]["limit_bytes"]
+
+    visit(page, reader)
+    click(page, "Settings")
+    field, status = page.get_by_label("Data each month"), page.locator(".sheet [role=status]")
+    field.fill("50")
+    page.reload()
+    reader.wait_for(lambda: stored() == 50e9)
+    expect(field).to_have_value("50")
+    field.fill("60")  # The cursor stays in the field.
+    expect(status).to_have_text("Your change has been saved.")
+    assert stored() == 60e9
+    for refused in "-1", "1e30":  # The browser refuses the first, and the daemon the second.
+        field.fill(refused)
+        field.press("Tab")
+        expect(page.get_by_role("alert").filter(has_text=re.compile(r"\w"))).to_have_count(1)
+        expect(status).to_have_text("Not saved yet.")
+        assert stored() == 60e9
+    field.fill("")
+    field.press("Tab")
+    expect(status).to_have_text("Your change has been saved.")
+    assert stored() is None
 
 
 def open_seeding_switch(page, reader):
