@@ -145,7 +145,7 @@ def test_two_hundred_folders_are_added_at_once_and_an_update_shows_only_what_cha
     expect(page.get_by_text("200 unchanged collections")).to_be_visible()
 
     def import_csv(text):
-        table = {"name": "boxes.csv", "mimeType": "text/csv", "buffer": text.encode("cp1252")}
+        table = {"name": "boxes.csv", "mimeType": "text/csv", "buffer": text.encode("utf-16")}
         page.locator("input[type=file]").set_input_files(table)
 
     rows = f"folder,title\n{holdings}/box 3,Caf\xe9 menus\n"
