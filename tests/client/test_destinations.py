@@ -415,7 +415,8 @@ def test_an_old_home_does_not_revive_a_replaced_download_whose_disk_returns(worl
     (tmp_path / "away").rename(folder.parent)
     reader.call("resume", id=revived["id"])
     world.sim.run(10)
-    assert not reader.call("list")["transfers"]
+    assert "another edition has replaced this" in reader.call("summary", id=revived["id"])["error"].lower()
+    assert contents(folder) == {"edition": b"2"}
 
 
 @pytest.mark.parametrize("how", ["update", "delete and get"])

@@ -1,9 +1,11 @@
 """Unpacks the homes that `make_homes.py` made with earlier commits."""
 
+import json
 import tarfile
 from pathlib import Path
 
 from lanternfish.library.library import Library
+from lanternfish.library.stamps import identity_of
 from lanternfish.runtime import Home
 
 
@@ -11,6 +13,16 @@ def unpack(commit, folder):
     with tarfile.open(Path(__file__).with_name(f"{commit}.tar.xz")) as tar:
         tar.extraction_filter = getattr(tarfile, "tar_filter", None)  # new in Python 3.11.4
         tar.extractall(folder)
+    for home in folder.glob("*/home"):
+        as_if_made_here(home)
+
+
+def as_if_made_here(home):
+    """Makes the identity files of format 3 match the key's file, as they did before the home was packed."""
+    for name in "identity", "seeding", "new":
+        if (path := home / f"exclusions.{name}").exists():
+            epoch = json.loads(path.read_text())[2]
+            path.write_text(json.dumps([*identity_of(home / "exclusions.key"), epoch]))
 
 
 def upgraded_choices(commit, person, folder):

@@ -64,7 +64,16 @@ class ControlServer:
         # name only after it is listening.
         draft = self._path.with_suffix(".new")
         draft.unlink(missing_ok=True)
-        self._listener = ControlChannelListener(draft)
+        try:
+            self._listener = ControlChannelListener(draft)
+        except OSError as error:
+            if is_due_to_full_disk(error):
+                raise
+            raise Refused(
+                f"The home {home.path} cannot hold the socket through which commands reach each other"
+                f" ({error.strerror or error}). Disks with FAT or exFAT cannot, nor can many network drives."
+                " Name a home on another disk, with --home. Collections may stay on this one."
+            ) from None
         system.rename_replacing(draft, self._path)
         threading.Thread(target=self._accept, daemon=True).start()
 

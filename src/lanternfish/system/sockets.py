@@ -82,11 +82,12 @@ else:
         """
 
         def __init__(self, path: Path) -> None:
-            self._socket = socket.socket(socket.AF_UNIX)
-            with _short_socket_path(path) as address:
+            with contextlib.ExitStack() as undo, _short_socket_path(path) as address:
+                self._socket = undo.enter_context(socket.socket(socket.AF_UNIX))
                 self._socket.bind(address)
-            path.chmod(0o600)
-            self._socket.listen()
+                path.chmod(0o600)
+                self._socket.listen()
+                undo.pop_all()
 
         def accept(self, timeout: float) -> ControlChannel:
             return ControlChannel(self._socket.accept()[0], timeout)

@@ -1,0 +1,67 @@
+"""A restored home, and one on an unfit disk, as their owners meet them at the terminal and in the page."""
+
+import errno
+import socket
+
+import pytest
+from playwright.sync_api import expect
+
+from lanternfish.runtime import ControlServer, Home, Refused
+from tests.cli.browser import click, page, visit  # noqa: F401
+from tests.client.restoring import copy_of, put_back
+from tests.store.rig import put
+
+# ruff: noqa: F811
+
+
+def restore(person):
+    put_back(copy_of(person.home, person.folder / "backup"), person.home)
+
+
+@pytest.mark.slow
+def test_a_service_in_a_restored_home_waits_and_goes_on_once_the_home_is_confirmed(archivist):
+    folder = put(archivist.folder / "voices", {"tape": b"tape", "names.csv": b"names"})
+    link = (first := archivist.start("share", folder, "--exclude", "*.csv")).wait_for("sharing")["link"]
+    first.kill()
+    assert archivist.ask("home", "show")["confirmed"]
+    restore(archivist)
+    service = archivist.start("share", folder, "--exclude", "*.csv")
+    assert (
+        "lanternfish home confirm" in service.wait_for("waiting", lambda one: one["stage"] == "home")["cause"]
+    )
+    assert "home confirm" in archivist.refusal("files", link)
+    assert "lanternfish home confirm" in archivist.run("doctor").stdout
+    assert not service.said("sharing")
+    confirmed = archivist.run("home", "confirm")
+    assert confirmed.returncode == 0 and f"Excluded from {folder}: *.csv" in confirmed.stdout
+    assert service.wait_for("sharing")["link"] == link
+    assert "needs no confirmation" in archivist.run("home", "confirm").stderr
+
+
+@pytest.mark.slow
+def test_the_page_shows_what_a_restored_home_holds_and_confirms_it(archivist, page):
+    daemon = archivist.daemon()
+    archivist.ask("share", put(archivist.folder / "voices", {"tape": b"tape"}))
+    daemon.kill()
+    restore(archivist)
+    visit(page, archivist)
+    expect(page.locator("#unconfirmed")).to_contain_text(str(archivist.folder / "voices"))
+    archivist.transfer(state="waiting")
+    click(page, "Confirm and go on")
+    expect(page.locator("#unconfirmed")).to_have_count(0)
+    archivist.transfer(state="seeding")
+
+
+def test_there_is_nothing_to_confirm_in_a_mistyped_home(newcomer):
+    assert "no home" in newcomer.refusal("home", "confirm") and not newcomer.home.exists()
+
+
+@pytest.mark.skipif(not hasattr(socket, "AF_UNIX"), reason="Windows keeps no socket in the home")
+@pytest.mark.parametrize("number", [errno.EIO, errno.EPERM, errno.EOPNOTSUPP])
+def test_a_disk_that_cannot_hold_a_socket_is_named_as_unfit_for_a_home(tmp_path, monkeypatch, number):
+    def bind(*_):
+        raise OSError(number, "as on exFAT")
+
+    monkeypatch.setattr(socket.socket, "bind", bind)
+    with pytest.raises(Refused, match=r"The home .* cannot hold the socket.*--home"):
+        ControlServer(Home(tmp_path), "get", lambda *_: None)

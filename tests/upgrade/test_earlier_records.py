@@ -1,0 +1,94 @@
+"""The upgrade holds no home, and what earlier releases kept from a restored one is still kept from it."""
+
+import contextlib
+import errno
+import shutil
+
+import pytest
+
+from lanternfish.library.library import Library
+from lanternfish.library.restores import confirm_home
+from lanternfish.runtime import Home, Refused
+from tests.client.restoring import copy_of, put_back
+from tests.client.test_restored_homes import Killed, failing_at, is_confirmed
+from tests.library.rig import offer
+from tests.store.rig import put
+from tests.upgrade.make_homes import ROOT
+from tests.upgrade.rig import as_if_made_here, unpack
+
+
+@pytest.mark.parametrize("commit", ["c5145e2", "e2e0ed49", "3331745e"])
+def test_the_upgrade_holds_and_pauses_nothing(tmp_path, commit):
+    unpack(commit, tmp_path)
+    for home in [*tmp_path.glob("*/home")] * 2:
+        database = Library(Home(home), for_daemon=True).database
+        assert not (database.is_unconfirmed or any(one.copy_hold for one in database.choices.paths.values()))
+        assert sum(one.paused for one in database.choices.transfers.values()) == (
+            home.parent.name == "reader"
+        )
+        assert {path.name for path in home.glob("exclusions.*")} <= {"exclusions.key", "exclusions.place"}
+    assert len([*tmp_path.glob("archivist/.lanternfish?*")]) == 1
+
+
+@pytest.mark.parametrize("error", [Killed, OSError(errno.ENOSPC, "full")])
+@pytest.mark.parametrize("commit", ["e2e0ed49", "3331745e"])
+def test_nor_does_an_upgrade_that_is_cut_short_at_any_step(tmp_path, commit, error):
+    for step in range(100):
+        unpack(commit, folder := tmp_path / str(step))
+        with failing_at(step, error) as taken, contextlib.suppress(Killed):
+            Library(Home(folder / "archivist/home"))
+        assert is_confirmed(folder / "archivist/home"), step
+        if len(taken) <= step:
+            return
+    pytest.fail("the upgrade never ended")
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+@pytest.mark.parametrize("how", ["afresh", "over the home", "over the home, without later files", "database"])
+def test_a_backup_of_format_3_gives_out_nothing_that_was_withdrawn_in_that_format(tmp_path, how, is_upgraded):
+    unpack("3331745e", tmp_path)
+    home, backup = tmp_path / "archivist/home", tmp_path / "archivist/backup"
+    for path in home.glob("exclusions.*") if "over" in how else ():
+        if (backup / path.name).exists():
+            shutil.copy(path, backup)  # The backup knows the key's file as it is here.
+    if is_upgraded:
+        assert is_confirmed(home)
+    if how == "database":
+        shutil.copy(backup / "library.db", home)
+    else:
+        for path in home.glob("stamp-*") if "without" in how else ():
+            path.unlink()
+        put_back(backup, home) if how == "afresh" else copy_of(backup, home)
+    assert not is_confirmed(home)
+    summary = confirm_home(library := Library(Home(home), for_daemon=True))
+    assert summary.exclusions[str(ROOT / "archivist/diaries")] == ["1951.txt"]
+    assert [one.stopped for one in summary.transfers if one.paths[0].endswith("minutes")] == ["paused"]
+    assert not library.database.choices.links_to_serve
+
+
+@pytest.mark.parametrize("person", ["archivist", "reader", "keeper"])
+def test_a_copy_of_a_home_of_format_3_is_held(tmp_path, person):
+    unpack("3331745e", tmp_path)
+    assert not is_confirmed(copy_of(tmp_path / person / "home", tmp_path / "server/home"))
+
+
+@pytest.mark.parametrize("commit", ["e2e0ed49", "3331745e"])
+def test_a_database_of_another_home_is_held_in_a_home_of_format_3(tmp_path, commit):
+    unpack("3331745e", tmp_path / "new")
+    unpack(commit, tmp_path / "old")
+    shutil.copy(tmp_path / "old/archivist/home/library.db", home := tmp_path / "new/keeper/home")
+    as_if_made_here(home)
+    assert not is_confirmed(home)
+
+
+@pytest.mark.parametrize("successor", ["the home, upgraded", "a home of format 3"])
+def test_a_backup_without_a_key_is_held_where_a_later_home_has_shared(tmp_path, successor):
+    unpack("e2e0ed49", tmp_path / "backups")
+    unpack("e2e0ed49" if "upgraded" in successor else "3331745e", tmp_path)
+    home = tmp_path / "archivist/home"
+    if "upgraded" in successor:
+        assert is_confirmed(home)
+    assert not is_confirmed(put_back(tmp_path / "backups/archivist/home", home))
+    assert all(one.stopped for one in confirm_home(Library(Home(home))).transfers)
+    with pytest.raises(Refused, match="may be private"):
+        offer(put(tmp_path / "photos", {"names": b"names"}), home)
