@@ -114,6 +114,7 @@ If you read only a few entries, read these five:
 | [One store for choices](one-store.md) | How does the design make it impossible to forget an exclusion, or to act on a refused request? |
 | [Asking first](asking-first.md) | When does a request stop and ask before it gives out a file, and why was guessing tried first? |
 | [Files in doubt](files-in-doubt.md) | Who says whether a file's changed bytes are damage or an edit, and which files stay at home? |
+| [Repair plans](repair-plans.md) | Which repairs need a person's confirmation, and when does publishing change the record of a check? |
 | [Names](names.md) | Whose terms does the code use, and how was it renamed without changing its behaviour? |
 
 ## Testing and measuring

@@ -7,16 +7,12 @@ could still be checked, and `--repair` brought the files back.
 
 **Cause.** A parent's link with none of the path's files was ignored, in case it had been made while the path's disk was absent.
 
-**Fix.** It is now ignored only if the path has a recorded file that the link would have included. That file has come back since the link was
-made, as it would with its disk.
+**Fix.** [Only a person changes a person's files](../repair-plans.md).
+A plan includes a missing file only if it is named.
 
-**Open.** Putting one of the deleted files back by hand has the same effect, so `--repair` then restores the others too.
+**Test.** `test_putting_one_file_back_does_not_bring_back_the_others_of_an_emptied_folder` in `tests/archive/test_repair_plans.py`.
 
-**Test.** `test_a_folder_that_was_emptied_and_shared_through_its_parent_is_not_refilled`.
-`test_putting_one_file_back_does_not_bring_back_the_others_of_an_emptied_folder` is the strict expected failure.
-
-**Cost.** If a parent was shared while the disk was absent, and every shared file on it is lost or edited before the next check passes,
-`--repair` reports that instead of restoring them. The fix also caused [a refusal to repair a download](repair_refuses_a_download_in_a_shared_folder.md).
+**Cost.** A person must confirm such a repair.
 
 **Failed attempts.** Two were made on the open case. Both made its test pass, and neither was kept.
 

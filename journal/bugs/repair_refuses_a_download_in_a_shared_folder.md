@@ -8,11 +8,12 @@
 
 **Cause.** Since a3a1d44b, a parent's link objects unless some file under the path is intact. A download has no place in the order of links.
 
-**Fix.** Open. That commit stays, because without it a repair refills a folder that was emptied on purpose.
+**Fix.** [Only a person changes a person's files](../repair-plans.md).
+Links are no longer put in order, and none overrules a confirmed plan.
 
-**Test.** `test_a_link_from_before_a_download_does_not_stop_the_repair_of_all_its_files` is a strict expected failure.
+**Test.** `test_a_link_from_before_a_download_does_not_stop_the_repair_of_all_its_files` in `tests/archive/test_repair_plans.py`.
 
-**Cost.** None.
+**Cost.** A person must confirm such a repair.
 
 **Failed attempts.** For a download, a parent's link without any file under the path was ignored. The expected failure then passed, but `--repair` refilled a
 download that had been emptied on purpose and shared so. That is worse, and the change was dropped.

@@ -7,15 +7,12 @@ daemon was started again, it put the unredacted text back, and kept the redactio
 
 **Cause.** A new link changed [the marks](restored_schedule_undoes_accepted_edits.md) only of its own path, and of those that the same home shares.
 
-**Fix.** It now also changes the mark of every folder above it that has one.
+**Fix.** [Only a person changes a person's files](../repair-plans.md).
+No schedule undoes an edit, so homes need not tell each other of their links.
 
-Open: a link that another home makes for a *parent* of the scheduled folder still leaves that folder's mark alone. Finding the marks inside a
-share would mean looking beside each of its folders.
+**Test.** `test_a_schedule_undoes_no_redaction` in `tests/client/test_confirmed_repairs.py`.
 
-**Test.** `test_a_schedule_undoes_no_edit_that_another_home_has_shared_through_another_folder`. Its case for a parent is a strict expected failure.
-
-**Cost.** A new link looks for a mark beside each folder above it. Another home's schedule for such a folder then only reports edits, until its
-owner repeats `--repair`.
+**Cost.** A person must confirm such a repair.
 
 **Failed attempts.** A link was made to tell each marked folder inside it whose files differ from its last link. The case for a parent then passed. It was not
 merged, because the wider tests did not finish in time, so it remains the fix to try. It misses a link that is issued again, an emptied folder, and a schedule

@@ -9,11 +9,11 @@ then only reported a lost file, and neither command had said that it would. A se
 **Cause.** Two fixes caused this. A link draws a new mark [for the folders above it](schedule_undoes_an_edit_that_another_home_shared.md), and where paths
 overlap it does so [even if it is only issued again](repair_undoes_a_removal_that_reissues_a_link.md).
 
-**Fix.** Open. Both fixes stay, because without them a repair undoes a redaction or a removal. The damage is still reported, and repeating the `verify`
-command repairs it.
+**Fix.** [Only a person changes a person's files](../repair-plans.md).
+A waiting repair stops only if a new link changes which versions of its own files are shared.
 
-**Test.** `test_another_homes_share_of_an_unchanged_subfolder_leaves_a_schedule_its_permission` and one case of
-`test_sharing_an_unchanged_subfolder_again_does_not_end_a_waiting_repair_of_rot` are strict expected failures.
+**Test.** `test_sharing_an_unchanged_subfolder_does_not_end_a_waiting_repair_of_rot` in `tests/archive/test_repair_plans.py`.
+`test_a_plan_outlasts_a_restart_and_another_homes_share_of_an_unchanged_subfolder` in `tests/client/test_confirmed_repairs.py`.
 
 **Cost.** None.
 

@@ -9,11 +9,12 @@ unredacted text. So did `verify --repair` once the file had been lost.
 **Cause.** With no daemon and no terminal, a share [takes such an edit for rot, and keeps its old link](replaced_file_of_same_size_and_date_keeps_old_link.md).
 Issuing that link again gives it the highest serial number, so it outdates the link that has the edit.
 
-**Fix.** Open. `touch` an edited file before sharing it.
+**Fix.** [Only a person changes a person's files](../repair-plans.md).
+A file that two shared versions fit is not taken for corrupted. The plan leaves it out unless it is named, and says which share has another version.
 
-**Test.** Two cases of `test_an_unconfirmed_share_does_not_bring_back_the_text_from_before_a_confirmed_edit` are strict expected failures, for each kind of overlap.
+**Test.** `test_the_text_from_before_a_confirmed_edit_that_kept_its_date_is_not_planned` in `tests/archive/test_repair_plans.py`.
 
-**Cost.** None.
+**Cost.** A person must confirm such a repair.
 
 **Failed attempts.** `scan_path` was made to rehash a file that looks corrupted if an overlapping share had since gone from the same content to another
 of its size and date. That made the four cases pass, and plain rot was still repaired. It was not merged, because the wider tests did not finish in time,

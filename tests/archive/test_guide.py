@@ -134,8 +134,12 @@ def test_the_archivists_guide(desks, tmp_path):
     sound = (voices / "data/Inês.wav").read_bytes()
     (voices / "data/Inês.wav").write_bytes(sound[:-1] + bytes([sound[-1] ^ 1]))
     assert "NOT INTACT" in output(desks.start("archivist", "lanternfish verify holdings/* --no-repair"), 1)
-    assert "nothing was undone" in output(desks.start("archivist", "lanternfish verify holdings/*"), 1)
-    assert "repaired" in output(desks.start("archivist", "lanternfish verify holdings/* --repair"))
+    assert "leave   data/Inês.wav (edited)" in output(
+        desks.start("archivist", "lanternfish verify holdings/*"), 1
+    )
+    plan = output(desks.start("archivist", "lanternfish verify holdings/* --only 'data/*.wav'"), 1)
+    [command] = [line.partition(": ")[2] for line in plan.splitlines() if "--confirm" in line]
+    assert "repaired" in output(desks.start("archivist", command))
     assert (voices / "data/Inês.wav").read_bytes() == sound
 
     (maps / "1920.tif").write_bytes(b"a better scan")

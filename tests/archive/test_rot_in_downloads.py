@@ -11,7 +11,6 @@ import bagit
 import click.testing
 import pytest
 
-from lanternfish.archive.repair import place_of
 from lanternfish.cli import preservation, transfers
 from lanternfish.client.tasks.verify import FixityCheck
 from lanternfish.library import links
@@ -20,6 +19,7 @@ from lanternfish.library.requests import DownloadRequest, FixityCheckOptions
 from lanternfish.runtime import Home
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import LOCAL_DISK, FileSelectionRules, SharedPath, StoreError
+from tests.archive.plans import EVERYTHING, confirmed, plan_of
 from tests.archive.test_every_disk_operation import NEW, NOTES, ONE, TWO, fetch, get, verify
 from tests.library.rig import offer, share
 from tests.store.rig import contents, edit, link, put, rot
@@ -178,7 +178,7 @@ def test_rot_in_a_moved_single_file_is_not_accepted_and_is_repaired(tmp_path, li
 def test_a_repair_of_a_moved_single_file_does_not_undo_a_later_edit(tmp_path, library, film):
     edit(real := move(path := tmp_path / "room/film"))
     assert not checked(library, path).to_repair
-    check = checked(library, path, insist=True)
+    check = confirmed(library, path, EVERYTHING)
     real.write_bytes(b"my later work")
     with pytest.raises(StoreError, match="was changed meanwhile"):
         fetch_repairs(check, film)
@@ -217,9 +217,8 @@ def test_rot_behind_a_link_that_a_share_skips_is_no_obstacle(tmp_path, library):
     assert accept(library, put(own, {"mine": b"edited"})) == ["mine"]
 
 
-@pytest.mark.parametrize("insist", [False, True])
 @pytest.mark.parametrize("is_download", [False, True, "moved"])
-def test_rot_in_an_edit_that_was_shared_is_repaired_to_that_edit(tmp_path, library, is_download, insist):
+def test_rot_in_an_edit_that_was_shared_is_repaired_to_that_edit(tmp_path, library, is_download):
     folder = tmp_path / "room/maps"
     if is_download:
         get(folder.parent, TWO)
@@ -231,14 +230,14 @@ def test_rot_in_an_edit_that_was_shared_is_repaired_to_that_edit(tmp_path, libra
     assert verify(library, folder)
     share(library, put(folder, {"edition": b"corrected"}), all_new_files=True)
     mirror = edition_of(shutil.copytree(folder, tmp_path / "mirror/maps"))
-    assert not checked(library, folder, insist=insist).to_repair
+    assert not confirmed(library, folder).to_repair
     for _ in range(2):
         rot(folder / "edition")
-        repaired, failure = fetch_repairs(checked(library, folder, insist=insist), mirror)
+        repaired, failure = fetch_repairs(confirmed(library, folder), mirror)
         assert (folder / "edition").read_bytes() == b"corrected"
         assert repaired["files"] == failure["changed"] == ["edition"]
     edit(folder / "edition")
-    assert not checked(library, folder, insist=insist).to_repair
+    assert not confirmed(library, folder).to_repair
     assert accept(library, folder) == ["edition"]
 
 
@@ -254,18 +253,18 @@ def test_rot_in_an_edit_that_an_overlapping_share_gave_out_is_repaired(tmp_path,
     copy = shutil.copytree if shared.is_dir() else shutil.copy
     (tmp_path / "mirror").mkdir()
     mirror = edition_of(copy(shared, tmp_path / "mirror" / shared.name))
-    assert not checked(library, folder).to_repair
+    assert not confirmed(library, folder).to_repair
     for is_accepted in False, False, True, True:
         if is_accepted:
             accept(library, folder)
         rot(folder / "b/tape")
         with pytest.raises(StoreError, match="tape changed although"):
             accept(library, folder)
-        repaired, failure = fetch_repairs(checked(library, folder), mirror)
+        repaired, failure = fetch_repairs(confirmed(library, folder), mirror)
         assert contents(folder / "b")["tape"] == b"corrected"
         assert repaired["files"] == ["b/tape"] and bool(failure) != is_accepted
     edit(folder / "b/tape")
-    assert not checked(library, folder).to_repair
+    assert not confirmed(library, folder).to_repair
     assert accept(library, folder) == ["b/tape"]
 
 
@@ -335,40 +334,23 @@ def own(tmp_path, library):
 
 
 @pytest.mark.parametrize("name", ["room/own/inner", "room/own/inner/tape", "room"])
-def test_insisting_undoes_no_edit_that_an_overlapping_share_gave_out(tmp_path, library, own, name):
+def test_a_plan_warns_of_an_edit_that_an_overlapping_share_gave_out(tmp_path, library, own, name):
     put(own, {"inner/tape": b"redacted since"})
     share(library, tmp_path / name, all_new_files=True)
-    assert not (check := checked(library, own, insist=True)).to_repair
-    assert "you have shared it since" in check.log_unrepaired_files()["message"]
+    assert not confirmed(library, own).to_repair
     for lost in "notes", "tape":
         (own / "inner" / lost).unlink()
-        check = checked(library, own, insist=True)
-        assert [check.holding.manifest.files[file].path for file in check.to_repair] == [("inner", "notes")]
-
-
-def test_an_outdated_overlapping_link_protects_only_the_content_that_it_has(library, own):
-    share(library, own / "inner", all_new_files=True)
-    share(library, put(own, {"inner/tape": b"second edition"}), all_new_files=True)
-    accept(library, own)
-    (own / "inner/tape").unlink()
-    assert checked(library, own, insist=True).to_repair
-    share(library, put(own / "inner", {"tape": b"private"}), all_new_files=True)
-    assert not checked(library, own, insist=True).to_repair
+        notes, tape = plan_of(library, own)["files"]
+        assert "differs_in" not in notes and tape["differs_in"] == str(tmp_path / name)
 
 
 def test_a_repair_under_way_undoes_no_edit_that_a_subfolder_then_gives_out(tmp_path, library, own):
     mirror = edition_of(shutil.copytree(own, tmp_path / "mirror/own"))
-    check = checked(library, put(own, {"inner/tape": b"redacted since"}), insist=True)
+    check = confirmed(library, put(own, {"inner/tape": b"redacted since"}), EVERYTHING)
     share(library, own / "inner", all_new_files=True)
     with pytest.raises(StoreError, match="shared or updated meanwhile"):
         fetch_repairs(check, mirror)
     assert contents(own / "inner")["tape"] == b"redacted since"
-
-
-def test_insisting_undoes_no_removal_that_an_overlapping_share_gave_out(library, own):
-    (own / "inner/tape").unlink()
-    share(library, own / "inner", all_new_files=True)
-    assert not checked(library, own, insist=True).to_repair
 
 
 @pytest.mark.parametrize("name", ["own/data/sub", "own/data/sub/tape", "."])
@@ -381,7 +363,7 @@ def test_a_repair_from_an_overlapping_link_keeps_its_files_beside_the_checked_fo
     mirror = edition_of(copy(shared, tmp_path / "mirror" / shared.name))
     rot(own / "data/sub/tape")
     rotten = (own / "data/sub/tape").read_bytes()
-    repaired, failure = fetch_repairs(checked(library, own), mirror)
+    repaired, failure = fetch_repairs(confirmed(library, own), mirror)
     assert not failure and contents(own) == files and not [*own.rglob(".lanternfish")]
     assert (kept := Path(repaired["kept_in"])).parent == tmp_path / "room/.lanternfish/replaced"
     assert contents(kept) == {"own/data/sub/tape": rotten}
@@ -425,7 +407,7 @@ def test_a_confirmed_edit_that_kept_its_date_is_shared_and_accepted_despite_an_o
     accept(library, own)
     rot(own / "sub/c")
     with monkeypatch.context() as patch:  # The owner confirms whatever hashing takes for damaged.
-        patch.setattr(links, "find_approved_overwrites", lambda found, _: [*map("/".join, found.corrupted)])
+        patch.setattr(links, "files_vouched_for", lambda in_doubt, _: in_doubt)
         patch.setattr(links, "require_files_unchanged_since_review", lambda *_: None)
         assert "has a new link" in share(library, own, all_new_files=True)[1]
     share(library, own, all_new_files=True)
@@ -438,15 +420,15 @@ def test_rot_in_an_added_file_that_a_subfolder_gave_out_is_repaired(tmp_path, li
     mirror = edition_of(shutil.copytree(folder / "b", tmp_path / "mirror/b"))
     rot(folder / "b/mine")
     for _ in range(2):
-        repaired, failure = fetch_repairs(checked(library, folder), mirror)
+        repaired, failure = fetch_repairs(confirmed(library, folder), mirror)
         assert (folder / "b/mine").read_bytes() == b"mine"
         assert repaired["files"] == ["b/mine"] and not failure
         rot(folder / "b/mine")
-    check = checked(library, folder)
+    check = confirmed(library, folder)
     put(folder, {"b/mine": b"my later work"})
     with pytest.raises(StoreError, match="was changed meanwhile"):
         fetch_repairs(check, mirror)
-    assert not checked(library, folder, insist=True).to_repair
+    assert not confirmed(library, folder, EVERYTHING).to_repair
 
 
 def test_a_rotten_added_file_does_not_keep_the_others_from_being_repaired(tmp_path, library):
@@ -455,7 +437,7 @@ def test_a_rotten_added_file_does_not_keep_the_others_from_being_repaired(tmp_pa
     share(library, put(folder / "inner", {"tape": b"a tape"}), all_new_files=True)
     rot(folder / "keep")
     rot(folder / "inner/tape")
-    check = checked(library, folder)
+    check = confirmed(library, folder)
     unseeded, source = {one.path: one for one, _ in check.repair_attempts()}.values()
     assert unseeded.path == folder / "inner" and source.manifest.uri == mirror.manifest.uri
     repair = check.prepare_repair(source)
@@ -468,15 +450,7 @@ def test_an_older_overlapping_link_does_not_keep_a_lost_file_from_being_restored
     share(library, inner := put(own / "inner", {"tape": b"second edition"}), all_new_files=True)
     assert checked(library, inner).holding
     (inner / "tape").unlink()
-    assert checked(library, inner, insist=True).to_repair
-
-
-def test_insisting_brings_back_no_version_that_an_overlapping_share_reverted(library, own):
-    share(library, put(own, {"inner/tape": b"second edition"}), all_new_files=True)
-    accept(library, own)
-    share(library, put(own / "inner", {"tape": b"private"}), all_new_files=True)
-    (own / "inner/tape").unlink()
-    assert not checked(library, own, insist=True).to_repair
+    assert confirmed(library, inner, EVERYTHING).to_repair
 
 
 def make_bag(path):
@@ -484,29 +458,17 @@ def make_bag(path):
     return path
 
 
-@pytest.mark.parametrize("insist", [False, True])
 @pytest.mark.parametrize("shared", [".", "data/sub"])
 @pytest.mark.parametrize("name", ["data/sub", "data/sub/tape"])
-def test_a_repair_of_part_of_a_bag_leaves_the_bag_valid(tmp_path, library, name, shared, insist):
+def test_a_repair_of_part_of_a_bag_leaves_the_bag_valid(tmp_path, library, name, shared):
     bag = make_bag(tmp_path / "room/bag")
     accept(library, bag / name)
     share(library, bag / shared, all_new_files=True)
     mirror = edition_of(shutil.copytree(bag / shared, tmp_path / "mirror" / (bag / shared).name))
     rot(bag / "data/sub/tape")
-    repaired, failure = fetch_repairs(checked(library, bag / name, insist=insist), mirror)
+    repaired, failure = fetch_repairs(confirmed(library, bag / name), mirror)
     assert not failure and bagit.Bag(str(bag)).is_valid() and not [*bag.rglob(".lanternfish")]
     assert Path(repaired["kept_in"]).parent == tmp_path / "room/.lanternfish/replaced"
-
-
-def test_folders_of_one_name_in_two_bags_are_accepted_separately(tmp_path, library):
-    one, other = (make_bag(tmp_path / "room" / name) / "data/sub" for name in ("one", "other"))
-    checked(library, one, insist=True)
-    mark = place_of(one).acceptance_mark()
-    accept(library, other)
-    accept(library, put(tmp_path / "room/sub", {"a": b"a"}))
-    assert mark and place_of(one).acceptance_mark() == mark
-    accept(library, one)
-    assert place_of(one).acceptance_mark() != mark
 
 
 @pytest.mark.parametrize("witness", ["parent", "download", "bag"])
@@ -608,7 +570,7 @@ def test_a_repair_does_not_take_the_rot_in_another_file_for_the_original(tmp_pat
     share(library, put(own / "sub", {"tape": b"a tape"}), all_new_files=True)
     rot(own / "a")
     rot(own / "sub/tape")
-    check = checked(library, own)
+    check = confirmed(library, own)
     source, _ = next(check.repair_attempts())
     assert source.manifest.uri == mirror.manifest.uri and check.prepare_repair(source)
     rot(own / "a")

@@ -91,6 +91,11 @@ class Person(contextlib.ExitStack):
         assert done.returncode == 0, done.stderr
         return json.loads(done.stdout.splitlines()[-1])
 
+    def confirmation(self, path, *only):
+        """Has `verify` plan to restore a path's files, and returns the arguments that apply the plan."""
+        argv = ["verify", path, *(word for pattern in only for word in ("--only", pattern))]
+        return [*argv, "--confirm", self.run(*argv).stdout.split()[-1]]
+
     def refusal(self, *argv, **details):
         """Runs a command that must fail, and returns its one-line error message."""
         done = self.run(*argv, "--json", **details)

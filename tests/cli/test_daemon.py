@@ -239,7 +239,7 @@ def test_getting_again_leaves_an_edited_file_and_a_repair_says_where_it_went(rea
     again = reader.run("get", link)
     assert again.returncode == 1 and "short.wav has changed" in again.stderr
     assert reader.has("talks") == original | {"short.wav": edit}
-    repair = reader.run("verify", "--repair", reader.folder / "talks")
+    repair = reader.run(*reader.confirmation(reader.folder / "talks", "short.wav"))
     [kept] = reader.folder.glob(".lanternfish/replaced/*/talks/short.wav")
     assert repair.returncode == 0
     assert str(kept.parent.parent) in repair.stdout
@@ -284,7 +284,8 @@ def test_commands_beside_the_daemon_keep_to_its_limits(reader, archivist):
     (copy := reader.folder / "tape").write_bytes(content)
     reader.ask("verify", copy)
     copy.write_bytes(b"")
-    assert "--monthly-limit" in reader.run("verify", copy, "--repair").stdout
+    repair = reader.confirmation(copy, "tape")
+    assert "--monthly-limit" in reader.run(*repair).stdout
     assert "--monthly-limit" in reader.refusal("catalogue", "update")
     assert daemon.terminate() == 0
-    assert reader.ask("verify", copy, "--repair")["event"] == "repaired"
+    assert reader.ask(*repair)["event"] == "repaired"

@@ -301,6 +301,11 @@ def test_a_reader_subscribes_searches_plays_downloads_and_mirrors(page, archivis
     click(page, "Check and repair")
     expect(page.locator("#fixity")).to_contain_text("Damaged")
     click(page, "Restore the originals")
+    click(page, "Restore the ticked files")
+    expect(page.locator("dialog")).to_contain_text("Tick the files to restore")
+    page.get_by_label("Restoring it undoes the edit").check()
+    look(page, "plan")
+    click(page, "Restore the ticked files")
     expect(page.locator("#fixity")).to_contain_text("Repaired")
     assert copy.read_bytes() == archivist.has("maps")[copy.name]
     expect(page.locator("#state")).to_have_text("Sharing")

@@ -128,4 +128,4 @@ def test_a_repair_that_outlives_its_daemon_undoes_no_later_edit(archivist, reade
     reader.wait_for(lambda: repair.process.poll() is not None)
     assert (copy / edited).read_bytes() == b"my later work" if edited else contents(copy) == files
     assert repair.process.returncode == bool(edited)
-    assert (contents(copy) == as_left) == bool(edited)  # A repair that is refused changes no other file.
+    assert contents(copy) == files | ({edited: as_left[edited]} if edited else {})

@@ -13,6 +13,7 @@ from lanternfish.archive.fixity_log import FixityLog
 from lanternfish.cli import preservation
 from lanternfish.daemon import remote
 from lanternfish.runtime import Home, Refused
+from tests.archive.test_every_disk_operation import ONE, get
 from tests.store.rig import put, rot
 
 
@@ -57,10 +58,8 @@ def test_a_repair_that_was_killed_is_resumed_at_the_next_start(tmp_path, watch, 
     def die(*_, **__):
         raise StopWatchingError
 
-    folder = put(tmp_path / "maps", {"sheet": b"sheet"})
-    watch(0)
-    (tmp_path / "home/fixity.log").unlink()
-    rot(folder / "sheet")
+    get(tmp_path, ONE)
+    rot(tmp_path / "maps/kept")
     monkeypatch.setattr(preservation, "run_on_in_process_node", die)
     assert watch(0) == ["checked"]
     assert watch(0) == ["checked", "checked"]
@@ -77,10 +76,9 @@ def test_the_node_of_a_repair_is_not_kept_for_ever(tmp_path, watch, monkeypatch)
         gc.freeze()
         return True
 
-    nodes, folder = [], put(tmp_path / "maps", {"sheet": b"sheet"})
-    watch(0)
-    (tmp_path / "home/fixity.log").unlink()
-    rot(folder / "sheet")
+    nodes = []
+    get(tmp_path, ONE)
+    rot(tmp_path / "maps/kept")
     monkeypatch.setattr(preservation, "run_on_in_process_node", run_node)
     try:
         watch(0)
@@ -95,10 +93,8 @@ def test_a_repair_that_met_a_full_disk_is_repeated_soon(tmp_path, watch, monkeyp
         check.prepare_repair(next(check.repair_attempts())[0])
         raise Refused("No space left on device")  # The node reports each of its errors as a refusal.
 
-    folder = put(tmp_path / "maps", {"sheet": b"sheet"})
-    watch(0)
-    (tmp_path / "home/fixity.log").unlink()
-    rot(folder / "sheet")
+    get(tmp_path, ONE)
+    rot(tmp_path / "maps/kept")
     monkeypatch.setattr(preservation, "run_on_in_process_node", run_node)
     assert watch(100) == ["checked", "failed"] * 2
 

@@ -11,11 +11,18 @@ from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.archive.fixity_log import FixityLog
 from lanternfish.daemon.checks import _read_logs
 from lanternfish.runtime import Refused
+from tests.archive.plans import restore_files
 from tests.client.test_reconciling import VOICES, voices  # noqa: F401
 from tests.client.test_saved_downloads import checked, folder, get, later_edition  # noqa: F401
+from tests.library.rig import offer
 from tests.store.rig import contents, edit, link, put, rot
 
 # ruff: noqa: F811
+
+
+def restart_service(node, path):
+    """Shares a folder as a `share` command does when it is started again, with nobody watching."""
+    offer(Path(path), node.home)
 
 
 def test_the_latest_check_result_is_shown_whichever_log_file_holds_it(world, owner, voices):
@@ -41,9 +48,7 @@ def test_a_file_that_is_excluded_later_goes_on_being_checked(world, owner, voice
     for name in "interviews/names.csv", "more":
         rot(Path(voices, name))
     assert checked(owner, voices)["damaged"] == ["interviews/names.csv", "more"]
-    assert (
-        "names.csv is not part" in owner.stream("inspect", path=voices, insist=True)[-1]["entry"]["message"]
-    )
+    assert "names.csv is not part" in restore_files(owner, voices)["message"]
     assert Path(voices, "more").read_bytes() == b"public"
 
 
@@ -75,7 +80,7 @@ def test_a_repair_does_not_revert_a_change_that_has_been_published(world, owner,
     put(Path(voices), {"interviews/names.csv": b"redacted"})
     owner.do("share", path=voices)
     Path(voices, "tape").unlink()
-    assert "--accept" in owner.stream("inspect", path=voices, insist=True)[-1]["entry"]["message"]
+    assert restore_files(owner, voices)["files"] == ["tape"]
     assert Path(voices, "interviews/names.csv").read_bytes() == b"redacted" and Path(voices, "tape").exists()
 
 
@@ -98,7 +103,7 @@ def test_a_file_published_and_lost_between_two_checks_is_reported_missing(owner,
     put(Path(voices), {"emptied": b"public", "deleted": b"public too"})
     owner.do("share", path=voices)
     put(Path(voices), {"emptied": b""}).joinpath("deleted").unlink()
-    owner.do("share", path=voices)
+    restart_service(owner, voices)
     entry = checked(owner, voices)
     assert (entry["damaged"], entry["missing"]) == (["emptied"], ["deleted"])
 
@@ -127,7 +132,7 @@ def test_two_paths_to_one_folder_share_one_baseline_and_one_check_result(owner, 
     owner.do("share", path=first)
     checked(owner, first)
     put(Path(voices), {"tape": b""})
-    owner.do("share", path=first)
+    restart_service(owner, first)
     assert checked(owner, second)["damaged"] == ["tape"]
     assert owner.call("summary", id="voices")["at_risk"]
 
@@ -145,7 +150,7 @@ def test_a_lost_file_is_reported_even_if_the_folder_then_matches_its_first_link(
     checked(owner, voices)
     owner.do("share", path=str(put(Path(voices), {"more": b"public"})))
     Path(voices, "more").unlink()
-    owner.do("share", path=voices)
+    restart_service(owner, voices)
     assert checked(owner, voices)["missing"] == ["more"]
 
 
@@ -166,7 +171,7 @@ def test_a_repair_does_not_undo_a_published_redaction_of_a_download(reader, get,
     reader.do("publish", paths=[str(folder)], title="Harbour")
     redacted = contents(folder)
     (folder / "tape").unlink()
-    reader.stream("inspect", path=str(folder), insist=True)
+    restore_files(reader, folder)
     assert contents(folder) == redacted
 
 
@@ -181,13 +186,14 @@ def test_downloading_the_same_link_again_does_not_forget_accepted_files(reader, 
     assert checked(reader, folder)["damaged"] == ["mine"]
 
 
-def test_a_stale_restore_is_not_called_intact_unless_it_is_accepted(owner, voices):
+@pytest.mark.parametrize("by_person", [False, True])
+def test_a_stale_restore_is_not_called_intact_unless_it_is_accepted(owner, voices, by_person):
     owner.do("share", path=voices)
     checked(owner, voices)
     put(Path(voices), {"tape": b"corrected"})
-    owner.do("share", path=voices)
+    owner.do("share", path=voices) if by_person else restart_service(owner, voices)
     put(Path(voices), VOICES)
-    assert checked(owner, voices)["changed"] == ["tape"]
+    assert checked(owner, voices)["damaged" if by_person else "changed"] == ["tape"]
     checked(owner, voices, accept=True)
     assert checked(owner, voices)["intact"]
 
@@ -198,7 +204,7 @@ def test_a_file_that_is_corrupted_again_after_its_repair_is_repaired_again(world
     friend.do("share", path=str(put(friend.folder / "voices", VOICES)))
     for _ in range(2):
         rot(Path(voices, "tape"))
-        owner.stream("inspect", path=voices)
+        restore_files(owner, voices, only=())
         assert contents(Path(voices)) == VOICES
 
 
@@ -282,7 +288,7 @@ def test_a_stale_restore_of_a_published_download_is_not_called_intact(reader, ge
     put(folder, {"tape": b"redacted"})
     reader.do("publish", paths=[str(folder)], title="Harbour")
     put(folder, VOICES)
-    assert checked(reader, folder)["changed"] == ["tape"]
+    assert checked(reader, folder)["damaged"] == ["tape"]
 
 
 def test_a_link_from_before_an_update_does_not_prevent_a_repair(owner, voices, reader, get, folder):
@@ -290,7 +296,7 @@ def test_a_link_from_before_an_update_does_not_prevent_a_repair(owner, voices, r
     reader.do("publish", paths=[str(folder)], title="Harbour")
     reader.do("get", replace="voices", **later_edition(owner, voices, get))
     (folder / "more").unlink()
-    reader.stream("inspect", path=str(folder), insist=True)
+    restore_files(reader, folder)
     assert (folder / "more").exists()
 
 
@@ -303,13 +309,12 @@ def test_a_schedule_is_ended_by_any_name_of_its_folder_and_a_miss_is_refused(wor
     assert not owner.client.choices.schedules
 
 
-@pytest.mark.parametrize("answer", ["accept", "insist"])
-def test_an_answer_to_a_check_covers_only_the_changes_that_the_check_found(world, owner, voices, answer):
+def test_an_acceptance_covers_only_the_changes_that_the_check_found(world, owner, voices):
     owner.do("share", path=voices)
     put(Path(voices), {"interviews/notes": b"corrected"})
     checked(owner, voices)
     Path(voices, "tape").unlink()
-    owner.call("verify", paths=[voices], **{answer: True})
+    owner.call("verify", paths=[voices], accept=True)
     world.sim.run(10)
     fixity = owner.call("summary", id="voices")["fixity"]
     assert fixity["state"] == "damaged" and "tape changed too" in fixity["message"]
@@ -322,7 +327,7 @@ def test_an_acceptance_after_a_repair_still_covers_only_what_was_seen(world, own
     friend.do("share", path=str(put(friend.folder / "voices", VOICES)))
     put(Path(voices), {"interviews/notes": b"corrected"})
     rot(Path(voices, "interviews/names.csv"))
-    owner.stream("inspect", path=voices)
+    restore_files(owner, voices, only=())
     Path(voices, "tape").unlink()
     owner.call("verify", paths=[voices], accept=True)
     world.sim.run(10)
@@ -346,15 +351,14 @@ def test_a_clock_that_is_behind_does_not_hide_damage_behind_another_logs_earlier
     assert _read_logs([log.path for log in logs])["/voices"]["state"] == "damaged"
 
 
-@pytest.mark.parametrize("terms", [{"repair": False}, {"insist": True}])
-def test_a_new_interval_keeps_a_schedules_other_terms(world, owner, voices, terms):
+def test_a_new_interval_keeps_a_schedules_other_terms(world, owner, voices):
     owner.do("publish", paths=[voices], title="Harbour")
-    owner.call("verify", paths=[voices], every=100, log=str(owner.folder / "own.log"), **terms)
+    owner.call("verify", paths=[voices], every=100, log=str(owner.folder / "own.log"), repair=False)
     before = owner.client.choices.schedules[voices]
     owner.call("verify", id="Harbour", every=200, keep_options=True)
     after = owner.client.choices.schedules[voices]
     assert (after.options, after.every) == (before.options, 200)
-    assert bool(after.transfer) != after.options.insist
+    assert after.transfer
 
 
 def test_a_new_interval_keeps_the_terms_that_a_catalogues_collections_inherit(world, owner, voices):
@@ -371,16 +375,6 @@ def test_a_new_interval_keeps_the_terms_that_a_catalogues_collections_inherit(wo
     assert (schedules[str(maps)].options, schedules[str(maps)].every) == (options, 200)
     assert (schedules[str(songs)].options.repair, schedules[str(songs)].every) == (True, 200)
     assert str(deeds) in {entry["path"] for entry in FixityLog(log).read_entries()}
-
-
-def test_a_new_interval_leaves_a_schedule_its_permission_to_undo_edits(world, owner, reader, get, folder):
-    reader.do("get", **get)
-    reader.call("verify", id="voices", every=100, insist=True)
-    world.sim.run(10)
-    reader.call("verify", id="voices", every=200, keep_options=True)
-    (folder / "tape").unlink()
-    world.sim.run(400)
-    assert (folder / "tape").exists()
 
 
 @pytest.fixture
@@ -406,16 +400,3 @@ def test_a_new_interval_reaches_a_transfers_former_paths(owner, dropped, keep_op
     owner.call("verify", id="Harbour", every=200, keep_options=keep_options)
     schedule = owner.client.choices.schedules[str(maps)]
     assert (schedule.every, schedule.options.repair) == (200, not keep_options)
-
-
-@pytest.mark.parametrize(("before", "after"), [(True, False), (False, True), (True, True)])
-def test_a_former_path_loses_the_permission_to_undo_edits_but_never_gains_it(owner, dropped, before, after):
-    maps = dropped(insist=before)
-    owner.call("verify", id="Harbour", every=120, insist=after)
-    (maps / "sheet").write_bytes(b"redacted")
-    owner.do("publish", keep=True, paths=[str(deeds := put(owner.folder / "deeds", {"deed": b"deed"}))])
-    owner.start()
-    owner.sim.run(400)
-    assert ((maps / "sheet").read_bytes() == b"sheet") == (before and after)
-    owner.call("verify", id="Harbour", every=130, keep_options=True)
-    assert owner.client.choices.schedules[str(deeds)].options.insist == after

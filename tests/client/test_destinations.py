@@ -9,16 +9,19 @@ import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.archive.fixity_log import FixityLog
-from lanternfish.client.tasks.verify import FixityCheck, next_check_due_time
+from lanternfish.client.check_logs import next_check_due_time
+from lanternfish.client.tasks.verify import FixityCheck
 from lanternfish.daemon.checks import _read_logs
 from lanternfish.library.library import Library
 from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import LocalDisk, StoreError
+from tests.archive.plans import EVERYTHING, confirmation, confirmed
 from tests.client.restoring import put_back, restore, what_it_does_unconfirmed
 from tests.client.test_reconciling import VOICES, voices  # noqa: F401
 from tests.client.test_saved_downloads import checked, folder, get  # noqa: F401
 from tests.daemon.test_player import read
+from tests.library.rig import offer
 from tests.store.rig import contents, link, linux_only, put, rot
 
 # ruff: noqa: F811
@@ -138,7 +141,7 @@ def test_an_old_home_does_not_call_a_partial_copy_whole(reader, get, folder, tmp
     assert reader.run(reader.api._summary(reader.client.transfers[id]))["saved"] is None
 
 
-@pytest.mark.parametrize("decision", ["accept", "accept in another home", "share"])
+@pytest.mark.parametrize("decision", ["accept", "share"])
 def test_a_waiting_repair_does_not_undo_an_edit_that_was_kept_meanwhile(
     world, owner, voices, tmp_path, decision
 ):
@@ -147,14 +150,11 @@ def test_a_waiting_repair_does_not_undo_an_edit_that_was_kept_meanwhile(
     owner.call("remove", id=owner.do("share", path=voices)["id"])
     checked(owner, voices)
     put(Path(voices), {"tape": b"the corrected transcript"})
-    owner.call("verify", paths=[voices], insist=True, patience=100)
+    owner.call("verify", paths=[voices], patience=100, **confirmation(owner, voices))
     world.sim.run_until(lambda: owner.client.repairing)
     world.sim.run(5)
     if decision == "share":
         share(owner, voices)
-    elif decision != "accept":
-        options = FixityCheckOptions(accept=True, repair=False)
-        FixityCheck(Library(Home(tmp_path / "other home")), Path(voices), options).verify_and_log()
     else:  # Another command in the same home.
         options = FixityCheckOptions(accept=True, repair=False)
         assert FixityCheck(Library(Home(owner.home)), Path(voices), options).verify_and_log()["accepted"]
@@ -177,7 +177,7 @@ def test_rot_is_repaired_from_whichever_link_has_a_seeder(world, owner, voices, 
     latest = shutil.copytree(voices, friend.folder / "latest" / "voices")
     friend.do("share", path=str(latest if seeded == "latest" else first))
     rot(Path(voices, "tape"))
-    owner.stream("inspect", path=voices, patience=30)
+    owner.stream("inspect", path=voices, patience=30, **confirmation(owner, voices, only=()))
     assert contents(Path(voices)) == VOICES | {"interviews/names.csv": b"corrected"}
 
 
@@ -211,7 +211,7 @@ def test_a_published_file_is_checked_although_its_name_collides_with_an_earlier_
     owner.do("share", path=voices)
     checked(owner, voices)
     Path(voices, "tape").rename(Path(voices, "TAPE"))
-    share(owner, voices)
+    offer(Path(voices), owner.home)  # The link of a service removes nothing from the record.
     rot(Path(voices, "TAPE"))
     assert checked(owner, voices)["changed"] == ["TAPE"]
 
@@ -522,36 +522,15 @@ def test_a_repair_notices_an_acceptance_that_comes_just_after_its_check(owner, v
     owner.call("remove", id=owner.do("share", path=voices)["id"])
     checked(owner, voices)
     put(Path(voices), {"tape": b"the corrected transcript"})
-    check = FixityCheck(Library(Home(owner.home)), Path(voices), FixityCheckOptions(insist=True))
-    check.verify_and_log()
+    check = confirmed(Library(Home(owner.home)), voices, EVERYTHING)
     options = FixityCheckOptions(accept=True, repair=False)
-    FixityCheck(Library(Home(tmp_path / "other home")), Path(voices), options).verify_and_log()
+    FixityCheck(Library(Home(owner.home)), Path(voices), options).verify_and_log()
     source, _ = next(check.repair_attempts())
     repair = check.prepare_repair(source)
     shutil.copytree(intact, repair.scratch / "voices", dirs_exist_ok=True)
     with pytest.raises(StoreError, match="accepted, shared or updated meanwhile"):
         check.finish_repair(source, repair)
     assert Path(voices, "tape").read_bytes() == b"the corrected transcript"
-
-
-@pytest.mark.parametrize("code", [errno.EIO, errno.ENOSPC, errno.EROFS])
-def test_an_acceptance_that_a_repair_could_miss_is_refused(voices, tmp_path, monkeypatch, code):
-    def is_intact(**options):
-        options = FixityCheckOptions(**{"repair": False} | options)
-        return FixityCheck(Library(Home(tmp_path / "home")), Path(voices), options).verify_and_log()["intact"]
-
-    def fail(place, mark):
-        raise OSError(code, os.strerror(code))
-
-    is_intact(repair=True, insist=True)
-    put(Path(voices), {"tape": b"the corrected transcript"})
-    monkeypatch.setattr("lanternfish.store.place.Place.record_acceptance", fail)
-    if code == errno.EROFS:  # No repair can change such a disk either.
-        assert is_intact(accept=True)
-    else:
-        with pytest.raises(OSError, match=os.strerror(code)):
-            is_intact(accept=True)
-        assert not is_intact()
 
 
 def test_an_empty_folder_is_not_taken_for_the_edition_that_once_replaced_a_download(

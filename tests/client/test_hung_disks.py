@@ -10,6 +10,7 @@ from lanternfish.client.seeds import MAX_SEEDS_OPENING
 from lanternfish.client.tasks.verify import FixityCheck
 from lanternfish.library import links
 from lanternfish.store import LocalDisk, disk_name, mounts
+from tests.archive.plans import confirmation
 from tests.store.rig import put, rot
 
 
@@ -178,7 +179,7 @@ def test_a_check_that_hangs_does_not_stop_the_checks_of_another_disk(owner, hang
         return sum(one["event"] == "fixity" and one["entry"]["path"] == paths[1] for one in owner.events)
 
     paths = [str(put(owner.folder / name, {"tape": b"tape"})) for name in ("nas/films", "maps")]
-    owner.call("verify", paths=paths, every=10, insist=is_restarted)
+    owner.call("verify", paths=paths, every=10)
     owner.sim.run(25)
     assert checks_of_maps() >= 2
     hang()
@@ -195,9 +196,10 @@ def test_a_folder_is_not_checked_during_a_check_of_a_disk_inside_it(owner, monke
     owner.call("verify", paths=[str(inner), str(inner.parent)])
     owner.sim.run(10)
     (inner / "tape").unlink()
+    terms = {path: confirmation(owner, path) for path in (inner, inner.parent)}
     before = len(owner.events)
     for path in inner, inner.parent:  # The first repair waits for a seeder, and there is none.
-        owner.call("verify", paths=[str(path)], insist=True, patience=100)
+        owner.call("verify", paths=[str(path)], patience=100, **terms[path])
         owner.sim.run(10)
     assert {one["entry"]["path"] for one in owner.events[before:] if one["event"] == "fixity"} == {str(inner)}
 

@@ -10,6 +10,7 @@ import pytest
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.archive import fixity_log
 from lanternfish.archive.fixity_log import FixityLog
+from lanternfish.client import check_logs
 from lanternfish.client.tasks import verify
 from lanternfish.daemon.checks import _read_logs
 from lanternfish.library.library import Library
@@ -34,7 +35,8 @@ def check_in(tmp_path, monkeypatch):
             def now(cls, tz=None):
                 return datetime(year, 1, 1, tzinfo=tz)
 
-        monkeypatch.setattr(verify, "datetime", Clock)
+        for module in verify, check_logs:
+            monkeypatch.setattr(module, "datetime", Clock)
         options = FixityCheckOptions(repair=False, log=log and str(tmp_path / log))
         verify.FixityCheck(Library(Home(tmp_path / "home")), path, options).verify_and_log()
 
@@ -284,7 +286,7 @@ def test_a_restart_does_not_forget_what_a_single_check_wrote_to_another_log(read
 def test_a_damaged_copy_of_an_entry_voids_only_the_passes_before_it(reader, get, folder, tmp_path, damage):
     id = reader.do("get", **get)["id"]
     reader.stream("inspect", path=str(folder), log=str(tmp_path / "audit.log"))
-    with open(reader.home / verify.FIXITY_COPIES_NAME, "ab") as copies:
+    with open(reader.home / check_logs.FIXITY_COPIES_NAME, "ab") as copies:
         copies.write(damage)
     for state in "unchecked", "intact", "intact":
         reader.start()
@@ -296,14 +298,14 @@ def test_a_damaged_copy_of_an_entry_voids_only_the_passes_before_it(reader, get,
 def test_a_torn_end_of_the_homes_log_voids_no_later_pass_in_another_log(reader, get, folder, tmp_path):
     id = reader.do("get", **get)["id"]
     reader.stream("inspect", path=str(folder))
-    with open(reader.home / verify.FIXITY_LOG_NAME, "ab") as log:
+    with open(reader.home / check_logs.FIXITY_LOG_NAME, "ab") as log:
         log.write(b'{"event": "che')
     for state in "unchecked", "intact", "intact":
         reader.start()
         reader.sim.run(10)
         assert reader.call("summary", id=id)["fixity"]["state"] == state
         reader.stream("inspect", path=str(folder), log=str(tmp_path / "audit.log"))
-    assert len([*verify.FixityLog(reader.home / verify.FIXITY_LOG_NAME).read_entries()]) == 2
+    assert len([*verify.FixityLog(reader.home / check_logs.FIXITY_LOG_NAME).read_entries()]) == 2
 
 
 @pytest.mark.parametrize("fault", ["torn", "unreadable"])

@@ -18,6 +18,7 @@ from lanternfish.library.library import Library
 from lanternfish.library.requests import UnsubscribeFromCatalogue
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import STAGING_FOLDER, FileSelectionRules, LocalDisk, StoreError
+from tests.archive.plans import restore_files
 from tests.client.test_reconciling import VOICES, served, settle, voices  # noqa: F401
 from tests.library.rig import share
 from tests.store.rig import contents, edit, link, put, rot
@@ -473,7 +474,7 @@ def test_a_repair_whose_fetched_files_are_discarded_reports_no_success(reader, g
     reader.do("get", **get)
     (folder / "tape").unlink()
     monkeypatch.setattr(CollectionRepair, "swap_in_repaired_files", discard_and_swap)
-    assert "nothing was repaired" in str(reader.stream("inspect", path=str(folder), insist=True))
+    assert "nothing was repaired" in restore_files(reader, folder)["message"]
 
 
 @pytest.mark.parametrize("how", ["by id", "by path", "removal"])
@@ -511,28 +512,6 @@ def test_the_lock_of_a_repair_that_outlasted_a_mirrors_copy_is_nobodys_download(
     uri = download_reached_by(first / copy).manifest.uri
     MirrorFolder(LocalDisk(), mirror, CatalogueUri.parse(catalogue)).open_copy(uri).close()
     assert bool([*mirror.glob(".mirror/*.keep")]) == (left == "journal")
-
-
-def test_the_mark_of_a_cancelled_schedule_leaves_a_mirrors_next_copy_deletable(owner, reader):
-    def shrink():
-        reader.call("mirror", **request, disk=300_000)
-        reader.sim.run_until(lambda: not [*mirror.glob("*/film")], 3600, step=1)
-
-    film = put(owner.folder / "film", {"reel": bytes(500_000)})
-    link = owner.do("publish", paths=[str(film)], title="Films")["link"]
-    request = {"link": link, "to": str(mirror := reader.folder / "mirror")}
-    id = reader.do("mirror", **request, disk=3_000_000)["id"]
-    [copy] = mirror.glob("*/film")
-    rot(copy / "reel")  # The damaged file keeps the working folder there once the copy has gone.
-    reader.call("verify", id=id, every=100, insist=True)
-    reader.sim.run(60)
-    shrink()
-    reader.call("verify", id=id, every=0)
-    assert not reader.client.choices.schedules
-    assert [*copy.with_name(STAGING_FOLDER).glob("*.accepted")]
-    reader.call("mirror", **request, disk=3_000_000)
-    reader.sim.run_until(copy.exists, 3600, step=1)
-    shrink()
 
 
 @pytest.mark.parametrize("steps", [["choose"], ["resume", "choose"], ["resume", "get"]])

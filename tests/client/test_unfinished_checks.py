@@ -36,8 +36,11 @@ def test_a_check_that_met_an_absent_disk_is_repeated_once_it_is_back(world, owne
 
 
 def test_a_repair_that_was_killed_is_resumed_at_the_next_start(world, owner, voices, tmp_path):
-    owner.do("share", path=voices)
-    rot(Path(voices, "tape"))
+    seeder = SimulatedDaemon(world, tmp_path / "seeder")
+    link = seeder.do("share", path=voices)["link"]
+    owner.do("get", link=link, to=str(owner.folder / "room"))
+    seeder.kill()
+    rot((folder := owner.folder / "room/voices") / "tape")
     owner.call("verify", id="voices", every=MONTH)
     world.sim.run(5)
     assert logged(owner) == ["checked"]
@@ -46,7 +49,7 @@ def test_a_repair_that_was_killed_is_resumed_at_the_next_start(world, owner, voi
     friend.do("share", path=str(put(friend.folder / "voices", VOICES)))
     owner.start()
     world.sim.run(300)
-    assert contents(Path(voices)) == VOICES
+    assert contents(folder) == VOICES
     owner.start()
     world.sim.run(300)
     assert logged(owner) == ["checked", "checked", "repaired"]

@@ -95,11 +95,8 @@ def test_a_download_waits_for_room_on_the_homes_disk(daemon_that, monkeypatch):
     assert added == {"id": "a"} and [event["stage"] for event in shown] == ["disk"]
 
 
-@pytest.mark.parametrize("permission", ["insist", "accept"])
 @pytest.mark.parametrize("ending", ["turned away", "closed", "killed"])
-def test_a_check_that_is_sent_again_after_a_restart_undoes_and_accepts_no_edit(
-    tmp_path, monkeypatch, permission, ending
-):
+def test_a_check_that_is_sent_again_after_a_restart_accepts_no_edit(tmp_path, monkeypatch, ending):
     def stream(path, method, params):
         sent.append(params.get("seen"))
         if sent[1:]:
@@ -112,14 +109,13 @@ def test_a_check_that_is_sent_again_after_a_restart_undoes_and_accepts_no_edit(
     sent = []
     monkeypatch.setattr(remote, "call_streaming_api_method", stream)
     monkeypatch.setattr(remote, "RECONNECT_DELAY_S", 0)
-    list(remote.DaemonClient(Home(tmp_path)).run_one_shot(CheckFixityNow("/scans", **{permission: True})))
+    list(remote.DaemonClient(Home(tmp_path)).run_one_shot(CheckFixityNow("/scans", accept=True)))
     assert sent == [None, None if ending == "turned away" else []]
 
 
-@pytest.mark.parametrize("permission", ["insist", "accept"])
 @pytest.mark.parametrize("ending", ["finished", "turned away", "closed", "killed"])
 def test_a_restart_during_one_check_withdraws_the_permission_over_edits_from_the_next(
-    tmp_path, monkeypatch, permission, ending
+    tmp_path, monkeypatch, ending
 ):
     def stream(path, method, params):
         sent.append(params.get("seen"))
@@ -134,7 +130,7 @@ def test_a_restart_during_one_check_withdraws_the_permission_over_edits_from_the
     monkeypatch.setattr(remote, "call_streaming_api_method", stream)
     monkeypatch.setattr(remote, "RECONNECT_DELAY_S", 0)
     for path in "/maps", "/diary", "/letters":
-        list(daemon.run_one_shot(CheckFixityNow(path, **{permission: True})))
+        list(daemon.run_one_shot(CheckFixityNow(path, accept=True)))
     assert sent[-2:] == [[] if ending in ("closed", "killed") else None] * 2
 
 

@@ -253,8 +253,16 @@ class Scene(RuleBasedStateMachine):
         meanwhile()
         self.owner.start()
 
-    def inspect(self, path: Path, fault, **terms) -> list[dict]:
-        """Verifies a collection, and returns the entries of the log. After a fault they are not known."""
+    def inspect(self, path: Path, fault, restore=None, **terms) -> list[dict]:
+        """Verifies a collection, and returns the entries of the log. After a fault they are not known.
+
+        With `restore`, the owner first reads the plan, and confirms it as it is or for all its files.
+        """
+        if restore:
+            self.inspect(path, None, repair=False)
+            if plan := self.owner.call("plan", path=str(path)):
+                codes = [plan["code"]] if restore == "as planned" else [one["code"] for one in plan["files"]]
+                terms["confirm"] = [*filter(None, codes)]
         terms["patience"] = 3
         if fault is None:
             events = self.owner.stream("inspect", path=str(path), **terms)

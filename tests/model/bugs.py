@@ -10,6 +10,7 @@ from unittest.mock import call, patch
 
 from msgspec.structs import replace
 
+from lanternfish.archive import repair_plan
 from lanternfish.archive.copies import MirrorFolder
 from lanternfish.archive.fixity import has_fixity_record
 from lanternfish.client.tasks import verify
@@ -152,11 +153,23 @@ def mirror_deletes_last_whole_copy():
     "without asking",
     call.share("voices", exclude=None, hidden=None, fault=None),
     call.change_a_file("voices", which=1, how="rewrite"),
-    call.verify("voices", terms={}, fault=None),
+    call.verify("voices", terms={"restore": "as planned"}, fault=None),
 )
 def repair_reverts_an_edit():
     """Every difference is taken for rot."""
-    return [patch.object(verify, "files_possibly_edited_by_user", lambda *_: [])]
+    return [patch.object(repair_plan, "files_possibly_edited_by_user", lambda *_: [])]
+
+
+@bug(
+    "sharing",
+    "without asking",
+    call.share("voices", exclude=None, hidden=None, fault=None),
+    call.change_a_file("voices", which=1, how="rot"),
+    call.verify("voices", terms={}, fault=None),
+)
+def own_files_are_repaired_unasked():
+    """A person's own folder is treated like a download."""
+    return [patch.object(verify, "is_rot_in_download", lambda found, _: [True] * len(found))]
 
 
 # Private files are published.

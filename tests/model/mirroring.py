@@ -59,10 +59,10 @@ class Mirroring(Scene):
                 self.files.write(target, self.files.content("my work", size))
 
     @precondition(lambda self: self._mirrored_files())
-    @rule(which=picks, insist=st.booleans(), fault=faults)
-    def verify_a_mirrored_copy(self, which, insist, fault):
+    @rule(which=picks, restore=st.sampled_from([None, "all"]), fault=faults)
+    def verify_a_mirrored_copy(self, which, restore, fault):
         place = pick(self._mirrored_files(), which).split("/")[0]
-        self.inspect(self.mirror_folder / place / NAME, fault, insist=insist)
+        self.inspect(self.mirror_folder / place / NAME, fault, restore=restore)
 
     # The publishers.
 

@@ -123,14 +123,14 @@ class Reading(Scene):
             self._await(link)
 
     @precondition(lambda self: (self.room / NAME).exists())
-    @rule(insist=st.booleans(), fault=faults)
-    def verify_the_download(self, insist, fault):
+    @rule(restore=st.sampled_from([None, "all"]), fault=faults)
+    def verify_the_download(self, restore, fault):
         folder = self.room / NAME
         is_quiet = all(one["state"] in AT_REST for key, one in self.transfers().items() if key[0] == "get")
         before = read_tree(folder)
-        if insist:
+        if restore:
             self.edits.clear()
-        entries = self.inspect(folder, fault, insist=insist)
+        entries = self.inspect(folder, fault, restore=restore)
         if not (is_quiet and entries):
             return  # a download, and not the repair, may have changed the files
         self.check_repair(folder, before, entries)
@@ -138,7 +138,7 @@ class Reading(Scene):
         if entries[0]["event"] == "checked":
             is_thorough = entries[0]["file_count"] >= len(self.fetched.keys() - self.touched)
             require(is_thorough, "a choice is lost: the download has shrunk, so verify skips files")
-        if entries[-1]["event"] == "repaired" and not insist:
+        if entries[-1]["event"] == "repaired" and not restore:
             for path, content in before.items():
                 require(len(after[path]) == len(content), f"verify undid a change to {path} without asking")
         for edition in self._saved_editions(self.transfers()) if entries[-1].get("intact") else []:

@@ -143,7 +143,11 @@ class Sharing(Scene):
             # After a restart, `follow` may find that the last edition is being served again.
             require(isinstance(fault, int), "an invalid bag was published")
 
-    @rule(name=names, terms=st.sampled_from([{}, {}, {"insist": True}, {"accept": True}]), fault=faults)
+    @rule(
+        name=names,
+        terms=st.sampled_from([{}, {"restore": "as planned"}, {"restore": "all"}, {"accept": True}]),
+        fault=faults,
+    )
     def verify(self, name, terms, fault):
         folder = self.folders[name]
         folder.first_checked = folder.first_checked or folder.latest
@@ -154,9 +158,9 @@ class Sharing(Scene):
         before, folder.files = folder.files, read_tree(folder.path)
         self.check_repair(folder.path, before, entries)
         for path in before.keys() | folder.files.keys():
-            if before.get(path) != folder.files.get(path) and not terms.get("insist"):
+            if before.get(path) != folder.files.get(path) and terms.get("restore") != "all":
                 had_rotted = path in before and folder.files.get(path) in self.files.lineage(before[path])
-                require(had_rotted and not terms, f"verify undid a change to {path} without asking")
+                require(had_rotted and "restore" in terms, f"verify undid a change to {path} without asking")
         is_called_intact = entries and entries[-1].get("intact") and not terms.get("accept")
         if is_called_intact and folder.links and (latest := folder.latest) and not self.database_is_damaged:
             rotten = [path for path in folder.changed_since(latest) if self._rotted(folder, latest, path)]

@@ -4,6 +4,7 @@ from unittest.mock import call
 
 import pytest
 
+from tests.archive.plans import confirmation
 from tests.model.base import FULL_BEFORE, Violation
 from tests.model.bugs import BUGS
 from tests.model.machine import SCENES, explore, play
@@ -75,7 +76,8 @@ def test_consent_to_one_repair_does_not_cover_edits_made_while_the_daemon_was_do
         folder = run.folders["voices"]
         run.share("voices", exclude=None, hidden=None, fault=None)
         run._let_a_friend_seed("voices", folder.latest)
-        run.owner.call("verify", paths=[str(folder.path)], insist=True)
+        run.change_a_file("voices", which=1, how="rot")
+        run.owner.call("verify", paths=[str(folder.path)], **confirmation(run.owner, folder.path))
         run.kill_and_start(lambda: run.change_a_file("voices", which=1, how="rewrite"))
         run.wait(20)
         run.after_every_step()

@@ -6,7 +6,6 @@ blocks.
 
 import contextlib
 import hashlib
-import struct
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
 from functools import partial
@@ -56,8 +55,6 @@ from lanternfish.store.hashes import (
 from lanternfish.store.selection import ROOT_ANCHORED_PATTERN_PREFIX, join_truncated
 from lanternfish.store.source import FILE_DAMAGE_ERRORS, hash_pieces, read_or_empty_if_damaged
 
-_KNOWN_MARKS = struct.Struct(">QQ")
-
 
 @dataclass(frozen=True, slots=True)
 class FixityResult:
@@ -80,20 +77,25 @@ def load_expected_collection(
     accept: bool = False,
     shared: Manifest | None = None,
     is_shared_current: bool = True,
+    is_shared_by_person: bool = False,
     earlier: Iterable[Manifest] = (),
     rules: FileSelectionRules | None = None,
     before_accepting: Callable[[list[str]], object] = lambda _: None,
     before_first_record: Callable[[SharedPath], object] = lambda _: None,
+    after_following_link: Callable[[list[str]], object] = lambda _: None,
 ) -> LocalCollection:
     """Returns the manifest and files against which a path should be verified.
 
     A download is verified against its own manifest, until its owner accepts changes to it or shares more
     files from it. Any other path is verified against a baseline manifest, recorded at its first check. The
     baseline is the manifest under which the path was last `shared`, or else describes the present contents.
-    Later links only add new files to the baseline, so sharing a folder again does not hide a change to an
-    existing file. `earlier` has the manifests of the previous links, most recent first. Every file of the
-    latest link is covered, unless its removal has been accepted and it is still absent, or another edition
-    has since been downloaded to the path, in which case `is_shared_current` is false.
+    `earlier` has the manifests of the previous links, most recent first. Every file of the latest link is
+    covered, unless its removal has been accepted and it is still absent, or another edition has since been
+    downloaded to the path, in which case `is_shared_current` is false.
+
+    The baseline takes the edits and removals of a latest link that `is_shared_by_person`, and
+    `after_following_link` is given their names. Any other link only adds new files, so a service that
+    restarts cannot hide a truncated or lost file.
 
     With `accept`, a new baseline is recorded that includes all edits, additions and removals. New files that
     the `rules` exclude are not added to it. `before_accepting` is first given the names of the edited and
@@ -129,25 +131,33 @@ def load_expected_collection(
         ]
     if not download and not system.to_long_path_form(path).exists():
         raise StoreError("this path is not there; check its spelling, and that its disk is connected")
+    is_settled = bool(notes and notes.settled == next(iter(links), None) and links.keys() <= {*seen})
+    followed = shared if is_shared_by_person and is_shared_current and not (accept or is_settled) else None
     if accept:
         stored = _accepted_baseline(path, record, cache, new_files, rules, before_accepting)
     elif not download:
         stored = _own_baseline(path, record, cache, shared, rules, before_first_record)
-    elif download.manifest.is_folder and {file.path for file in new_files} - {
-        file.path for file in saved_files
-    }:
+    elif download.manifest.is_folder and (
+        {file.path for file in new_files} - {file.path for file in saved_files}
+        or (followed and _changed_in(followed, saved_files, path, rules))
+    ):
         stored = Manifest.build(download.manifest.name, saved_files)
+    elif followed and _changed_in(followed, saved_files, path, rules):
+        stored = download.manifest
     else:
         return download
     manifest = _extended(stored, new_files) if download or (baseline and not accept) else stored
+    if followed and (changed := _changed_in(followed, manifest.files, path, rules)):
+        manifest = _extended(followed, (file for file in manifest.files if file not in changed))
+        after_following_link(sorted("/".join(file.path) for file in changed))
     if accept or not baseline or manifest is not stored:
         _save_baseline(record, manifest)
     downloaded = {file.path for file in saved.manifest.files} if saved else set()
-    is_settled = accept or (baseline and not notes)
+    settles = accept or followed or (baseline and not notes)
     new_notes = _Notes(
         tuple(links),
         staging_folder_name(saved.manifest.uri) if saved else None,
-        next(iter(links), None) if is_settled else notes.settled if notes else None,
+        next(iter(links), None) if settles else notes.settled if notes else None,
         frozenset(file.path for file in manifest.files if saved and file.path not in downloaded),
     )
     if new_notes != notes:
@@ -162,6 +172,19 @@ def load_expected_collection(
     if not any(LOCAL_DISK.stat(collection.path_of(file)) for file in collection.files):
         raise StoreError("none of the collection's files is there; check that its disk is connected")
     return collection
+
+
+def _changed_in(
+    link: Manifest, files: Iterable[ManifestFile], path: Path, rules: FileSelectionRules | None
+) -> set[ManifestFile]:
+    """Returns those files that a link has another version of, or that it lacks because they have gone."""
+    linked = {file.path: file for file in link.files}
+
+    def has_gone(file: ManifestFile) -> bool:
+        is_left_out = rules and rules.omits_path(file.path)
+        return not (is_left_out or LOCAL_DISK.stat(join_manifest_path(path, *file.path)))
+
+    return {file for file in files if (linked[file.path] != file if file.path in linked else has_gone(file))}
 
 
 def _download_since_baseline(path: Path, record: Path) -> LocalCollection | None:
@@ -253,7 +276,7 @@ class _Notes(NamedTuple):
     links: tuple[str, ...]
     # The share link that was downloaded to the path, if any. Checks use the baseline instead of its manifest.
     download: str | None
-    # The path's newest share link when the user last accepted changed files with `verify --accept`.
+    # The path's newest share link when the user last accepted changed files, or shared them in person.
     settled: str | None
     # The paths of the files that the user added to a downloaded folder, and that fixity checks also cover.
     added: frozenset[tuple[str, ...]] = frozenset()
@@ -445,41 +468,6 @@ def baseline_version(path: Path, baselines: Path) -> object:
     """Returns a value that changes whenever a path's baseline is recorded again."""
     record = _baseline(path, baselines)
     return LOCAL_DISK.stat(record), read_or_empty_if_damaged(LOCAL_DISK, record, 0, HASH_SIZE)
-
-
-def load_known_acceptances(path: Path, baselines: Path) -> list[int]:
-    """Returns the mark of the last acceptance that this home has made or been told to overrule, or 0.
-
-    While this home is replacing that mark, the new one follows it.
-    """
-    known = read_checksummed_cache(LOCAL_DISK, _acceptances_record(path, baselines), int | bytes)
-    return [*dict.fromkeys(_KNOWN_MARKS.unpack(known))] if isinstance(known, bytes) else [known or 0]
-
-
-def paths_with_known_acceptances(real_paths: Iterable[Path], baselines: Path) -> list[Path]:
-    """Returns those of some real paths for which this home has noted a mark. Only the home is read."""
-    return [path for path in real_paths if LOCAL_DISK.stat(_key(path, baselines).with_suffix(".accepted"))]
-
-
-def save_known_acceptances(path: Path, baselines: Path, marks: list[int]) -> None:
-    """The record keeps its size, so that one write replaces it, even on a full disk."""
-    record = _KNOWN_MARKS.pack(marks[0], marks[-1])
-    write_checksummed_cache(LOCAL_DISK, _acceptances_record(path, baselines), record)
-
-
-def load_outdated_links(path: Path, baselines: Path) -> frozenset[str]:
-    """Returns the marks of the overlapping links that existed when a check last found a path as recorded."""
-    record = _baseline(path, baselines).with_suffix(".outdated")
-    return read_checksummed_cache(LOCAL_DISK, record, frozenset[str]) or frozenset()
-
-
-def save_outdated_links(path: Path, baselines: Path, marks: frozenset[str]) -> None:
-    if marks and marks != load_outdated_links(path, baselines):
-        write_checksummed_cache(LOCAL_DISK, _baseline(path, baselines).with_suffix(".outdated"), marks)
-
-
-def _acceptances_record(path: Path, baselines: Path) -> Path:
-    return _key(LOCAL_DISK.resolve(path), baselines).with_suffix(".accepted")
 
 
 def _baseline(path: Path, baselines: Path) -> Path:

@@ -1,8 +1,8 @@
 """Replaces a collection's damaged files with copies downloaded from other seeders.
 
 No file is modified in place. Replacements are downloaded into a scratch folder, starting from the pieces that
-are still intact, and are swapped in by renaming. The replaced files are kept. A file that appears to have
-been edited is replaced only on request. Every function here blocks.
+are still intact, and are swapped in by renaming. The replaced files are kept. `repair_plan` decides which
+files may be replaced. Every function here blocks.
 """
 
 import contextlib
@@ -17,7 +17,6 @@ from typing import NamedTuple
 from lanternfish import system
 from lanternfish.archive.bags import is_bag
 from lanternfish.archive.downloads import files_with_saved_size_and_mtime, find_download_at_path, real_path_of
-from lanternfish.archive.fixity import check_fixity, load_known_acceptances, save_known_acceptances
 from lanternfish.manifest import MerkleTree, ShareUri, shown
 from lanternfish.store import (
     LOCAL_DISK,
@@ -40,7 +39,7 @@ from lanternfish.store.dates import ModificationTimes
 from lanternfish.store.disk import FileStat
 from lanternfish.store.hashes import is_unmodified_since_hashing, load_cached_hashes
 from lanternfish.store.mounts import is_mount_point
-from lanternfish.store.place import Place, draw_acceptance_mark
+from lanternfish.store.place import Place
 from lanternfish.store.removal import (
     delete_if_copy_exists,
     delete_working_files,
@@ -105,26 +104,34 @@ def versions_in(collection: LocalCollection, files: Iterable[int]) -> dict[int, 
     return {file: FileVersion(real.path_of(file), *real.manifest.files[file][1:]) for file in files}
 
 
+def is_on_disk(version: FileVersion) -> bool:
+    return matches_merkle_root(LOCAL_DISK, *version)
+
+
+def versions_with_present_size_and_date(
+    links: Iterable[LocalCollection], is_wanted: Callable[[Path], bool], cache: Path
+) -> dict[Path, set[FileVersion]]:
+    """Returns the shared versions of each wanted file that had the size and date that the file has now."""
+    fitting: dict[Path, set[FileVersion]] = {}
+    for link in links:
+        versions = {file: one for file, one in versions_in(link, link.files).items() if is_wanted(one.place)}
+        for file in sorted(versions.keys() - files_possibly_edited_by_user(link, [*versions], cache)):
+            fitting.setdefault(versions[file].place, set()).add(versions[file])
+    return fitting
+
+
 def corrupted_since_shared(
     links: Iterable[LocalCollection], is_wanted: Callable[[Path], bool], cache: Path
 ) -> dict[Path, FileVersion]:
-    """Returns the shared version of each wanted file that still has its size and date, but not its content.
+    """Returns a shared version of each wanted file that still has its size and date, but not its content.
 
     A file whose present content is in one of the links is not corrupted, since its owner has given that out.
     """
-    corrupted: dict[Path, FileVersion] = {}
-    intact: set[Path] = set()
-    for link in links:
-        versions = {file: one for file, one in versions_in(link, link.files).items() if is_wanted(one.place)}
-        edited = files_possibly_edited_by_user(link, [*versions], cache)
-        unedited = sorted(versions.keys() - edited)
-        found = check_fixity(replace(link, files=unedited)) if unedited else None
-        if found:
-            corrupted = {versions[file].place: versions[file] for file in found.damaged} | corrupted
-            intact |= {
-                versions[file].place for file in {*unedited}.difference(found.damaged_or_missing_files)
-            }
-    return {place: version for place, version in corrupted.items() if place not in intact}
+    return {
+        place: min(versions)
+        for place, versions in versions_with_present_size_and_date(links, is_wanted, cache).items()
+        if LOCAL_DISK.stat(place) and not any(map(is_on_disk, versions))
+    }
 
 
 def _was_killed_between_renames(collection: LocalCollection, file: int) -> bool:
@@ -287,7 +294,7 @@ class CollectionRepair:
             return True
         if matches_merkle_root(LOCAL_DISK, path, size, root):
             return False
-        raise StoreError(f"{shown(path)} was changed meanwhile, so nothing was repaired; verify again")
+        raise error_for_change_during_repair(path)
 
     def _source(self, stack: contextlib.ExitStack) -> PieceSource | None:
         """Opens the collection with the Merkle proofs that identify its intact pieces.
@@ -304,6 +311,10 @@ class CollectionRepair:
         return source if source and source.manifest.uri == self._uri else None
 
 
+def error_for_change_during_repair(path: Path) -> StoreError:
+    return StoreError(f"{shown(path)} was changed meanwhile, so nothing was repaired; verify again")
+
+
 @contextlib.contextmanager
 def locked_for_change(path: Path) -> Iterator[None]:
     """Keeps downloads, updates and repairs from moving a collection's files. Raises StoreError if one is.
@@ -314,7 +325,7 @@ def locked_for_change(path: Path) -> Iterator[None]:
     with contextlib.ExitStack() as stack:
         try:
             if LOCAL_DISK.stat(folder):
-                stack.enter_context(place_of(path).locked())
+                stack.enter_context(_place_of(path).locked())
         except OSError as error:
             if error.errno == errno.EBUSY:
                 raise StoreError(
@@ -326,7 +337,7 @@ def locked_for_change(path: Path) -> Iterator[None]:
         yield
 
 
-def place_of(path: Path) -> Place:
+def _place_of(path: Path) -> Place:
     root, folder = LOCAL_DISK.resolve(path), _working_folder_of(path)
     name = root.name or "top"
     if folder.parent not in (root, root.parent):  # Folders in several bags may have the same name.
@@ -334,73 +345,13 @@ def place_of(path: Path) -> Place:
     return Place(LOCAL_DISK, folder.with_name(name))
 
 
-def tell_repairs_of_acceptance(path: Path, mark: int | None = None) -> None:
-    """Stops any repair that is waiting, even another home's, and tells restored homes of the decision."""
-    try:
-        if LOCAL_DISK.stat(_working_folder_of(path)):
-            place_of(path).record_acceptance(mark)
-    except OSError as error:
-        # An acceptance must work on a disk that cannot be written to.
-        if error.errno not in (errno.EROFS, errno.EACCES):
-            raise
-
-
-def listen_for_acceptances(path: Path, baselines: Path) -> None:
-    """Makes the working folder and its first mark, so that a later decision, or the mark's loss, shows."""
-    with contextlib.suppress(OSError):
-        if LOCAL_DISK.stat(LOCAL_DISK.resolve(path)) and not place_of(path).acceptance_mark():
-            LOCAL_DISK.make_folder(folder := _working_folder_of(path))
-            place_of(path).record_acceptance(_draw_known_mark(path, baselines))
-            LOCAL_DISK.sync(folder.parent)
-
-
-def _draw_known_mark(path: Path, baselines: Path) -> int:
-    """Draws a mark. A home that is up to date notes it first, and so stays up to date if it is killed."""
-    mark = draw_acceptance_mark()
-    with contextlib.suppress(OSError):
-        if LOCAL_DISK.stat(_working_folder_of(path)) and not has_unknown_acceptances(path, baselines):
-            save_known_acceptances(path, baselines, [place_of(path).acceptance_mark(), mark])
-    return mark
-
-
-def tell_repairs_of_new_link(path: Path, baselines: Path) -> None:
-    """Counts a new link as an acceptance, since no repair may undo what it has.
-
-    It does not bring a home up to date, because the link may never be issued.
-    """
-    was_current = not has_unknown_acceptances(path, baselines)
-    tell_repairs_of_acceptance(path, _draw_known_mark(path, baselines))
-    if was_current:
-        note_acceptances(path, baselines)
-
-
-def marked_folders_above(root: Path) -> Iterator[Path]:
-    """Yields the folders around a real path that have a mark, for which some home may be listening."""
-    for folder in root.parents:
-        with contextlib.suppress(OSError):
-            if place_of(folder).acceptance_mark():
-                yield folder
-
-
-def note_acceptances(path: Path, baselines: Path) -> None:
-    """Stores beside a home's baselines the mark of a path's latest acceptance."""
-    with contextlib.suppress(OSError):
-        if load_known_acceptances(path, baselines) != [place_of(path).acceptance_mark()]:
-            listen_for_acceptances(path, baselines)  # A mark that has been lost is replaced.
-            save_known_acceptances(path, baselines, [place_of(path).acceptance_mark()])
-
-
-def has_unknown_acceptances(path: Path, baselines: Path) -> bool:
-    """Whether the mark beside a path has been replaced or lost since this home, or its backup, noted it."""
-    return place_of(path).acceptance_mark() not in load_known_acceptances(path, baselines)
-
-
 def _replace_file(path: Path, new: Path, aside: Path) -> None:
     """Moves `new` to `path`, and whatever is there to `aside`. Where it can, it leaves no gap between."""
     entry = LOCAL_DISK.stat(path)
     if entry:
         if entry.kind is EntryKind.FILE:
-            shutil.copymode(system.to_long_path_form(path), system.to_long_path_form(new))
+            with contextlib.suppress(OSError):  # FAT and many network drives have no permissions to set.
+                shutil.copymode(system.to_long_path_form(path), system.to_long_path_form(new))
         make_folders_for_replaced(LOCAL_DISK, aside)
         LOCAL_DISK.rename(new, aside)
         LOCAL_DISK.sync(aside.parent)

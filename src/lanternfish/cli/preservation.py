@@ -10,7 +10,6 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import click
-from click.core import ParameterSource
 
 from lanternfish.cli import full_disk
 from lanternfish.cli.options import DURATION_PARAM_TYPE, CommonOptions, common, limits
@@ -34,6 +33,7 @@ from lanternfish.runtime.units import format_duration
 if TYPE_CHECKING:
     from lanternfish.archive.fixity_log import FixityLog
     from lanternfish.client.client import Limits
+    from lanternfish.library.library import Library
     from lanternfish.library.requests import FixityCheckOptions
 
 MAX_NAMES_SHOWN = 10  # The most file names printed for each kind of problem. The fixity log lists them all.
@@ -42,17 +42,28 @@ MAX_NAMES_SHOWN = 10  # The most file names printed for each kind of problem. Th
 MAX_SLEEP_S = 60
 # A check that has met a full disk is repeated after this many times its duration, unless it is due sooner.
 FULL_DISK_PAUSE_FACTOR = 10
+CHANGE_DESCRIPTIONS = {
+    "corrupted": "corrupted, unless you have edited it and kept its size and date",
+    "edited": "edited",
+    "missing": "missing",
+}
 
 
 @click.command()
 @click.argument("paths", metavar="PATH...", nargs=-1, required=True, type=click.Path(path_type=Path))
-# An explicit `--repair` also restores edited and removed files, which is not a measured gain. Despite
-# `default`, that is off unless the flag is given, because such a change may be deliberate
-# (journal/deleting.md). Turn it on for a copy that nobody should change.
 @click.option(
     "--repair/--no-repair",
     default=True,
-    help="Undo edits and removals too, or only report. With neither flag, only corruption is repaired.",
+    help="Repair corruption in downloads and print a plan for the rest (the default), or only report.",
+)
+@click.option(
+    "--only",
+    metavar="PATTERN",
+    multiple=True,
+    help="Plan to restore these files, even if they were edited or removed. Repeatable.",
+)
+@click.option(
+    "--confirm", metavar="CODE", multiple=True, help="Apply the plan that has this code. Repeatable."
 )
 @click.option(
     "--every", type=DURATION_PARAM_TYPE, help="Check each path this often, such as 30d, until stopped."
@@ -79,6 +90,8 @@ def verify(
     common: CommonOptions,
     paths: tuple[Path, ...],
     repair: bool,
+    only: tuple[str, ...],
+    confirm: tuple[str, ...],
     every: float | None,
     unschedule: bool,
     patience: float,
@@ -89,6 +102,7 @@ def verify(
     """Check collections for damage, and repair them.
 
     Each PATH is a download or something that you share. Every byte is read, and the result is logged.
+    Corruption in a download is repaired at once. Any other repair is a plan that you confirm.
     """
     from msgspec.structs import asdict
 
@@ -96,10 +110,15 @@ def verify(
 
     if accept and every:
         raise click.UsageError("--accept applies to a single check, and cannot be used with --every")
-    insist = click.get_current_context().get_parameter_source("repair") is ParameterSource.COMMANDLINE
+    if (only or confirm) and (every or accept or unschedule or not repair):
+        raise click.UsageError(
+            "--only and --confirm apply to a single repair, and cannot be used with --every, --unschedule,"
+            " --accept or --no-repair"
+        )
     options = FixityCheckOptions(
         repair=repair,
-        insist=insist,
+        only=only,
+        confirm=confirm,
         accept=accept,
         patience=patience,
         log=os.path.abspath(log) if log else None,
@@ -110,6 +129,7 @@ def verify(
         return
     _refuse_first_check_inside_moved_download(common, paths)
     record = (full_disk.waits_for_room(_open_log) if every else _open_log)(common, options)
+    gc.enable()  # The collector is off until a node runs, and a check that repairs nothing runs none.
     checker = _FixityCheckRunner(common, options, limits, is_periodic=bool(every))
     if every and checker.daemon:
         checker.daemon.send_request(ScheduleFixityChecks(paths=places, every=every, **asdict(options)))
@@ -149,7 +169,7 @@ def _refuse_first_check_inside_moved_download(common: CommonOptions, paths: Sequ
 
 
 def _open_log(common: CommonOptions, options: "FixityCheckOptions") -> "FixityLog":
-    from lanternfish.client.tasks.verify import open_fixity_log
+    from lanternfish.client.check_logs import open_fixity_log
 
     common.home.write_format_version()
     return open_fixity_log(common.home, options)
@@ -170,9 +190,13 @@ class _FixityCheckRunner:
         self._output = full_disk.PatientOutput(self._print)
         self._print_event = self._output if is_periodic else self._print
         self._passed = self._is_unfinished = False
+        self._plan: dict[str, Any] | None = None
+        # Loading the home's records takes as long as there are collections, so all the paths share them.
+        self._library: Library | None = None
+        self._other_logs: list[Path] = []
 
     def check_periodically(self, paths: Sequence[str], every: float, checked: dict[str, str]) -> None:
-        from lanternfish.client.tasks.verify import next_check_due_time, pause_before_retry
+        from lanternfish.client.check_logs import next_check_due_time, pause_before_retry
 
         due = {path: next_check_due_time(checked.get(path), every, time.time()) for path in paths}
         pauses: dict[str, float] = {}
@@ -203,12 +227,9 @@ class _FixityCheckRunner:
                     raise
                 self._print_event(waiting | {"retry_s": round(pause)}, 0)
             due[path] = time.time() + pause
-            # The driver of a repair's node has exempted every object from collection, including that node.
-            gc.unfreeze()
-            gc.collect()
 
     def _look_for_daemon(self) -> None:
-        self.daemon = None
+        self.daemon = self._library = None
         try:
             self.daemon = connect_to_running_daemon(self._common, needs_network=False)
         except TimeoutError:
@@ -221,7 +242,7 @@ class _FixityCheckRunner:
         from lanternfish.client.events import event_to_json
         from lanternfish.library.requests import CheckFixityNow
 
-        self._passed = False
+        self._passed, self._plan = False, None
         if self.daemon:
             # A daemon may never return, and a schedule can go on without it.
             request = CheckFixityNow(path, **asdict(self._options))
@@ -229,14 +250,20 @@ class _FixityCheckRunner:
                 self._show(event_to_json(event), 0)
         else:
             self._inspect_here(Path(path))
+        if self._plan and self._options.repair and not (self._options.accept or self._common.json):
+            self._print_lines(_plan_lines(self._plan, path, self._options.only))
         return self._passed
 
     def _inspect_here(self, path: Path) -> None:
         """Checks a path in this process. A node is started only for a repair, so checking works offline."""
+        from lanternfish.client.check_logs import logs_of_home
         from lanternfish.client.tasks.verify import FIXITY_CHECK_EXCEPTIONS, FixityCheck, repair
         from lanternfish.library.library import Library
 
-        inspection = FixityCheck(Library(self._common.home), path, self._options)
+        if not self._library:
+            self._library = Library(self._common.home)
+            self._other_logs = logs_of_home(self._library)
+        inspection = FixityCheck(self._library, path, self._options, self._other_logs)
         is_stopped = False
         try:
             self._print_entry(inspection.verify_and_log())
@@ -247,6 +274,10 @@ class _FixityCheckRunner:
             entry = None if is_stopped else inspection.log_unrepaired_files()
         except FIXITY_CHECK_EXCEPTIONS as error:
             entry = inspection.log_failure(error)
+        if inspection.to_repair:
+            # The driver of a repair's node has exempted every object from collection, including that node.
+            gc.unfreeze()
+            gc.collect()
         if is_stopped:
             raise error_for_early_stop("Stopped before the files were repaired. Verify again.")
         if entry:
@@ -261,14 +292,18 @@ class _FixityCheckRunner:
             self._print_event(event, now)
 
     def _print_entry(self, entry: dict[str, Any]) -> None:
-        from lanternfish.client.tasks.verify import fixity_check_passed
+        from lanternfish.client.check_logs import fixity_check_passed
 
         self._passed, self._is_unfinished = fixity_check_passed(entry), "unfinished" in entry
+        self._plan = entry.get("plan", self._plan)
         if self._common.json:
             self._print_event(entry, 0)
         else:
-            for line in _lines(entry):
-                self._print_event({"event": "line", "text": line}, 0)
+            self._print_lines(_lines(entry))
+
+    def _print_lines(self, lines: Sequence[str]) -> None:
+        for line in lines:
+            self._print_event({"event": "line", "text": line}, 0)
 
     def _print(self, event: Event, now: float) -> None:
         print_result(event["text"]) if event["event"] == "line" else self._printer(event, now)
@@ -296,6 +331,27 @@ def _lines(entry: dict[str, Any]) -> list[str]:
             " This was its first check. Later checks will compare the files with their present contents."
         )
     return lines
+
+
+def _plan_lines(plan: dict[str, Any], path: str, only: Sequence[str]) -> list[str]:
+    """Lists every file that the plan's code would restore, since a person is to confirm each of them."""
+    from lanternfish import system
+
+    def described(file: dict[str, Any]) -> str:
+        other = f"; the link of {file['differs_in']} has another version" if "differs_in" in file else ""
+        return f"{file['name']} ({CHANGE_DESCRIPTIONS[file['change']]}{other})"
+
+    lines = [f"  restore {described(file)}" for file in plan["files"] if file["included"]]
+    if others := [described(file) for file in plan["files"] if not file["included"]]:
+        lines += _listing({"leave": others})
+        lines.append(
+            " To restore a file that is left, name it with --only. To keep your changes, use --accept."
+        )
+    if plan["code"]:
+        words = [path, *(word for pattern in only for word in ("--only", pattern)), "--confirm", plan["code"]]
+        command = " ".join(word if word.startswith("--") else system.quote_for_shell(word) for word in words)
+        lines.append(f" To apply this plan, which keeps each replaced file: lanternfish verify {command}")
+    return [f"{path}: the plan for a repair", *lines]
 
 
 def _listing(lists: dict[str, list[str]]) -> list[str]:

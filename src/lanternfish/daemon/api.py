@@ -14,10 +14,10 @@ import msgspec
 from msgspec.structs import replace
 
 from lanternfish.archive.mirror_policy import TARGET_SEEDER_COUNT
+from lanternfish.client.check_logs import open_fixity_log
 from lanternfish.client.client import Client
 from lanternfish.client.task import TransferTask
 from lanternfish.client.tasks.one_shots import coroutine_for_request
-from lanternfish.client.tasks.verify import open_fixity_log
 from lanternfish.daemon import folders
 from lanternfish.daemon.catalogues import CatalogueService, SearchCatalogues
 from lanternfish.daemon.checks import FixityScheduler
@@ -136,6 +136,12 @@ class ReadInvitation(Request, tag="invitation", frozen=True):
     text: str
 
 
+class ShowRepairPlan(Request, tag="plan", frozen=True):
+    """An API request for the repairs that a path's latest check has left to a person's confirmation."""
+
+    path: str
+
+
 class ShowSettings(Request, tag="settings", frozen=True):
     """An API request for the current settings."""
 
@@ -203,6 +209,9 @@ class Api:
             requests.RemoveTransfer,
         )
         self.register_handler(self._verify, requests.ScheduleFixityChecks)
+        self.register_handler(
+            lambda query: self._checks.repair_plan(absolute_path(query.path)), ShowRepairPlan
+        )
         self.register_handler(catalogues.subscribe, requests.SubscribeToCatalogue)
         self.register_handler(catalogues.unsubscribe, requests.UnsubscribeFromCatalogue)
         self.register_handler(setup.join_by_invitation, requests.JoinByInvitation)
@@ -333,6 +342,8 @@ class Api:
     async def _verify(self, request: requests.ScheduleFixityChecks) -> None:
         if request.accept and request.every is not None:
             raise Refused("Edits can be accepted only in a single check, and not on a schedule.")
+        if (request.only or request.confirm) and request.every is not None:
+            raise Refused("A repair can be confirmed only for a single check, and not on a schedule.")
         task = self._find(request.id) if request.id else None
         paths = [*map(absolute_path, request.paths), *(task.collection_paths if task else ())]
         # A mirror that has given up all its copies still has a schedule to change or cancel.

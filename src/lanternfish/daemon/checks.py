@@ -16,26 +16,20 @@ from msgspec.structs import replace
 
 from lanternfish.archive.copies import was_deleted_by_mirror
 from lanternfish.archive.fixity_log import UNREADABLE_EVENT, FixityLog
-from lanternfish.archive.repair import (
-    has_unknown_acceptances,
-    listen_for_acceptances,
-    note_acceptances,
-    tell_repairs_of_acceptance,
-)
-from lanternfish.client.client import Client
-from lanternfish.client.events import Event, FixityCheckLogged
-from lanternfish.client.task import OneShotTask, TransferTask
-from lanternfish.client.tasks.download import DownloadTask
-from lanternfish.client.tasks.verify import (
+from lanternfish.client.check_logs import (
     FixityLogEntry,
     due_time_after,
-    inspect,
     logs_read_by_daemon,
     next_check_due_time,
     next_entry_order,
     pause_before_retry,
 )
-from lanternfish.host import TaskGroup, no_op_callback
+from lanternfish.client.client import Client
+from lanternfish.client.events import Event, FixityCheckLogged
+from lanternfish.client.task import OneShotTask, TransferTask
+from lanternfish.client.tasks.download import DownloadTask
+from lanternfish.client.tasks.verify import inspect
+from lanternfish.host import TaskGroup
 from lanternfish.library.choices import FixityCheckSchedule
 from lanternfish.library.requests import FixityCheckOptions, ScheduleFixityChecks
 from lanternfish.runtime.errors import Refused
@@ -64,7 +58,7 @@ class FixityScheduler:
         self._checked_at: dict[str, float] = {}
         self._retry_pauses: dict[str, float] = {}  # For paths whose last scheduled check could not finish.
         self._paths: dict[OneShotTask, str] = {}  # The path that each waiting or running check is for.
-        # The options of the next one-off check of a path, if they permit it to undo or accept edits.
+        # The options of the next one-off check of a path, if they confirm a repair or accept edits.
         self._permitted: dict[str, FixityCheckOptions] = {}
         self._disks: dict[str, str] = {}  # The disk of each path whose check is due or running.
         self._busy_disks: set[str] = set()
@@ -74,13 +68,15 @@ class FixityScheduler:
     async def schedule(self, request: ScheduleFixityChecks) -> None:
         """Stores a request to check some paths, either once or on a schedule.
 
-        A one-off permission to undo or accept edits is kept only in memory. If it were stored, a check that
-        is repeated after a restart would apply it to changes that its owner has never seen.
+        A confirmation or an acceptance is kept only in memory. If it were stored, a check that is repeated
+        after a restart or a restore might apply it long after its owner has decided otherwise.
         """
         if request.every == 0:
             request = replace(request, paths=await self._scheduled_names_of(request))
         is_single, paths = request.every is None, {*request.paths}
-        stored = replace(request, insist=False, accept=False, repair=request.repair and not request.accept)
+        stored = replace(
+            request, only=(), confirm=(), accept=False, repair=request.repair and not request.accept
+        )
         holders = [
             id for id, task in self._client.transfers.items() if not paths.isdisjoint(task.collection_paths)
         ]
@@ -96,44 +92,17 @@ class FixityScheduler:
             holders,
             self._schedules(),
         )
-        if request.every and request.insist:
-            change, changed = self._permit_undoing, request.paths
-        else:
-            is_kept = is_single or (request.every and request.keep_options)
-            change, changed = self._forbid_undoing, [] if is_kept else sorted(paths & self._undoing_paths())
-        for path in changed:
-            await self._host.await_blocking_job(f"validating {path}", partial(change, Path(path)))
         await self._host.await_blocking_job("library", commit)
         for path in request.paths:
             self._permitted.pop(path, None)
-            if is_single and (request.insist or request.accept):
+            if is_single and (request.only or request.confirm or request.accept):
                 seen = self._results.get(path, {}).get("unsound") or request.seen
                 self._permitted[path] = replace(request.to_fixity_options, seen=seen)
         self._client.reconcile_tasks(self._host.now)
 
-    def _permit_undoing(self, path: Path) -> None:
-        with contextlib.suppress(OSError):
-            listen_for_acceptances(path, baselines := self._client.library.home.ensure_folder("fixity"))
-            note_acceptances(path, baselines)
-
-    def _forbid_undoing(self, path: Path) -> None:
-        """Changes the mark, so that no backup brings back a permission that has been withdrawn."""
-        with contextlib.suppress(OSError):
-            tell_repairs_of_acceptance(path)
-
-    def _give_first_marks(self, paths: set[str]) -> None:
-        """Marks the paths whose schedules an earlier release has made."""
-        for path in filter(self._may_undo_edits, map(Path, sorted(paths))):
-            self._permit_undoing(path)
-
-    def _undoing_paths(self) -> set[str]:
-        return {path for path, one in self._schedules().items() if one.every and one.options.insist}
-
-    def _may_undo_edits(self, path: Path) -> bool:
-        """A schedule undoes no edit while its owner has made a decision of which this home does not know."""
-        with contextlib.suppress(OSError):
-            return not has_unknown_acceptances(path, self._client.library.home.path / "fixity")
-        return False
+    async def repair_plan(self, path: str) -> dict[str, Any] | None:
+        """Returns the repairs that the latest check of a path has left to a person's confirmation."""
+        return self._results.get(path, {}).get("plan")
 
     async def _scheduled_names_of(self, request: ScheduleFixityChecks) -> list[str]:
         """Returns a request's paths, and every other spelling of them that has a scheduled fixity check.
@@ -173,7 +142,7 @@ class FixityScheduler:
             latest = max(filter(None, known), key=lambda one: one["time"], default=None)
             results.append(dict(latest or _result(path, "unchecked")))
         for result in results:
-            for private in "unsound", "names", "is_unfinished", "finished_at":
+            for private in "unsound", "plan", "names", "is_unfinished", "finished_at":
                 result.pop(private, None)
             if (subject := result.pop("download", None)) and download and subject != download:
                 result.update(_result(result["path"], "unchecked"))
@@ -209,8 +178,6 @@ class FixityScheduler:
         schedules = dict(self._client.choices.schedules)
         for id, model in {one.transfer: one for one in schedules.values() if one.transfer}.items():
             paths = task.collection_paths if (task := self._client.transfers.get(id)) else []
-            # A former path may lack the transfer's permission to undo edits, so a present one is preferred.
-            model = next((one for one in map(schedules.get, paths) if one and one.transfer == id), model)
             for path in paths:
                 if not (own := schedules.get(path, FixityCheckSchedule())).every:
                     schedules[path] = replace(own, options=model.options, every=model.every, transfer=id)
@@ -218,9 +185,6 @@ class FixityScheduler:
 
     async def _run(self) -> None:
         client, host = self._client, self._host
-        for path, disk in (await self._disks_of(self._undoing_paths())).items():
-            marking = partial(self._give_first_marks, {path})
-            host.run(_queue_of(disk), marking, no_op_callback, no_op_callback)
         recall = partial(
             _recall_results, home := client.library.home, logs_read_by_daemon(home, client.choices)
         )
@@ -231,6 +195,7 @@ class FixityScheduler:
 
     async def _start_next_turn(self, turns: TaskGroup) -> None:
         """Starts the most overdue check whose disk is free, or waits. A disk that hangs stops no other."""
+        await self._client.news.wait_until(lambda: not self._client.is_unconfirmed)
         client, host, busy = self._client, self._host, {*self._busy_disks}
         stored, schedules, unix_time = client.choices.schedules, self._schedules(), host.unix_time(host.now)
         due = {
@@ -259,7 +224,7 @@ class FixityScheduler:
             self._checked_at[path] = self._host.unix_time(self._host.now)
             self._results.pop(path, None)
         else:
-            await self._check(path, schedule, disk)
+            await self._check(path, schedule)
         del self._disks[path]
         self._busy_disks.remove(disk)
         self._client.news.notify()
@@ -272,11 +237,8 @@ class FixityScheduler:
             f"validating {path}", partial(was_deleted_by_mirror, LOCAL_DISK, Path(path))
         )
 
-    async def _check(self, path: str, schedule: FixityCheckSchedule, disk: str) -> None:
+    async def _check(self, path: str, schedule: FixityCheckSchedule) -> None:
         options = self._permitted.pop(path, schedule.at_once) if schedule.at_once else schedule.options
-        if options.insist and not schedule.at_once:
-            may_undo = partial(self._may_undo_edits, Path(path))
-            options = replace(options, insist=await self._host.await_blocking_job(_queue_of(disk), may_undo))
         client, began, one_shot = self._client, self._host.now, self.start_check(path, options)
         await client.news.wait_until(lambda: one_shot.is_finished or one_shot.error)
         client.release_one_shot(one_shot, self._host.now)
@@ -350,10 +312,6 @@ class _DamagedEnds:
             write_checksummed_cache(LOCAL_DISK, self._record, self._seen)
 
 
-def _queue_of(disk: str) -> str:
-    return f"marks on {disk}"
-
-
 def _recall_results(home: Home, logs: Sequence[Path]) -> dict[str, dict[str, Any]]:
     ends = _DamagedEnds(home, logs)
     results = _read_logs(logs, ends.order_of)
@@ -420,11 +378,14 @@ def _apply_log_entry(results: dict[str, dict[str, Any]], entry: FixityLogEntry) 
     """Updates the latest result for a path from one entry of the fixity log."""
     path, state, message = entry["path"], entry["event"], entry.get("message")
     unsound = results.get(path, {}).get("unsound")
+    plan = entry.get("plan", None if state == "checked" else results.get(path, {}).get("plan"))
     if state == "checked":
         unsound = tuple(entry["damaged"] + entry["missing"])
         state = {True: "intact", False: "damaged", None: "recorded"}[entry["intact"]]
         if damaged := entry["damaged"] + entry["missing"]:
             message = f"damaged or missing: {join_truncated(damaged, 3)}"
+        elif accepted := entry.get("accepted"):
+            message = f"your changes are now the record: {join_truncated(accepted, 3)}"
     elif state == "repaired" and (left := sorted({*(unsound or ())}.difference(entry["files"]))):
         state, message = "damaged", f"damaged or missing: {join_truncated(left, 3)}"
     elif state == "repaired":
@@ -442,6 +403,7 @@ def _apply_log_entry(results: dict[str, dict[str, Any]], entry: FixityLogEntry) 
             "part": entry.get("part"),
             "download": entry.get("download"),
             "unsound": unsound,
+            "plan": plan,
             "names": names,
             "is_unfinished": (is_unfinished := entry.get("unfinished")),
             "finished_at": results.get(path, {}).get("finished_at") if is_unfinished else entry["time"],

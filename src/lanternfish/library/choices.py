@@ -129,8 +129,8 @@ class IssuedLink(StoredRecord, frozen=True):
     download: str | None = None
     listed: bool = False  # Whether any edition of the user's catalogue has listed this link.
     whole: bool = True  # Whether all of the link's files were still present when the path was last scanned.
-    # Higher than that of every link that the home had when the path was scanned. 0 in earlier releases.
-    serial: int = 0
+    # Whether a person, and not a service that may merely have restarted, made it the path's latest link.
+    by_person: bool = False
 
 
 class PendingExclusionRules(StoredRecord, frozen=True):
@@ -154,7 +154,6 @@ class SharedPathRecord(StoredRecord, frozen=True):
     links: tuple[IssuedLink, ...] = ()  # The links that have been issued for this path, most recent first.
     # The document of the latest link, if a removal has forgotten that link. It can complete the hash cache.
     removed_document: str | None = None
-    highest_serial: int = 0  # It outlives its link, so that no serial number is used again.
     # The hashes of all links ever issued for this path, including links that are no longer served.
     past_links: tuple[str, ...] = ()
     # Those of them in which an earlier release found a file that had been excluded since.
@@ -444,11 +443,6 @@ class LibrarySnapshot:
     def issued_links_of_path(self, root: str) -> tuple[IssuedLink, ...]:
         path = self.paths.get(hashed_record_key(root))
         return path.links if path else ()
-
-    @cached_property
-    def next_link_serial(self) -> int:
-        serials = [link.serial for path in self.paths.values() for link in path.links]
-        return 1 + max([0, *serials, *(path.highest_serial for path in self.paths.values())])
 
     def own_exclusion_patterns(self, root: str) -> set[str]:
         """Returns a path's own exclusion patterns, without those of folders above or inside it."""

@@ -44,11 +44,20 @@ def _separate_merged_requests(tables: PlainTables) -> None:
         transfer |= first | {"waiting": rest, "refusal": None}
 
 
+def _withdraw_permissions_to_undo_edits(tables: PlainTables) -> None:
+    for schedule in tables.get("schedules", {}).values():
+        for options in filter(None, map(schedule.get, ("options", "at_once"))):
+            options.pop("insist", None)
+
+
 # Only ever append to this list, and raise `HOME_FORMAT_VERSION` in each release that does.
 # A conversion changes the records in place. It is given every table, but the daemon's (`DAEMON_TABLES`) may
 # be converted apart from the others, and damage may have cost any record. Several commands may run it before
 # one stores the result, so it must give the same result each time.
-CONVERSIONS: list[Callable[[PlainTables], None]] = [_separate_merged_requests]
+CONVERSIONS: list[Callable[[PlainTables], None]] = [
+    _separate_merged_requests,
+    _withdraw_permissions_to_undo_edits,
+]
 
 _COUNT_FIELD = "conversions"
 

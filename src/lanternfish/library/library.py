@@ -301,13 +301,11 @@ class Library:
                 if schedule.transfer in holders:
                     draft.schedules[path] = replace(schedule, transfer=None)
             attached = draft.paths_scheduled_by(request.id) if request.id else []
-            # A transfer's former paths follow its schedule, but gain no permission to undo edits.
+            # A transfer's former paths follow its schedule.
             for path in {*attached}.difference(request.paths) if request.every else ():
                 old = draft.schedules[path]
-                options = replace(request.to_fixity_options, insist=request.insist and old.options.insist)
-                draft.schedules[path] = replace(
-                    old, options=old.options if request.keep_options else options, every=request.every
-                )
+                options = old.options if request.keep_options else request.to_fixity_options
+                draft.schedules[path] = replace(old, options=options, every=request.every)
             for path in request.paths:
                 old = draft.schedules.pop(path, FixityCheckSchedule())
                 if request.every is None:
@@ -322,9 +320,8 @@ class Library:
                         old,
                         options=old.options if is_kept else request.to_fixity_options,
                         every=request.every,
-                        # One path's own terms must not displace those for a transfer's later collections,
-                        # nor permit them to undo edits.
-                        transfer=old.transfer if is_kept and (attached or old.options.insist) else request.id,
+                        # One path's own terms must not displace those for a transfer's later collections.
+                        transfer=old.transfer if is_kept and attached else request.id,
                     )
 
     def change_subscription(self, request: SubscribeToCatalogue | UnsubscribeFromCatalogue) -> None:

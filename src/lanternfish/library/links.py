@@ -17,8 +17,6 @@ from msgspec.structs import replace
 from lanternfish import system
 from lanternfish.archive.bags import open_shared_path_validating_bag
 from lanternfish.archive.downloads import download_reached_by, refuse_to_share_corrupt_download
-from lanternfish.archive.fixity import paths_with_known_acceptances
-from lanternfish.archive.repair import marked_folders_above, tell_repairs_of_new_link
 from lanternfish.library import withdrawals
 from lanternfish.library.choices import (
     COPIED_HOME_REASON,
@@ -55,7 +53,6 @@ from lanternfish.store import (
     LocalCollection,
     SharedPath,
     StoreError,
-    join_manifest_path,
     to_manifest_names,
 )
 from lanternfish.store.hashes import (
@@ -93,7 +90,6 @@ class ScannedPath:
     download: str | None  # The link of the download that is saved at the path, if any.
     remarks: str | None
     damage: KnownDamage
-    serial: int  # The new link's place in the order of links. Scans may be committed in another order.
 
     @property
     def notice(self) -> str | None:
@@ -165,17 +161,9 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
         )
     still_served = (file for link in served for file in earlier[link].manifest.files)
     remarks += _hidden_files_warning("An earlier link still", still_served, shared_path.left_out)
-    # Even a link that is issued again may overrule what an overlapping path has had in the meantime.
-    overlapping = _overlapping_paths(library, choices, root, manifest)
-    if overlapping or not links or links[0].link != str(manifest.uri):
-        for told in Path(root), *overlapping:
-            with contextlib.suppress(OSError):  # This must never hold up a share.
-                tell_repairs_of_new_link(told, library.home.ensure_folder("fixity"))
     saved = str(download.manifest.uri) if download else None
     notice, damage = " ".join(remarks) or None, KnownDamage(shared_path)
-    return ScannedPath(
-        root, shared_path, rules, whole, excluded, saved, notice, damage, choices.next_link_serial
-    )
+    return ScannedPath(root, shared_path, rules, whole, excluded, saved, notice, damage)
 
 
 def describe_corruption_known_to_other_shares(
@@ -240,7 +228,9 @@ def issue_share_link(library: Library, draft: LibrarySnapshot, id: str, reading:
         raise Refused(f"{shown(reading.root)} was not given out, since {COPIED_HOME_REASON}. Ask again")
     path = withdrawals.with_files_given_out(library, path, reading.shared_path.file_hashes())
     new = make_issued_link_record(reading.shared_path, request.public, library.database.add_document)
-    new, earlier = replace(new, download=reading.download, serial=reading.serial), path.links
+    earlier = path.links
+    by_person = earlier[0].by_person if earlier and earlier[0].link == new.link else library.can_ask
+    new = replace(new, download=reading.download, by_person=by_person)
     was_listed = any(one.listed for one in path.links if one.link == new.link)
     others = [
         replace(one, whole=reading.whole.get(one.link, one.whole))
@@ -262,7 +252,6 @@ def issue_share_link(library: Library, draft: LibrarySnapshot, id: str, reading:
         path.with_pending_rules_of(id),
         agreed=None,
         removed_document=None,
-        highest_serial=max(path.highest_serial, new.serial),
     )
     return new.link
 
@@ -304,32 +293,6 @@ def request_completion_transaction(
         # The link is committed, so this must not fail. Its seed records the kind too, before it serves.
         with contextlib.suppress(OSError, Refused):
             library.roles.acquire(*filter(None, [seeder_visibility_of(transfer.request)]))()
-
-
-def _overlapping_paths(
-    library: Library, choices: LibrarySnapshot, root: str, manifest: Manifest
-) -> list[Path]:
-    """Returns the other paths that have files of this link, and that are shared or have their edits undone.
-
-    A path without such files may be on a hung disk.
-    """
-
-    def places() -> Iterator[Path]:
-        yield from Path(root).parents
-        files = manifest.files if manifest.is_folder else ()
-        for names in {file.path[: depth + 1] for file in files for depth in range(len(file.path))}:
-            yield join_manifest_path(Path(root), *names)
-
-    def has_files(other: Path) -> bool:
-        if not other.is_relative_to(root):
-            return Path(root).is_relative_to(other)
-        inner = to_manifest_names(other.relative_to(root).parts)
-        return any(file.path[: len(inner)] == inner for file in manifest.files)
-
-    paths = {*filter(has_files, map(Path, choices.related_paths(root))), *marked_folders_above(Path(root))}
-    with contextlib.suppress(OSError):
-        paths.update(paths_with_known_acceptances(places(), library.home.path / "fixity"))
-    return sorted(paths)
 
 
 def commit_share(library: Library, id: str, transfer: Transfer, reading: ScannedPath) -> None:

@@ -54,17 +54,18 @@ class FixityCheckOptions(Request, tag="options", frozen=True, kw_only=True):
     """The options of a fixity check, such as whether to repair the damage that it finds."""
 
     repair: bool = True
-    # Whether to repair even files that appear to have been edited or deleted on purpose.
-    insist: bool = False
+    # Patterns of the files for the plan to include. By default, it has only those that look corrupted.
+    only: tuple[str, ...] = ()
+    confirm: tuple[str, ...] = ()  # The codes of the plans, or of single files in them, to apply.
     accept: bool = False
-    # If given, `insist` and `accept` apply only to these files, whose changes the user has been shown.
+    # If given, `accept` applies only to these files, whose changes the user has been shown.
     seen: tuple[str, ...] | None = None
     patience: Seconds = 600
     log: str | None = None  # The path of the fixity log, if it is not the default one in the home.
 
     def __post_init__(self) -> None:
-        # `--no-repair` sends `insist` too, and has been stored with it. That permits nothing to be undone.
-        msgspec.structs.force_setattr(self, "insist", self.insist and self.repair)
+        if (self.only or self.confirm) and (self.accept or not self.repair):
+            raise ValueError("`only` and `confirm` are for a repair, so they need `repair` and not `accept`")
 
     @property
     def to_fixity_options(self) -> "FixityCheckOptions":

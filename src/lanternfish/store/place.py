@@ -3,7 +3,6 @@
     DIR/.lanternfish/name-HASH.lock      locked while files move into or out of DIR/NAME
     DIR/.lanternfish/name-HASH.journal   a download is about to save these files there
     DIR/.lanternfish/name-HASH.swap      the same journal, renamed once an update is ready to swap folders
-    DIR/.lanternfish/name-HASH.accepted  has a random mark, drawn anew whenever the owner keeps edits
 
 A journal is synced before the first file moves, and is deleted once the records say what the folder holds.
 Whoever takes the lock first finishes or undoes what a journal describes. So the holder of the lock always
@@ -13,7 +12,6 @@ finds one edition in the folder, and records that name it.
 import contextlib
 import errno
 import hashlib
-import os
 import re
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -42,7 +40,6 @@ from lanternfish.store.swap import EditionSwap
 from lanternfish.store.unjournaled import recover_unjournaled_update, unjournaled_updates
 from lanternfish.store.update import EditionUpdate
 
-ACCEPTANCE_MARK_BYTES = 8
 _JOURNAL_NAME = re.compile(r"name-[0-9a-f]{32}\.(journal|swap)")
 
 
@@ -66,7 +63,6 @@ class Place:
         self._lock = self._folder / f"name-{_digest(file_name_collision_key(path.name))}.lock"
         self._journal = self._folder / f"name-{_digest(path.name)}.journal"
         self._swap_journal = self._journal.with_suffix(".swap")
-        self._acceptances = self._journal.with_suffix(".accepted")
         self._is_locked = False
 
     @contextlib.contextmanager
@@ -97,19 +93,6 @@ class Place:
         """Deletes the lock's file, so that an abandoned destination keeps no trace of the download."""
         with self.locked():
             delete_working_files(self._disk, self._lock)
-
-    def acceptance_mark(self) -> int:
-        """Returns the mark of the owner's latest decision, or 0 if none can be read."""
-        with contextlib.suppress(OSError):
-            return int.from_bytes(self._disk.read(self._acceptances, 0, ACCEPTANCE_MARK_BYTES))
-        return 0
-
-    def record_acceptance(self, mark: int | None = None) -> None:
-        """Replaces the mark with a new one, which the caller may have drawn in advance."""
-        content = (mark or draw_acceptance_mark()).to_bytes(ACCEPTANCE_MARK_BYTES)
-        self._disk.write(self._acceptances, 0, content, ACCEPTANCE_MARK_BYTES)
-        self._disk.sync(self._acceptances)
-        self._disk.sync(self._folder)
 
     def save_files(self, manifest: Manifest, locations: FileLocations, files: Sequence[int]) -> None:
         """Moves verified files into the folder, and records them as saved. The lock must be held."""
@@ -210,11 +193,6 @@ class Place:
         self._disk.sync(self._folder)
 
 
-def draw_acceptance_mark() -> int:
-    """Returns a new mark. Unlike a count, it cannot come round again after the file has been lost."""
-    return int.from_bytes(os.urandom(ACCEPTANCE_MARK_BYTES))
-
-
 def settle_places_in(folder: Path, disk: Disk = LOCAL_DISK) -> None:
     """Recovers from the interrupted saves in a folder, for a caller that does not know a collection's name.
 
@@ -236,7 +214,7 @@ def settle_places_in(folder: Path, disk: Disk = LOCAL_DISK) -> None:
 
 
 def is_lock_or_mark(name: str) -> bool:
-    """Whether a file in a staging folder is a place's lock or mark, which may outlast its collection."""
+    """Whether a file in a staging folder is a place's lock, or a mark that an earlier release left."""
     return name.startswith("name-") and name.endswith((".lock", ".accepted"))
 
 

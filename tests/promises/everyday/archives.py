@@ -58,10 +58,15 @@ def curator_repairs(rig: Rig, home: str, random: Random, uri: str, scans: Files)
     for how in random.sample(DAMAGES, len(DAMAGES)):
         damage(folder, how, random)
         rig.record.add(home, "harmed", harm="damage")
-        replaced = {path: content for path, content in read(folder).items() if content != scans[path]}
+        damaged = read(folder)
+        replaced = {path: content for path, content in damaged.items() if content != scans[path]}
         verify(rig, home, folder, folder, scans, how)
         bag(rig, home, folder, scans, how)
-        consent = ["--repair"] if how in EDITS else []
+        consent = []
+        if how in EDITS:
+            plan = rig.run(home, "verify", folder, "--only", "*").stdout
+            rig.record.add(home, "sought", edit=f"the unconfirmed {how}", found=read(folder) == damaged)
+            consent = ["--only", "*", "--confirm", plan.split()[-1]]
         repair = Command(rig, home, "verify", folder, *consent, lasting=False)
         time.sleep(random.uniform(0.5, 4))
         with repair.killed():

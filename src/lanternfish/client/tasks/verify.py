@@ -4,14 +4,15 @@ The `verify` command and the daemon's scheduled checks both use this module.
 """
 
 import contextlib
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
 from datetime import UTC, datetime
 from functools import partial
+from itertools import chain, compress
 from pathlib import Path
 from typing import Any
 
-from lanternfish import system
+from lanternfish.archive.bags import require_valid_bags
 from lanternfish.archive.downloads import as_spelled_on_disk, download_reached_by
 from lanternfish.archive.fixity import (
     baseline_version,
@@ -22,39 +23,42 @@ from lanternfish.archive.fixity import (
     files_differing_from_latest_link,
     has_fixity_record,
     load_expected_collection,
-    load_outdated_links,
-    save_outdated_links,
 )
-from lanternfish.archive.fixity_log import MAX_ORDER_DIGITS, FixityLog
+from lanternfish.archive.fixity_log import FixityLog
 from lanternfish.archive.repair import (
     CollectionRepair,
     FileVersion,
     corrupted_since_shared,
-    files_possibly_edited_by_user,
-    listen_for_acceptances,
+    error_for_change_during_repair,
     locked_for_change,
-    note_acceptances,
-    place_of,
     refresh_saved_mtimes,
-    tell_repairs_of_acceptance,
     versions_in,
+)
+from lanternfish.archive.repair_plan import (
+    RepairPlan,
+    Restoration,
+    basis_of_plans,
+    change_time_of,
+    expire_codes,
+    find_restorations,
+    is_rot_in_download,
+    shared_versions_at,
+)
+from lanternfish.client.check_logs import (
+    FIXITY_COPIES_NAME,
+    FIXITY_LOG_NAME,
+    FixityLogEntry,
+    logs_of_home,
+    next_entry_order,
+    open_fixity_log,
 )
 from lanternfish.client.events import FixityCheckLogged, WaitingEvent
 from lanternfish.client.task import OneShotTask, user_message_for_error
 from lanternfish.client.tasks.one_shots import PatienceExhaustedError, fetch_copies
+from lanternfish.client.tasks.stored_download import match_patterns
 from lanternfish.directory import Side
 from lanternfish.host import Semaphore, no_op_callback
-from lanternfish.library.choices import LibrarySnapshot
-from lanternfish.library.database import Database
 from lanternfish.library.library import Library
-from lanternfish.library.link_order import (
-    Objection,
-    files_shared_since_own_link,
-    find_objections,
-    latest_first,
-    latest_link_marks,
-    overlapping_link_marks,
-)
 from lanternfish.library.links import (
     describe_corruption_known_to_other_shares,
     earlier_manifests,
@@ -65,7 +69,6 @@ from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.library.validation import with_absolute_log_path
 from lanternfish.manifest import Manifest, shown
 from lanternfish.runtime.errors import Refused
-from lanternfish.runtime.home import Home
 from lanternfish.store import (
     LOCAL_DISK,
     FileSelectionRules,
@@ -80,30 +83,18 @@ from lanternfish.store import (
     staging_folder_name,
     to_manifest_names,
 )
-from lanternfish.store.disk import FileStat
 from lanternfish.store.hashes import refresh_cached_mtimes
 from lanternfish.store.place import Place, settle_places_in
 from lanternfish.store.selection import join_truncated
-from lanternfish.store.source import matches_merkle_root
 from lanternfish.swarm.download import disk_job_queue_name
 
-FIXITY_LOG_NAME = "fixity.log"
-FIXITY_COPIES_NAME = "fixity.copies"
-FIXITY_ORDER_NAME = "fixity.order"
 # These errors end a check, and are written to the log as its result.
 FIXITY_CHECK_EXCEPTIONS = StoreError, Refused, OSError
-FIXITY_LOG_ENTRY_PREFIX = b'{"event": '  # Every entry begins with these bytes.
 # A repair asks for at most this many links, and the baseline's, since each that has no seeder costs its
 # whole patience.
 MAX_LINKS_TRIED_FOR_REPAIR = 4
 # If there are several, each is first asked for only this long, so that a dead link delays a live one little.
 FIRST_REPAIR_PATIENCE_S = 20.0
-# A scheduled check that could not finish is repeated after at least this long, and this many times as long
-# as it took.
-MIN_RETRY_PAUSE_S = 60
-RETRY_PAUSE_FACTOR = 10
-
-FixityLogEntry = dict[str, Any]  # One line of the fixity log, which is a JSON object.
 
 
 async def inspect(path: Path, options: FixityCheckOptions, one_shot: OneShotTask) -> None:
@@ -182,66 +173,6 @@ async def _repair_from(
         await job(partial(inspection.finish_repair, source, file_repair))
 
 
-def open_fixity_log(home: Home, options: FixityCheckOptions) -> FixityLog:
-    path = Path(options.log) if options.log else home.ensure_folder() / FIXITY_LOG_NAME
-    if (
-        options.log
-        and path.is_file()
-        and LOCAL_DISK.read(LOCAL_DISK.resolve(path), 0, len(FIXITY_LOG_ENTRY_PREFIX))
-        not in (b"", FIXITY_LOG_ENTRY_PREFIX)
-    ):
-        raise Refused(f"{shown(path)} exists and is not a log of checks. Name another file with --log.")
-    system.ensure_owner_only_file(path)
-    path.touch()  # Fail now if the log cannot be written, and not after hours of reading.
-    return FixityLog(path)
-
-
-def logs_read_by_daemon(home: Home, choices: LibrarySnapshot) -> list[Path]:
-    others = {one.options.log for one in choices.schedules.values() if one.options.log}
-    return [home.path / FIXITY_LOG_NAME, home.path / FIXITY_COPIES_NAME, *map(Path, sorted(others))]
-
-
-def next_entry_order(home: Home, logs: Iterable[Path]) -> int:
-    """Returns a number above that of every entry that this home has written, to whichever log.
-
-    The home's counter may have been restored or left unwritten, so the clock and the `logs` count too.
-    """
-    order = max(int(datetime.now(UTC).timestamp() * 1000), *(FixityLog(log).last_order() + 1 for log in logs))
-    with contextlib.suppress(OSError, ValueError):
-        # A longer number is damage. Its successor might also be passed over when the logs are searched.
-        if len(counter := (home.path / FIXITY_ORDER_NAME).read_bytes()) < MAX_ORDER_DIGITS:
-            order = max(order, int(counter) + 1)
-    with contextlib.suppress(OSError, Refused):
-        home.write_file_atomically(FIXITY_ORDER_NAME, str(order))
-    return order
-
-
-def fixity_check_passed(last: FixityLogEntry) -> bool:
-    return last["event"] != "failed" and last.get("intact") is not False
-
-
-def next_check_due_time(last_check: str | None, every: float, unix_time: float) -> float:
-    """Returns the Unix time at which the next scheduled check is due, or 0 if there has been no check.
-
-    The time is computed from the log, so a restart neither skips a check nor runs one early. A date that
-    cannot be read counts as no check.
-    """
-    try:
-        return due_time_after(datetime.fromisoformat(last_check or "").timestamp(), every, unix_time)
-    except (ValueError, OverflowError, OSError):
-        return 0
-
-
-def due_time_after(checked_at: float, every: float, unix_time: float) -> float:
-    """A check that is dated in the future was made under a wrong clock, so the next one is due now."""
-    return checked_at + every if checked_at <= unix_time else 0
-
-
-def pause_before_retry(last_pause: float, took: float, every: float) -> float:
-    """Returns the wait after a check that could not finish. It doubles, so a lasting fault costs little."""
-    return min(every, max(MIN_RETRY_PAUSE_S, 2 * last_pause, RETRY_PAUSE_FACTOR * took))
-
-
 class FixityCheck:
     """The steps of a fixity check that need no network.
 
@@ -251,58 +182,50 @@ class FixityCheck:
     holding: LocalCollection
     job_queue = "verifying"  # The queue for these steps. A daemon has one for each disk.
 
-    def __init__(self, library: Library, path: Path, options: FixityCheckOptions) -> None:
+    def __init__(
+        self, library: Library, path: Path, options: FixityCheckOptions, logs: Sequence[Path] = ()
+    ) -> None:
+        """`logs` is the result of `logs_of_home`, for a caller that checks many paths."""
         self.options = options
-        self.to_repair: list[int] = []
+        self.to_repair: list[Restoration] = []
         # A repair that has waited in vain for a seeder has done all that it can, unlike any other failure.
         self.has_waited_in_vain = False
         self._library = library
         self._path = path
         self._log = open_fixity_log(library.home, options)
-        self._ordered_logs = {self._log.path, *logs_read_by_daemon(library.home, _with_schedules(library))}
+        self._ordered_logs = {self._log.path, *(logs or logs_of_home(library))}
         self._cache = library.home.ensure_folder("hashes")
+        self._baselines = library.home.ensure_folder("fixity")
         self._rules: FileSelectionRules | None = None
         self._accepted: list[str] = []
-        self._left_alone: list[int] = []
-        self._objections: dict[int, Objection] = {}  # Those of them that overlapping shares protect.
-        # Those that look corrupted, but that an overlapping share gave out as edits which kept their dates.
-        self._overwritten: dict[int, Objection] = {}
-        self._versions: dict[int, FileVersion] = {}  # The version that a repair restores, for each file.
-        # Damaged files that cannot be downloaded, because the latest link does not include them.
-        self._unlinked: list[int] = []
+        self._unsound: list[str] = []  # The files that differ from the baseline.
+        self._recorded: set[FileVersion] = set()  # The versions that the baseline has of them.
+        self._plan = RepairPlan([], None, "")
+        self._confirmed: list[Restoration] = []
+        self._unlinked: list[str] = []  # Damaged files that cannot be downloaded, because no link has them.
         self._superseded: list[int] = []  # Files that match the baseline, but not the latest link.
         self._uncovered: list[str] = []  # Damaged files of the latest link that the baseline cannot hold.
         self._forgotten: list[str] = []  # Damaged files that are in neither the baseline nor any link.
-        # The names of the added files that are to be repaired, by numbers beyond the baseline's indexes.
-        self._added: dict[int, str] = {}
         # The links that have some of the files to repair, in the order in which they are tried.
         self._sources: list[LocalCollection] = []
         # The latest links of the shares inside and around the path. They are loaded only if it has changed.
         self._overlapping: list[LocalCollection] = []
         self._attempts: list[CollectionRepair] = []
         self._repaired: set[FileVersion] = set()
-        # What the decision to repair rests on: the baseline, the path's links, and each file's size and date.
-        self._premise: object = None
-        self._links_as_checked: frozenset[str] = frozenset()
-        self._undoes_edits = False
-        self._as_checked: dict[Path, FileStat | None] = {}
+        self._premise: object = None  # The baseline and the download on which the repair rests.
         self._label = datetime.now(UTC).strftime("%Y-%m-%dT%H.%M.%S.%fZ")
         self._kept: Path | None = None
         self._subject = {} if (root := LOCAL_DISK.resolve(path)) == path else {"root": str(root)}
 
     def verify_and_log(self) -> FixityLogEntry:
-        path, options, baselines = self._path, self.options, self._library.home.ensure_folder("fixity")
+        path, options, baselines = self._path, self.options, self._baselines
         root = LOCAL_DISK.resolve(path)
         for place in as_spelled_on_disk(path), root:
             Place(LOCAL_DISK, place).settle()
             settle_places_in(place.parent)
-        if options.insist:  # Only such a repair undoes edits.
-            listen_for_acceptances(path, baselines)
         first = not (options.accept or has_fixity_record(path, baselines))
         shared, rules = last_shared_manifest_and_rules(self._library, as_spelled_on_disk(path))
         self._rules = rules
-        overlapping = overlapping_link_marks(self._library.database.choices, root)
-        self._links_as_checked = latest_link_marks(self._library.database.choices, root)
         saved = self._saved_download()
         issued = self._library.database.choices.issued_links_of_path(str(root))
         is_current = not (saved and issued) or issued[0].download == _link_of(saved)
@@ -315,21 +238,19 @@ class FixityCheck:
                 accept=options.accept,
                 shared=shared,
                 is_shared_current=is_current,
+                is_shared_by_person=bool(issued) and issued[0].by_person,
                 earlier=earlier_manifests(self._library, as_spelled_on_disk(path)),
                 rules=rules,
                 before_accepting=self._before_accepting,
                 before_first_record=self._refuse_to_record_corruption,
+                after_following_link=self._accepted.extend,
             )
-        if options.accept or options.insist:
-            note_acceptances(path, baselines)
-        self._premise = self._acceptance_version(), shared and shared.uri, _link_of(saved)
+        self._premise = baseline_version(path, baselines), _link_of(saved)
         # Record which download was checked, so that the result is not shown for another edition at the same
         # path.
         if download := self.holding if self.holding.downloaded else saved:
             self._subject["download"] = staging_folder_name(download.manifest.uri)
         findings = check_fixity(self.holding)
-        if not findings.damaged_or_missing_files:
-            save_outdated_links(path, baselines, overlapping)
         if shared and is_current and not self.holding.downloaded:
             self._uncovered = damaged_files_outside_baseline(self.holding, shared)
         own = [name for name in findings.added if not (rules and rules.omits_path(tuple(name.split("/"))))]
@@ -338,18 +259,18 @@ class FixityCheck:
         if own or findings.damaged_or_missing_files:
             self._overlapping = [*latest_links_overlapping(self._library, root)]
             added = {join_manifest_path(root, *name.split("/")): name for name in own}
-            corrupted = self._versions_before_corruption(self._overlapping, added)
+            corrupted = corrupted_since_shared(self._overlapping, added.__contains__, self._cache)
             repairable = {added[at]: one for at, one in corrupted.items() if added[at] not in self._uncovered}
             self._forgotten = sorted({*self._forgotten, *repairable})
         if _link_of(self._saved_download()) != _link_of(saved):
             raise StoreError("the collection was updated or removed during the check; verify again")
-        if not is_current and issued[0].download is not None:
-            shared = None  # The link was issued before an update, so it says nothing about the present files.
-        superseded = files_differing_from_latest_link(path, baselines, self.holding, shared)
+        # A link that was issued before an update says nothing about the present files.
+        is_outdated = not is_current and issued[0].download is not None
+        superseded = files_differing_from_latest_link(
+            path, baselines, self.holding, None if is_outdated else shared
+        )
         self._superseded = sorted({*superseded}.difference(findings.damaged_or_missing_files))
-        if options.accept:
-            self._left_alone = findings.damaged_or_missing_files
-        elif options.repair and (findings.damaged_or_missing_files or repairable):
+        if findings.damaged_or_missing_files or repairable:
             self._plan_repair(findings.damaged_or_missing_files, repairable, shared, saved)
             if self.to_repair:  # The repair may fail, and the check then goes no further.
                 self._refresh_dates()
@@ -360,6 +281,8 @@ class FixityCheck:
             findings.damaged_or_missing_files or self._superseded or self._uncovered or self._forgotten
         )
         manifest, files = self.holding.manifest, self.holding.files
+        if not (is_damaged or self.holding.downloaded):  # An earlier release may have recorded a corrupt bag.
+            require_valid_bags(self.holding.path, manifest, self._cache)
         return self._record(
             "checked",
             intact=False if is_damaged else compared or None,
@@ -369,7 +292,8 @@ class FixityCheck:
             damaged=self._names(findings.damaged + self._superseded) + self._uncovered + self._forgotten,
             missing=self._names(findings.missing),
             added=own,
-            **({"accepted": self._accepted} if options.accept else {}),
+            **({"accepted": self._accepted} if options.accept or self._accepted else {}),
+            **({"plan": self._plan.to_json()} if self._plan.files else {}),
             is_unfinished=bool(self.to_repair),
             left_out=len(findings.added) - len(own),
             part=self._part(),
@@ -392,8 +316,7 @@ class FixityCheck:
     def _before_accepting(self, changed: list[str]) -> None:
         self._refuse_unseen_changes(changed)
         self._refuse_corruption_in_overlapping_shares({*changed})
-        tell_repairs_of_acceptance(self._path)
-        self._accepted = changed
+        self._accepted += changed
 
     def _refuse_corruption_in_overlapping_shares(self, changed: set[str]) -> None:
         root, rules = LOCAL_DISK.resolve(self._path), self._rules
@@ -427,72 +350,51 @@ class FixityCheck:
         shared: Manifest | None,
         saved: LocalCollection | None,
     ) -> None:
-        """Decides which damaged files to repair, and from which links to download them.
+        """Decides which damaged files to repair now, and which to leave to a person's confirmation.
 
         `added` has the corrupted files that are not in the baseline, but in an overlapping share's link.
         """
-        holding, files, rules = self.holding, self.holding.manifest.files, self._rules
-        latest = {file: index for index, file in enumerate(shared.files)} if shared else {}
-        expected = versions_in(holding, damaged)
-        self._as_checked = {
-            one.place: LOCAL_DISK.stat(one.place) for one in (*expected.values(), *added.values())
-        }
-        self._left_alone = files_possibly_edited_by_user(holding, damaged, self._cache, saved)
-        self._overwritten = self._find_objections({*damaged} - {*self._left_alone}, look_corrupted=True)
-        # Even when the user insists on a repair, a change that the user has since shared is not undone.
-        if self.options.insist:
-            self._refuse_unseen_changes(self._names(self._left_alone))
-            changed = [file for file in self._left_alone if shared and files[file] not in latest]
-            kept = {file for file in changed if not (rules and rules.omits_path(files[file].path))}
-            kept -= files_shared_since_own_link(self._library, holding, kept)
-            self._objections = self._find_objections({*self._left_alone} - kept)
-            kept.update(self._objections)
-            self._undoes_edits = not kept.issuperset(self._left_alone)
-            self._left_alone = sorted(kept)
-        self._versions = {file: expected[file] for file in sorted({*damaged}.difference(self._left_alone))}
-        # An edit that has been corrupted since it was shared is restored to the shared version. The edit
-        # itself is still reported, until the owner accepts it.
-        root = LOCAL_DISK.resolve(holding.path)
-        own = [LocalCollection(root, shared, range(len(shared.files)))] if shared else []
-        edited = {expected[file].place: file for file in self._left_alone}
-        corrupted = self._versions_before_corruption(own + self._overlapping, edited)
-        self._versions |= {edited[place]: version for place, version in corrupted.items()}
-        for file, objection in self._overwritten.items():
-            del self._versions[file]
-            if objection.version_to_restore:
-                self._versions[file] = objection.version_to_restore
-        self._left_alone = sorted({*self._left_alone, *self._overwritten})
-        self._added = dict(enumerate(sorted(added), len(files)))
-        self._versions |= {number: added[name] for number, name in self._added.items()}
-        wanted = {*self._versions.values()}
+        holding, options = self.holding, self.options
+        self._unsound, self._recorded = self._names(damaged), {*versions_in(holding, damaged).values()}
+        links = self._with_own_link(shared, self._overlapping)
+        found = find_restorations(holding, damaged, added, links, saved, self._cache)
+        rot = [*compress(found, is_rot_in_download(found, holding if holding.downloaded else saved))]
+        matches = match_patterns(holding.manifest, [*options.only]).values()
+        only = {*options.only, *self._names([*chain(*matches)])} if options.only else None
+        plan = RepairPlan(found, only, basis_of_plans(holding, self._baselines)).without(rot)
+        wanted = [*rot, *filter(plan.includes, plan.files), *plan.confirmed_by(options.confirm)]
+        linked = self._find_sources({one.version for one in wanted}, shared, saved)
+        unlinked = [one for one in wanted if one.version not in linked]
+        self._unlinked, self._plan = sorted({one.name for one in unlinked}), plan.without(unlinked)
+        if options.repair and not options.accept:
+            self._confirmed = self._plan.confirmed_by(options.confirm)
+            self.to_repair = sorted(one for one in (*rot, *self._confirmed) if one.version in linked)
+
+    def _with_own_link(
+        self, shared: Manifest | None, others: Iterable[LocalCollection]
+    ) -> list[LocalCollection]:
+        root = LOCAL_DISK.resolve(self.holding.path)
+        return [LocalCollection(root, shared, range(len(shared.files))), *others] if shared else [*others]
+
+    def _find_sources(
+        self, wanted: set[FileVersion], shared: Manifest | None, saved: LocalCollection | None
+    ) -> set[FileVersion]:
+        """Chooses the links from which to download, and returns those `wanted` versions that they have."""
+        holding = self.holding
         # Prefer the link from which the files were downloaded, because it has more seeders.
         links = [holding] if holding.downloaded else [saved] if saved else []
         for manifest in filter(None, [shared, *earlier_manifests(self._library, holding.path)]):
             if all(manifest.uri != link.manifest.uri for link in links):
                 links.append(LocalCollection(holding.path, manifest, range(len(manifest.files))))
-        sources = [link for link in links if _with_only(link, wanted).files]
-        has_own_source = bool(sources)
+        own = [link for link in links if _with_only(link, wanted).files]
         # Another path's link is asked only for what this path's links lack.
-        wanted -= _versions_held_by(sources, wanted)
-        sources += [link for link in self._overlapping if _with_only(link, wanted).files]
-        self._sources = sources[:MAX_LINKS_TRIED_FOR_REPAIR]
+        lacking = wanted - _versions_held_by(own, wanted)
+        others = [link for link in self._overlapping if _with_only(link, lacking).files]
+        self._sources = (own + others)[:MAX_LINKS_TRIED_FOR_REPAIR]
         # The same files give the same link everywhere, so somebody may be sharing the baseline itself.
-        if not has_own_source and _with_only(holding, wanted).files:
+        if not own and _with_only(holding, lacking).files:
             self._sources.append(holding)
-        linked = _versions_held_by(self._sources, {*self._versions.values()})
-        self._unlinked = sorted(file for file, version in self._versions.items() if version not in linked)
-        self.to_repair = sorted(self._versions.keys() - self._unlinked)
-
-    def _versions_before_corruption(
-        self, links: list[LocalCollection], places: Container[Path]
-    ) -> dict[Path, FileVersion]:
-        """After an edit that kept a file's size and date, several links fit the file. The latest counts."""
-        ordered = latest_first(self._library.database.read_snapshot(), links)
-        return corrupted_since_shared(ordered, places.__contains__, self._cache)
-
-    def _find_objections(self, files: set[int], *, look_corrupted: bool = False) -> dict[int, Objection]:
-        outdated = load_outdated_links(self._path, self._library.home.ensure_folder("fixity"))
-        return find_objections(self._library, self.holding, files, outdated, look_corrupted=look_corrupted)
+        return _versions_held_by(self._sources, wanted)
 
     def repair_attempts(self) -> Iterator[tuple[LocalCollection, float]]:
         """Yields each link with those of its files that are still to be repaired, and how long to wait."""
@@ -500,7 +402,7 @@ class FixityCheck:
         is_hurried = len(self._sources) > 1 and whole > FIRST_REPAIR_PATIENCE_S
         for patience in [FIRST_REPAIR_PATIENCE_S, whole] if is_hurried else [whole]:
             for link in self._sources:
-                wanted = {self._versions[file] for file in self.to_repair} - self._repaired
+                wanted = {one.version for one in self.to_repair} - self._repaired
                 if (source := _with_only(link, wanted)).files:
                     yield source, patience
 
@@ -515,7 +417,8 @@ class FixityCheck:
         rules, checked = self._rules, None
         if any(link.path == source.path for link in self._overlapping):
             rules, checked = last_shared_manifest_and_rules(self._library, source.path)[1], self.holding
-        file_repair = CollectionRepair(source, files, self._cache, rules, self._as_checked, checked)
+        as_checked = {one.version.place: one.found for one in self.to_repair}
+        file_repair = CollectionRepair(source, files, self._cache, rules, as_checked, checked)
         self._attempts.append(file_repair)
         file_repair.salvage_intact_pieces()
         return file_repair
@@ -526,37 +429,21 @@ class FixityCheck:
         self._repaired.update(versions_in(source, source.files).values())
 
     def _refuse_if_owner_has_decided(self) -> None:
-        """Stops a repair if the owner has accepted, shared or updated the folder since the check."""
+        """Stops a repair if the folder has since been accepted or updated, or a file shared or edited."""
+        left = {one.version.place: one for one in self.to_repair if one.version not in self._repaired}
         shared, _ = last_shared_manifest_and_rules(self._library, as_spelled_on_disk(self._path))
         overlapping = latest_links_overlapping(self._library, LOCAL_DISK.resolve(self._path))
-        new_links = [one for one in overlapping if _link_of(one) not in map(_link_of, self._overlapping)]
-        # What was taken for corruption may since have been confirmed as an edit that kept its date.
-        wanted = {one.place: one for one in self._versions.values() if one not in self._repaired}
-        is_shared_elsewhere = any(
-            self.options.insist
-            or (wanted.get(one.place, one) != one and matches_merkle_root(LOCAL_DISK, *one))
-            for link in new_links
-            for one in versions_in(link, link.files).values()
-        )
-        # A link that is issued again shares the removal or reversal of whatever it lacks.
-        marks = latest_link_marks(self._library.database.choices, LOCAL_DISK.resolve(self._path))
-        if (
-            is_shared_elsewhere
-            or (self._undoes_edits and not marks <= self._links_as_checked)
-            or (
-                self._acceptance_version(),
-                shared and shared.uri,
-                _link_of(self._saved_download()),
-            )
-            != self._premise
+        given = shared_versions_at(self._with_own_link(shared, overlapping), left)
+        premise = baseline_version(self._path, self._baselines), _link_of(self._saved_download())
+        if premise != self._premise or any(
+            {*given[place]} not in (one.shared_versions, {one.version}) for place, one in left.items()
         ):
             raise StoreError(
                 "the folder was accepted, shared or updated meanwhile, so nothing was repaired; verify again"
             )
-
-    def _acceptance_version(self) -> object:
-        baseline = baseline_version(self._path, self._library.home.ensure_folder("fixity"))
-        return baseline, place_of(self._path).acceptance_mark()
+        for one in self._confirmed:
+            if (place := one.version.place) in left and change_time_of(place) != one.changed_at:
+                raise error_for_change_during_repair(place)
 
     def log_repair(self) -> FixityLogEntry | None:
         """Logs the files that have been repaired, if there are any."""
@@ -564,10 +451,17 @@ class FixityCheck:
             return None
         for attempt in self._attempts if self.is_repaired else ():
             attempt.discard_scratch()
+        repaired = [one for one in self.to_repair if one.version in self._repaired]
+        if not self._repaired.isdisjoint(one.version for one in self._confirmed):
+            expire_codes(self.holding, self._baselines, self._label)
+        self._plan = replace(
+            self._plan.without(repaired), basis=basis_of_plans(self.holding, self._baselines)
+        )
         return self._record(
             "repaired",
             is_unfinished=not self.is_repaired,
-            files=self._names([file for file in self.to_repair if self._versions[file] in self._repaired]),
+            files=[one.name for one in repaired],
+            plan=self._plan.to_json(),
             kept_in=str(self._kept) if self._kept and self._kept.exists() else None,
             part=self._part(),
         )
@@ -575,60 +469,40 @@ class FixityCheck:
     def log_unrepaired_files(self) -> FixityLogEntry | None:
         """Logs a failure that names any changed or damaged files that were not repaired."""
         self._refresh_dates()
+        options, repaired = self.options, {one.name for one in self.to_repair}
+        # A shared edit that has been repaired still differs from the baseline, until its owner accepts it.
+        as_recorded = {one.name for one in self.to_repair if one.version in self._recorded}
+        left = sorted({*self._unsound} - as_recorded | {one.name for one in self._plan.files})
+        left = left if options.repair or options.accept else []
         if names := self._names(self._superseded):
             message = (
                 f"you have shared another version of {join_truncated(names, 3)}, and the earlier one is back;"
                 " restore the later one, or share the folder again"
             )
-            return self._record("failed", message=message, changed=names + self._names(self._left_alone))
+            return self._record("failed", message=message, changed=names + left)
         if self._uncovered:
             message = (
                 f"{join_truncated(self._uncovered, 3)} differs from the latest link, and cannot be repaired"
                 " while its name conflicts with an earlier file's; restore it from a backup"
             )
             return self._record("failed", message=message, changed=self._uncovered)
-        if names := self._names(self._unlinked) + sorted({*self._forgotten} - {*self._added.values()}):
+        unlinked = self._unlinked if options.repair and not options.accept else []
+        if names := sorted({*self._forgotten}.difference(repaired, left).union(unlinked)):
             listed = join_truncated(names, 3)
             message = f"{listed} is not part of its latest link, so it must be restored from a backup"
-            return self._record("failed", message=message, changed=names + self._names(self._left_alone))
-        if not (names := self._names(self._left_alone)):
+            return self._record("failed", message=message, changed=sorted({*names, *left}))
+        if not left:
             return None
-        if self.options.accept:
+        if options.accept:
             message = (
-                f"{join_truncated(names, 3)} changed while the size and date did not, which usually means"
+                f"{join_truncated(left, 3)} changed while the size and date did not, which usually means"
                 " corruption; repair that by verifying without --accept, or `touch` the file and accept again"
             )
             return self._record("failed", message=message)
-        if doubted := {file: one for file, one in self._objections.items() if not one.is_shared_since}:
-            other = doubted[min(doubted)].shared_path
-            refused = self._names(sorted(file for file, one in doubted.items() if one.shared_path == other))
-            message = (
-                f"{join_truncated(refused, 3)} was not restored, because the link of {shown(other)} has"
-                " another version of it, or none, and may be your later decision; `get` the link that has the"
-                " version you want into another folder and copy it back, or accept the change with --accept"
-            )
-        elif self._overwritten:
-            other = self._overwritten[min(self._overwritten)].shared_path
-            kept = self._names(
-                sorted(file for file, one in self._overwritten.items() if one.shared_path == other)
-            )
-            message = (
-                f"{join_truncated(kept, 3)} changed while the size and date did not, but you have shared the"
-                f" change through {shown(other)}, so it was not undone; to keep it, `touch` the file and"
-                " verify with --accept; if it is corruption, `get` the earlier link into another folder, copy"
-                " the file back, and share again"
-            )
-        elif self.options.insist:
-            message = (
-                f"{join_truncated(names, 3)} changed and you have shared it since, so the change was not"
-                " undone; keep it with --accept"
-            )
-        else:
-            message = (
-                f"{join_truncated(names, 3)} may have been changed on purpose, so nothing was undone there;"
-                " keep the changes with --accept, or undo them with --repair"
-            )
-        return self._record("failed", message=message, changed=names)
+        message = f"{join_truncated(left, 3)} changed, and nothing is put back until you confirm it"
+        if options.confirm and not self._confirmed:
+            message += "; your confirmation was for other files, or they have changed since"
+        return self._record("failed", message=message, changed=left)
 
     def log_failure(self, error: Exception) -> FixityLogEntry:
         is_unfinished = not self.has_waited_in_vain
@@ -648,7 +522,7 @@ class FixityCheck:
         return partial_copy_size(holding.manifest, holding.files)
 
     def _names(self, files: list[int]) -> list[str]:
-        return [self._added.get(file) or "/".join(self.holding.manifest.files[file].path) for file in files]
+        return ["/".join(self.holding.manifest.files[file].path) for file in files]
 
     def _record(self, event: str, *, is_unfinished: bool = False, **fields: Any) -> FixityLogEntry:
         """Logs an entry. One that leaves reading or a repair still to be done does not satisfy a schedule."""
@@ -672,15 +546,6 @@ class FixityCheck:
                 if (self.options.log and name == FIXITY_COPIES_NAME) or own.ends_with_damage():
                     own.append_entry(entry | fields)
         return entry | fields
-
-
-def _with_schedules(library: Library) -> LibrarySnapshot:
-    """Returns the user's choices with the schedules, which only a daemon has already loaded."""
-    database = library.database
-    with contextlib.suppress(OSError, Refused):
-        if not database.for_daemon and database.path.exists():
-            return Database(library.home, for_daemon=True, is_onlooker=True).read_snapshot()
-    return database.choices
 
 
 def _link_of(collection: LocalCollection | None) -> str | None:

@@ -130,10 +130,31 @@ export function Status({ transfer, children }) {
     </section>`;
 }
 
+// Asks which files to put back. Edits and removals may be deliberate, so they start unticked.
+function RepairDialog({ path, plan, onClose }) {
+  const files = plan?.files ?? [];
+  const [ticked, setTicked] = useState(new Set(files.filter(({ change }) => change === "corrupted").map(({ code }) => code)));
+  const tick = (codes) => ({ target }) =>
+    setTicked(new Set(target.checked ? [...ticked, ...codes] : [...ticked].filter((code) => codes.length === 1 && code !== codes[0])));
+  const label = ({ name, change, differs_in }) => html`
+    <bdi>${name}</bdi> <small>${t(`care.change.${change}`)} ${differs_in && t("care.differs", { path: differs_in })}</small>`;
+  const restore = async () => {
+    if (!ticked.size) throw new Error(t("care.tickOne"));
+    await call("verify", { paths: [path], confirm: [...ticked] });
+  };
+  return html`
+    <${Dialog} title=${t("care.restore")} action=${plan && t("care.restoreTicked")} onSubmit=${restore} onClose=${onClose}>
+      <p>${t(plan ? "care.plan" : "care.noPlan")}</p>
+      ${files.length > 1 && html`<${Check} label=${t("care.all")} checked=${ticked.size === files.length} onChange=${tick(files.map(({ code }) => code))} />`}
+      ${files.map((file) => html`<${Check} key=${file.code} label=${label(file)} checked=${ticked.has(file.code)} onChange=${tick([file.code])} />`)}
+    <//>`;
+}
+
 export function FixityPanel({ transfer }) {
   const { id, kind, state, fixity } = transfer;
   const { act, errorMessage } = useAction();
   useQuery("count_seeders", {}, SEEDER_COUNT_POLLING);
+  const [restoring, setRestoring] = useState(null);
   const verify = (terms) => act(() => call("verify", terms));
   const every = fixity.every_s ?? 0;
   const count = transfer.seeders === null ? t("care.counting") : seeders(transfer.seeders);
@@ -157,8 +178,9 @@ export function FixityPanel({ transfer }) {
           <small class="grow">${t("care.undoing")}</small>
           ${(kind === "share" || kind === "publish") && html`
             <button onClick=${verify({ paths: [fixity.path], accept: true })}>${t("care.accept")}</button>`}
-          <button onClick=${verify({ paths: [fixity.path], insist: true })}>${t("care.restore")}</button>
+          <button onClick=${act(async () => setRestoring({ path: fixity.path, plan: await call("plan", { path: fixity.path }) }))}>${t("care.restore")}</button>
         </div>`}
+      ${restoring && html`<${RepairDialog} ...${restoring} onClose=${() => setRestoring(null)} />`}
       ${errorMessage}
     </section>`;
 }

@@ -1,0 +1,18 @@
+# A schedule without `--repair` undid a redaction that had kept its size and date
+
+**Found by.** A review of the open bugs.
+
+**How it showed.** An owner shared a folder that a friend also seeded, and scheduled its checks. With the daemon stopped, the owner overwrote a name in one
+file, keeping its size and date. After the restart, the schedule fetched the unredacted text and put it back, even if a second home had already shared the
+redacted folder.
+
+**Cause.** Such an edit cannot be told from corruption, and every check repaired corruption by itself.
+
+**Fix.** [Only a person changes a person's files](../repair-plans.md). Outside a download, a check only lists such a file in a plan.
+
+**Test.** `test_a_schedule_undoes_no_redaction` in `tests/client/test_confirmed_repairs.py`.
+
+**Cost.** Real corruption in a person's own folder waits for a confirmation. Inside a download, such an edit is still taken for corruption, and is kept in
+`.lanternfish/replaced`.
+
+**Failed attempts.** None.

@@ -1,0 +1,38 @@
+# Repair plans
+
+A check repairs by itself only corruption in a download or a mirror's copy. Every other repair is a plan that a person confirms.
+
+Before, `--repair` undid edits and removals, even on a schedule, unless it found a sign that the owner wanted them. The signs were a random mark beside each
+folder, serial numbers on links, and a list of the links that a passing check had seen. Each was added for one bug, and five ways past them were still
+open. One could not be closed: a home and a working folder that are restored together look as if the edit had never been accepted.
+
+## Decisions
+
+| question | answer | rejected |
+|---|---|---|
+| What is a code? | A hash of the record, and of each file's size, date, change time and shared versions. Nothing is stored while a plan waits. | A stored plan, which a backup would bring back. |
+| Why does it work only once? | It also covers the date of the path's last confirmed repair. | The state alone. A file that is deleted again has the same state, so a script would bring it back for ever. |
+| What does a plan include? | Corrupted files. An edit or a removal is included only if it is named. | Everything, since a person who confirms a repair of rot may overlook a redaction. |
+| How does the page choose files? | Each file also has its own code. | One code for all that was found. A file that keeps changing would then block the repair of every other. |
+| Does a plan need a flag? | No. Every check prints it. | Printing it only with `--repair`, which costs a third reading of the collection. |
+
+A confirmed repair that waits for a seeder does not notice that *another* home has accepted the edit meanwhile, as the marks did. It then does what was
+confirmed, and keeps the edit in `replaced`.
+
+## When publishing changes the record
+
+A record used to take only new files from later links, so that a service which restarted could not hide a truncated file. But a person who corrected a file
+and published it was then told that the current edition was damaged.
+
+Each link now notes whether a person issued it: at a terminal, or through a daemon, which never issues a link unasked. The record follows such a link, and the
+next check lists what it took as `accepted`. The links of unattended commands still only add files. A script that publishes through a daemon counts as a person.
+
+## Memory
+
+Without a daemon, `verify` loaded the home's records twice for each path, and Python's collector stays off until a node runs. The command now loads them
+once, and turns the collector on. Each collection below was shared, and had one file of 8 kB. The machine was busy, so the processor times are rough.
+
+| collections | peak memory before | after | processor time before | after |
+|---|---|---|---|---|
+| 50 | 54 MB | 48 MB | 2.4 s | 2.0 s |
+| 500 | 1,120 MB | 50 MB | 36 s | 13 s |
