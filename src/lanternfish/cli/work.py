@@ -217,18 +217,14 @@ def run_on_in_process_node(
 
     done = is_unsaved = False
     errors: list[str] = []
-    # Downloads that have reported being saved. That report comes one event-loop iteration before the task is
-    # marked as having reached its goal.
-    saved: set[Task] = set()
 
-    def on_event(event: "Event", concerned: "Iterable[Task]") -> None:
-        if isinstance(event, DownloadSaved):
-            saved.update(task for task in concerned if task.is_success_event(event))
-        show(event_to_json(event), monotonic())
+    def has_succeeded(task: "Task") -> bool:
+        """A download reports being saved one turn of the event loop before it has reached its goal."""
+        return task.goal_reached or any(isinstance(event, DownloadSaved) for event in task.latest_events())
 
     def stop(now: float) -> None:
         nonlocal done, is_unsaved
-        done = done or all(task.goal_reached or task in saved for task in tasks)
+        done = done or all(map(has_succeeded, tasks))
         is_unsaved = is_unsaved or any(task.is_seeding_unsaved_files for task in tasks)
         errors.extend(filter(None, (task.refusal_reason for task in tasks)))
         client.stop(now)
@@ -262,7 +258,7 @@ def run_on_in_process_node(
         tasks: list[Task] = (
             [client.start_one_shot(one_shot)] if one_shot else [client.transfers[id] for id in ids]
         )
-        client.listeners.append(on_event)
+        client.listeners.append(lambda event, _: show(event_to_json(event), monotonic()))
         client.host.spawn(note_success())
         client.host.spawn(stop_when_over())
         if isinstance(show, full_disk.PatientOutput):
