@@ -1,7 +1,6 @@
 """The task for a download that the user requested: it locks the folder, chooses the files and saves them."""
 
 import contextlib
-import errno
 import itertools
 from collections.abc import Callable, Collection
 from functools import partial
@@ -10,15 +9,16 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from msgspec.structs import replace
 
-from lanternfish import system
 from lanternfish.client import events
 from lanternfish.client.events import Event
 from lanternfish.client.task import TransferTask, close_on_exit, user_message_for_error
 from lanternfish.client.tasks.premises import (
     SupersededError,
+    advice_for_waiting,
     edition_to_replace,
     is_superseded,
     remove_superseded,
+    why_not_to_begin,
 )
 from lanternfish.client.tasks.saved_copy import Deletions, SavedCopy, SavedCopyWatcher
 from lanternfish.client.tasks.stored_download import (
@@ -34,7 +34,7 @@ from lanternfish.library.requests import DownloadRequest, RequestResult, seeder_
 from lanternfish.library.roles import seeding_roles_of
 from lanternfish.library.validation import has_staging_folder
 from lanternfish.manifest import Manifest, ShareUri
-from lanternfish.runtime.disks import missing_disk_message, remember_mount_point
+from lanternfish.runtime.disks import remember_mount_point
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import (
     LOCAL_DISK,
@@ -43,17 +43,14 @@ from lanternfish.store import (
     PartialCopySize,
     PieceSet,
     StoreError,
-    download_saved_at_path,
     join_manifest_path,
     mount_point,
     staging_folder_name,
 )
 from lanternfish.store.place import settle_places_in
 from lanternfish.store.saved import DownloadRecord
-from lanternfish.store.source import DISCONNECTED_DISK_ERRORS, FULL_DISK_ERRORS
 from lanternfish.store.update import UpdateRefusedError
 from lanternfish.swarm.download import Download, disk_job_queue_name
-from lanternfish.swarm.wait import TRICKLING
 
 if TYPE_CHECKING:
     from lanternfish.client.client import Client
@@ -211,7 +208,7 @@ class DownloadTask(TransferTask):
             except OSError as error:
                 if not (
                     advice := await self.host.await_blocking_job(
-                        self._queue, partial(_advice_for_waiting, error, self.request)
+                        self._queue, partial(advice_for_waiting, error, self.request)
                     )
                 ):
                     raise
@@ -250,30 +247,8 @@ class DownloadTask(TransferTask):
         if not request.replace and is_superseded(self.transfer):
             raise SupersededError
         mount, staged = mount_point(folder), has_staging_folder(request)
-        if not staged:
-            if known.mount not in (None, mount):
-                return (
-                    f"it was being saved to the disk at {known.mount}, where {folder} no longer leads. "
-                    "Nothing is lost: reconnect its disk, or remove this download to get it elsewhere"
-                )
-            if cause := missing_disk_message(home, folder):
-                return cause
-            if known.verified_bytes and not asked_again:
-                latest = (
-                    download_saved_at_path(join_manifest_path(folder, known.name)) if known.name else None
-                )
-                if latest and latest.manifest.uri != self._uri:
-                    return (
-                        "another edition has taken its place. "
-                        f"To remove this download from the list: lanternfish remove {self.id}"
-                    )
-                if not (
-                    known.name and system.to_long_path_form(join_manifest_path(folder, known.name)).exists()
-                ):
-                    return (
-                        f"what had been fetched has gone from {folder}: reconnect its disk or put it back. "
-                        f"To begin again there: lanternfish resume {self.id}"
-                    )
+        if not staged and (cause := why_not_to_begin(home, self.id, request, known, mount, asked_again)):
+            return cause
         remember_mount_point(home, folder)
         destination = DownloadDestination(
             self._uri,
@@ -504,7 +479,8 @@ class DownloadTask(TransferTask):
     def is_stalled(self, now: float) -> bool:
         """Returns whether the download is stalled, waiting for a seeder or for its disk."""
         waiting = self.activity_status(now).get("waiting")
-        return waiting is not None and waiting["stage"] != "checking" and waiting["cause"] != TRICKLING.cause
+        is_trickling = self._download and self._download.is_trickling
+        return waiting is not None and waiting["stage"] != "checking" and not is_trickling
 
     def is_update_of(self, other: "DownloadTask") -> bool:
         """Returns whether this download is an unfinished update of the folder in which `other` is saved."""
@@ -630,16 +606,6 @@ class DownloadTask(TransferTask):
         if self._contents_requested or self._playback_timer.armed or self._playback_store.is_open:
             self._playback_timer.cancel()
             self.host.run(self._queue, self._playback_store.close, no_op_callback, no_op_callback)
-
-
-def _advice_for_waiting(error: OSError, request: DownloadRequest) -> str | None:
-    """Returns what will end an error in locking a destination, or None if the download is not to wait."""
-    if error.errno in FULL_DISK_ERRORS:
-        return "make room"
-    if error.errno in DISCONNECTED_DISK_ERRORS:
-        return "check the disk and its connection"
-    # A read-only folder in which nothing has been begun is more likely to be the wrong folder.
-    return "make the folder writable" if error.errno == errno.EROFS and has_staging_folder(request) else None
 
 
 def _release_claim(found: _Claim | str) -> None:

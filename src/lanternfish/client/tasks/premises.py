@@ -4,14 +4,27 @@ The destination's records outrank the home's, which may have been restored from 
 blocks, so it runs as a job.
 """
 
+import errno
 from pathlib import Path
 
-from lanternfish.library.choices import Transfer
+from lanternfish import system
+from lanternfish.library.choices import ResumeData, Transfer
 from lanternfish.library.library import Library
 from lanternfish.library.requests import DownloadRequest
+from lanternfish.library.validation import has_staging_folder
 from lanternfish.manifest import ShareUri
-from lanternfish.store import LOCAL_DISK, STAGING_FOLDER, StoreError, staging_folder_name
+from lanternfish.runtime.disks import missing_disk_message
+from lanternfish.runtime.home import Home
+from lanternfish.store import (
+    LOCAL_DISK,
+    STAGING_FOLDER,
+    StoreError,
+    download_saved_at_path,
+    join_manifest_path,
+    staging_folder_name,
+)
 from lanternfish.store.place import edition_saved_as, successor_of
+from lanternfish.store.source import DISCONNECTED_DISK_ERRORS, FULL_DISK_ERRORS
 from lanternfish.store.update import edition_named_by_marker
 
 
@@ -68,3 +81,40 @@ def edition_to_replace(id: str, transfer: Transfer, transfers: dict[str, Transfe
         "an earlier release did not record which edition this update replaces, so nothing was changed;"
         " to replace the edition that is there now, use --update again"
     )
+
+
+def why_not_to_begin(
+    home: Home, id: str, request: DownloadRequest, known: ResumeData, mount: str, asked_again: bool
+) -> str | None:
+    """Says what is missing, if a download whose staging folder is absent must wait and not make one."""
+    folder = Path(request.to)
+    if known.mount not in (None, mount):
+        return (
+            f"it was being saved to the disk at {known.mount}, where {folder} no longer leads. "
+            "Nothing is lost: reconnect its disk, or remove this download to get it elsewhere"
+        )
+    if (cause := missing_disk_message(home, folder)) or asked_again or not known.verified_bytes:
+        return cause
+    path = join_manifest_path(folder, known.name) if known.name else None
+    latest = download_saved_at_path(path) if path else None
+    if latest and latest.manifest.uri != ShareUri.parse(request.link):
+        return (
+            "another edition has taken its place. "
+            f"To remove this download from the list: lanternfish remove {id}"
+        )
+    if path and system.to_long_path_form(path).exists():
+        return None
+    return (
+        f"what had been fetched has gone from {folder}: reconnect its disk or put it back. "
+        f"To begin again there: lanternfish resume {id}"
+    )
+
+
+def advice_for_waiting(error: OSError, request: DownloadRequest) -> str | None:
+    """Returns what will end an error in locking a destination, or None if the download is not to wait."""
+    if error.errno in FULL_DISK_ERRORS:
+        return "make room"
+    if error.errno in DISCONNECTED_DISK_ERRORS:
+        return "check the disk and its connection"
+    # A read-only folder in which nothing has been begun is more likely to be the wrong folder.
+    return "make the folder writable" if error.errno == errno.EROFS and has_staging_folder(request) else None

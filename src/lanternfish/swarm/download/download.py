@@ -117,6 +117,10 @@ class Download:
         return self._disk_queue.busy and not self._disk_queue.trouble
 
     @property
+    def is_trickling(self) -> bool:
+        return self._waiting is TRICKLING
+
+    @property
     def store_refusal(self) -> StoreError | None:
         """The store's error, if that is why the download has failed."""
         return self._disk_queue.refusal
