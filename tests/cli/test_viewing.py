@@ -21,6 +21,7 @@ from tests.cli.browser import (
     visit,
     wait_until_played,
 )
+from tests.store.rig import put
 
 # ruff: noqa: F811
 
@@ -213,25 +214,66 @@ def test_fifty_thousand_files_make_a_few_hundred_rows(page, reader, archivist):
     look(page, "many-files")
 
 
-def test_a_second_collection_of_one_name_updates_the_first_or_goes_elsewhere(page, reader, archivist):
+def publish(archivist, name, files):
+    """Publishes a collection through the archivist's daemon, and returns the catalogue's link and its own."""
+    link = archivist.ask("catalogue", "publish", put(archivist.folder / name, files), "--title=Harbour")[
+        "link"
+    ]
+    return link, archivist.ask("catalogue", "browse")["link"]
+
+
+def test_only_the_same_entry_of_a_catalogue_is_offered_as_an_update(page, reader, archivist):
     visit(page, reader)
-    links = [archivist.offer(f"{n}/talks", {"notes.txt": f"edition {n}".encode()}) for n in range(3)]
-    for number, link in enumerate(links):
-        open_link(page, link)
-        expect(button(page, "Read notes.txt")).to_be_visible()
-        expect(page.get_by_text("You have an earlier download")).to_have_count(min(number, 1))
+    archivist.daemon()
+    for number in range(2):
+        catalogue, link = publish(archivist, "talks", {"notes.txt": f"edition {number}".encode()})
+        reader.ask("catalogue", "subscribe", catalogue)
+        if number:
+            click(page, "Open the new edition")
+            expect(page.get_by_text("You have an earlier edition")).to_be_visible()
+        else:
+            open_link(page, link)
         click(page, "Download all")
         if number:
-            expect(page.get_by_role("dialog")).to_contain_text("You already have")
-        if number == 1:
             look(page, "clash")
             click(page, "Update my copy")
-        if number == 2:
-            click(page, "Download into another folder…")
-            pick(page, reader.folder / "other")
         expect(page.locator("#state")).to_have_text("Downloaded")
+    open_link(page, archivist.offer("stranger/talks", {"theirs.txt": b"unrelated"}))
+    expect(button(page, "Read theirs.txt")).to_be_visible()
+    click(page, "Download all")
+    expect(page.get_by_role("dialog")).to_contain_text("Choose another folder")
+    expect(page.get_by_text(re.compile("earlier edition|Update my copy"))).to_have_count(0)
+    pick(page, reader.folder / "other")
+    expect(page.locator("#state")).to_have_text("Downloaded")
     assert reader.has("downloads/talks") == {"notes.txt": b"edition 1"}
-    assert reader.has("other/talks") == {"notes.txt": b"edition 2"}
+    assert reader.has("other/talks") == {"theirs.txt": b"unrelated"}
+
+
+def test_a_download_that_a_correction_has_stranded_goes_on_with_the_new_edition(page, reader, archivist):
+    visit(page, reader, "--download-limit=4Mbit")
+    archivist.daemon()
+    files = {"tape.bin": os.urandom(8_000_000), "notes.txt": b"wrong"}
+    catalogue, link = publish(archivist, "talks", files)
+    reader.ask("catalogue", "subscribe", catalogue)
+    open_link(page, link)
+    click(page, "Download all")
+    held = reader.transfer(verified_bytes=bool)["id"]
+    reader.ask("pause", held)
+    publish(archivist, "talks", {"notes.txt": b"right"})
+    reader.ask("resume", held)
+    expect(page.locator("#why")).to_contain_text("if somebody still has this edition")
+    look(page, "stranded")
+    click(page, "Check for a new edition")
+    expect(page.locator("#newer")).to_contain_text("may never finish")
+    expect(page.get_by_text("by itself")).to_have_count(0)
+    assert "replaced this edition" in reader.run("list").stdout
+    look(page, "replaced")
+    click(page, "Open the new edition")
+    expect(page.get_by_text("keeps what has arrived")).to_be_visible()
+    click(page, "Download all")
+    expect(page.locator("#state")).to_have_text("Downloaded")
+    assert reader.has("downloads/talks") == files | {"notes.txt": b"right"}
+    reader.wait_for(lambda: len(reader.ask("list")["transfers"]) == 1)
 
 
 def test_a_download_whose_folder_was_deleted_is_still_viewed_and_can_be_fetched_anew(page, reader, archivist):

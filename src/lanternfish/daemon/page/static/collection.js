@@ -83,14 +83,22 @@ function Description({ title, listed, children }) {
 }
 
 // Returns `begin(files)`, which makes a click handler that downloads those file indexes, or every file for
-// null. If an earlier download has the same name, the user is first asked whether this is its new edition.
-// The returned `prompts` element renders that question.
+// null. If a catalogue says that this is the new edition of a saved download, the user is first asked whether
+// to update that. Any other download of the same name is another collection, so another folder is asked for.
+// The returned `prompts` element renders those questions.
 function useDownload(link, name, transfer, node) {
   const { act, errorMessage } = useAction();
   const [clash, setClash] = useState(null);
-  const { result: downloads } = useQuery(name && !transfer && "list", { search: name, kind: "get" }, { every: null });
-  const sameNameDownload = ({ transfers }) => transfers.find((one) => one.name === name && one.path === node.folder && one.link !== link);
+  const { result: earlier, isStale } = useQuery(link && !transfer && "earlier_edition", { link });
+  const isNamesake = (one) => one.name === name && one.path === node.folder && one.link !== link;
   const get = (terms) => call("get", { link, to: node.folder, seed: node.seed, ...terms });
+  const update = (files, { folder, name }) => get({ files, to: folder, replace: name });
+  async function beginAnew(files) {
+    const earlier = await call("earlier_edition", { link });
+    if (earlier) return earlier.saved ? setClash({ files, earlier }) : update(files, earlier);
+    const namesakes = name ? (await call("list", { search: name, kind: "get" })).transfers.filter(isNamesake) : [];
+    return namesakes.every((one) => one.newer_edition?.link === link) ? get({ files }) : setClash({ files });
+  }
   const begin = (files, then) =>
     act(async () => {
       if (transfer && isFolderMissing(transfer)) {
@@ -98,23 +106,22 @@ function useDownload(link, name, transfer, node) {
       } else if (transfer) {
         await call("choose", { id: transfer.id, files });
       } else {
-        const earlier = name && sameNameDownload(await call("list", { search: name, kind: "get" }));
-        earlier ? setClash({ files, canUpdate: earlier.saved !== null }) : await get({ files });
+        await beginAnew(files);
       }
       then?.();
     });
   const close = () => setClash(null);
-  const question = clash?.canUpdate
+  const question = clash?.earlier
     ? html`
-      <${Dialog} title=${t("clash.title", { name })} action=${t("clash.update")} onClose=${close}
-        onSubmit=${() => get({ files: clash.files, replace: name })}>
+      <${Dialog} title=${t("clash.title", { name: clash.earlier.name })} action=${t("clash.update")} onClose=${close}
+        onSubmit=${() => update(clash.files, clash.earlier)}>
         <p>${t("clash.lead")}</p>
-        <button type="button" onClick=${() => setClash({ ...clash, canUpdate: false })}>${t("clash.elsewhere")}</button>
+        <button type="button" onClick=${() => setClash({ files: clash.files })}>${t("clash.elsewhere")}</button>
       <//>`
     : clash && html`
       <${FolderPicker} title=${t("clash.pick", { name })} start=${node.folder} onClose=${close}
         onChoose=${(to) => get({ files: clash.files, to })} />`;
-  const note = downloads && sameNameDownload(downloads)?.saved && html`<${Notice}>${t("clash.note", { name })}<//>`;
+  const note = earlier && !isStale && html`<${Notice}>${t(earlier.saved ? "clash.note" : "clash.unfinished", { name: earlier.name })}<//>`;
   return { begin, prompts: html`${note}${errorMessage}${question}` };
 }
 

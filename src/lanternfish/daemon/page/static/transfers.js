@@ -19,6 +19,7 @@ export const isCatalogue = ({ kind }) => kind === "publish" || kind === "mirror"
 // Whether a download's folder is missing, in which case the page offers to download it again.
 export const isFolderMissing = ({ waiting }) => waiting?.stage === "disk";
 const hasFailedCheck = ({ fixity }) => fixity?.state === "damaged" || fixity?.state === "failed";
+const lacksSeeders = ({ kind, waiting }) => kind === "get" && ["lookup", "meeting", "transfer"].includes(waiting?.stage);
 const isStalled = ({ state, waiting }) =>
   state === "downloading" && waiting !== null && (has(`wait.${waiting.stage}`) || waiting.stage === "blocked");
 
@@ -44,11 +45,32 @@ function figures(transfer) {
   return joinWithDots(amount, rate && speed(rate), left_s > DAY_S ? t("status.long") : left_s && t("status.left", { time: duration(left_s) }));
 }
 
-function explanation({ error, waiting, notice, verified_bytes }) {
+function explanation(transfer) {
+  const { error, waiting, notice, verified_bytes, newer_edition } = transfer;
   if (!waiting) return notice;
   if (error) return [sentence(error), waiting.retry_s && t("status.retry", { time: duration(waiting.retry_s) })].join(" ");
   if (!has(`wait.${waiting.stage}`)) return waitingFor(waiting);
-  return `${waitingFor(waiting)} ${t(verified_bytes ? "status.safe" : "status.goesOn")}`;
+  if (newer_edition && lacksSeeders(transfer)) return waitingFor(waiting);
+  const outlook = lacksSeeders(transfer) ? "status.ifShared" : "status.goesOn";
+  return [waitingFor(waiting), verified_bytes && t("status.safe"), t(outlook)].filter(Boolean).join(" ");
+}
+
+function NewerEdition({ transfer: { saved, newer_edition: { link, catalogue } } }) {
+  return html`
+    <${Notice}>
+      <div class="actions">
+        <p id="newer" class="grow">${t(saved ? "status.newer" : "status.replaced")}</p>
+        <button class="primary" onClick=${() => open({ page: "collection", link, catalogue })}>${t("status.openNewer")}</button>
+      </div>
+    <//>`;
+}
+
+function CheckForEditions() {
+  const { act, errorMessage } = useAction();
+  const followed = useQuery("catalogues").result?.filter(({ yours }) => !yours) ?? [];
+  const check = act(() => Promise.all(followed.map(({ link }) => call("subscribe", { link }))));
+  const label = followed.some(({ updating }) => updating) ? "library.updating" : "library.update";
+  return followed.length > 0 && html`<div class="actions"><button onClick=${check}>${t(label)}</button></div>${errorMessage}`;
 }
 
 function lastCheck({ state, time, checking, part }) {
@@ -70,6 +92,7 @@ export function TransfersPage({ here: { search = "", atRisk = false, shown = ROW
         </h2>
         ${transfer.at_risk && html`
           <span class="pill" data-tone="bad">${hasFailedCheck(transfer) ? lastCheck(transfer.fixity) : seeders(transfer.seeders)}</span>`}
+        ${transfer.newer_edition && html`<span class="pill" data-tone="warm">${t("transfers.newer")}</span>`}
         <${State} transfer=${transfer} />
       </div>
       <${Progress} transfer=${transfer} />
@@ -121,6 +144,7 @@ export function Status({ transfer, children }) {
       <${Progress} transfer=${transfer} />
       ${kind !== "publish" && !isFolderMissing(transfer) && html`<small>${t(saved || kind === "share" ? "status.kept" : "status.saving", { path: saved ?? path })}</small>`}
       ${why && html`<${Notice} bad=${error}><p id="why" title=${waiting?.cause}>${why}</p><//>`}
+      ${transfer.newer_edition ? html`<${NewerEdition} transfer=${transfer} />` : lacksSeeders(transfer) && html`<${CheckForEditions} />`}
       ${errorMessage}
       ${removing && html`
         <${Dialog} title=${t(`remove.${kind}`)} action=${t("remove.confirm")} onSubmit=${remove} onClose=${() => setRemoving(false)}>
