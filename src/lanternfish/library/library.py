@@ -19,7 +19,6 @@ from msgspec.structs import replace
 from lanternfish import system
 from lanternfish.library import rounds
 from lanternfish.library.choices import (
-    EffectiveExclusionRules,
     FixityCheckSchedule,
     LibrarySnapshot,
     PendingExclusionRules,
@@ -27,11 +26,11 @@ from lanternfish.library.choices import (
     SharedPathRecord,
     SubscriptionRecord,
     Transfer,
-    combine_rules_strictly,
     hashed_record_key,
 )
 from lanternfish.library.database import EXCLUSIONS_LOST_MARKER_FILE, Database
 from lanternfish.library.earlier_editions import with_earlier_edition
+from lanternfish.library.exclusion_rules import EffectiveExclusionRules, combine_rules_strictly
 from lanternfish.library.moves import follow_moves, locate_inner_paths
 from lanternfish.library.repeats import asked_again, find_repeated_transfer
 from lanternfish.library.requests import (
@@ -147,7 +146,7 @@ class Library:
             if not any(withdrawals):
                 raise
             raise Refused(
-                f"What you excluded is no longer served, but there is no new link yet. {refusal}"
+                f"What you excluded is no longer served, but there is no new link yet. {refusal}", "withdrawn"
             ) from None
 
     def _withdraw_despite_refusal(self, request: TransferRequest) -> bool:

@@ -20,7 +20,6 @@ from lanternfish.archive.downloads import download_reached_by, refuse_to_share_c
 from lanternfish.library import withdrawals
 from lanternfish.library.choices import (
     COPIED_HOME_REASON,
-    EffectiveExclusionRules,
     IssuedLink,
     LibrarySnapshot,
     ServableLink,
@@ -31,6 +30,7 @@ from lanternfish.library.choices import (
 from lanternfish.library.contents import content_id, content_of_hashed, split_ids
 from lanternfish.library.damage import KnownDamage, by_place, contradicted_records, hashes_of_latest_link
 from lanternfish.library.database import Database
+from lanternfish.library.exclusion_rules import EffectiveExclusionRules
 from lanternfish.library.library import Library
 from lanternfish.library.questions import damage_question
 from lanternfish.library.requests import (

@@ -39,11 +39,10 @@ from lanternfish.library.choices import (
     SharedPathRecord,
     SubscriptionRecord,
     Transfer,
-    combine_rules_strictly,
     hashed_record_key,
-    with_relative_exclusions,
 )
 from lanternfish.library.database import DATABASE_FILE
+from lanternfish.library.exclusion_rules import combine_rules_strictly, with_relative_exclusions
 from lanternfish.library.requests import (
     DownloadRequest,
     MirrorCatalogueRequest,

@@ -36,10 +36,10 @@ from lanternfish.library.choices import (
     SharedPathRecord,
     StoredRecord,
     Transfer,
-    combine_rules_strictly,
     hashed_record_key,
 )
 from lanternfish.library.contents import split_ids
+from lanternfish.library.exclusion_rules import combine_rules_strictly
 from lanternfish.library.requests import (
     PublishCatalogueRequest,
     ShareRequest,

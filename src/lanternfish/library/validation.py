@@ -9,7 +9,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from lanternfish import system
-from lanternfish.library.choices import EffectiveExclusionRules
+from lanternfish.library.exclusion_rules import EffectiveExclusionRules
 from lanternfish.library.requests import DownloadRequest, FixityCheckOptions
 from lanternfish.manifest import ShareUri, shown
 from lanternfish.runtime.errors import Refused, describe_os_error
@@ -91,7 +91,8 @@ def has_staging_folder(request: DownloadRequest) -> bool:
 
 def refusal_after_withdrawal(refusal: Refused, names: Sequence[str]) -> Refused:
     """Makes a refusal say which files were withdrawn all the same, unless it says so already."""
-    if not names or "no longer served" in str(refusal):
+    if not names or refusal.reason == "withdrawn":
         return refusal
     listed = join_truncated([*map(shown, names)], MAX_NAMES_SHOWN)
-    return Refused(f"These files are no longer served: {listed}. As for the rest of the request: {refusal}")
+    message = f"These files are no longer served: {listed}. As for the rest of the request: {refusal}"
+    return Refused(message, "withdrawn")
