@@ -109,6 +109,7 @@ If you read only a few entries, read these five:
 | [The library](library.md) | How does the page search, publish and check collections, and which files are left out? |
 | [Other systems](other-systems.md) | How are the promises kept on Windows and macOS? |
 | [Upgrades](upgrades.md) | How do different releases share a network, and a home folder? |
+| [Restored homes](restored-homes.md) | How does a home know that it has been copied or restored, and what may it then give out? |
 | [One client](one-client.md) | How does every command use the same client code, with or without a daemon? |
 | [Requests in order](requests-in-order.md) | What should happen when a second request names a download that exists already? |
 | [One store for choices](one-store.md) | How does the design make it impossible to forget an exclusion, or to act on a refused request? |

@@ -38,10 +38,8 @@ release. They now serve as `former-ID` does. So does the `lineage` that be7f61bf
 
 **Cost.** Starting a download that is not saved lists the `replaced` folder, and reads each saved download's `lineage`.
 
-**Open.** e2e0ed49 wrote no `lineage`, and one can be matched only between a folder's first and second editions. In the other
-cases, if the update only added files, or `replaced` has been emptied, the download is still revived
-(`test_an_old_home_does_not_revive_a_download_whose_update_left_no_trace`). No fix can tell that destination from one to which
-only the later edition was ever downloaded, such as another disk at the same mount point, where the request must be kept.
+An update by e2e0ed49 may have left no trace. A restored home now [waits for its owner](../restored-homes.md), and lists the
+download, which can be removed first (`test_an_old_home_whose_update_left_no_trace_lists_its_download_and_lets_it_be_removed_first`).
 
 ## A wanted download was dropped
 

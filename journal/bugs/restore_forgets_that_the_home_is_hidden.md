@@ -9,13 +9,11 @@
 **Fix.** [The file beside the home](restored_home_serves_excluded_file_of_a_share.md) names the folders of the hidden homes that use it, and such a home stays hidden
 if it has no kind yet.
 
-Open: a home that has only mirrored or seeded downloads has no such file, and neither has one that is restored elsewhere. No fix is possible without a
-trace outside the home, since the restore replaces everything else. A backup that is restored under a new name is taken for a separate home, and one that an earlier release
-made before the first share has no key with which to read the file. No fix was attempted for those two, nor was leaving a file for every home that seeds.
+A restored home now [seeds nothing until its owner confirms it](../restored-homes.md), and shows its kind. Every home that has seeded keeps a
+record, from which a backup in the same folder learns that it is hidden.
 
-**Test.** `test_a_home_that_is_restored_from_before_it_seeded_stays_hidden`, whose case `get` is the strict expected failure, and
-`test_copies_of_an_unused_home_do_not_decide_each_others_kind`. The other open cases are strict expected failures of
-`test_a_backup_from_before_the_first_hidden_share_refuses_a_public_one`.
+**Test.** `test_a_home_that_is_restored_from_before_it_seeded_stays_hidden` and
+`test_a_backup_from_before_the_first_hidden_share_does_not_seed_publicly_unasked`.
 
 **Cost.** The file has one more optional field.
 

@@ -12,18 +12,11 @@ on the earlier network, without a warning.
 downloads, and refuses every request to seed. That lasts until `join --leave-network` is run with an invitation to either network, which works even if the file cannot be
 written.
 
-Open: the restored home still connects to the earlier network, and goes on with its other downloads. Refusing to start was not attempted. A home that has never shared gets no
-warning, unless its daemon had mirrored or seeded a download before the move. No fix is possible for that one while it leaves no trace outside its folder, since the restore
-replaces everything that it wrote. Nor is a restore noticed without the file beside the home, as in the cases of the bug above, or under a new name if no daemon had seeded
-before the backup, or if an earlier release made the move. No fix was attempted for these.
+A restored home now [contacts nobody until its owner confirms it](../restored-homes.md), and shows its network. If a record beside it names
+another, it must join one first.
 
-Also open, and caused by this fix: a healthy copy in the same folder, whose daemon has not yet run, looks like a restore under a new name. It refuses to seed each
-time that its original moves, until it joins again (`copy_of_a_home_is_refused_when_its_original_moves`, found by an independent tester).
-Two attempts to end the later refusals failed, as described below.
-
-**Test.** `test_a_restored_home_seeds_nothing_on_a_network_that_it_has_left`, `test_a_home_on_a_left_network_is_refused_until_it_joins_one` and
-`test_a_home_is_not_refused_for_a_network_that_it_has_not_left`. `test_a_restored_reader_is_warned_of_a_network_that_it_has_left` is a strict expected failure, and
-`tests/client/test_unnoticed_restores.py` has those for the other open cases.
+**Test.** `test_a_reader_does_not_return_to_a_network_that_it_has_left` and
+`test_a_home_that_has_left_its_network_since_must_join_one_before_it_is_confirmed`.
 
 **Cost.** The file and the settings each have one more optional field, and a home that only mirrors now gets the file when it changes network.
 

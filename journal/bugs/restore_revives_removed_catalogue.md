@@ -15,13 +15,11 @@ A collection that was dropped with `--without` came back likewise, once the rela
 now has the last signed pointer too, so the home knows of [that edition](restored_home_signs_over_newer_edition.md) at once
 (`test_a_collection_that_was_dropped_after_the_backup_is_never_served_again`).
 
-Open: a home that has never shared, and never removed a mirror, keeps no such file, so a removed `get --seed` returns with its
-backup. The machine is then as it would be without the removal. The only remedy is to leave a trace outside the home of every
-reader who seeds, and [the threat model](../../docs/threat-model.md) promises them that there is none.
-A home that only mirrors also takes a restore in another folder for a move, and does not pause its mirrors there.
+A restored home now [seeds nothing until its owner confirms it](../restored-homes.md), wherever it is. Beside its record, what was removed
+since comes back paused.
 
-**Test.** `test_a_transfer_that_was_removed_after_the_backup_stays_removed` in `tests/client/test_restored_homes.py`. Its case
-`reader` is a strict expected failure, and so is `test_a_removed_mirror_stays_removed_in_a_restore_elsewhere`.
+**Test.** `test_a_transfer_that_was_removed_after_the_backup_comes_back_paused` and
+`test_a_mirror_that_was_removed_may_be_removed_again_in_a_restore_elsewhere`.
 
 **Cost.** A home that has removed a mirror now leaves those files beside it too. A transfer that was only paused after the
 backup still runs again.

@@ -72,28 +72,10 @@ Later attacks and the list of open cases led to these additions:
 - [A database restored alone](library_db_restored_alone.md), and [removed catalogues and
   mirrors](restore_revives_removed_catalogue.md), have their own files.
 
-These cases remain open. In each, the machine is exactly as it would be if nothing had been excluded after the backup. No
-rule can therefore stop only the backups that are outdated, and the failed attempts below show what stopping all of them does.
+All this was then replaced by one rule: a copied or restored home [does nothing until its owner confirms it](../restored-homes.md).
+That entry also lists what cannot be noticed.
 
-- A snapshot of the whole disk, or a restore in place that replaces the file beside the home and keeps the inode of the
-  home's key file. Not even the restore can be noticed. Only [a newer edition](restored_home_signs_over_newer_edition.md) reveals it.
-- A backup that has never shared, or is from an earlier release, is restored where no file beside it tells of withdrawals,
-  such as on another computer. It passes for a new or an upgraded home.
-- The exclusion was made in a copy of the home, in another folder or on another computer.
-- The exclusion was made in a container that sees only the home, and the backup is from before the home was first used there. Such a process
-  can write only inside the home, all of which the restore replaces. One case of the test for mount points is the strict expected failure.
-- The exclusion was made by a sandboxed daemon, the backup is older than that daemon's first start, and a command outside the
-  sandbox opens the restored home first.
-- Under rule 2, an unattended `share`, with neither a daemon nor a terminal, asks only if the home knows that it has excluded
-  something. An empty home would give out the same files.
-
-In all these cases, repeat the later exclusions before starting the restored home.
-
-**Test.** `tests/client/test_restored_homes.py`, and
-`test_a_restored_home_without_a_catalogue_does_not_serve_what_it_had_excluded` in `tests/client/test_other_editions.py`.
-The strict expected failures are `test_a_home_that_is_rolled_back_in_place_does_not_serve_what_it_had_excluded`,
-`test_nor_does_a_backup_without_a_key_on_another_computer`, two cases of
-`test_no_restored_home_serves_what_it_had_excluded`, and one of `test_nor_does_a_command_outside_the_sandbox_trust_that_record`.
+**Test.** The tables in `tests/client/test_restored_homes.py`, and `tests/upgrade/test_earlier_records.py`.
 
 **Cost.** A home that has shared leaves one file in the folder above it, and a second once it has withdrawn something. Each change of exclusions syncs the first
 too. A home that is moved to another disk serves none of its own links until they are confirmed, and asks about new files

@@ -11,12 +11,11 @@ Within 30 s of a restore, the mirror had deleted up to four of them. Another see
 A mirror that has noted its own limit, and then finds a larger one there, deletes nothing,
 goes on seeding every copy, and says to run the command again. `list` also no longer repeats the holdings from before a limit was lifted.
 
-Open: an earlier release raised the limit, and so left no note. No fix is possible, since the home and the folder are then as they would be if the limit had
-been lowered just before the backup. The same holds for a backup that is made before a request has been noted.
+If an earlier release raised the limit, it left no note. A restored home now [waits for its owner](../restored-homes.md), and shows the limit, which can be raised first.
 
 **Test.** `test_a_restored_home_does_not_shrink_a_mirror_to_its_earlier_limit`. `test_a_mirror_shrinks_although_its_new_limit_cannot_be_recorded`
 checks that a full disk does not block a lower limit, and `test_a_limit_that_could_not_be_recorded_at_first_is_recorded_later` covers an unplugged disk.
-`test_nor_does_it_if_an_earlier_release_raised_the_limit` is the strict expected failure.
+`test_a_limit_that_an_earlier_release_raised_is_shown_and_can_be_raised_again_first` covers the last case.
 
 **Cost.** A mirror's folder has one more small file, and a transfer's record one more optional field. If two homes mirror one catalogue into one folder, the one
 with the smaller limit replaces no copies after the other's request, until its own is repeated.

@@ -16,12 +16,10 @@ epoch in that file, after which an earlier release's links pass for a backup's.
 **Fix.** A home that has caught up keeps only its present name, which fixes the first scene. A home that cannot write the file no
 longer takes a copy's epoch from it, and only a home that has had an epoch takes an earlier release's links for a backup's. That fixes the third.
 
-The second is open, and no fix is possible without a leak. A copy under another name in which a transfer is removed may be a trial, or may be the
-home that its owner went on using. The disk is the same in both cases, and in the second P12 requires that a later restore drops the
-transfer. So it is dropped, with a warning. Try a backup out in another folder.
+Each copy now [has a record of its own](../restored-homes.md). A trial and a successor still look the same, so a later restore pauses the
+transfer, and drops nothing.
 
-**Test.** `test_a_removal_in_a_retired_home_leaves_its_successor_alone` and `test_a_trial_copy_does_not_stop_an_upgraded_home_in_a_sandbox`.
-The strict expected failure is `test_a_removal_in_a_trial_copy_is_not_applied_to_a_later_restore`.
+**Test.** `test_a_trial_copy_neither_holds_the_real_home_nor_drops_a_transfer_from_a_later_restore`.
 
 **Cost.** If an earlier release's backup is unpacked over such a sandboxed home, the copy's epoch no longer happens to hold it. It is
 treated as if there had been no copy.
