@@ -6,17 +6,18 @@ from pathlib import Path
 
 import pytest
 
+from lanternfish.archive.downloads import files_with_saved_size_and_mtime
 from lanternfish.client.events import EditionPublished, ShareAnnounced, WaitingEvent
 from lanternfish.client.tasks.verify import FixityCheck
 from lanternfish.library.library import Library
 from lanternfish.library.requests import FixityCheckOptions, ShareRequest
 from lanternfish.runtime import Home, Refused
-from lanternfish.store import LOCAL_DISK, SharedPath
+from lanternfish.store import LOCAL_DISK, SharedPath, download_saved_at_path
 from lanternfish.store.dates import is_same_date
 from tests.client.test_confirming import asked_about, maps, replace_keeping_the_date  # noqa: F401
 from tests.client.test_reconciling import confirm, question, served, settle, voices  # noqa: F401
 from tests.library.rig import offer
-from tests.store.rig import edit, put, rot
+from tests.store.rig import Fetch, edit, put, rot
 
 # ruff: noqa: F811
 
@@ -176,7 +177,7 @@ def test_a_service_serves_its_intact_files_but_announces_no_link_until_the_repai
         assert "notes" in settle(owner)
         assert f"cannot finish: {', '.join(files)}." in owner.call("summary", id=id)["notice"]
         events = {type(one): one for one in task.latest_events()}
-        assert events[WaitingEvent].stage == "damaged"
+        assert events[WaitingEvent].stage == owner.call("summary", id=id)["waiting"]["stage"] == "damaged"
         assert not (task.goal_reached or events.keys() & {ShareAnnounced, EditionPublished})
         shutil.copy2(copy / (name := files.pop()), tmp_path / "mended").replace(Path(voices, name))
     settle(owner)
@@ -207,6 +208,16 @@ def test_rot_is_called_damage_after_the_clocks_change(tmp_path):
     shift_date(folder / "b")
     assert (before.find_changed_files().damaged, before.find_changed_files().edited) == ((0,), ())
     assert offer(folder, home).shared_path.manifest.uri == before.manifest.uri
+
+
+def test_rot_in_a_download_is_not_taken_for_an_edit_after_the_clocks_change(tmp_path):
+    fetch = Fetch(tmp_path, {"rotten": b"a", "edited": b"b"})
+    fetch.fill(fetch.start()).verify_and_move_into_place()
+    fetch.destination.close()
+    rot_and_change_the_clocks(fetch.final / "rotten")
+    edit(fetch.final / "edited")
+    saved = download_saved_at_path(fetch.final)
+    assert [saved.path_of(file).name for file in files_with_saved_size_and_mtime(saved)] == ["rotten"]
 
 
 @pytest.mark.parametrize(

@@ -3,6 +3,8 @@
 from hypothesis import strategies as st
 from hypothesis.stateful import precondition, rule
 
+from lanternfish.store import LOCAL_DISK
+from lanternfish.store.hashes import load_cached_hashes, update_cached_hashes
 from tests.model.base import Scene, faults, is_on_show, pick, picks, require, tally
 from tests.model.files import LARGE, SMALL, block_hashes, read_tree
 
@@ -84,9 +86,15 @@ class Mirroring(Scene):
     @rule(which=picks, rot=st.booleans())
     def a_publisher_loses_a_file(self, which, rot):
         """The publisher's daemon goes on offering the collection."""
-        path = self.root / pick(self.catalogues, which) / NAME / "words.txt"
+        path = self.root / (publisher := pick(self.catalogues, which)) / NAME / "words.txt"
         if rot and path.exists():
             self.files.rot(path)
+            # The model's rot is a write, which would be asked about. Real rot leaves the change time alone.
+            record = LOCAL_DISK, self.neighbours[publisher].home / "hashes", path.parent
+            unnoticed = load_cached_hashes(*record)[path.name]._replace(
+                identity=LOCAL_DISK.inode_and_ctime(path)
+            )
+            update_cached_hashes(*record, {path.name: unnoticed})
         else:
             path.unlink(missing_ok=True)
         self._after_a_loss()
@@ -131,8 +139,6 @@ class Mirroring(Scene):
 
     def _publish(self, publisher: str) -> None:
         daemon, folder = self.neighbour(publisher), self.root / publisher / NAME
-        # The model's rot is a write, which a daemon would ask about. Real rot is published unnoticed.
-        daemon.client.library.can_ask = False
         self.catalogues.setdefault(publisher, "")
         self._note_what_others_have()
         events = daemon.follow(

@@ -14,7 +14,7 @@ from lanternfish.library.contents import ContentId, content_of_hashed, present_c
 from lanternfish.library.library import Library
 from lanternfish.manifest import MerkleTree, shown
 from lanternfish.store import LOCAL_DISK, SharedPath, join_manifest_path
-from lanternfish.store.hashes import HashedFile, HashesByPath, load_cached_hashes, paths_with_cached_hashes
+from lanternfish.store.hashes import HashedFile, HashesByPath, has_cached_hashes, load_cached_hashes
 from lanternfish.store.selection import FileSelection, join_truncated
 from lanternfish.store.source import matches_merkle_root
 
@@ -71,7 +71,10 @@ def contradicted_records(
     tops = {*new}
     for folder in {place.parent for place in new}:
         tops.update((folder, *folder.parents))
-    for top in sorted({*linked, *paths_with_cached_hashes(LOCAL_DISK, cache, tops)} - {found.path}):
+    recorded = (
+        top for top in tops - {found.path} if top in linked or has_cached_hashes(LOCAL_DISK, cache, top)
+    )
+    for top in sorted(recorded):
         cached = load_cached_hashes(LOCAL_DISK, cache, top)
         for record in cached, linked[top].file_hashes() if top in linked else {}:
             familiar = {one.piece_hashes for one in record.values()}

@@ -7,7 +7,7 @@ its recorded hashes until its owner vouches for it.
 
 import contextlib
 import hashlib
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -57,16 +57,11 @@ def hash_cache_path(cache: Path, root: Path, suffix: str = "") -> Path:
 
     Early releases used the path without a suffix. That file is still read, but never written.
     """
-    return cache / (_cache_name(root) + suffix)
+    return cache / (hashlib.sha256(bytes(root)).hexdigest()[:32] + suffix)
 
 
-def _cache_name(root: Path) -> str:
-    return hashlib.sha256(bytes(root)).hexdigest()[:32]
-
-
-def paths_with_cached_hashes(disk: Disk, cache: Path, candidates: Collection[Path]) -> list[Path]:
-    names = {name.partition(".")[0] for name in disk.list_folder(cache)} if candidates else ()
-    return [root for root in candidates if _cache_name(root) in names]
+def has_cached_hashes(disk: Disk, cache: Path, root: Path) -> bool:
+    return disk.stat(hash_cache_path(cache, root, ".files")) is not None
 
 
 def load_cached_hashes(disk: Disk, cache: Path, root: Path) -> HashesByPath:

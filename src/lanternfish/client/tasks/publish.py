@@ -291,4 +291,4 @@ class PublishTask(SeedingTask):
 
     def activity_status(self, now: float) -> dict[str, Any]:
         seedings = filter(None, (seed.seeding for seed in self._seeds()))
-        return {"state": self._state(), "sent_bytes": sum(one.status(now)["sent_bytes"] for one in seedings)}
+        return self._activity() | {"sent_bytes": sum(one.status(now)["sent_bytes"] for one in seedings)}

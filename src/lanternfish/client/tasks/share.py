@@ -289,14 +289,12 @@ class SeedingTask(TransferTask):
             self._own_links = self.client.choices, self.transfer, own
         return link in own
 
-    def _state(self) -> str:
-        return (
-            "reading"
-            if self.transfer.has_pending_request
-            else "seeding"
-            if self.goal_reached
-            else "announcing"
-        )
+    def _activity(self) -> dict[str, Any]:
+        if self.transfer.has_pending_request:
+            return {"state": "reading"}
+        if in_doubt := self._paths_in_doubt():
+            return {"state": "waiting", "waiting": self._wait_for_repairs(in_doubt).summary_fields()}
+        return {"state": "seeding" if self.goal_reached else "announcing"}
 
 
 class ShareTask(SeedingTask):
@@ -364,7 +362,7 @@ class ShareTask(SeedingTask):
 
     def activity_status(self, now: float) -> dict[str, Any]:
         seed = self._seed()
-        return {"state": self._state()} | (seed.seeding.status(now) if seed and seed.seeding else {})
+        return (seed.seeding.status(now) if seed and seed.seeding else {}) | self._activity()
 
     @property
     def manifest(self) -> Manifest | None:
