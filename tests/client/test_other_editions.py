@@ -116,7 +116,7 @@ def test_a_mirror_offers_the_newest_edition_in_its_folder(world, owner, reader, 
     restore(mirror, backup)
     world.sim.run(60)
     with contextlib.nullcontext() if trouble == "restored" else pytest.raises(Refused, match="outdated"):
-        reader.stream("update_catalogues", links=[link])
+        reader.stream("update_catalogues", timeout=90, links=[link])
     [held] = reader.call("catalogues")
     assert held["title"] == ("Second" if trouble == "restored" else "First")
     assert held["newest_edition"] == unix_time_of_version(second.version)
