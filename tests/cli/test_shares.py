@@ -66,8 +66,8 @@ def test_verify_does_not_undo_an_edit_that_has_been_published(archivist):
     folder = put(archivist.folder / "minutes", FILES)
     archivist.ask("verify", folder)
     archivist.offer("minutes", {"two": b"corrected"})
-    assert "nothing was undone" in archivist.run("verify", folder, "--patience", "1s").stdout
-    assert "was not undone" in archivist.run("verify", folder, "--patience", "1s", "--repair").stdout
+    assert "leave   two (edited" in archivist.run("verify", folder, "--patience", "1s", "--repair").stdout
+    assert (folder / "two").read_bytes() == b"corrected"
     assert archivist.ask("verify", folder, "--accept")["intact"]
 
 
