@@ -122,7 +122,9 @@ function Edition({ publication, hasEdition }) {
     const bytes = await file.slice(0, MAX_CSV_BYTES).arrayBuffer();
     target.value = "";
     if (file.size > MAX_CSV_BYTES) throw new Error(t("publish.csvTooLarge", { size: size(MAX_CSV_BYTES) }));
-    const imported = await call("preview_edition", request({ descriptions: {}, csv: decodeText(new Uint8Array(bytes)) }));
+    const csv = decodeText(new Uint8Array(bytes));
+    if (csv === null || csv.includes("\0")) throw new Error(t("publish.csvNotUtf8", { name: file.name }));
+    const imported = await call("preview_edition", request({ descriptions: {}, csv }));
     setDraft((latest) => ({ ...latest, descriptions: withImported(latest.descriptions, imported) }));
   }
   // New exclusions are stored at once, so that they outlast the draft. Only publishing can lift one.

@@ -9,6 +9,11 @@ import { Busy, Notice } from "./widgets.js";
 import { decodeText, LANGUAGE, size, t, waitingFor } from "./words.js";
 
 const MAX_TEXT_BYTES = 1_000_000; // Only this many bytes of a text file are shown.
+// What a reader may choose for a file that is not in UTF-8.
+const OLD_ENCODINGS = [
+  ...[1252, 1250, 1251, 1253, 1254, 1255, 1256, 1257, 1258, 874].map((page) => `windows-${page}`),
+  ...["iso-8859-2", "koi8-r", "macintosh", "shift_jis", "euc-kr", "gb18030", "big5"],
+];
 // The largest PDF that can be previewed, since it is held in memory. A larger one must be downloaded.
 const MAX_PDF_BYTES = 300_000_000;
 const PDF_TOOLS = ["pdf.js", "pdf.worker.js", "jbig2.wasm", "openjpeg.wasm"];
@@ -140,10 +145,18 @@ function useBytes(address, length) {
 
 function Text({ file, address, failure, waiting }) {
   const { bytes, failed } = useBytes(address(file), Math.min(file.size, MAX_TEXT_BYTES));
+  const [encoding, setEncoding] = useState(OLD_ENCODINGS[0]);
   const text = useMemo(() => bytes && decodeText(bytes, file.size > MAX_TEXT_BYTES), [bytes]);
   if (!bytes) return failed ? failure : html`<${Fetching} waiting=${waiting} />`;
   return html`
-    <pre tabindex="0" role="document" dir="auto">${text}</pre>
+    ${text === null && html`
+      <label class="field">
+        <span>${t("viewer.encoding")}</span>
+        <select value=${encoding} onChange=${({ target }) => setEncoding(target.value)}>
+          ${OLD_ENCODINGS.map((one) => html`<option key=${one} value=${one}>${one}</option>`)}
+        </select>
+      </label>`}
+    <pre tabindex="0" role="document" dir="auto">${text ?? new TextDecoder(encoding).decode(bytes)}</pre>
     ${file.size > MAX_TEXT_BYTES && html`<small>${t("viewer.cut", { size: size(MAX_TEXT_BYTES) })}</small>`}`;
 }
 

@@ -61,12 +61,11 @@ export const waitingFor = ({ stage, cause }) => (has(`wait.${stage}`) ? t(`wait.
 // The encoding of a text file: UTF-8, unless a byte-order mark announces UTF-16. No other is ever guessed.
 export const encodingOf = (bytes) => ({ "255,254": "utf-16le", "254,255": "utf-16be" })[bytes.subarray(0, 2).join()] ?? "utf-8";
 
-// Decodes a text file as UTF-8, UTF-16 or Windows-1252, since older archives and spreadsheets use all three.
+// Returns the text of a file, or null if it is not in that encoding. A file that is cut may end inside a character.
 export function decodeText(bytes, isCut = false) {
-  const marked = { "255,254": "utf-16le", "254,255": "utf-16be" }[bytes.subarray(0, 2).join()];
   try {
-    return new TextDecoder(marked, { fatal: true }).decode(bytes, { stream: isCut });
+    return new TextDecoder(encodingOf(bytes), { fatal: true }).decode(bytes, { stream: isCut });
   } catch {
-    return new TextDecoder("windows-1252").decode(bytes);
+    return null;
   }
 }
