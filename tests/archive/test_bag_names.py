@@ -2,6 +2,7 @@ import bagit
 import pytest
 
 from lanternfish.archive import bags
+from lanternfish.archive.bag_export import export_as_bag
 from lanternfish.store import LocalCollection, SharedPath, StoreError
 
 NAMES = ["100%.txt", "100%25.txt"]
@@ -30,9 +31,7 @@ def test_a_percent_sign_is_read_in_either_spelling(folder, spelling):
 
 def test_a_bag_with_a_plain_percent_sign_does_not_claim_to_follow_the_rfc(folder, tmp_path):
     manifest = SharedPath.open(folder).manifest
-    bags.export_as_bag(
-        LocalCollection(manifest=manifest, path=folder, files=range(len(NAMES))), tmp_path / "bag"
-    )
+    export_as_bag(LocalCollection(manifest=manifest, path=folder, files=range(len(NAMES))), tmp_path / "bag")
     bag = bagit.Bag(str(tmp_path / "bag"))
     bag.validate()
     assert bag.version_info == (0, 97)

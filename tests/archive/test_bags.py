@@ -6,9 +6,12 @@ import os
 
 import bagit
 import pytest
+from click.testing import CliRunner
 
 from lanternfish.archive import bags
+from lanternfish.archive.bag_export import export_as_bag
 from lanternfish.archive.fixity import has_fixity_record, load_expected_collection
+from lanternfish.cli.preservation import verify
 from lanternfish.store import FileSelectionRules, LocalCollection, SharedPath, StoreError
 from tests.store.rig import contents, put, rot
 
@@ -46,7 +49,7 @@ def share(path, cache, **rules):
 
 def export(folder):
     manifest = SharedPath.open(folder).manifest
-    bags.export_as_bag(LocalCollection(folder, manifest, range(len(manifest.files))), folder.with_name("bag"))
+    export_as_bag(LocalCollection(folder, manifest, range(len(manifest.files))), folder.with_name("bag"))
     return folder.with_name("bag")
 
 
@@ -180,3 +183,14 @@ def test_a_description_in_a_code_page_is_read_only_if_its_bag_declares_that():
         described(files)
     declaration = DECLARATION.format("1.0").replace("UTF-8", "windows-1250")
     assert described(files | {"bagit.txt": declaration.encode()}) == {"title": "Łódź"}
+
+
+def test_a_corrupt_bag_that_an_earlier_release_recorded_is_not_called_intact(shelf, tmp_path, monkeypatch):
+    def check():
+        return CliRunner().invoke(verify, [str(shelf), "--home", str(tmp_path / "home")])
+
+    rot(shelf / "second/data/reel")
+    with monkeypatch.context() as earlier:
+        earlier.setattr(bags, "_bags_among", lambda root, folders: [])
+        assert check().exit_code == 0
+    assert (done := check()).exit_code and "second is not a valid bag" in done.output

@@ -12,6 +12,7 @@ import bagit
 import pytest
 
 from lanternfish.archive import bags
+from lanternfish.archive.bag_export import export_as_bag
 from lanternfish.archive.editions import MirrorEditionDeduplicator
 from lanternfish.archive.fixity import FixityResult, check_fixity, load_expected_collection
 from lanternfish.archive.fixity_log import FixityLog
@@ -289,7 +290,7 @@ def test_the_log_survives_a_torn_line(tmp_path):
 )
 def test_any_download_becomes_a_valid_bag(tmp_path, files):
     archive = Archive(tmp_path, files)
-    bags.export_as_bag(archive.expected(archive.download()), tmp_path / "bag")
+    export_as_bag(archive.expected(archive.download()), tmp_path / "bag")
     bag = bagit.Bag(str(tmp_path / "bag"))
     bag.validate()
     # BagIt 1.0 would require a percent sign to be escaped, so such a bag stays at version 0.97.
@@ -301,7 +302,7 @@ def test_any_download_becomes_a_valid_bag(tmp_path, files):
 def test_a_bag_comes_out_as_it_went_in(archive, tmp_path):
     bagit.make_bag(str(archive.original))
     archive.shared_path = bags.open_shared_path_validating_bag(archive.original, archive.home)
-    bags.export_as_bag(archive.expected(archive.download()), tmp_path / "bag")
+    export_as_bag(archive.expected(archive.download()), tmp_path / "bag")
     assert contents(tmp_path / "bag") == contents(archive.original)
 
 
@@ -310,10 +311,10 @@ def test_no_bag_is_made_of_damage_or_over_something_else(archive, tmp_path):
     before = sorted(tmp_path.rglob("*"))
     for target in tmp_path / "home", holding.path / "inside":
         with pytest.raises(StoreError, match="another place"):
-            bags.export_as_bag(holding, target)
+            export_as_bag(holding, target)
     rot(holding.path / "z")
     with pytest.raises(StoreError, match="damaged"):
-        bags.export_as_bag(holding, tmp_path / "bag")
+        export_as_bag(holding, tmp_path / "bag")
     assert sorted(tmp_path.rglob("*")) == before
 
 

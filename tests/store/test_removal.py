@@ -27,7 +27,7 @@ MAY_DELETE = {
     "store/disk.py": "the primitives",
     "system/": "the primitives, and the desktop's shortcuts to Lanternfish",
     "runtime/": "the home's state, locks and sockets",
-    "archive/bags.py": "a temporary folder that it made, and the copies in it",
+    "archive/bag_export.py": "a temporary folder that it made, and the copies in it",
     "archive/fixity.py": "baselines in the home",
     "cli/doctor.py": "a temporary home that it made",
     "client/tasks/subscriber.py": "a scratch folder in the home",

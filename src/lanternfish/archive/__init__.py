@@ -1,6 +1,6 @@
 """Preservation and publishing features for archives: BagIt bags, fixity checks and catalogues.
 
-- `bags` validates and exports BagIt bags, whose tag files `bag_format` reads and writes.
+- `bags` validates and `bag_export` makes BagIt bags, whose tag files `bag_format` reads and writes.
 - `fixity` and `repair` verify and repair a collection on disk.
 - A `catalogue` lists collections. Each version of it, called an edition, is shared as a small collection.
 - A signed `pointer` names a catalogue's newest edition. `signer` holds the keys, and `publisher` signs.

@@ -6,10 +6,7 @@ that is left out does no harm unless the bag lists it. Every function here block
 
 import contextlib
 import hashlib
-import shutil
-import tempfile
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import replace
 from pathlib import Path
 
 from lanternfish import system
@@ -21,19 +18,16 @@ from lanternfish.archive.bag_format import (
     Bag,
     Declaration,
     parse_tags,
-    write_tag_files,
 )
 from lanternfish.archive.dublin_core import DublinCore
 from lanternfish.manifest import Manifest, ManifestFile, shown
 from lanternfish.store import (
     LOCAL_DISK,
     FileSelectionRules,
-    LocalCollection,
     SharedPath,
     StoreError,
     join_manifest_path,
     to_manifest_names,
-    walk_folder_tree,
 )
 from lanternfish.store.selection import FileSelection, PathComponents, join_truncated
 from lanternfish.system.text import decode_text
@@ -159,48 +153,3 @@ def read_bag_metadata(read: Callable[[str, int], bytes]) -> DublinCore:
     content = read(BAG_INFO_FILE, MAX_BAG_INFO_BYTES)
     text = (declaration.decode if declaration else decode_text)(content, BAG_INFO_FILE)
     return DublinCore.from_labels((label, value or "") for label, value in parse_tags(text))
-
-
-def export_as_bag(collection: LocalCollection, target: Path) -> None:
-    """Copies a collection into a new BagIt bag, which appears at `target` atomically.
-
-    A collection that is already a complete, valid bag is copied unchanged.
-    """
-    from lanternfish.archive.fixity import check_fixity  # That module imports this one.
-
-    if LOCAL_DISK.stat(target):
-        raise StoreError(
-            f"cannot create the bag, because {shown(target)} exists already; name another place with --to"
-        )
-    if target.is_relative_to(collection.path):
-        raise StoreError("a bag cannot go inside its own collection; name another place with --to")
-    manifest = collection.manifest
-    with tempfile.TemporaryDirectory(
-        prefix=".lanternfish-bag-", dir=system.to_long_path_form(target.parent)
-    ) as scratch:
-        payload = Path(scratch, "bag", PAYLOAD_FOLDER)
-        copy = replace(
-            collection, path=payload if manifest.is_folder else join_manifest_path(payload, manifest.name)
-        )
-        for file in collection.files:
-            copy.path_of(file).parent.mkdir(parents=True, exist_ok=True)
-            with contextlib.suppress(FileNotFoundError):
-                shutil.copyfile(system.to_long_path_form(collection.path_of(file)), copy.path_of(file))
-        # Verify the copy rather than the original, because the bag's checksums will be computed from the
-        # copy.
-        if differing := check_fixity(copy).damaged_or_missing_files:
-            names = [shown("/".join(manifest.files[file].path) or manifest.name) for file in differing]
-            raise StoreError(
-                f"{shown(collection.path)} differs from its link in {join_truncated(names, 3)}, so no bag was"
-                " made; if it is damaged, repair it with `lanternfish verify`, and if you have edited it,"
-                " download the link to another folder and bag that"
-            )
-        try:
-            validate_bag(draft := payload)
-        except StoreError:
-            info = {"External-Identifier": str(manifest.uri), "Internal-Sender-Identifier": manifest.name}
-            write_tag_files(draft := payload.parent, info)
-        for parts, _ in walk_folder_tree(LOCAL_DISK, draft):
-            LOCAL_DISK.sync(draft.joinpath(*parts))
-        LOCAL_DISK.rename(draft, target)
-    LOCAL_DISK.sync(target.parent)

@@ -369,7 +369,7 @@ def _listing(lists: dict[str, list[str]]) -> list[str]:
 @common
 def bag(common: CommonOptions, path: Path, to: Path | None) -> None:
     """Copy a finished download into a BagIt bag."""
-    from lanternfish.archive import bags
+    from lanternfish.archive.bag_export import export_as_bag
     from lanternfish.archive.downloads import as_spelled_on_disk, find_download_at_path
     from lanternfish.store import StoreError
     from lanternfish.store.place import settle_places_in
@@ -391,7 +391,7 @@ def bag(common: CommonOptions, path: Path, to: Path | None) -> None:
             f"Only {len(holding.files):,} of its {len(holding.manifest.files):,} files were fetched."
         )
     try:
-        bags.export_as_bag(holding, target)
+        export_as_bag(holding, target)
     except StoreError as error:
         raise Refused(str(error)) from None
     if common.json:

@@ -1,0 +1,67 @@
+"""Exports a download as a BagIt bag. This blocks."""
+
+import contextlib
+import shutil
+import tempfile
+from dataclasses import replace
+from pathlib import Path
+
+from lanternfish import system
+from lanternfish.archive.bag_format import (
+    PAYLOAD_FOLDER,
+    write_tag_files,
+)
+from lanternfish.archive.bags import validate_bag
+from lanternfish.archive.fixity import check_fixity
+from lanternfish.manifest import shown
+from lanternfish.store import (
+    LOCAL_DISK,
+    LocalCollection,
+    StoreError,
+    join_manifest_path,
+    walk_folder_tree,
+)
+from lanternfish.store.selection import join_truncated
+
+
+def export_as_bag(collection: LocalCollection, target: Path) -> None:
+    """Copies a collection into a new BagIt bag, which appears at `target` atomically.
+
+    A collection that is already a complete, valid bag is copied unchanged.
+    """
+    if LOCAL_DISK.stat(target):
+        raise StoreError(
+            f"cannot create the bag, because {shown(target)} exists already; name another place with --to"
+        )
+    if target.is_relative_to(collection.path):
+        raise StoreError("a bag cannot go inside its own collection; name another place with --to")
+    manifest = collection.manifest
+    with tempfile.TemporaryDirectory(
+        prefix=".lanternfish-bag-", dir=system.to_long_path_form(target.parent)
+    ) as scratch:
+        payload = Path(scratch, "bag", PAYLOAD_FOLDER)
+        copy = replace(
+            collection, path=payload if manifest.is_folder else join_manifest_path(payload, manifest.name)
+        )
+        for file in collection.files:
+            copy.path_of(file).parent.mkdir(parents=True, exist_ok=True)
+            with contextlib.suppress(FileNotFoundError):
+                shutil.copyfile(system.to_long_path_form(collection.path_of(file)), copy.path_of(file))
+        # Verify the copy rather than the original, because the bag's checksums will be computed from the
+        # copy.
+        if differing := check_fixity(copy).damaged_or_missing_files:
+            names = [shown("/".join(manifest.files[file].path) or manifest.name) for file in differing]
+            raise StoreError(
+                f"{shown(collection.path)} differs from its link in {join_truncated(names, 3)}, so no bag was"
+                " made; if it is damaged, repair it with `lanternfish verify`, and if you have edited it,"
+                " download the link to another folder and bag that"
+            )
+        try:
+            validate_bag(draft := payload)
+        except StoreError:
+            info = {"External-Identifier": str(manifest.uri), "Internal-Sender-Identifier": manifest.name}
+            write_tag_files(draft := payload.parent, info)
+        for parts, _ in walk_folder_tree(LOCAL_DISK, draft):
+            LOCAL_DISK.sync(draft.joinpath(*parts))
+        LOCAL_DISK.rename(draft, target)
+    LOCAL_DISK.sync(target.parent)
