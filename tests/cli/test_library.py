@@ -366,7 +366,12 @@ def test_warnings_and_each_kind_of_wait_are_put_plainly(page, reader):
         ["No relay answers.", "Please upgrade.", "A guard fails."]
     )
     for state, stage, cause, words in [
-        ("downloading", "busy", "relays refuse", "The network is busy. It will go on by itself."),
+        (
+            "downloading",
+            "busy",
+            "relays refuse",
+            "The network is busy, or its relays do not answer. It will go on by itself.",
+        ),
         ("downloading", "blocked", "UDP may be blocked", "UDP may be blocked."),
         ("waiting", "monthly limit", "the month's limit is reached", "The month's limit is reached."),
         (

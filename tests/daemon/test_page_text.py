@@ -4,8 +4,6 @@ import json
 import re
 from importlib import resources
 
-import pytest
-
 STATIC = resources.files("lanternfish.daemon.page") / "static"
 SCRIPTS = {file.name: file.read_text("utf-8") for file in STATIC.iterdir() if file.name.endswith(".js")}
 SOURCE = "\n".join(SCRIPTS.values())
@@ -36,7 +34,6 @@ def test_no_script_holds_words_of_its_own():
         assert [re.findall(one, code) for one in (between_tags, in_attributes, sentences)] == [[]] * 3, name
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The page words the stage, and not its cause.")
 def test_the_page_does_not_call_dead_relays_a_busy_network():
     """A download has the stage `busy` when relays do not answer, too. Without a text, its cause is shown."""
     waits = json.loads((STATIC / "en.json").read_text("utf-8"))["wait"]
