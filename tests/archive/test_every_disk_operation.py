@@ -122,9 +122,9 @@ def get(room, edition, files=None, replace=None) -> bool:
     return fetch(DownloadDestination(edition.manifest.uri, room, replace=replace), edition, files)
 
 
-def verify(library, path) -> bool:
+def verify(library, path, **options) -> bool:
     """Returns whether `verify` would exit with 0."""
-    check = FixityCheck(library, path, FixityCheckOptions())
+    check = FixityCheck(library, path, FixityCheckOptions(**options))
     entries = [check.verify_and_log()]
     for source, _ in check.repair_attempts():
         if repair := check.prepare_repair(source):

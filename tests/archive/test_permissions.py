@@ -13,12 +13,13 @@ from tests.store.rig import linux_only, put
 
 pytestmark = linux_only
 
-# Shares `maps`, runs the statement in its argument, and prints whether `verify` then passes.
+# Shares `maps`, runs the statement in its argument, and prints whether a confirmed `verify` then passes.
 PROGRAM = """
 import os, sys
 from pathlib import Path
 from lanternfish.library.library import Library
 from lanternfish.runtime import Home
+from tests.archive.plans import plan_of
 from tests.archive.test_every_disk_operation import verify
 from tests.library.rig import share
 from tests.store.rig import rot
@@ -27,7 +28,7 @@ maps, library = Path(sys.argv[1], "holdings/maps"), Library(Home(Path(sys.argv[1
 share(library, maps)
 exec(sys.argv[2])
 try:
-    print(verify(library, maps))
+    print(verify(library, maps, confirm=(plan_of(library, maps)["code"],)))
 except PermissionError:
     print("denied")
 """

@@ -11,6 +11,7 @@ from lanternfish import system
 from lanternfish.library import editions, links
 from lanternfish.library.library import DISK_RESERVE_FILE
 from lanternfish.runtime import Refused
+from tests.archive.plans import restore_files
 from tests.client.test_reconciling import voices  # noqa: F401
 from tests.client.test_restored_homes import served
 from tests.client.test_saved_downloads import checked
@@ -161,7 +162,7 @@ def test_rot_is_no_edit_in_a_file_whose_hashes_could_not_be_cached(
     friend.do("share", path=str(shutil.copytree(voices, friend.folder / "voices")))
     rot(Path(voices, name))
     if answer == "repair":
-        owner.stream("inspect", path=voices)
+        restore_files(owner, voices, only=())
         assert Path(voices, name).read_bytes() == b"added"
     else:
         checked(owner, voices, accept=True)

@@ -10,7 +10,7 @@ from lanternfish.client.seeds import MAX_SEEDS_OPENING
 from lanternfish.client.tasks.verify import FixityCheck
 from lanternfish.library import links
 from lanternfish.store import LocalDisk, disk_name, mounts
-from tests.archive.plans import confirmation
+from tests.archive.plans import confirmation, restore_files
 from tests.store.rig import put, rot
 
 
@@ -258,15 +258,17 @@ def test_rot_is_repaired_while_another_disk_hangs(owner, reader, hang, monkeypat
         owner.do("share", path=str(path))
         owner.stream("inspect", path=str(path))
     share(reader, "maps")
+    terms = {}
     if hangs == "a check":
         hang()
     else:
         rot(films / "tape")
+        terms = confirmation(owner, films)
         monkeypatch.setattr(FixityCheck, "prepare_repair", hang_and_prepare)
-    owner.call("verify", paths=[str(films)])
+    owner.call("verify", paths=[str(films)], **terms)
     owner.sim.run(30)
     rot(maps / "tape")
-    owner.stream("inspect", path=str(maps))
+    restore_files(owner, maps)
     assert (maps / "tape").read_bytes() == b"maps" * 9000
 
 

@@ -130,7 +130,7 @@ def test_the_owner_is_told_which_files_changed_and_how(folder, home):
     with pytest.raises(DamagedPiecesError):
         shared_path.read_piece(1)
     assert "a has changed; b has gone; reel/tape has been damaged" in share_health(shared_path).notice
-    assert " --repair`" in share_health(shared_path).notice
+    assert " --only '*'`" in share_health(shared_path).notice
     assert "catalogue publish --keep" in share_health(shared_path).notice
     assert "--public" not in share_health(shared_path).notice
     assert share_health(shared_path, public=True).notice.count(" --public`") == 2

@@ -126,7 +126,7 @@ class DaemonClient:
         from lanternfish.client.events import WaitingEvent, event_from_json
 
         latest: dict[type, Event] = {}
-        # A daemon may be away for days, so a check that is resumed must not undo or accept any edit.
+        # A daemon may be away for days, so a check that is resumed must not accept any edit.
         # Nor may the checks of the same command's further paths.
         resumed = params | {"seen": []} if method == "inspect" else params
         if self._has_resumed:

@@ -513,7 +513,9 @@ def share_health(shared_path: SharedPath, *, public: bool = False) -> ShareHealt
         return ShareHealth(manifest.total_bytes, None)
     is_edited = bool(changes.missing or changes.edited)
     argument = system.quote_for_shell(where)
-    verify = f"lanternfish verify {argument}{' --repair' if is_edited else ''}"
+    verify = f"lanternfish verify {argument}" + (
+        f" --only {system.quote_for_shell('*')}" if is_edited else ""
+    )
     notice = (
         f"Readers cannot finish {manifest.name}: {'; '.join(_clauses(manifest, changes))}. To keep its link,"
         f" put the originals back, or fetch them from others with `{verify}`."

@@ -391,7 +391,8 @@ class PieceStore:
         return StoreError(
             f"{shown(path)} has changed since it was saved, and was left as it is. To fetch the original"
             " again, move your version away, or run"
-            f" `lanternfish verify --repair {system.quote_for_shell(shown(self.path))}`"
+            f" `lanternfish verify {system.quote_for_shell(shown(self.path))}"
+            f" --only {system.quote_for_shell('*')}` and confirm its plan"
         )
 
     def _may_stay(self, file: int) -> bool:

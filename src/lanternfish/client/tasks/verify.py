@@ -499,7 +499,7 @@ class FixityCheck:
                 " corruption; repair that by verifying without --accept, or `touch` the file and accept again"
             )
             return self._record("failed", message=message)
-        message = f"{join_truncated(left, 3)} changed, and nothing is put back until you confirm it"
+        message = f"{join_truncated(left, 3)} changed, and nothing is put back until you confirm a repair"
         if options.confirm and not self._confirmed:
             message += "; your confirmation was for other files, or they have changed since"
         return self._record("failed", message=message, changed=left)
