@@ -331,6 +331,36 @@ def test_a_share_that_is_removed_elsewhere_is_no_longer_shown_as_shared(page, ar
     expect(page.locator("#state")).to_have_count(0)
 
 
+def test_a_missing_cover_is_refused_in_the_dialog_and_no_text_is_lost(page, archivist):
+    visit(page, archivist)
+    voices = put(archivist.folder / "voices", {"tape": os.urandom(8), "pier.png": picture("teal")})
+    click(page, "Publish")
+    click(page, "Add a folder…")
+    pick(page, voices)
+    expect(dialog := page.get_by_role("dialog")).to_have_count(0)
+    click(page, "Describe voices")
+    title, cover = dialog.get_by_label("Title").first, dialog.get_by_label("Cover picture")
+    title.fill("Harbour voices")
+    cover.fill("peir.png")
+    click(page, "Save")
+    expect(dialog.get_by_role("alert")).to_contain_text("peir.png cannot be the cover")
+    expect(title).to_have_value("Harbour voices")
+    cover.fill("pier.png")
+    click(page, "Save")
+    expect(page.locator("#altered h3")).to_contain_text("Harbour voices")
+    expect(page.locator("#go")).to_be_enabled()
+
+    (voices / "pier.png").unlink()
+    page.evaluate("dispatchEvent(new Event('focus'))")
+    expect(page.locator("#altered .error")).to_contain_text("pier.png cannot be the cover")
+    click(page, "Describe voices")
+    expect(title).to_have_value("Harbour voices")
+    cover.fill("")
+    click(page, "Save")
+    expect(page.locator("#altered h3")).to_contain_text("Harbour voices")
+    expect(page.locator("#go")).to_be_enabled()
+
+
 def test_describing_a_collection_leaves_a_field_with_two_lines_alone(page, archivist):
     visit(page, archivist)
     voices = put(archivist.folder / "voices", {"tape": os.urandom(8)})

@@ -105,10 +105,11 @@ function Edition({ publication, hasEdition }) {
 
   // Validates a change with the daemon, and adds it to the draft only if it is accepted. The user may make
   // other changes in the meantime, so each change is a function that is applied to the latest draft.
-  async function change(edit) {
+  async function change(edit, check) {
     setUnchecked((count) => count + 1);
     try {
-      await call("preview_edition", request(edit(draft)));
+      const next = await call("preview_edition", request(edit(draft)));
+      check?.(next);
       setDraft((latest) => ({ ...latest, ...edit(latest) }));
     } finally {
       setUnchecked((count) => count - 1);
@@ -132,6 +133,11 @@ function Edition({ publication, hasEdition }) {
     if (rules.exclude.some(Boolean)) await call("exclude", { path, exclude: rules.exclude });
     await change(setting("choices", path, rules));
   }
+  // A description that would keep its collection from being published is refused in its dialog.
+  const saveDescription = ({ path, trouble: before }, fields) => change(setting("descriptions", path, fields), ({ collections }) => {
+    const trouble = collections.find((one) => one.path === path)?.trouble;
+    if (trouble && trouble !== before) throw new Error(trouble);
+  });
   async function add(typed) {
     const { path } = await call("preview", { path: typed }); // which refuses what is missing or may not be shared
     await change(restoring(path));
@@ -156,7 +162,7 @@ function Edition({ publication, hasEdition }) {
     const button = (verb, onClick) => html`
       <button aria-label=${t(`publish.${verb}Named`, { name })} onClick=${onClick}>${t(`publish.${verb}`)}</button>`;
     const describe = () => setDialog(html`
-      <${Describe} collection=${one} rules=${draft.choices?.[path]} onSave=${(fields) => change(setting("descriptions", path, fields))} onClose=${close} />`);
+      <${Describe} collection=${one} typed=${draft.descriptions?.[path]} rules=${draft.choices?.[path]} onSave=${(fields) => saveDescription(one, fields)} onClose=${close} />`);
     const review = () => setDialog(html`
       <${ReviewDialog} collection=${one} rules=${draft.choices?.[path]} onSave=${(rules) => saveRules(path, rules)} onClose=${close} />`);
     const changes = status === "changed" ? ["added", "edited", "deleted", "damaged"].map((kind) => one[kind] && t(`publish.${kind}`, { count: one[kind] })) : [];
@@ -234,9 +240,11 @@ function Rows({ id, collections, row }) {
     ${shown < sorted.length && html`<button class="centred" onClick=${() => setShown(shown + 10 * ROWS_PER_PAGE)}>${t("common.more")}</button>`}`;
 }
 
-function Describe({ collection: { path, name, about, cover }, rules, onSave, onClose }) {
+function Describe({ collection: { path, name, about, cover }, typed, rules, onSave, onClose }) {
   const pictures = useQuery("preview", { path, ...rules }, { every: null }).result?.files.names.filter((one) => PICTURE.test(one)) ?? [];
-  const before = { ...about, subject: about.subject?.join("; "), cover };
+  // The preview has no description of a collection that is in trouble, but the draft still has what was typed.
+  const known = { ...typed, ...about, cover: cover ?? typed?.cover };
+  const before = { ...known, subject: known.subject?.join("; ") };
   const field = (key, attributes) => html`
     <${Field} label=${t(`about.${key}`)} name=${key} defaultValue=${before[key] ?? ""} ...${attributes} />`;
   // Unchanged fields are not sent, so that they keep following the metadata in the collection's BagIt bag.
