@@ -74,6 +74,7 @@ def test_nor_is_it_given_the_result_of_another_request_that_reached_its_round(
     reader.kill()
     shutil.copy(backup, reader.home / "library.db")
     reader.start()
+    reader.call("confirm_home")
     reader.do("get", only=["tape"], **get)
     with pytest.raises(Refused, match="no longer has this request"):
         reader.stream("follow", id=whole["id"], round=whole["round"])
