@@ -156,9 +156,21 @@ def _is_free(port):
     return False
 
 
-@pytest.fixture(scope="session")
-def network_file(tmp_path_factory):
-    root = tmp_path_factory.mktemp("network")
+@contextlib.contextmanager
+def running_network(root):
+    """Yields the network file, and a function that restarts the relays, which forget all announcements."""
+
+    def start_relays():
+        for number, (volunteer, listen) in enumerate(zip(volunteers, others, strict=True)):
+            if number in relays:
+                relays[number].kill()
+            side = ("seed", "download")[number % 2]
+            relays[number] = volunteer.start(
+                "relay", "--listen", listen, "--upload", "100Mbit", "--side", side
+            )
+        for relay in relays.values():
+            relay.wait_for("ready")
+
     path = root / "network.toml"
     address, *others = free_addresses(1 + RELAYS)
     with contextlib.ExitStack() as stack:
@@ -166,13 +178,15 @@ def network_file(tmp_path_factory):
         member = f"{founder.run('directory', 'keygen').stdout.strip()}@{address}"
         path.write_text(founder.run("network", "create", "--testing", "--directory", member).stdout)
         founder.start("directory", "run", "--listen", address).wait_for("ready")
-        relays = []
-        for number, listen in enumerate(others):
-            volunteer = stack.enter_context(Person(root / f"relay{number}", path))
-            side = ("seed", "download")[number % 2]
-            relays.append(volunteer.start("relay", "--listen", listen, "--upload", "100Mbit", "--side", side))
-        for relay in relays:
-            relay.wait_for("ready")
+        volunteers = [stack.enter_context(Person(root / f"relay{number}", path)) for number in range(RELAYS)]
+        relays = {}
+        start_relays()
+        yield path, start_relays
+
+
+@pytest.fixture(scope="session")
+def network_file(tmp_path_factory):
+    with running_network(tmp_path_factory.mktemp("network")) as (path, _):
         yield path
 
 
