@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from tests.cli.conftest import running_network, wait_for
+from tests.cli.conftest import TIMEOUT, running_network, wait_for
 from tests.client.restoring import copy_of, put_back
 from tests.defects.rig import User
 
@@ -133,7 +133,8 @@ def test_an_old_home_reports_no_less_progress_than_was_reported(user):
         backups.insert(0, back_up(reader, name))
     for backup in backups:
         restore(reader, backup)
-        daemon, seen, end = reader.start("daemon", "--download-limit", "16Mbit"), [], time.monotonic() + 10
+        daemon, seen = reader.start("daemon", "--download-limit", "16Mbit"), []
+        end = time.monotonic() + TIMEOUT
         while time.monotonic() < end and len(seen) < 200:
             with contextlib.suppress(OSError, ValueError):
                 seen += figures()

@@ -32,11 +32,13 @@ MAY_DELETE = {
     "cli/doctor.py": "a temporary home that it made",
     "client/tasks/subscriber.py": "a scratch folder in the home",
     "library/database.py": "the home's database, once a copy has been set aside",
+    "library/earlier_homes.py": "the marker that an earlier release kept beside the home",
     "library/keys.py": "the home's copy of a key, once the other copy is verified and synced",
     "library/library.py": "the file that reserves room in the home",
     "library/migration.py": "an earlier release's records in the home, once the database holds them",
     "library/rollback.py": "its own records beside the home, whose names come from a home's key and name",
     "library/roles.py": "locks in the home",
+    "library/stamps.py": "empty files in the home, whose names have the form of a stamp",
 }
 
 # These modules may also write to an existing path, which destroys its content just as deleting does.
