@@ -52,6 +52,9 @@ of its name. It compares their trees as it does a changed file's, and treats a m
 - *Move the drafts instead of copying them.* That needs no room for two, but a crash or a mistaken update would then
   cost the old download its pieces.
 
+At first the old draft was simply deleted afterwards. The model test showed that it can hold the last copy of a complete
+file, so such files now go to the `replaced` folder.
+
 **What still misses.** Small files share pieces. If the new edition packs them differently, a piece is fetched again
 unless all its files had arrived. A mirror copies only from editions that it had finished.
 

@@ -10,7 +10,7 @@ from lab.memory_disk import MemoryDisk
 from lanternfish.manifest import PIECE_SIZE
 from lanternfish.store.unfinished import drafts_in_folder
 from tests.store.rig import Stopped
-from tests.store.test_editions import FINAL, OUT, Edition, changed, noise
+from tests.store.test_editions import FINAL, KEPT, OUT, Edition, changed, noise
 
 FILES = {"a": noise(1, 9 * PIECE_SIZE + 5), "b": noise(2, 11 * PIECE_SIZE), "c": b"c", "d": b"d"}
 OLD = Edition(FILES)  # The pieces 0 to 9 are of "a", 10 to 20 of "b", and 21 has the small files.
@@ -76,7 +76,7 @@ def test_an_earlier_update_that_finishes_leaves_a_later_one_alone():
     assert unfinished(disk) == [NEW.manifest.uri]
 
 
-def test_a_power_cut_at_any_step_loses_no_piece():
+def test_a_power_cut_at_any_step_loses_no_piece_and_no_last_copy():
     old, new = (Edition({"a": FILES["a"][: 3 * PIECE_SIZE], "b": text}) for text in (b"wrong", b"right"))
     for step in itertools.count():
         disk, steps = MemoryDisk(), itertools.count()
@@ -93,6 +93,7 @@ def test_a_power_cut_at_any_step_loses_no_piece():
         disk.cut_power(Random(step))
         assert {*new.get(disk, "maps")} <= {1, 3}
         assert disk.contents(FINAL) == new.files and not unfinished(disk)
+        assert [*disk.contents(KEPT).values()] == [b"wrong"]
         if next(steps) <= step:
             break
     assert step > 30

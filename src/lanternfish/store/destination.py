@@ -61,6 +61,7 @@ from lanternfish.store.unfinished import (
     drafts_taken_over,
     forget_draft,
     is_still_useful,
+    keep_last_copies,
     other_drafts_named,
     take_over_drafts,
 )
@@ -353,16 +354,24 @@ class DownloadDestination:
             self._ledger.close()
             self._unlock()
 
-    def discard_drafts_taken_over(self, store: PieceStore) -> None:
-        """Deletes the unfinished editions that this saved one has taken over, unless they are in use."""
-        disk, manifest = self._disk, store.manifest
+    def discard_drafts_taken_over(self, store: PieceStore) -> list[Path]:
+        """Deletes the unfinished editions that this saved one has taken over, unless they are in use.
+
+        Returns the folders that keep their complete files which this edition lacks.
+        """
+        disk, manifest, kept = self._disk, store.manifest, []
+        if not (drafts := drafts_taken_over(disk, self._staging)):
+            return []
         held = {span.file for piece in store.pieces() for span in manifest.file_spans(piece)}
-        for draft in drafts_taken_over(disk, self._staging):
-            if not is_still_useful(disk, draft, manifest, held):
-                with contextlib.suppress(StoreError):
-                    other = DownloadDestination(draft.manifest.uri, self.directory, disk=disk, begin=False)
+        saved = {manifest.files[file].root for file in store.selected_files}
+        for draft in (one for one in drafts if not is_still_useful(disk, one, manifest, held)):
+            with contextlib.suppress(StoreError):
+                other = DownloadDestination(draft.manifest.uri, self.directory, disk=disk, begin=False)
+                with contextlib.closing(other):
+                    kept.append(keep_last_copies(disk, draft, saved))
                     other.discard_partial_data()
-                forget_draft(disk, self._staging, draft)
+            forget_draft(disk, self._staging, draft)
+        return [*filter(None, kept)]
 
     def _clear(self) -> None:
         self._fresh = False

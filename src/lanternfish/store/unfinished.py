@@ -3,16 +3,21 @@
     DIR/.lanternfish/ID/succeeds-OTHER    this download takes over the draft in DIR/.lanternfish/OTHER
 
 The update copies the pieces that it shares with such a draft (see `reuse`), and changes nothing there. The
-draft is discarded only after the update has been saved, so a crash or a cancelled update loses no piece.
+draft is discarded only after the update has been saved, so a crash or a cancelled update loses no piece. Its
+complete files that the new edition lacks are kept, as those of a saved edition are.
 """
 
 import re
+from collections.abc import Container
+from dataclasses import replace
+from itertools import count
 from pathlib import Path
 
 from lanternfish.manifest import Manifest
-from lanternfish.store.disk import Disk
-from lanternfish.store.removal import delete_working_files
+from lanternfish.store.disk import Disk, join_manifest_path
+from lanternfish.store.removal import delete_if_copy_exists, delete_working_files
 from lanternfish.store.saved import DownloadRecord, LocalCollection, download_records_in_folder
+from lanternfish.store.source import REPLACED_FILES_FOLDER, matches_merkle_root
 
 _MARKER = "succeeds-"
 
@@ -48,6 +53,26 @@ def is_still_useful(disk: Disk, draft: LocalCollection, manifest: Manifest, held
     return any(
         draft.manifest.files[file].path in lacking and disk.stat(draft.path_of(file)) for file in draft.files
     )
+
+
+def keep_last_copies(disk: Disk, draft: LocalCollection, saved: Container[bytes]) -> Path | None:
+    """Moves a draft's complete files to the `replaced` folder, except those whose roots are `saved`.
+
+    Nobody may serve the earlier edition any more. Returns the folder that keeps them, if there are any.
+    """
+    staging, kept = draft.path.parent, None
+    folders = (
+        staging.with_name(REPLACED_FILES_FOLDER) / f"{staging.name[:8]}-unfinished-{n}" for n in count(1)
+    )
+    folder = next(one for one in folders if not disk.stat(one))
+    aside = replace(draft, path=join_manifest_path(folder, draft.manifest.name))
+    for file in draft.files:
+        path, (_, size, root) = draft.path_of(file), draft.manifest.files[file]
+        if size and root not in saved and matches_merkle_root(disk, path, size, root):
+            delete_if_copy_exists(disk, path, aside=aside.path_of(file))
+            disk.sync(aside.path_of(file).parent)
+            kept = aside.path
+    return kept
 
 
 def forget_draft(disk: Disk, staging: Path, draft: LocalCollection) -> None:

@@ -314,7 +314,11 @@ class DownloadTask(TransferTask):
             await self.host.await_blocking_job(task._queue, no_op_callback)
         with contextlib.suppress(OSError, StoreError):  # A draft that stays only takes room.
             discard = partial(destination.discard_drafts_taken_over, download.store)
-            await self.host.await_blocking_job(self._queue, discard)
+            for kept in await self.host.await_blocking_job(self._queue, discard):
+                message = (
+                    f"Files of the unfinished edition that the new one changed or removed are kept in {kept}"
+                )
+                self.emit_event(events.FileMovedAside(request.link, str(kept), message))
         if download.saved:
             self.update_resume_data(saved=path, part=download.store.part)
             self._note_result(RequestResult(saved=path, part=download.store.part))
