@@ -1,5 +1,6 @@
 """Other bytes under a recorded size and date go out only on an answer to a question about just that."""
 
+import errno
 import os
 import shutil
 from pathlib import Path
@@ -244,3 +245,95 @@ def test_a_file_of_any_year_is_shared_and_checked(tmp_path, monkeypatch, year):
     assert check(home, folder)["intact"]
     (folder / "sheet").write_bytes(b"SHEET")
     assert offer(folder, home).shared_path.manifest.uri == uri
+
+
+@pytest.fixture
+def decay(monkeypatch):
+    """Returns a function that rots a file as a disk does, without moving its change time."""
+    real, frozen = type(LOCAL_DISK).inode_and_ctime, {}
+    monkeypatch.setattr(
+        type(LOCAL_DISK), "inode_and_ctime", lambda disk, path: frozen.get(now := real(disk, path), now)
+    )
+
+    def decay(path):
+        before = LOCAL_DISK.inode_and_ctime(path)
+        rot(path)
+        frozen[real(LOCAL_DISK, path)] = before
+
+    return decay
+
+
+@pytest.mark.parametrize("checked", [".", "interviews", ".."])
+def test_rot_that_a_check_has_reported_is_previewed_as_damage_and_asked_about(owner, decay, checked):
+    folder = put(owner.folder / "room/voices", {"interviews/notes": b"notes", "tape": b"tape"})
+    owner.do("publish", paths=[str(folder)], title="Harbour")
+    os.utime(notes := folder / "interviews/notes", (1, 1))
+    owner.do("publish", keep=True)  # The daemon has now read the intact file in a review.
+    owner.stream("inspect", path=(path := str((folder / checked).resolve())))
+    decay(notes)
+    assert owner.call("preview_edition", keep=True)["counts"]["unchanged"] == 1
+    owner.stream("inspect", path=path)
+    preview = owner.call("preview_edition", keep=True)
+    [row] = preview["collections"]
+    assert (row["status"], row["edited"], row["damaged"]) == ("changed", 0, 1)
+    assert damage_code(owner, "publish", keep=True) == preview["damage_question"]["code"]
+    notes.write_bytes(b"notes")
+    assert owner.call("preview_edition", keep=True)["counts"]["unchanged"] == 1
+
+
+@pytest.mark.parametrize("renamed", ["room", "room/voices", "room/voices/interviews"])
+@pytest.mark.parametrize("was", ["overwritten", "reported", "unnoticed"])
+def test_renaming_a_folder_does_not_give_out_its_rot(owner, decay, renamed, was):
+    folder = put(owner.folder / "room/voices", {"interviews/notes": b"notes", "tape": b"tape"})
+    owner.do("share", path=str(folder))
+    (overwrite_keeping_the_date if was == "overwritten" else decay)(folder / "interviews/notes")
+    if was == "reported":
+        check(owner.home, folder)
+    (owner.folder / renamed).rename((owner.folder / renamed).with_name("renamed"))
+    folder = next(owner.folder.glob("*/*/tape")).parent
+    request = {"paths": [str(folder)], "title": "Harbour"}
+    if was == "unnoticed":
+        owner.do("publish", **request)
+        assert [Path(name).name for name in check(owner.home, folder)["damaged"]] == ["notes"]
+    else:
+        owner.do("publish", confirm=damage_code(owner, "publish", **request), **request)
+        assert check(owner.home, folder)["intact"]
+
+
+def test_a_service_that_signs_an_edition_with_a_file_in_doubt_says_so(owner, voices):
+    owner.do("publish", paths=[voices], title="Harbour")
+    overwrite_keeping_the_date(Path(voices, "tape"))
+    owner.client.library.can_ask = False
+    id = owner.call("publish", paths=[voices], title="Quay")["id"]
+    settle(owner)
+    assert owner.client.choices.published_edition.title == "Quay"
+    assert "The new edition is out" in owner.call("summary", id=id)["waiting"]["cause"]
+
+
+def test_vouching_for_one_file_of_a_renamed_folder_gives_out_no_rot_in_another(owner, voices, decay):
+    owner.do("share", path=voices)
+    overwrite_keeping_the_date(Path(voices, "tape"))
+    decay(Path(voices, "interviews/notes"))
+    path = str(Path(voices).rename(owner.folder / "renamed"))
+    owner.do("share", path=path, confirm=damage_code(owner, "share", path=path))
+    assert check(owner.home, Path(path))["damaged"] == ["interviews/notes"]
+
+
+def test_a_service_starts_again_although_a_check_has_found_a_bad_sector(tmp_path, monkeypatch):
+    def read(disk, path, *span):
+        if path.name == "a":
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return real(disk, path, *span)
+
+    folder, home = put(tmp_path / "maps", {"a": b"a", "b": b"b"}), tmp_path / "home"
+    uri, real = offer(folder, home).shared_path.manifest.uri, type(LOCAL_DISK).read
+    monkeypatch.setattr(type(LOCAL_DISK), "read", read)
+    assert check(home, folder)["damaged"] == ["a"]
+    assert offer(folder, home).shared_path.manifest.uri == uri
+
+
+def test_a_rare_name_that_is_left_out_is_not_lost_among_the_litter(tmp_path):
+    litter = {f"{box}/{name}": b"x" for box in "abcd" for name in (".DS_Store", "Thumbs.db", "scan.tif")}
+    folder = put(tmp_path / "papers", litter | {"a/ledger.bak": b"a database", "b/Recycled/work.jpg": b"art"})
+    notice = offer(folder, tmp_path / "home").notice
+    assert "a/ledger.bak" in notice and "b/Recycled" in notice

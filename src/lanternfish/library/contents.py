@@ -1,6 +1,5 @@
 """Identifies a file by its content, so that it is recognised under any name and in any collection."""
 
-import contextlib
 from functools import lru_cache
 from pathlib import Path
 
@@ -32,26 +31,23 @@ def content_of_hashed(file: HashedFile) -> ContentId:
     return content_id(file.size, MerkleTree(file.piece_hashes).root)
 
 
-def read_content(path: Path, stat: FileStat) -> ContentId | None:
-    """Reads a file and returns its content's id, or None if it cannot be read. This blocks."""
+def read_content(path: Path, stat: FileStat, known: HashedFile | None = None) -> ContentId | None:
+    """Returns the id of a file's content, or None if it cannot be read. This blocks.
+
+    The `known` hashes stand for an untouched file. Any other is read once for each state of it and of them.
+    """
     try:
         identity = LOCAL_DISK.inode_and_ctime(path)
+        if known and known.is_untouched(stat, identity):
+            return content_of_hashed(known)
         read = _read_content if reports_writes(stat, identity) else _read_content.__wrapped__
-        return read(path, stat, identity)
+        return read(path, stat, (identity, known and known.identity))
     except OSError:
         return None
 
 
-def present_content(path: Path, stat: FileStat, known: HashedFile | None) -> ContentId | None:
-    """Like `read_content`, but takes the `known` hashes' word for a file that is untouched."""
-    with contextlib.suppress(OSError):
-        if known and known.is_untouched(stat, LOCAL_DISK.inode_and_ctime(path)):
-            return content_of_hashed(known)
-    return read_content(path, stat)
-
-
 @lru_cache(maxsize=MAX_REMEMBERED_FILES)
-def _read_content(path: Path, stat: FileStat, identity: tuple[int, int]) -> ContentId:
+def _read_content(path: Path, stat: FileStat, state: object) -> ContentId:
     return content_id(stat.size, MerkleTree(hash_pieces(LOCAL_DISK, path, stat.size)).root)
 
 

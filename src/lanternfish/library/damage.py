@@ -10,11 +10,17 @@ from functools import cache
 from pathlib import Path
 
 from lanternfish.library.choices import LibrarySnapshot, SharedPathRecord, hashed_record_key
-from lanternfish.library.contents import ContentId, content_of_hashed, present_content
+from lanternfish.library.contents import ContentId, content_of_hashed, read_content
 from lanternfish.library.library import Library
 from lanternfish.manifest import MerkleTree, shown
 from lanternfish.store import LOCAL_DISK, SharedPath, join_manifest_path
-from lanternfish.store.hashes import HashedFile, HashesByPath, has_cached_hashes, load_cached_hashes
+from lanternfish.store.hashes import (
+    HashedFile,
+    HashesByPath,
+    has_cached_hashes,
+    load_cached_hashes,
+    with_moved_records,
+)
 from lanternfish.store.selection import FileSelection, join_truncated
 from lanternfish.store.source import matches_merkle_root
 
@@ -32,15 +38,17 @@ class Survey:
 
 
 def survey_files(library: Library, choices: LibrarySnapshot, root: str, selection: FileSelection) -> Survey:
-    """Reads only the files that their disk reports as written to. Hashing finds any others in doubt."""
-    known = load_cached_hashes(LOCAL_DISK, library.home.path / "hashes", Path(root))
+    """Reads only the files that were written to, or that failed a check. Hashing finds any others."""
+    caches = library.home.path / "hashes"
+    known = load_cached_hashes(LOCAL_DISK, caches, Path(root))
     known = known or hashes_of_latest_link(library, choices, root)
+    known = with_moved_records(LOCAL_DISK, caches, Path(root), selection.files, known)
     survey, familiar = Survey(), cache(lambda: {*map(content_of_hashed, known.values())})
     for parts, stat in selection.files.items():
         if not ((old := known.get(name := "/".join(parts))) and old.fits(stat.size, stat.modified)):
             continue
         path, recorded = join_manifest_path(Path(root), *parts), content_of_hashed(old)
-        survey.contents[name] = content = present_content(path, stat, old) or recorded
+        survey.contents[name] = content = read_content(path, stat, old) or recorded
         if content != recorded and content not in familiar():
             survey.contents[name], survey.in_doubt[path] = recorded, content
             survey.has_replacements |= old.was_replaced(LOCAL_DISK.inode_and_ctime(path))

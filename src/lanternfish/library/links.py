@@ -6,6 +6,7 @@ transaction, with the hashes needed to serve it. Nothing is served until that tr
 
 import contextlib
 import errno
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -470,8 +471,11 @@ def _is_whole(shared_path: SharedPath) -> bool:
 
 def _omissions(shared_path: SharedPath) -> list[str]:
     left_out, name = shared_path.left_out, shared_path.manifest.name
+    # Only a few are named. Litter repeats its names, so a rare one is the likeliest to be a real holding.
+    counts = Counter(parts[-1] for parts in left_out.hidden)
+    hidden = sorted(left_out.hidden, key=lambda parts: (counts[parts[-1]], parts[-1].startswith(".")))
     kinds = {
-        f"Left out of {name} as hidden or system files": left_out.hidden,
+        f"Left out of {name} as hidden or system files": hidden,
         f"Excluded from {name}": left_out.excluded,
         f"Skipped in {name}, as they cannot be shared": list(left_out.unacceptable),
     }

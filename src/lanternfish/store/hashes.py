@@ -2,12 +2,13 @@
 
 The cache also says what a file's changed bytes mean. With a new size or date they are an edit. Otherwise the
 file is *in doubt*, since rot, a bad copy and an edit that kept the date all look alike. A file in doubt keeps
-its recorded hashes until its owner vouches for it.
+its recorded hashes until its owner vouches for it, even if a folder above it is renamed.
 """
 
 import contextlib
 import hashlib
-from collections.abc import Mapping
+from collections.abc import Collection, Container, Mapping
+from itertools import chain
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -16,9 +17,10 @@ import msgspec
 from lanternfish.manifest import HASH_SIZE, shown
 from lanternfish.store.dates import is_same_date
 from lanternfish.store.disk import Disk, EntryKind, FileStat, join_manifest_path
-from lanternfish.store.source import StoreError, hash_pieces, read_or_empty_if_damaged
+from lanternfish.store.source import FILE_DAMAGE_ERRORS, StoreError, hash_pieces, read_or_empty_if_damaged
 
 _FAT_TIME_STEP_NS = 10_000_000
+_CACHE_NAME_CHARACTERS = 32
 
 
 class HashedFile(NamedTuple):
@@ -28,6 +30,7 @@ class HashedFile(NamedTuple):
     modified: int
     piece_hashes: bytes  # The Merkle hash of each of the file's pieces, concatenated.
     # The inode number and inode change time, or None if only reading the file can tell what it holds.
+    # The change time is inverted if the file was found to differ although the disk reported no write.
     identity: tuple[int, int] | None = None
 
     def fits(self, size: int, modified: int) -> bool:
@@ -44,9 +47,12 @@ class HashedFile(NamedTuple):
         Both the inode number and the inode change time must differ, because exFAT renumbers inodes at each
         mount, and chmod alters the change time.
         """
-        return (
-            self.identity is not None and self.identity[0] != identity[0] and self.identity[1] != identity[1]
-        )
+        inode, changed = self.identity or identity
+        return inode != identity[0] and identity[1] not in (changed, ~changed)
+
+    def as_suspect(self, identity: tuple[int, int]) -> "HashedFile":
+        """Returns the record of a file that was found to differ. It must never pass for untouched again."""
+        return self._replace(identity=(identity[0], ~identity[1])) if identity == self.identity else self
 
 
 HashesByPath = dict[str, HashedFile]  # Keyed by the file's path within the collection.
@@ -57,7 +63,7 @@ def hash_cache_path(cache: Path, root: Path, suffix: str = "") -> Path:
 
     Early releases used the path without a suffix. That file is still read, but never written.
     """
-    return cache / (hashlib.sha256(bytes(root)).hexdigest()[:32] + suffix)
+    return cache / (hashlib.sha256(bytes(root)).hexdigest()[:_CACHE_NAME_CHARACTERS] + suffix)
 
 
 def has_cached_hashes(disk: Disk, cache: Path, root: Path) -> bool:
@@ -68,6 +74,50 @@ def load_cached_hashes(disk: Disk, cache: Path, root: Path) -> HashesByPath:
     """Returns the cached hashes of a shared path's files, or an empty mapping if there are none."""
     latest = read_checksummed_cache(disk, hash_cache_path(cache, root, ".files"), HashesByPath)
     return latest or read_checksummed_cache(disk, hash_cache_path(cache, root), HashesByPath) or {}
+
+
+def with_moved_records(
+    disk: Disk, cache: Path, root: Path, files: Collection[tuple[str, ...]], known: HashesByPath
+) -> HashesByPath:
+    """Adds to a path's `known` records those of files that have come to it by a folder's renaming.
+
+    Such a file has kept its own name and its inode number.
+    """
+    if not (new := [parts for parts in files if "/".join(parts) not in known]):
+        return known
+    moved = {
+        (key.rpartition("/")[2], old.identity[0]): old
+        for key, old in chain(known.items(), _records_before_renaming(disk, cache, root).items())
+        if old.identity
+    }
+    names, found = {name for name, _ in moved}, {}
+    for parts in new:
+        with contextlib.suppress(OSError):
+            if (name := "".join(parts[-1:])) in names and (
+                old := moved.get((name, disk.inode_and_ctime(join_manifest_path(root, *parts))[0]))
+            ):
+                found["/".join(parts)] = old
+    return known | found if found else known
+
+
+def _records_before_renaming(disk: Disk, cache: Path, root: Path) -> HashesByPath:
+    with contextlib.suppress(OSError):
+        name = read_or_empty_if_damaged(disk, _alias_of(disk, cache, root), 0, _CACHE_NAME_CHARACTERS)
+        if name.isalnum() and name.decode() != hash_cache_path(cache, root).name:
+            return read_checksummed_cache(disk, cache / f"{name.decode()}.files", HashesByPath) or {}
+    return {}
+
+
+def note_alias(disk: Disk, cache: Path, root: Path) -> None:
+    """Lets a path's cache be found by the path's inode number. A failure to write is ignored."""
+    with contextlib.suppress(OSError):
+        alias, name = _alias_of(disk, cache, root), hash_cache_path(cache, root).name.encode()
+        if read_or_empty_if_damaged(disk, alias, 0, len(name)) != name:
+            disk.write(alias, 0, name, len(name))
+
+
+def _alias_of(disk: Disk, cache: Path, root: Path) -> Path:
+    return cache / f"{disk.inode_and_ctime(root)[0]}.alias"
 
 
 def reports_writes(entry: FileStat, identity: tuple[int, int]) -> bool:
@@ -86,7 +136,8 @@ def hash_files(
     Returns the hashes of all files, the present hashes of the files in doubt, and the cache's new content if
     it has changed. Files that have merely swapped names are not in doubt.
     """
-    known = load_cached_hashes(disk, cache, root) if cache else {}
+    cached = load_cached_hashes(disk, cache, root) if cache else {}
+    known = with_moved_records(disk, cache, root, entries, cached) if cache else {}
     familiar = {old.piece_hashes for old in known.values()}
     hashes: HashesByPath = {}
     in_doubt: HashesByPath = {}
@@ -96,12 +147,16 @@ def hash_files(
         if old and old.is_untouched(entry, identity) and reports_writes(entry, identity):
             hashes[key] = old
             continue
-        hashes[key] = new = HashedFile(entry.size, entry.modified, _hash(disk, path, entry), identity)
+        try:
+            hashes[key] = new = HashedFile(entry.size, entry.modified, _hash(disk, path, entry), identity)
+        except OSError as error:
+            if not (error.errno in FILE_DAMAGE_ERRORS and old and old.fits(entry.size, entry.modified)):
+                raise
+            hashes[key] = old._replace(modified=entry.modified)  # A bad sector stops no other file.
+            continue
         if old and old.fits(new.size, new.modified) and new.piece_hashes not in familiar:
             in_doubt[key] = new
-            # The record must not pass for untouched, or the doubt would be forgotten.
-            earlier = None if old.identity == identity else old.identity
-            hashes[key] = old._replace(modified=new.modified, identity=earlier)
+            hashes[key] = old.as_suspect(identity)._replace(modified=new.modified)
     # Keep the hashes of files that are now excluded. If such a file is shared again, only its old hashes can
     # reveal that it was corrupted in the meantime.
     left_out = {
@@ -109,7 +164,19 @@ def hash_files(
         for key in known
         if key and key not in hashes and disk.stat(join_manifest_path(root, *key.split("/")))
     }
-    return hashes, in_doubt, hashes | left_out if cache and hashes | left_out != known else None
+    return hashes, in_doubt, hashes | left_out if cache and hashes | left_out != cached else None
+
+
+def note_damage(disk: Disk, cache: Path, root: Path, damaged: Container[Path]) -> None:
+    """Records that a check has found these files to differ, so that the path's next request reads them."""
+    suspects = {}
+    for key, old in load_cached_hashes(disk, cache, root).items():
+        with contextlib.suppress(OSError):
+            place = join_manifest_path(root, *filter(None, key.split("/")))
+            if place in damaged and (new := old.as_suspect(disk.inode_and_ctime(place))) != old:
+                suspects[key] = new
+    if suspects:
+        update_cached_hashes(disk, cache, root, suspects)
 
 
 def refresh_cached_mtimes(disk: Disk, root: Path, cache: Path) -> None:

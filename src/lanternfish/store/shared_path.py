@@ -15,6 +15,7 @@ from lanternfish.store.hashes import (
     HashesByPath,
     hash_cache_path,
     hash_files,
+    note_alias,
     write_checksummed_cache,
 )
 from lanternfish.store.selection import (
@@ -57,7 +58,8 @@ class SharedPath:
         self.left_out = FileSelection()
         self.in_doubt: HashesByPath = {}  # The present hashes of the files that `open` found in doubt.
         self._disk = disk
-        self._unsaved: tuple[Path, HashesByPath] | None = None  # The cache's file, and its new content.
+        self._cache: Path | None = None
+        self._unsaved: HashesByPath | None = None  # The cache's new content.
         # The Merkle trees of files larger than one piece, keyed by root hash.
         self._trees: dict[bytes, MerkleTree] = {}
         files = []
@@ -105,8 +107,7 @@ class SharedPath:
         hashes, in_doubt, to_cache = hash_files(disk, root, entries, cache)
         del entries  # With 100,000 files, keeping this mapping would raise peak memory use.
         shared_path = cls(disk, root, name, hashes)
-        if cache and to_cache is not None:
-            shared_path._unsaved = hash_cache_path(cache, root, ".files"), to_cache
+        shared_path._cache, shared_path._unsaved = cache, to_cache
         if not is_provisional:
             shared_path.save_hashes()
         shared_path.left_out = selection
@@ -115,9 +116,13 @@ class SharedPath:
 
     def save_hashes(self) -> None:
         """Writes what `open` has hashed to the cache."""
-        if self._unsaved:
-            write_checksummed_cache(self._disk, *self._unsaved)
+        if not self._cache:
+            return
+        if self._unsaved is not None:
+            cache_file = hash_cache_path(self._cache, self.path, ".files")
+            write_checksummed_cache(self._disk, cache_file, self._unsaved)
             self._unsaved = None
+        note_alias(self._disk, self._cache, self.path)
 
     def file_hashes(self) -> HashesByPath:
         """Returns the file hashes from which this object can be rebuilt without reading the files."""

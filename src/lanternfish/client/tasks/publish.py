@@ -42,6 +42,8 @@ SILENT_RING_PATIENCE_S = 40
 class PublishTask(SeedingTask):
     """Publishes the user's own catalogue, and keeps its latest edition available."""
 
+    _ISSUED_DESPITE_DOUBT = "The new edition is out, and lists those files as they were before. "
+
     def __init__(self, client: "Client", id: str, transfer: Transfer) -> None:
         super().__init__(client, id, transfer)
         self._announced: tuple[SignedEditionPointer, CataloguePointerAnnouncer, Seeding] | None = None

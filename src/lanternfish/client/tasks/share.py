@@ -42,6 +42,8 @@ UNRECORDED_REFUSAL_NOTICE = (
 class SeedingTask(TransferTask):
     """The base class for tasks that issue links for the user's own files: shares and publications."""
 
+    _ISSUED_DESPITE_DOUBT = ""  # What a request with files in doubt has done besides serving the others.
+
     def __init__(self, client: "Client", id: str, transfer: Transfer) -> None:
         super().__init__(client, id, transfer)
         # Warnings about the shared paths, as they were when the task started.
@@ -199,7 +201,8 @@ class SeedingTask(TransferTask):
         names = join_truncated([shown(PurePath(root).name) for root in roots], links.MAX_NAMES_SHOWN)
         cause = (
             f"files of {names} have changed although their size and date have not, so only the others are"
-            " served. Repair them with `lanternfish verify`, or `touch` any that you edited and start again"
+            f" served. {self._ISSUED_DESPITE_DOUBT}Repair them with `lanternfish verify`, or `touch` any that"
+            " you edited and start again"
         )
         return WaitingEvent("damaged", cause, None)
 

@@ -83,7 +83,7 @@ from lanternfish.store import (
     staging_folder_name,
     to_manifest_names,
 )
-from lanternfish.store.hashes import refresh_cached_mtimes
+from lanternfish.store.hashes import note_damage, refresh_cached_mtimes
 from lanternfish.store.place import Place, settle_places_in
 from lanternfish.store.selection import join_truncated
 from lanternfish.swarm.download import disk_job_queue_name
@@ -262,6 +262,7 @@ class FixityCheck:
             corrupted = corrupted_since_shared(self._overlapping, added.__contains__, self._cache)
             repairable = {added[at]: one for at, one in corrupted.items() if added[at] not in self._uncovered}
             self._forgotten = sorted({*self._forgotten, *repairable})
+        self._note_damage(findings.damaged)
         if _link_of(self._saved_download()) != _link_of(saved):
             raise StoreError("the collection was updated or removed during the check; verify again")
         # A link that was issued before an update says nothing about the present files.
@@ -298,6 +299,15 @@ class FixityCheck:
             left_out=len(findings.added) - len(own),
             part=self._part(),
         )
+
+    def _note_damage(self, damaged: list[int]) -> None:
+        root = LOCAL_DISK.resolve(self.holding.path)
+        places = {one.place for one in versions_in(self.holding, damaged).values()}
+        places.update(
+            join_manifest_path(root, *name.split("/")) for name in self._uncovered + self._forgotten
+        )
+        for top in (root, *(link.path for link in self._overlapping)) if places else ():
+            note_damage(LOCAL_DISK, self._cache, top, places)
 
     def _refresh_dates(self) -> None:
         refresh_cached_mtimes(LOCAL_DISK, LOCAL_DISK.resolve(self.holding.path), self._cache)
