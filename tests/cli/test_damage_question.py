@@ -3,7 +3,7 @@
 import pytest
 from playwright.sync_api import expect
 
-from tests.cli.browser import click, look, page, visit  # noqa: F401
+from tests.cli.browser import click, look, page, pick, visit  # noqa: F401
 from tests.store.rig import put, rot
 
 # ruff: noqa: F811
@@ -43,3 +43,15 @@ def test_a_restarted_service_says_why_it_prints_no_link_and_prints_it_after_the_
     assert not service.said("sharing")
     rot(folder / "list.txt")  # This flips the bit back.
     assert service.wait_for("sharing")["link"] == link
+
+
+def test_a_subfolder_that_is_named_like_a_bin_is_not_left_out_in_silence(page, archivist):
+    shelf = put(archivist.folder / "shelf", {"maps/sheet": b"sheet", "Recycled/work.jpg": b"art"})
+    visit(page, archivist)
+    publish = "catalogue", "publish", "--subfolders", shelf, "--title", "Boxes", "--preview"
+    assert str(shelf / "Recycled") in archivist.run(*publish).stderr
+    assert "Left out as hidden" not in archivist.run(*publish, shelf / "Recycled").stderr
+    click(page, "Publish")
+    click(page, "Add all subfolders…")
+    pick(page, shelf)
+    expect(page.locator("#skipped")).to_contain_text("Recycled")

@@ -128,7 +128,7 @@ def publish(
     """Share each PATH, and list them all in your catalogue. Run it again to publish a new edition."""
     from msgspec.structs import replace
 
-    from lanternfish.library.descriptions import expand_publish_request
+    from lanternfish.library.descriptions import expand_publish_request, skipped_subfolders
     from lanternfish.library.keys import describe_catalogue_key
     from lanternfish.library.library import Library
     from lanternfish.library.requests import PublishCatalogueRequest, RequestWithExclusionRules
@@ -176,12 +176,16 @@ def publish(
         wanted = expand_publish_request(typed, library.snapshot_with_daemon_transfers())
         refuse_expanded_wildcards(paths, wanted.paths)
         each = library.resolve_exclusion_patterns(wanted.paths, rules, Path.cwd())
+        if skipped := skipped_subfolders(typed.subfolders, wanted.paths):
+            print_notice(f"Left out as hidden or system folders: {', '.join(skipped)}. Name one to list it.")
     choices = {path: RequestWithExclusionRules(**asdict(its_rules)) for path, its_rules in each.items()}
     wanted = replace(wanted, choices=choices, exclude_as_is=True, confirm=confirm or code)
     if preview:
         from lanternfish.daemon.edition_preview import preview_edition
 
-        (print_json if common.json else _show_changes)(preview_edition(library, wanted))
+        (print_json if common.json else _show_changes)(
+            preview_edition(library, wanted) | {"skipped": skipped}
+        )
     else:
         perform_transfers(
             common, "publish", [wanted], limits, print_event_json if common.json else print_event

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from lanternfish.library.choices import PublishedCollection
 from lanternfish.library.contents import content_of_hashed, read_content
-from lanternfish.library.descriptions import MetadataResolver, expand_publish_request
+from lanternfish.library.descriptions import MetadataResolver, expand_publish_request, skipped_subfolders
 from lanternfish.library.library import Library
 from lanternfish.library.lineage import last_published_catalogue
 from lanternfish.library.requests import PublishCatalogueRequest
@@ -33,7 +33,8 @@ def preview_edition(library: Library, request: PublishCatalogueRequest) -> dict[
     """
     with errors_as_refusals():
         choices, last = library.database.read_snapshot(), last_published_catalogue(library)
-        csv, request = request.csv, expand_publish_request(request, choices)
+        csv, folders, request = request.csv, request.subfolders, expand_publish_request(request, choices)
+        skipped = skipped_subfolders(folders, request.paths)
         imported = {} if csv is None else read_descriptions_from_csv(csv, request.paths)
         describer = MetadataResolver(library, request, last)
         there = [path for path in request.paths if os.access(path, os.R_OK)]
@@ -54,6 +55,7 @@ def preview_edition(library: Library, request: PublishCatalogueRequest) -> dict[
         "title": request.title or (last and last.title),
         "publisher": (last and last.publisher) if request.publisher is None else request.publisher,
         **review.questions_as_json(),
+        "skipped": skipped,
         "counts": {status: counts[status] for status in COLLECTION_CHANGE_STATUSES},
         "collections": sorted(
             rows, key=lambda row: (COLLECTION_CHANGE_STATUSES.index(row["status"]), row["name"].casefold())

@@ -9,7 +9,7 @@ import dataclasses
 import os
 import unicodedata
 from collections import Counter
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from pathlib import Path, PurePath
 from typing import NamedTuple
 
@@ -205,20 +205,24 @@ def _subfolders(folder: str, listed: Collection[str]) -> list[str]:
 
     A symbolic link could lead to something private, so it is included only if it is `listed` already.
     """
-    names = (
-        name
-        for name in LOCAL_DISK.list_folder(Path(folder))
-        if name != STAGING_FOLDER and not is_hidden_file((name,))
-    )
-    entries = ((os.path.join(folder, name), LOCAL_DISK.stat(Path(folder, name))) for name in sorted(names))
-    if found := [
-        path
-        for path, entry in entries
-        if entry and not entry.is_hidden
-        if entry.kind is EntryKind.FOLDER or (path in listed and os.path.isdir(path))
-    ]:
+    if found := [path for path, is_hidden in _folders_in(folder, listed) if not is_hidden]:
         return found
     raise Refused(f"{shown(folder)} has no subfolders. Add it as one collection instead.")
+
+
+def skipped_subfolders(folders: Sequence[str], paths: Collection[str]) -> list[str]:
+    """Returns the subfolders that are not among the `paths` because they are hidden, or named like a bin."""
+    found = (one for folder in folders for one in _folders_in(require_readable_path(folder), ()))
+    return [shown(path) for path, is_hidden in found if is_hidden and path not in paths]
+
+
+def _folders_in(folder: str, listed: Collection[str]) -> Iterator[tuple[str, bool]]:
+    """Yields each subfolder, and whether it is hidden."""
+    for name in LOCAL_DISK.list_folder(Path(folder)):
+        path = os.path.join(folder, name)
+        entry = None if name == STAGING_FOLDER else LOCAL_DISK.stat(Path(path))
+        if entry and (entry.kind is EntryKind.FOLDER or (path in listed and os.path.isdir(path))):
+            yield path, entry.is_hidden or is_hidden_file((name,))
 
 
 def _as_description(stated: str | CollectionDescription) -> CollectionDescription:

@@ -200,6 +200,7 @@ function Edition({ publication, hasEdition }) {
         <p role="status">
           ${altered.length ? joinWithDots(...Object.keys(STATUS_COLOURS).map((kind) => preview.counts[kind] && t(`news.${kind}Count`, { count: preview.counts[kind] }))) : t("publish.same")}
         </p>`}
+      ${isBegun && preview?.skipped.length > 0 && html`<p id="skipped" dir="auto">${t("publish.skipped", { names: preview.skipped.join(", ") })}</p>`}
       <${Rows} id="altered" collections=${altered} row=${row} />
       ${unchanged.length > 0 && html`
         <${Collapsible} summary=${t("publish.unchanged", { count: unchanged.length })}><${Rows} collections=${unchanged} row=${row} /><//>`}
