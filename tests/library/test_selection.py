@@ -40,7 +40,7 @@ def names(offering):
 
 def test_hidden_and_system_files_stay_at_home_unless_asked_for(folder):
     assert names(offering := offer(folder)) == PUBLIC
-    assert ".env, .git, tapes/Thumbs.db and 1 more" in offering.notice
+    assert "tapes/Thumbs.db, tapes/~$notes.docx, .env and 1 more" in offering.notice
     assert names(offer(folder, hidden=True)) == sorted(PRIVATE + PUBLIC)
 
 
