@@ -22,6 +22,12 @@ On a disk with dates in steps of 2 s, one edit in 450 that keeps the size, and c
 change of time zone. The owner is then asked needlessly. In a download, `verify` takes it for rot, and keeps it in `replaced`.
 
 Rot leaves the change time alone, so a request does not notice it. That is safe, since the link keeps the recorded hashes.
+A check that finds it marks the file's record, so the next request reads that file and asks. A file that cannot be read at all
+keeps its record and raises no question, or one bad sector would stop a whole service.
+
+Records went by path alone, so renaming a folder gave its rot a link. A file without a record now takes the one with its name and
+inode number, from its own collection or from the one whose top folder had the same inode number. Matching by size and date alone
+was rejected, since unpacked scans often share both. exFAT renumbers its inodes, so there this holds only until it is mounted again.
 
 ## Which files stay at home
 
