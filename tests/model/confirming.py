@@ -136,6 +136,10 @@ class Confirming(Scene):
     def check_choices(self, listed) -> None:
         """Other scenes check these. A restored home has lost some."""
 
+    def seedings(self) -> list:
+        """An unconfirmed home has no node, and `restore_and_confirm` sees that it sends nothing."""
+        return super().seedings() if self.owner.client.is_connected else []
+
     def check_nothing_is_leaked(self) -> None:
         for seeding in self.seedings():
             source, files = seeding._piece_reader._source, listing(seeding.manifest)
