@@ -9,12 +9,15 @@ import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.archive.fixity_log import FixityLog
+from lanternfish.client.tasks.verify import FixityCheck
 from lanternfish.daemon.checks import _read_logs
-from lanternfish.runtime import Refused
+from lanternfish.library.library import Library
+from lanternfish.library.requests import FixityCheckOptions
+from lanternfish.runtime import Home, Refused
 from tests.archive.plans import restore_files
 from tests.client.test_reconciling import VOICES, voices  # noqa: F401
 from tests.client.test_saved_downloads import checked, folder, get, later_edition  # noqa: F401
-from tests.library.rig import offer
+from tests.library.rig import offer, share
 from tests.store.rig import contents, edit, link, put, rot
 
 # ruff: noqa: F811
@@ -400,3 +403,14 @@ def test_a_new_interval_reaches_a_transfers_former_paths(owner, dropped, keep_op
     owner.call("verify", id="Harbour", every=200, keep_options=keep_options)
     schedule = owner.client.choices.schedules[str(maps)]
     assert (schedule.every, schedule.options.repair) == (200, not keep_options)
+
+
+def test_a_program_that_starts_again_cannot_hide_a_truncated_file(tmp_path):
+    folder, library = (
+        put(tmp_path / "maps", {"sheet": b"sheet"}),
+        Library(Home(tmp_path / "home"), for_program=True),
+    )
+    for damaged in [], ["sheet"]:
+        share(library, folder)
+        assert FixityCheck(library, folder, FixityCheckOptions()).verify_and_log()["damaged"] == damaged
+        put(folder, {"sheet": b""})

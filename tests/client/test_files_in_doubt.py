@@ -3,6 +3,7 @@
 import errno
 import os
 import shutil
+from itertools import product
 from pathlib import Path
 
 import pytest
@@ -17,7 +18,7 @@ from lanternfish.store import LOCAL_DISK, SharedPath, download_saved_at_path
 from lanternfish.store.dates import is_same_date
 from tests.client.test_confirming import asked_about, maps, replace_keeping_the_date  # noqa: F401
 from tests.client.test_reconciling import confirm, question, served, settle, voices  # noqa: F401
-from tests.library.rig import offer
+from tests.library.rig import files_in_question, offer
 from tests.store.rig import Fetch, edit, put, rot
 
 # ruff: noqa: F811
@@ -102,18 +103,19 @@ def test_the_answer_about_privacy_signs_no_damage(owner, voices):
 
 
 @pytest.mark.parametrize("method", ["share", "publish"])
-def test_after_a_first_exclusion_each_question_is_asked_once(owner, voices, method):
+@pytest.mark.parametrize("name", ["added", "renamed"])
+def test_after_a_first_exclusion_each_question_is_asked_once(owner, voices, method, name):
     request = {"path": voices} if method == "share" else {"paths": [voices], "title": "Harbour"}
     owner.do(method, **request)
     overwrite_keeping_the_date(put(Path(voices), {"added": b"later"}) / "tape")
     request |= {"exclude": ["*.csv"]}
     code = damage_code(owner, method, **request)
     assert "names.csv" not in served(owner)
-    put(Path(voices), {"renamed": b"an edited copy of the names"})
+    put(Path(voices), {name: b"an edited copy of the names"})
     text, code = question(owner, method, confirm=code, **request)
-    assert "renamed" in text
+    assert f"{voices}/{name}" in files_in_question(text)
     owner.do(method, confirm=code, **request)
-    assert settle(owner) == {"tape", "notes", "added", "renamed"}
+    assert settle(owner) == {"tape", "notes", "added", name}
 
 
 def test_the_waiver_accepts_no_bad_copy_of_a_file_whose_exclusion_is_lifted(owner, voices):
@@ -160,17 +162,20 @@ def test_a_command_at_a_terminal_asks_about_an_overwritten_file(tmp_path):
         Library(Home(home), at_terminal=True).add_transfers(ShareRequest(str(folder)))
 
 
-@pytest.mark.parametrize("method", ["share", "publish"])
-@pytest.mark.parametrize("cache", ["kept", "lost"])
+@pytest.mark.parametrize(
+    ("method", "cache"), [*product(["share", "publish"], ["kept", "lost"]), ("share", "lost after removal")]
+)
 def test_a_service_serves_its_intact_files_but_announces_no_link_until_the_repair(
     tmp_path, owner, voices, method, cache
 ):
     request = {"path": voices} if method == "share" else {"paths": [voices], "title": "Harbour"}
-    link = owner.do(method, **request)["link"]
+    link = (before := owner.do(method, **request))["link"]
+    if cache == "lost after removal":
+        owner.call("remove", id=before["id"])
     copy, files = shutil.copytree(voices, tmp_path / "copy"), ["interviews/names.csv", "tape"]
     for name in files:
         overwrite_keeping_the_date(Path(voices, name))
-    if cache == "lost":
+    if cache != "kept":
         shutil.rmtree(owner.home / "hashes")
     owner.client.library.can_ask = False
     task = owner.client.transfers[id := owner.call(method, **request)["id"]]

@@ -118,6 +118,8 @@ class Library:
         self.fixity_log_lock = threading.Lock()  # Checks of different disks write the same logs.
         # False for a command that may be a service starting again, which a refusal would keep from seeding.
         self.can_ask = for_daemon or at_terminal or for_program
+        # A program can be refused, but it too repeats its requests at every start.
+        self.acts_for_person = for_daemon or at_terminal
         self.database = Database(home, for_daemon=for_daemon)
         self.roles = SeedingRoleLocks(self.database, self.snapshot_with_daemon_transfers)
         # The latest progress of each transfer, by id. Tasks update it in memory, and `save_resume_data`

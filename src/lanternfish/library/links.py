@@ -230,7 +230,7 @@ def issue_share_link(library: Library, draft: LibrarySnapshot, id: str, reading:
     path = withdrawals.with_files_given_out(library, path, reading.shared_path.file_hashes())
     new = make_issued_link_record(reading.shared_path, request.public, library.database.add_document)
     earlier = path.links
-    by_person = earlier[0].by_person if earlier and earlier[0].link == new.link else library.can_ask
+    by_person = earlier[0].by_person if earlier and earlier[0].link == new.link else library.acts_for_person
     new = replace(new, download=reading.download, by_person=by_person)
     was_listed = any(one.listed for one in path.links if one.link == new.link)
     others = [
