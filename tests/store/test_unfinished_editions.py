@@ -1,6 +1,7 @@
 """Tests an update that takes over from an earlier edition whose download never finished."""
 
 import contextlib
+import errno
 import itertools
 from random import Random
 
@@ -74,6 +75,29 @@ def test_an_earlier_update_that_finishes_leaves_a_later_one_alone():
     NEW.begin(disk, [13], "maps")
     OLD.get(disk, "maps")
     assert unfinished(disk) == [NEW.manifest.uri]
+
+
+def test_a_file_that_cannot_be_read_is_not_deleted_as_unfinished(monkeypatch):
+    disk, new = MemoryDisk(), Edition({"a": FILES["a"]})
+    OLD.begin(disk, EVERY)
+    read = disk.read
+
+    def failing(path, *rest):
+        if path.name == "b":
+            raise OSError(errno.EIO, "Input/output error")
+        return read(path, *rest)
+
+    def attempt(call):
+        with contextlib.suppress(OSError):
+            return call()
+
+    with monkeypatch.context() as patched:
+        patched.setattr(disk, "read", failing)
+        new.get(disk, "maps", attempt=attempt)
+    assert disk.contents(FINAL) == new.files
+    new.get(disk)
+    assert sorted(disk.contents(KEPT).values()) == sorted(FILES[name] for name in "bcd")
+    assert not unfinished(disk)
 
 
 def test_a_power_cut_at_any_step_loses_no_piece_and_no_last_copy():

@@ -13,11 +13,11 @@ from dataclasses import replace
 from itertools import count
 from pathlib import Path
 
-from lanternfish.manifest import Manifest
-from lanternfish.store.disk import Disk, join_manifest_path
+from lanternfish.manifest import Manifest, MerkleTree
+from lanternfish.store.disk import Disk, EntryKind, join_manifest_path
 from lanternfish.store.removal import delete_if_copy_exists, delete_working_files
 from lanternfish.store.saved import DownloadRecord, LocalCollection, download_records_in_folder
-from lanternfish.store.source import REPLACED_FILES_FOLDER, matches_merkle_root
+from lanternfish.store.source import REPLACED_FILES_FOLDER, hash_pieces
 
 _MARKER = "succeeds-"
 
@@ -59,20 +59,26 @@ def keep_last_copies(disk: Disk, draft: LocalCollection, saved: Container[bytes]
     """Moves a draft's complete files to the `replaced` folder, except those whose roots are `saved`.
 
     Nobody may serve the earlier edition any more. Returns the folder that keeps them, if there are any.
+    A read error is raised before anything moves, since it does not show that a file is incomplete.
     """
-    staging, kept = draft.path.parent, None
+    files, staging = draft.manifest.files, draft.path.parent
+    last = [file for file in draft.files if files[file].root not in saved and _is_complete(disk, draft, file)]
     folders = (
         staging.with_name(REPLACED_FILES_FOLDER) / f"{staging.name[:8]}-unfinished-{n}" for n in count(1)
     )
     folder = next(one for one in folders if not disk.stat(one))
     aside = replace(draft, path=join_manifest_path(folder, draft.manifest.name))
-    for file in draft.files:
-        path, (_, size, root) = draft.path_of(file), draft.manifest.files[file]
-        if size and root not in saved and matches_merkle_root(disk, path, size, root):
-            delete_if_copy_exists(disk, path, aside=aside.path_of(file))
-            disk.sync(aside.path_of(file).parent)
-            kept = aside.path
-    return kept
+    for file in last:
+        delete_if_copy_exists(disk, draft.path_of(file), aside=aside.path_of(file))
+        disk.sync(aside.path_of(file).parent)
+    return aside.path if last else None
+
+
+def _is_complete(disk: Disk, draft: LocalCollection, file: int) -> bool:
+    path, (_, size, root) = draft.path_of(file), draft.manifest.files[file]
+    if not (size and (entry := disk.stat(path)) and entry[:2] == (EntryKind.FILE, size)):
+        return False
+    return MerkleTree(hash_pieces(disk, path, size)).root == root
 
 
 def forget_draft(disk: Disk, staging: Path, draft: LocalCollection) -> None:
