@@ -170,9 +170,10 @@ def test_unreadable_copies_keep_no_other_collection_from_a_mirror(owner, reader,
     assert len(reels) == 4 and all(is_said_to_be_unreadable(reader, reel) for reel in reels)
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
 @pytest.mark.parametrize("other_rots", [False, True])
 def test_a_last_copy_that_was_unreadable_counts_again_by_itself_after_a_fresh_audit(
-    owner, reader, monkeypatch, other_rots
+    owner, reader, monkeypatch, other_rots, is_restarted
 ):
     files = REEL | {"sound": bytes(range(250)) * 4000}
     get = {"link": owner.do("share", path=str(put(owner.folder / "film", files)))["link"]}
@@ -181,9 +182,12 @@ def test_a_last_copy_that_was_unreadable_counts_again_by_itself_after_a_fresh_au
     fail_reads(reader, monkeypatch, 120)
     reader.call("get", to=str(reader.folder), **get)
     watch(reader, id, 90, [reader.folder / "film/reel"])
+    if is_restarted:
+        reader.start()
+        watch(reader, id, 29, [reader.folder / "film/reel"])
     if other_rots:
         rot(reader.folder / "film/sound")
-        reader.sim.run(70)
+        reader.sim.run(41 if is_restarted else 70)
         owner.start()
     reader.follow(id)
     assert contents(reader.folder / "film") == files

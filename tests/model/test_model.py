@@ -35,6 +35,16 @@ def test_a_refused_unsubscription_leaves_an_awaited_catalogue_listed():
     )
 
 
+def test_an_update_that_was_killed_before_its_exchange_loses_no_file_to_a_later_one():
+    play(
+        "competing",
+        call.a_second_process_gets(edition=1, killed_at=None, only=True),
+        call.a_second_process_gets(edition=0, killed_at=1, only=False),
+        call.the_daemon_is_asked(edition=2, only=False, seconds=6),
+        call.time_passes(20),
+    )
+
+
 def test_a_whole_copy_is_not_called_partial_after_a_restart():
     play(
         "reading",

@@ -195,10 +195,12 @@ def test_a_home_that_has_no_room_keeps_a_share_and_a_download_apart_as_any_other
         if first == "share" and seed_relays <= PRIMARY_GUARD_COUNT:
             scene.sim.run(30)
             assert DOWNLOAD_WAITS_MESSAGE in causes(get) and not get.verified
+            assert share.machine.reported("sharing")
             return
+        deadline = scene.sim.now + 120
         scene.sim.run_until(lambda: get.saved_at, 120)
         assert not scene.next_to_both()
-        scene.sim.run_until(lambda: share.machine.reported("sharing"), 60)
+        scene.sim.run_until(lambda: share.machine.reported("sharing"), deadline - scene.sim.now)
 
 
 @pytest.mark.parametrize(("command", "success"), [("share", "sharing"), ("get", "saved")])
