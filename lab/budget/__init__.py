@@ -1,0 +1,73 @@
+"""The cost budget: what two small simulated networks may cost, so that no change slows them unnoticed.
+
+`budget.json` holds each figure on many seeds. A change is over the budget if its mean on the first few is
+worse than the recorded mean by more than the recorded spread. Any change draws the random numbers afresh, so
+a single seed's figure cannot be compared with its own past.
+"""
+
+import json
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+from statistics import fmean
+from unittest.mock import patch
+
+from lab.internet import MBIT
+from lab.rehearsal import Rehearsal
+from lab.workload import Cast, Workload
+from lanternfish.onion import CircuitManager
+
+FOLDER = Path(__file__).parent
+RECORD = FOLDER / "budget.json"
+WORKLOADS = "full", "overload"
+RECORDED_SEEDS, CHECKED_SEEDS = range(1, 9), range(1, 3)
+# For each figure, 1 if more is worse, and -1 if less is.
+WORSE = {"relayed_bytes_per_byte": 1, "circuits_per_download": 1, "goodput_mbit": -1}
+
+Runs = dict[str, list[float]]
+
+
+def play(name: str, seed: int) -> dict[str, float]:
+    """Returns the figures of one run. An unfinished download makes the goodput zero."""
+    cast = Cast(Workload.load(FOLDER / f"{name}.json"), seed)
+    rehearsal, build, circuits = Rehearsal(cast), CircuitManager.build, 0
+
+    def count(*arguments: object, **options: object) -> object:
+        nonlocal circuits
+        circuits += 1
+        return build(*arguments, **options)  # type: ignore[arg-type]
+
+    with patch.object(CircuitManager, "build", count):
+        rehearsal.play()
+    downloads = rehearsal.downloads()
+    size = fmean(cast.size(row["collection"]) for row in downloads)
+    return {
+        "relayed_bytes_per_byte": rehearsal.figures()["relay_bytes_per_verified_byte"],
+        "circuits_per_download": circuits / len(downloads),
+        "goodput_mbit": size / MBIT / fmean(row["seconds"] for row in downloads),
+    }
+
+
+def measure(name: str, seeds: range) -> Runs:
+    with ProcessPoolExecutor() as pool:
+        runs = list(pool.map(partial(play, name), seeds))
+    return {figure: [float(f"{run[figure]:.4g}") for run in runs] for figure in WORSE}
+
+
+def recorded(name: str) -> Runs:
+    runs: Runs = json.loads(RECORD.read_text())[name]
+    return runs
+
+
+def excesses(runs: Runs, budget: Runs) -> list[str]:
+    """Describes each figure whose mean is worse than the budget's by more than the budget's spread."""
+    found = []
+    for figure, sign in WORSE.items():
+        mean, usual, spread = (
+            fmean(runs[figure]),
+            fmean(budget[figure]),
+            max(budget[figure]) - min(budget[figure]),
+        )
+        if sign * (mean - usual) > spread:
+            found.append(f"{figure} is {mean:.4g}, against {usual:.4g} with a spread of {spread:.2g}")
+    return found
