@@ -3,7 +3,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: demo playground test slow-test dist dist-test fuzz mutations coverage lint pins clean
+.PHONY: demo playground test check budget long-test slow-test tiers dist dist-test fuzz mutations coverage lint pins clean
 
 ## Download through a small network on this machine, and lose a relay on the way.
 demo: .venv/installed
@@ -14,8 +14,25 @@ playground: .venv/installed
 	@rm -rf runs/playground
 	@$(BIN)/python -m lab playground runs/playground --browser
 
+## The quickest tests of every file. Each further process would spend more on collecting them than it saves.
 test: .venv/installed-dev
-	$(BIN)/pytest -q -n auto --maxprocesses 16 --dist worksteal -m "not slow"
+	$(BIN)/pytest -q -n auto --maxprocesses 6 --dist worksteal -m "not slow and not long"
+
+## What every change must pass before it is merged.
+check: .venv/installed-dev
+	$(MAKE) -j3 --output-sync lint test budget
+
+## Fails if two small simulated networks have become slower, or cost their relays more.
+budget: .venv/installed-dev
+	$(BIN)/python -m lab.budget
+
+## The tests that `make test` leaves out for their processor time.
+long-test: .venv/installed-dev
+	$(BIN)/pytest -q -n auto --dist worksteal -m "long and not slow"
+
+## Times both of those sets, and divides them anew. Run it on a quiet machine.
+tiers: .venv/installed-dev
+	$(BIN)/pytest -q -n auto --dist worksteal -m "not slow" --write-tiers
 
 ## The tests that start real processes, or run for long.
 slow-test: .venv/installed-dev
@@ -50,7 +67,7 @@ fuzz: .venv/installed-dev
 mutations: .venv/installed-dev
 	$(BIN)/python -m tests.mutations
 
-## The coverage of `make test` by package. The test that is left out would weigh the tracer's own memory.
+## The coverage of `make test long-test` by package. The test that is left out would weigh the tracer's own memory.
 COVERAGE_PROCESSES ?= auto
 coverage: .venv/installed-dev
 	$(BIN)/pip install -q --disable-pip-version-check pytest-cov==7.1.0

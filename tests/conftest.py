@@ -5,6 +5,8 @@ To look for new failures with other examples, run `pytest --hypothesis-profile=e
 
 from hypothesis import HealthCheck, settings
 
+pytest_plugins = ["tests.tiers"]
+
 settings.register_profile("explore", deadline=None, suppress_health_check=[HealthCheck.too_slow])
 settings.register_profile("repeatable", settings.get_profile("explore"), derandomize=True, database=None)
 settings.load_profile("repeatable")

@@ -1,7 +1,7 @@
 """Mutation testing: puts each bug of `mutations.toml` into a copy of the source, and expects a test to fail.
 
 The exit status is 1 if any mutation survives, or no longer applies to the source. Any failing test counts
-as catching a mutation, so `make test` must pass first.
+as catching a mutation, so the tests must pass first.
 """
 
 import argparse
