@@ -12,7 +12,7 @@ from lanternfish.rendezvous.service.announcer import Announcer
 from lanternfish.swarm.download import peer_list, peer_turns
 from lanternfish.swarm.download.connection import PeerState
 from lanternfish.swarm.download.peer_list import PeerList
-from lanternfish.swarm.download.peer_turns import PEER_TURN_INTERVAL_S, Line, PeerTurns
+from lanternfish.swarm.download.peer_turns import PeerTurns
 from lanternfish.swarm.upload.connection import UploadConnection
 from lanternfish.swarm.upload.seeding import Seeding
 from tests.swarm.hostile_seeders import Hostile
@@ -20,32 +20,60 @@ from tests.swarm.hostile_seeders import Hostile
 LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
 
 
-def test_peers_are_invited_at_a_fixed_interval_in_the_order_of_their_waiting(monkeypatch):
+def peer(*, complete: bool = True, **state) -> PeerState:
+    return PeerState(Mock(complete=complete), **state)
+
+
+def turns_given(
+    monkeypatch, peers: list[PeerState], seconds: int, each_second=None
+) -> list[tuple[int, PeerState]]:
+    """Returns when each turn was given, and to whom. Relays refuse circuits, and no peer delivers."""
     monkeypatch.setattr(peer_turns, "RendezvousCircuit", built := MagicMock())
-    invited = []
-    circuits = Mock(**{"build_delay_s.return_value": 0, "budget.is_backing_off.return_value": False})
+    circuits = Mock(**{"build_delay_s.return_value": 0, "budget.is_backing_off.return_value": True})
+    given = []
     turns = PeerTurns(
-        Mock(), circuits, 0, invite=lambda _, peer, __: invited.append(peer), on_unanswered=None
+        Mock(), circuits, 0, invite=lambda _, to, now: given.append((now, to)), on_unanswered=None
     )
-    peers = [PeerState(Mock(), waiting_since=number - 20, last_rate=50) for number in range(20)]
-    first = list(peers)
-    for second in range(61):
-        peers.insert(0, PeerState(Mock(), waiting_since=second))  # New identities cannot jump the queue.
+    for second in range(seconds):
+        if each_second:
+            each_second(second)
         turns.give_turn_if_due(peers, second)
         if built.called:
             built.call_args.kwargs["on_ready"](Mock(), second)
             built.reset_mock()
-    assert invited == first[: int(60 / PEER_TURN_INTERVAL_S)]
+    return given
 
 
-def test_turns_are_put_off_while_relays_refuse_circuits_but_not_for_ever(monkeypatch):
-    monkeypatch.setattr(peer_turns, "RendezvousCircuit", built := MagicMock())
-    circuits = Mock(**{"build_delay_s.return_value": 0, "budget.is_backing_off.return_value": True})
-    turns, peers = PeerTurns(Mock(), circuits, 0, invite=None, on_unanswered=None), [PeerState(Mock())]
-    turns.give_turn_if_due(peers, 100)
-    assert not built.called
-    turns.give_turn_if_due(peers, 200)
-    assert built.called
+def test_new_identities_cannot_jump_the_queue(monkeypatch):
+    peers = [peer(waiting_since=number - 20) for number in range(7)]
+    first = list(peers)
+    given = turns_given(monkeypatch, peers, 61, lambda now: peers.insert(0, peer(waiting_since=now)))
+    assert [to for _, to in given[:7]] == first
+
+
+def test_peers_that_keep_announcing_themselves_do_not_keep_a_newcomer_waiting(monkeypatch):
+    noisy, newcomer = [peer(last_rate=0) for _ in range(8)], peer(waiting_since=1)
+
+    def announce(_):
+        for each in noisy:
+            each.on_descriptor(Mock(complete=True))
+
+    assert newcomer in [to for _, to in turns_given(monkeypatch, [*noisy, newcomer], 60, announce)]
+
+
+@pytest.mark.parametrize("state", [{"has_served": True}, {"complete": False}, {"failures": 6, "turns": 10}])
+def test_nor_do_they_shut_out_any_other_peer(monkeypatch, state):
+    noisy, other = peer(), peer(**state)
+    given = turns_given(monkeypatch, [noisy, other], 200, lambda _: noisy.on_descriptor(Mock(complete=True)))
+    assert other in [to for _, to in given]
+
+
+@pytest.mark.parametrize("size", [3, 40, 250])
+def test_a_swarm_of_any_size_gets_no_more_than_a_turn_in_half_a_minute(monkeypatch, size):
+    peers = [peer(complete=False) if number % 2 else peer(has_served=True) for number in range(size)]
+    given = turns_given(monkeypatch, peers, 12_000)
+    assert len(given) <= 12_000 / 30
+    assert {to for _, to in given} == set(peers)
 
 
 @pytest.mark.parametrize("seed", [1, *(pytest.param(seed, marks=pytest.mark.slow) for seed in (2, 3))])
@@ -97,61 +125,6 @@ def test_a_download_without_connections_tries_a_failed_peer_again_within_two_sec
     assert peer.is_available(True, now + 2) and not peer.is_available(False, now + 2)
 
 
-def test_a_peer_gets_its_turn_within_two_minutes_while_relays_refuse_circuits(monkeypatch):
-    monkeypatch.setattr(peer_turns, "RendezvousCircuit", built := MagicMock())
-    circuits = Mock(**{"build_delay_s.return_value": 0, "budget.is_backing_off.return_value": True})
-    turns, peers = PeerTurns(Mock(), circuits, 0, invite=None, on_unanswered=None), [PeerState(Mock())]
-    for second in range(121):
-        turns.give_turn_if_due(peers, second)
-    assert built.called
-
-
-def test_refusals_put_off_a_peer_that_has_been_tried_until_it_announces_itself_again(monkeypatch):
-    monkeypatch.setattr(peer_turns, "RendezvousCircuit", built := MagicMock())
-    circuits = Mock(**{"build_delay_s.return_value": 0, "budget.is_backing_off.return_value": True})
-    turns, peer = PeerTurns(Mock(), circuits, 0, invite=None, on_unanswered=None), PeerState(Mock())
-    peer.on_invited(0)
-    peer.on_invitation_answered(1)
-    for second in range(100):
-        turns.give_turn_if_due([peer], second)
-    assert not built.called
-    peer.on_descriptor(Mock())
-    turns.give_turn_if_due([peer], 100)
-    assert built.called
-
-
-def turns_while_refused(monkeypatch, peers: list[PeerState], seconds: int, line: Line) -> list[PeerState]:
-    """Returns who gets each turn. All the peers but the last keep announcing themselves again."""
-    monkeypatch.setattr(peer_turns, "RendezvousCircuit", built := MagicMock())
-    circuits = Mock(**{"build_delay_s.return_value": 0, "budget.is_backing_off.return_value": True})
-    invited = []
-
-    def invite(rendezvous, peer, now):
-        invited.append(peer)
-        peer.on_invited(now)
-        peer.on_invitation_answered(now)
-
-    turns = PeerTurns(Mock(), circuits, 0, invite=invite, on_unanswered=None, line=line)
-    for second in range(seconds):
-        for peer in peers[:-1]:
-            peer.on_descriptor(Mock())
-        turns.give_turn_if_due(peers, second)
-        if built.called:
-            built.call_args.kwargs["on_ready"](Mock(), second)
-            built.reset_mock()
-    return invited
-
-
-def test_peers_that_keep_announcing_themselves_do_not_precede_a_newcomer_while_relays_refuse(monkeypatch):
-    peers = [PeerState(Mock(), last_rate=0) for _ in range(8)] + [PeerState(Mock(), waiting_since=1)]
-    assert turns_while_refused(monkeypatch, peers, 60, Line.NEWCOMERS) == peers[-1:]
-
-
-def test_peers_that_keep_announcing_themselves_do_not_shut_out_the_others_while_relays_refuse(monkeypatch):
-    peers = [PeerState(Mock()), PeerState(Mock(), invited_at=0, tries_as_new=0)]
-    assert peers[-1] in turns_while_refused(monkeypatch, peers, 200, Line.NOT_FAILING)
-
-
 def held_by_slow_seeders(seed: int, hostile, keys: int) -> tuple[World, Original, User]:
     world, atlas = World(seed, LOSSY), Original.make("atlas", [12_000_000])
     for _ in range(2):
@@ -198,13 +171,7 @@ def test_peers_that_have_left_do_not_delay_a_newcomers_turn(hostile):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    ("seed", "later_keys"),
-    [
-        (0, 0),
-        pytest.param(1, 7, marks=pytest.mark.xfail(strict=True, raises=TimeoutError, reason="they go first")),
-    ],
-)
+@pytest.mark.parametrize(("seed", "later_keys"), [(0, 0), (1, 7)])
 def test_a_newcomer_whose_first_invitation_is_lost_does_not_wait_behind_peers_that_left(
     seed, later_keys, hostile, monkeypatch
 ):

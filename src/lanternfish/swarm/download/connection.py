@@ -87,6 +87,7 @@ MAX_PEER_BACKOFF_S = 60.0
 MAX_BACKOFF_WITHOUT_CONNECTIONS_S = 2.0
 # Further failures of a peer are not counted, because its backoff has already reached the maximum.
 MAX_COUNTED_FAILURES = 6
+MAX_COUNTED_TURNS = 10  # The same holds for its patience.
 # A peer counts as alive if one of its connections has been silent for less than this multiple of the longest
 # pause that loss could explain.
 ALIVE_SILENCE_RATIO = 1.0
@@ -116,7 +117,7 @@ class PeerState:
     invitations: int = 0
     invited_at: float = -math.inf
     rests_until: float = -math.inf  # The peer gets no turn before this time.
-    waiting_since: float = 0  # When the peer was found or last invited: its place in line for a turn.
+    waiting_since: float = 0  # When the peer was found, invited or last left: its place in line for a turn.
     # The number of pending invitations to this peer that are too overdue to be relied on.
     late_invitations: int = 0
     failures: int = 0  # The number of failed invitations since the peer last answered.
@@ -127,9 +128,7 @@ class PeerState:
     # The rate of the peer's most recently closed connection, or zero if that connection delivered nothing.
     last_rate: float | None = None
     has_served: bool = False
-    # How many more failures the peer may have before it stops counting as newly announced. A connection ends
-    # that at once, and a new descriptor starts it again.
-    tries_as_new: int = MAX_COUNTED_FAILURES
+    turns: int = 0  # The turns that the peer has had since it last delivered, or changed its descriptor.
     banned: bool = False
     irreplaceable: bool = False  # Whether the peer has needed pieces that the rest of the swarm lacks.
     # Until this time, the peer's own uplink is assumed to be the bottleneck of its connections.
@@ -163,7 +162,7 @@ class PeerState:
     def on_descriptor(self, descriptor: SeederDescriptor) -> None:
         if descriptor != self.descriptor:
             self.descriptor, self.backoff_until = descriptor, 0
-            self.tries_as_new = MAX_COUNTED_FAILURES
+            self.turns = 0
             # A peer that has served data and publishes a new descriptor has evidently come back online.
             if self.has_served:
                 self.failures = 0
@@ -173,7 +172,10 @@ class PeerState:
         self.tried_at = now
 
     def on_turn(self, now: float) -> None:
-        self.waiting_since = now
+        self.waiting_since, self.turns = now, min(self.turns + 1, MAX_COUNTED_TURNS)
+
+    def put_back(self, waiting_since: float) -> None:
+        self.waiting_since = waiting_since
 
     def on_invited(self, now: float) -> None:
         self.invitations += 1
@@ -194,7 +196,6 @@ class PeerState:
         alive = any(connection.silence_ratio(now) < ALIVE_SILENCE_RATIO for connection in self.connections)
         if now >= self.backoff_until and not alive:
             self.failures = min(self.failures + 1, MAX_COUNTED_FAILURES)
-            self.tries_as_new = max(0, self.tries_as_new - 1)
             self.backoff_until = now + self._backoff
 
     def on_invitation_withdrawn(self) -> None:
@@ -202,7 +203,7 @@ class PeerState:
 
     def on_invitation_answered(self, now: float) -> None:
         self.invitations -= 1
-        self.failures, self.tries_as_new, self.backoff_until = 0, 0, now
+        self.failures, self.backoff_until = 0, now
 
     def on_connected(self, connection: "DownloadConnection", has: int, now: float) -> None:
         self.has = has | (self.has if self.connections else 0)
@@ -214,7 +215,9 @@ class PeerState:
         self.connections.remove(connection)
         served = connection.delivered and now <= connection.had_work_at + CONNECTION_IDLE_AFTER_S
         self.last_rate = connection.rate_when_heard if served else 0
-        self.has_served |= connection.delivered > 0
+        self.waiting_since = now
+        if connection.delivered:
+            self.has_served, self.turns = True, 0
         if not self.connections:
             self.has = self.taken = 0
         elif connection.watching:

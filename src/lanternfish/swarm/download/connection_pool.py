@@ -28,7 +28,7 @@ from lanternfish.swarm.download.fixed_size import FixedSizePlaces
 from lanternfish.swarm.download.multipath import MultipathController
 from lanternfish.swarm.download.peer_list import PeerList
 from lanternfish.swarm.download.peer_ranking import rank_peers
-from lanternfish.swarm.download.peer_turns import MIN_TURN_FAIR_RATE, PROBATION_S, Line, PeerTurns
+from lanternfish.swarm.download.peer_turns import MIN_TURN_FAIR_RATE, PROBATION_S, PeerTurns
 from lanternfish.swarm.download.stall_recovery import PEER_TRIAL_TIMEOUT_S, StallRecovery
 from lanternfish.swarm.download.trace import DownloadTraceWriter
 from lanternfish.swarm.download.tuning import DEFAULT_MULTIPATH_PARAMETERS, MultipathParameters
@@ -124,17 +124,9 @@ class ConnectionPool:
         self._stall_recovery = StallRecovery(
             host, circuits, now, invite=self._send_invitation, on_unanswered=self._on_unanswered
         )
-        self._turns = [
-            PeerTurns(
-                host,
-                circuits,
-                now,
-                invite=self._invite_for_turn,
-                on_unanswered=self._on_unanswered,
-                line=line,
-            )
-            for line in Line
-        ]
+        self._turns = PeerTurns(
+            host, circuits, now, invite=self._invite_for_turn, on_unanswered=self._on_unanswered
+        )
         self._finder = SeederLookup(host, circuits, directory_client, uri, now, self._on_descriptor)
         # Only the first introductions reuse the lookup circuits. Later ones use new middle relays, so that
         # colluding seeders cannot recognise the download.
@@ -202,8 +194,8 @@ class ConnectionPool:
             self._searched_at = min(self._searched_at, now)
         self._finder.flood_alarm_raised = self._stall_recovery.alarmed
         self._invite(now)
-        if chunks_left:
-            self._give_turns(now)
+        if chunks_left and self._allows_turn(now):
+            self._turns.give_turn_if_due(self._peer_list.peers.values(), now)
 
     def on_verified(self) -> None:
         """Records that the chunks received lately were real progress."""
@@ -238,8 +230,7 @@ class ConnectionPool:
         self._finder.close(now)
         self._circuit_pool.close(now)
         self._stall_recovery.close(now)
-        for turns in self._turns:
-            turns.close(now)
+        self._turns.close(now)
         for rendezvous in self._invited:
             rendezvous.close(now)
         for connection in self.connections:
@@ -257,22 +248,11 @@ class ConnectionPool:
         for rendezvous in [rendezvous for rendezvous, invited in self._invited.items() if invited is peer]:
             rendezvous.update_descriptor(descriptor, now)
 
-    def _give_turns(self, now: float) -> None:
-        known = self._peer_list.peers.values()
-        for turns in list(self._turns):
-            if self._places and (not self._places.allows_turn(now) or self._is_inviting_for_turn(now)):
-                return
-            chosen = [each.next_peer for each in self._turns]
-            turns.give_turn_if_due((peer for peer in known if peer not in chosen), now)
-            if self._places and turns.next_peer:  # The other lines go first next time.
-                self._turns.remove(turns)
-                self._turns.append(turns)
-
-    def _is_inviting_for_turn(self, now: float) -> bool:
+    def _allows_turn(self, now: float) -> bool:
+        """Whether a turn may begin. In a pool of a fixed size, it must wait until the last one has ended."""
         sent_after = now - self._tuning.invitation_late_after_s
-        return any(turns.next_peer for turns in self._turns) or any(
-            each.invited_at > sent_after for each in self._invited_for_turn
-        )
+        is_inviting = any(each.invited_at > sent_after for each in self._invited_for_turn)
+        return not self._places or (self._places.allows_turn(now) and not is_inviting)
 
     def _in_state(self, state: ConnectionState) -> list[DownloadConnection]:
         return [connection for connection in self.connections if connection.state is state]

@@ -1,12 +1,16 @@
-"""Gives every known peer a turn at a fixed interval, whatever the connected peers say or do.
+"""Gives every known peer a turn, whatever the connected peers say or do, at a bounded cost to the relays.
 
 Every other reason to invite a peer depends on something that the connected peers control: their rates, their
 round trips, or the pieces that they claim to have. A turn depends only on the download's own clock, so slow
 or hostile peers cannot keep a download away from a good one.
+
+There is one queue and one rule. Each unconnected peer has a patience, and the next turn goes to the peer that
+has waited the most multiples of its own. A whole copy that has not yet shown its rate has little patience,
+because it may be the seeder that the download needs. All other peers together get one routine turn in
+`ROUTINE_TURN_INTERVAL_S`, because a busy swarm's relays cannot afford more.
 """
 
-from collections.abc import Callable, Iterable
-from enum import Enum, auto
+from collections.abc import Callable, Collection
 from functools import partial
 
 from lanternfish.host import Host
@@ -14,17 +18,11 @@ from lanternfish.onion import CircuitManager
 from lanternfish.rendezvous.client import RendezvousCircuit
 from lanternfish.swarm.download.connection import PeerState
 
-PEER_TURN_INTERVAL_S = 8.0
-# A peer gets no turn for this long after any invitation, so a small swarm needs few extra circuits.
-PEER_REST_S = 40.0
-# An unanswered invitation may only have been lost, so the rest is then only this long for each failure.
-REST_PER_FAILURE_S = 16.0
-# Turns would add to the overload of relays that are refusing this user's circuits. A turn is therefore put
-# off until this long after the last refusal, but for no longer than the second time.
-CALM_BEFORE_TURN_S, MAX_TURN_DELAY_S = 120.0, 180.0
-# Newly announced peers are exempt once the refusals have lasted this long. Each costs only one connection,
-# and may be the one that the download needs.
-NEW_PEER_DELAY_S = 30.0
+MIN_TURN_INTERVAL_S = 4.0
+# The patience of a whole copy that has not shown its rate. It doubles with each turn that brings nothing.
+NEWCOMER_PATIENCE_S = 16.0
+# The patience of any other peer is this interval for each known peer, and at least the second time.
+ROUTINE_TURN_INTERVAL_S, MIN_ROUTINE_PATIENCE_S = 40.0, 180.0
 # A turn whose circuit could not be built is not the peer's failure, and is repeated after this pause.
 TURN_RETRY_S = 1.0
 # The connection that a peer gets in its turn is extra for this long, which lets it reach its own rate before
@@ -32,30 +30,18 @@ TURN_RETRY_S = 1.0
 PROBATION_S = 10.0
 # That connection may start at this rate, in cells per second, however slow the connected peers are.
 MIN_TURN_FAIR_RATE = 64
-# A peer that has never answered stops counting as a newcomer after this many failures.
-MAX_NEWCOMER_FAILURES = 3
 
 
-class Line(Enum):
-    """The lines in which peers wait. Each has its own turns, so that a long one does not delay the others."""
-
-    # A second chance for the peer that was found last. The others may be a restarted seeder's old keys, and a
-    # first invitation may be lost. A peer cannot rejoin this line by announcing itself again.
-    NEWCOMERS = auto()
-    NOT_FAILING = auto()
-    FAILING = auto()  # Most of these peers have left.
-
-    def choose(self, peers: list[PeerState]) -> PeerState | None:
-        """Returns the peer that is next in this line. `peers` are in the order in which they were found."""
-        if self is Line.NEWCOMERS:
-            unreached = (peer for peer in reversed(peers) if peer.last_rate is None)
-            return next((peer for peer in unreached if peer.failures < MAX_NEWCOMER_FAILURES), None)
-        members = (peer for peer in peers if bool(peer.failures) == (self is Line.FAILING))
-        return min(members, key=lambda peer: peer.waiting_since, default=None)
+def patience_s(peer: PeerState, known_peers: int) -> float:
+    """Returns how long a peer waits for its turn, when no other peer is waiting."""
+    routine = max(MIN_ROUTINE_PATIENCE_S, ROUTINE_TURN_INTERVAL_S * known_peers)
+    if peer.descriptor.complete and (peer.failures or not peer.has_served):
+        return min(routine, NEWCOMER_PATIENCE_S * (1 << peer.turns))
+    return routine
 
 
 class PeerTurns:
-    """Regularly invites the unconnected peer that is next in one line."""
+    """Invites the unconnected peer that is most overdue, one peer at a time."""
 
     def __init__(
         self,
@@ -65,36 +51,24 @@ class PeerTurns:
         *,
         invite: Callable[[RendezvousCircuit, PeerState, float], None],
         on_unanswered: Callable[[RendezvousCircuit, float], None],
-        line: Line = Line.NOT_FAILING,
     ) -> None:
-        self.next_peer: PeerState | None = None  # The peer for whose turn a circuit is being built.
-        self._line = line
         self._host = host
         self._circuits = circuits
         self._invite = invite
         self._on_unanswered = on_unanswered
         self._building: RendezvousCircuit | None = None
-        self._due_at = now + PEER_TURN_INTERVAL_S
-        self._calm_at = self._refused_since = now
-        self._overdue_at = self._due_at + MAX_TURN_DELAY_S
+        self._due_at = now
 
-    def give_turn_if_due(self, peers: Iterable[PeerState], now: float) -> None:
-        if self._circuits.budget.is_backing_off(now):
-            if now >= self._calm_at:
-                self._refused_since = now
-            self._calm_at = now + CALM_BEFORE_TURN_S
+    def give_turn_if_due(self, peers: Collection[PeerState], now: float) -> None:
         if now < self._due_at or self._building or self._circuits.build_delay_s(now):
             return
-        waiting = [peer for peer in peers if _is_waiting(peer, now)]
-        is_for_anybody = now >= min(self._calm_at, self._overdue_at)
-        if not is_for_anybody:
-            if now < self._refused_since + NEW_PEER_DELAY_S:
-                return
-            waiting = [peer for peer in waiting if peer.tries_as_new]
-        if peer := self._line.choose(waiting):
-            self.next_peer, self._due_at = peer, now + PEER_TURN_INTERVAL_S
-            if is_for_anybody:
-                self._overdue_at = self._due_at + MAX_TURN_DELAY_S
+
+        def urgency(peer: PeerState) -> float:
+            return (now - peer.waiting_since) / patience_s(peer, len(peers))
+
+        peer = max((each for each in peers if _is_waiting(each, now)), key=urgency, default=None)
+        if peer and urgency(peer) >= 1:
+            self._due_at = now + MIN_TURN_INTERVAL_S
             self._building = RendezvousCircuit(
                 self._host,
                 self._circuits,
@@ -110,7 +84,7 @@ class PeerTurns:
         self._building = None
 
     def _ready(self, peer: PeerState, rendezvous: RendezvousCircuit, now: float) -> None:
-        self._building = self.next_peer = None
+        self._building = None
         peer.on_turn(now)
         if rendezvous.is_usable_for(peer.descriptor):
             self._invite(rendezvous, peer, now)
@@ -121,14 +95,12 @@ class PeerTurns:
         if rendezvous is not self._building:
             self._on_unanswered(rendezvous, now)
             return
-        self._building = self.next_peer = None
+        self._building = None
         self._due_at = now + TURN_RETRY_S
         # The peer keeps its place for a while, but a kind of path that cannot be built at all must not block
         # the peers that need another kind.
-        peer.on_turn(min(now, peer.waiting_since + PEER_TURN_INTERVAL_S))
+        peer.put_back(min(now, peer.waiting_since + MIN_TURN_INTERVAL_S))
 
 
 def _is_waiting(peer: PeerState, now: float) -> bool:
-    rest = min(PEER_REST_S, REST_PER_FAILURE_S * peer.failures or PEER_REST_S)
-    is_rested = now >= max(peer.invited_at + rest, peer.rests_until)
-    return is_rested and not (peer.banned or peer.connections or peer.invitations)
+    return now >= peer.rests_until and not (peer.banned or peer.connections or peer.invitations)
