@@ -36,7 +36,7 @@ tiers: .venv/installed-dev
 
 ## The tests that start real processes, or run for long.
 slow-test: .venv/installed-dev
-	$(BIN)/pytest -q -n auto --maxprocesses 16 --dist worksteal -m slow --durations 10
+	$(BIN)/pytest -q -n auto --maxprocesses 24 --dist worksteal -m slow --durations 10
 
 ## Builds the source archive, the wheel, the Windows installer and bundle, and their checksums. Needs NSIS.
 ## NETWORK=FILE builds a network file into the installer and the bundle. WINDOWS_PYTHON=ZIP replaces the embeddable
