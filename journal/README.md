@@ -124,6 +124,8 @@ If you read only a few entries, read these five:
 |---|---|
 | [The baseline](baseline.md) | How did the first working version perform? |
 | [Performance history](performance-history.md) | How did each later commit perform, and how did Tor, I2P and Tribler? |
+| [A cost budget](cost-budget.md) | Which tests and simulations are cheap enough to gate every merge, and still notice a slowdown? |
+| [One queue of peers](one-queue-of-peers.md) | How can every peer get a turn without slowing a busy network? |
 | [The cost of the fixes](cost-of-the-fixes.md) | Did fixing the recorded bugs make downloads slower? |
 | [Provoked crowds on real processes](provoked-crowds.md) | Does the bound on delay hold while a crowd starts, vanishes or lies? |
 | [Checking the promises](checking-promises.md) | Do the promises hold while everything fails, and would the checks notice if they did not? |

@@ -35,7 +35,9 @@ announcing themselves.
 **Failed attempts.** A third line that served the longest wait first filled up with dead keys too. The first scene still
 took 59 to 125 s, and the second was not helped.
 
-**Still open.** Keys that are found after the newcomer precede it in the third line. With seven such dead keys added to the
+**Later.** Keys that are found after the newcomer precede it in the third line. With seven such dead keys added to the
 first scene, three seeds took 128, 152 and 24 s. That scene's test has this case as a strict expected failure. Serving
 the fewest failures first gave 109, 117 and 21 s. That leaves hardly any margin, and would put a restarted seeder's old keys
 ahead of a second invitation, so it was not kept.
+
+[One queue](../one-queue-of-peers.md) then replaced the three lines, and that case now passes.
