@@ -1,0 +1,58 @@
+# One queue of peers, and three guards left free
+
+Two fixes made `peak` a third slower. Peers' turns opened most of a busy download's connections, and moved its bytes from a public
+seeder's three relays to a hidden peer's five. Downloads also avoided all six seeding guards, which in a small network are its fastest relays.
+
+## Turns
+
+Turns exist so that slow or hostile seeders cannot keep a download from an honest one. There were three lines, each with a turn every 8 s, and
+five constants to put them off while relays refused circuits.
+
+A download cannot tell hostile seeders from overloaded relays, since both give it a few chunks a second. So no rule that depends on its rate
+helps under overload. What does set the honest seeder apart is that it has a whole copy and has not yet been heard. Trying each such peer once
+is a cost for each peer, and not for each second. Everything else is a backstop, and can be slow.
+
+| option | result |
+|---|---|
+| No turns | The floor in the table below. It gives up the promise. |
+| Turns for partial peers only while the download is slow | Not built. Under overload every download is slow, so demand would make more demand. |
+| One queue by deadline | Not built. After 24 peers have left, a newcomer waits behind all that are overdue, and twice if its invitation is lost. |
+| One queue by fewest tries | Not built. A stream of new keys would starve a second invitation. |
+| **One queue by multiples of patience** | Built. Waiting ages every peer, so nobody starves. |
+
+Seeds 1 and 2 of [the budget's workloads](cost-budget.md), in the simulator. The first four rows are on 3331745e:
+
+| | `full`: relayed bytes | circuits for each download | Mbit/s | `overload`: relayed bytes | circuits | kbit/s |
+|---|---|---|---|---|---|---|
+| three lines | 7.00, 7.03 | 185, 191 | 0.93, 0.97 | 13.2, 12.1 | 205, 174 | 22.1, 23.5 |
+| one queue | 5.90, 6.23 | 141, 160 | 1.12, 1.20 | 9.15, 9.18 | 87, 83 | 30.2, 29.2 |
+| one queue, and no guard left free | 5.57, 5.48 | 113, 109 | 1.33, 1.35 | 9.41, 9.18 | 90, 88 | 29.3, 29.0 |
+| no turns, and no guard left free | 5.20, 5.29 | 98, 109 | 1.36, 1.36 | 9.03, 8.82 | 87, 80 | 30.9, 29.8 |
+| **one queue, and three guards left free** | 5.57, 5.48 | 113, 109 | 1.33, 1.35 | | | |
+
+The rows with one queue but the last had a least routine patience of 240 s. It is now 180 s, so that a tried peer waits no longer than it could before.
+GUARDS_ALONE
+
+With `LATE_SEEDER_SEEDS=100:200`, all 201 runs of `tests/swarm/test_late_honest_seeder.py` kept the bound of 120 s. The queue also ended the bug in which
+[a newcomer waited behind keys that had left](bugs/peers_that_left_delay_turns.md).
+
+**What it gives up.** An honest peer with only a part of the collection, or one that was tried and found slow, waits 40 s for each known peer
+for its turn. Ranking and the recovery from a stall can still choose it sooner.
+
+## Guards
+
+The claims keep the fifth promise by themselves, and `tests/attackers/test_one_relay.py` now shows that. Leaving guards free only spares a later share a wait.
+
+- **None left free.** A long download meets public seeders at hundreds of relays, and claims each until it ends. It would come to hold all of the
+  home's guards, and a share would wait for hours.
+- **Three left free.** A share can always begin on its primary guards. In `full`, every download seeds, so it claims those three anyway and the figures are the same.
+
+A download may now meet a seeder at a reserve guard, so a command releases no guard while one of its downloads meets public seeders.
+
+## Under the judge
+
+JUDGE
+
+## What is left
+
+Vacancies, turns and the recovery from a stall still open connections independently. Turns cost `full` about 5% more relayed bytes than none would.
