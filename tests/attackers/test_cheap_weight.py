@@ -9,7 +9,7 @@ from lab.measurements.weights import burst_when_tested, is_guard_candidate, swit
 from lab.rigs.directory import Federation, advance_wall_clocks, listing
 from lanternfish.directory import Side, periods
 from lanternfish.directory.addresses import subscriber_ip_prefix
-from lanternfish.directory.authority import reachability, votes
+from lanternfish.directory.authority import reachability
 from lanternfish.directory.authority.reachability import MAX_LISTED_BYTES_PER_S
 from lanternfish.directory.periods import DAY, HOUR, MINUTE, PRODUCTION_TIMINGS
 
@@ -37,7 +37,7 @@ def cheat_in(federation: Federation):
 @on_and_off
 def test_neighbouring_addresses_cannot_hold_both_sides(defended, monkeypatch):
     if not defended:
-        monkeypatch.setattr(votes, "provider_subnet", subscriber_ip_prefix)
+        monkeypatch.setattr("lanternfish.directory.relays.provider_subnet", subscriber_ip_prefix)
     federation = Federation(relays=0, testing=False)
     first = federation.relay(side=Side.DOWNLOAD, address=("45.1.1.10", 7000))
     federation.sim.run(MINUTE)
