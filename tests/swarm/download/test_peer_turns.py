@@ -160,6 +160,17 @@ def test_a_fast_seeder_is_soon_tried_while_relays_refuse_circuits(
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("seed", [1, 2])
+def test_a_peer_with_part_of_the_collection_is_soon_tried_among_eight_hostile_keys(seed, hostile):
+    world, atlas, reader = held_by_slow_seeders(seed, hostile, keys=4)
+    honest = world.seeder(atlas)
+    [seeding] = honest.seedings
+    seeding.remove_held_pieces(0b10)
+    seeding._offer.set_complete(False, world.sim.now)
+    world.sim.run_until(lambda: is_receiving(reader, honest), 120, step=1)
+
+
+@pytest.mark.slow
 def test_peers_that_have_left_do_not_delay_a_newcomers_turn(hostile):
     world, atlas, reader = held_by_slow_seeders(0, hostile, keys=1)
     leavers = hostile.add(world, atlas, Hostile.having(gap_s=15), keys=24)
