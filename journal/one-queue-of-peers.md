@@ -9,7 +9,7 @@ Turns exist so that slow or hostile seeders cannot keep a download from an hones
 five constants to put them off while relays refused circuits.
 
 A download cannot tell hostile seeders from overloaded relays, since both give it a few chunks a second. So no rule that depends on its rate
-helps under overload. What does set the honest seeder apart is that it has a whole copy and has not yet been heard. Trying each such peer once
+helps under overload. What does set the honest seeder apart is that it has not yet been heard. Trying each such peer once
 is a cost for each peer, and not for each second. Everything else is a backstop, and can be slow.
 
 | option | result |
@@ -30,14 +30,19 @@ Seeds 1 and 2 of [the budget's workloads](cost-budget.md), in the simulator. The
 | no turns, and no guard left free | 5.20, 5.29 | 98, 109 | 1.36, 1.36 | 9.03, 8.82 | 87, 80 | 30.9, 29.8 |
 | **one queue, and three guards left free** | 5.57, 5.48 | 113, 109 | 1.33, 1.35 | | | |
 
-The rows with one queue but the last had a least routine patience of 240 s. It is now 180 s, so that a tried peer waits no longer than it could before.
+The rows with one queue but the last had a least routine patience of 240 s. It is now 180 s, so that in a small swarm a tried peer waits no longer than it could
+before. Seeds 1 and 2 of `overload` then cost 9.64 and 9.32 relayed bytes.
 GUARDS_ALONE
 
 With `LATE_SEEDER_SEEDS=100:200`, all 201 runs of `tests/swarm/test_late_honest_seeder.py` kept the bound of 120 s. The queue also ended the bug in which
 [a newcomer waited behind keys that had left](bugs/peers_that_left_delay_turns.md).
 
-**What it gives up.** An honest peer with only a part of the collection, or one that was tried and found slow, waits 40 s for each known peer
-for its turn. Ranking and the recovery from a stall can still choose it sooner.
+**A wrong guess.** At first only whole copies counted as newcomers. An independent check put an honest peer that lacked one piece beside eight hostile keys,
+and it waited 381 s and more, against 3 to 21 s at 3331745e. A partial newcomer's patience now grows with the square of the swarm's size. Six seeds of that scene took
+29 to 66 s, and `full` did not change, since its downloads end before those turns are due.
+
+**What it gives up.** An untried partial peer waits 106 s among 18 peers, and 522 s among 40. One that was tried and found slow waits 40 s for each known peer.
+Ranking and the recovery from a stall can still choose either sooner.
 
 ## Guards
 
@@ -47,7 +52,8 @@ The claims keep the fifth promise by themselves, and `tests/attackers/test_one_r
   home's guards, and a share would wait for hours.
 - **Three left free.** A share can always begin on its primary guards. In `full`, every download seeds, so it claims those three anyway and the figures are the same.
 
-A download may now meet a seeder at a reserve guard, so a command releases no guard while one of its downloads meets public seeders.
+In a network of 16 relays, a share whose three primary guards all failed during a download found at most one reserve guard unclaimed, where it had three.
+It can then wait until the download ends. A download may now meet a seeder at a reserve guard, so a command releases no guard while one of its downloads meets public seeders.
 
 ## Under the judge
 

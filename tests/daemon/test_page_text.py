@@ -21,7 +21,7 @@ def test_every_text_that_is_asked_for_exists():
 
 
 def test_every_text_is_used():
-    computed = tuple(re.findall(r"\bt\(`([a-z.]+\.)\$", SOURCE))  # such as t(`state.${name}`)
+    computed = tuple(re.findall(r"\bt\(`([a-z]+\.)\$", SOURCE))  # such as t(`state.${name}`)
     assert {key for key in KEYS - LITERAL_KEYS if not key.startswith(computed)} == set()
 
 

@@ -161,7 +161,7 @@ function RepairDialog({ path, plan, onClose }) {
   const tick = (codes) => ({ target }) =>
     setTicked(new Set(target.checked ? [...ticked, ...codes] : [...ticked].filter((code) => codes.length === 1 && code !== codes[0])));
   const label = ({ name, change, differs_in }) => html`
-    <bdi>${name}</bdi> <small>${t(`care.change.${change}`)} ${differs_in && t("care.differs", { path: differs_in })}</small>`;
+    <bdi>${name}</bdi> <small>${t(`planned.${change}`)} ${differs_in && t("care.differs", { path: differs_in })}</small>`;
   const restore = async () => {
     if (!ticked.size) throw new Error(t("care.tickOne"));
     await call("verify", { paths: [path], confirm: [...ticked] });
