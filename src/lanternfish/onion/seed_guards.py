@@ -5,8 +5,8 @@ also seeded through that relay, the relay would know both users' addresses, and 
 
 Both uses of a relay are therefore claimed first, and whichever use comes second does without that relay until
 the first has ended. So that a share need not wait for a download, downloads also leave the home's primary
-guards free where they can, whether or not it seeds yet. They do use its reserve guards: guards are the fastest
-relays, and a small network has few others.
+guards free where they can, whether or not it seeds yet. They do use its reserve guards, because guards are
+the fastest relays, and a small network has few others.
 """
 
 import math

@@ -79,7 +79,7 @@ class RendezvousCircuit:
             path = circuits.paths.choose_path(
                 now, last=last, last_side=last_side, busy=circuits.circuits_per_relay
             )
-        # True if the last hop happens to be one of the home's primary seeding guards, though others were available.
+        # True if the last hop happens to be a primary seeding guard of the home, though others were free.
         self._ends_at_own_guard = bool(
             path
             and own_guards

@@ -5,8 +5,8 @@ round trips, or the pieces that they claim to have. A turn depends only on the d
 or hostile peers cannot keep a download away from a good one.
 
 There is one queue and one rule. Each unconnected peer has a patience, and the next turn goes to the peer that
-has waited the most multiples of its own. A peer that has not yet shown its rate has little patience, because it
-may be the seeder that the download needs. All other peers together get one routine turn in
+has waited the most multiples of its own. A peer that has not yet shown its rate has little patience, because
+it may be the seeder that the download needs. All other peers together get one routine turn in
 `ROUTINE_TURN_INTERVAL_S`, because a busy swarm's relays cannot afford more.
 """
 
@@ -21,8 +21,8 @@ from lanternfish.swarm.download.connection import PeerState
 MIN_TURN_INTERVAL_S = 4.0
 # The patience of a peer that has not shown its rate. It doubles with each turn that brings nothing.
 NEWCOMER_PATIENCE_S = 16.0
-# In a larger swarm, that grows with the square of the size for a peer with only a part of the collection. Most
-# of a busy swarm is other downloads, so the more there are, the more slowly they are tried in all.
+# In a larger swarm, that grows with the square of the size for a peer with only a part of the collection.
+# Most of a busy swarm is other downloads, so the more there are, the more slowly they are tried in all.
 SMALL_SWARM_PEERS = 7
 # The patience of any other peer is this interval for each known peer, and at least the second time.
 ROUTINE_TURN_INTERVAL_S, MIN_ROUTINE_PATIENCE_S = 40.0, 180.0
