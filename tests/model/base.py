@@ -305,7 +305,12 @@ class Scene(RuleBasedStateMachine):
     def damage_the_cache(self, how, stride, stopped):
         def damage():
             cache = self.root / "owner" / "home" / "hashes"
-            for name, content in sorted(read_tree(cache).items())[::stride]:
+            # An alias is named by an inode number, which a replay would not repeat.
+            files = sorted(
+                (content if name.endswith(".alias") else b"", name, content)
+                for name, content in read_tree(cache).items()
+            )
+            for _, name, content in files[::stride]:
                 if how == "delete":
                     (cache / name).unlink()
                 elif how == "truncate" or not content:
