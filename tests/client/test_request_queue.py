@@ -1,11 +1,15 @@
 """The requests for one download run in order, each with its own terms and its own result."""
 
+import contextlib
+import re
 import shutil
 
 import pytest
 
 from lanternfish.library import rounds
+from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Refused
+from lanternfish.store import DownloadDestination
 from tests.client.test_reconciling import VOICES, voices  # noqa: F401
 from tests.client.test_saved_downloads import folder, get  # noqa: F401
 from tests.store.rig import contents, put
@@ -33,7 +37,7 @@ def test_a_request_that_waits_its_turn_says_so(owner, reader, get):
     owner.kill()
     reader.call("get", only=["tape"], **get)
     stream = reader.run(reader.api.open_stream("follow", {"id": reader.call("get", **get)["id"]}))
-    assert "an earlier request" in reader.run(stream.wait_for_events())[-1]["cause"]
+    assert re.search("an earlier request.*lanternfish remove", reader.run(stream.wait_for_events())[-1]["cause"])
 
 
 def test_a_script_that_keeps_retrying_does_not_fill_the_queue(owner, reader, get, monkeypatch):
@@ -107,3 +111,29 @@ def test_no_request_fails_for_want_of_room_in_the_home(owner, reader, get, folde
     reader.full = False
     assert outcome(reader, first)["event"] == outcome(reader, last)["event"] == "saved"
     assert contents(folder) == VOICES
+
+
+def test_nor_does_one_fail_because_another_command_has_the_folder_for_a_while(owner, reader, get, folder):
+    owner.kill()
+    reader.call("get", only=["interviews"], seed=True, **get)
+    last = reader.call("get", only=["tape"], **get)
+    reader.kill()
+    with contextlib.closing(DownloadDestination(ShareUri.parse(get["link"]), folder.parent)):
+        reader.start()
+        reader.sim.run(10)
+        assert "another Lanternfish command" in reader.call("summary", id=last["id"])["waiting"]["cause"]
+    owner.start()
+    outcome(reader, last)
+    assert contents(folder) == VOICES and reader.call("summary", id=last["id"])["state"] == "seeding"
+
+
+def test_a_request_that_fails_ahead_of_another_leaves_a_notice_until_the_next(owner, reader, get, folder):
+    owner.kill()
+    reader.call("get", only=["interviews/notes", "mistyped"], **get)
+    reader.call("get", only=["interviews/names.csv"], **get)
+    last = reader.call("get", only=["tape"], **get)
+    owner.start()
+    outcome(reader, last)
+    reader.start()
+    assert "mistyped" in reader.call("summary", id=last["id"])["notice"]
+    assert not reader.do("get", **get)["notice"]

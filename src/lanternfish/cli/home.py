@@ -78,7 +78,7 @@ def _present(summary: dict[str, Any]) -> None:
     for path, patterns in summary["exclusions"].items():
         print_result(f"Excluded from {path}: {', '.join(patterns) or 'nothing'}")
     if not summary["confirmed"]:
-        print_notice("First repeat any later `exclude`, `remove`, `join` or larger `--disk` that it lacks.")
+        print_notice("First repeat any later `--exclude`, `remove`, `join` or larger `--disk` that it lacks.")
 
 
 COMMANDS = (home,)

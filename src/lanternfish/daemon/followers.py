@@ -30,7 +30,10 @@ class EventStream:
         if not isinstance(task, TransferTask) or self._round in task.transfer.rounds:
             self._backlog += client.latest_events(task, now)
         elif task.is_waiting_for_turn(self._round):
-            cause = "an earlier request for this download runs first"
+            cause = (
+                f"an earlier request for this download runs first. To drop it, run `lanternfish remove"
+                f" {task.id}`, which keeps what has arrived, and ask again"
+            )
             self._backlog += *client.latest_events(task, now), WaitingEvent("queue", cause, None, task.link)
         client.listeners.append(self._on_event)
 

@@ -156,9 +156,12 @@ class TransferStatusViews:
             known = replace(known, verified_bytes=0, total_bytes=None)
         if isinstance(transfer, DownloadTask) and saved and transfer.request.files and not known.part:
             transfer.load_manifest_and_pieces(now)
+        notices = [known.notice or transfer.transfer.refusal]
         if isinstance(transfer, DownloadTask) and saved and (deleted := transfer.deletions):
-            notice = " ".join(filter(None, [known.notice, deleted.notice]))
-            known = replace(known, part=deleted.rest, notice=notice)
+            notices.append(deleted.notice)
+            known = replace(known, part=deleted.rest)
+        if error := transfer.transfer.passed_over:
+            notices.append(f"An earlier request for it has failed, and is not tried again: {error}")
         newer = (
             self._client.newer_editions.by_link.get(request.link)
             if isinstance(request, DownloadRequest)
@@ -183,7 +186,7 @@ class TransferStatusViews:
             "waiting": activity.get("waiting"),
             "error": transfer.error,
             "newer_edition": newer and newer._asdict(),
-            "notice": known.notice or transfer.transfer.refusal,
+            "notice": " ".join(filter(None, notices)) or None,
         }
 
     def transfer_details(

@@ -69,7 +69,8 @@ def queued(transfer: Transfer, progress: ResumeData, new: Transfer) -> tuple[Tra
     if len(transfer.waiting) >= MAX_WAITING_REQUESTS:
         raise Refused("Too many requests are waiting for this download. Try again when some have finished.")
     last = WaitingRequest(new_round(transfer), request, new.replaces_edition)
-    return advanced(replace(transfer, waiting=(*transfer.waiting, last)), progress), last.round
+    transfer = advanced(replace(transfer, waiting=(*transfer.waiting, last)), progress)
+    return replace(transfer, passed_over=None), last.round
 
 
 def advanced(transfer: Transfer, progress: ResumeData) -> Transfer:
@@ -92,6 +93,7 @@ def advanced(transfer: Transfer, progress: ResumeData) -> Transfer:
         refusal=None,
         waiting=transfer.waiting[1:],
         kept=kept,
+        passed_over=result.error or transfer.passed_over,
     )
 
 

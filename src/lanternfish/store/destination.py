@@ -75,6 +75,10 @@ _IGNORED_SYNC_ERRORS = errno.EACCES, errno.EINVAL, errno.EROFS
 MAX_ATTEMPTS_TO_MAKE_STAGING = 10
 
 
+class DestinationInUseError(StoreError):
+    """Another command has locked the download."""
+
+
 class DownloadDestination:
     """Holds the lock on a download's staging folder, and opens its store."""
 
@@ -149,7 +153,7 @@ class DownloadDestination:
             self._unlock = disk.lock(self._staging / "lock")
         except BlockingIOError:
             where = shown(self.directory)
-            raise StoreError(
+            raise DestinationInUseError(
                 f"this collection is already being fetched to {where} by another Lanternfish command; wait"
                 " for that command to finish, or stop it first"
             ) from None

@@ -47,6 +47,7 @@ from lanternfish.store import (
     mount_point,
     staging_folder_name,
 )
+from lanternfish.store.destination import DestinationInUseError
 from lanternfish.store.place import settle_places_in
 from lanternfish.store.saved import DownloadRecord
 from lanternfish.store.update import UpdateRefusedError
@@ -192,15 +193,20 @@ class DownloadTask(TransferTask):
                         await self._until_saved(download, destination)
 
     async def _claim_destination(self) -> DownloadDestination:
-        """Locks the download's destination, waiting for as long as its disk is full or missing."""
+        """Locks the destination. It waits for a full or missing disk, and a daemon for another command."""
         self._close_playback_store(self.host.now)
         while True:
             # An emptied folder looks the same as a different disk mounted in the same place. The download
             # therefore starts again from nothing only if the user has repeated the request.
             asked_again = self.resume_data.round != self.transfer.round
             attempt = partial(self._claim_or_explain, self.request, self.resume_data, asked_again)
+            stage = "disk"
             try:
                 found = await self.host.await_blocking_job(self._queue, attempt, undo=_release_claim)
+            except DestinationInUseError as error:
+                if not self.client.library.database.for_daemon:
+                    raise
+                stage, found = "queue", str(error)
             except SupersededError:
                 if not asked_again:
                     await self._remove_as_superseded(self.transfer)
@@ -216,7 +222,7 @@ class DownloadTask(TransferTask):
             if isinstance(found, _Claim):
                 break
             if (
-                absence := events.WaitingEvent("disk", found, MISSING_DISK_RETRY_S, self.link)
+                absence := events.WaitingEvent(stage, found, MISSING_DISK_RETRY_S, self.link)
             ) != self._missing_disk_wait:
                 self._missing_disk_wait = absence
                 self.emit_event(absence)
