@@ -1,9 +1,13 @@
 """The requests that an earlier release merged into one download are taken apart, and none is lost."""
 
+import json
+
 import pytest
 
 from lanternfish.library import conversions
-from tests.upgrade.rig import upgraded_choices
+from lanternfish.library.library import Library
+from lanternfish.runtime import Home
+from tests.upgrade.rig import unpack, upgraded_choices
 
 
 def test_each_round_that_waited_becomes_a_request(tmp_path):
@@ -43,3 +47,13 @@ def test_a_download_that_has_begun_keeps_its_files_and_its_seeding(transfer, pro
 def test_a_request_that_was_refused_whole_passes_nothing_on():
     transfer = converted({"refusal": "typo"}, files=[], seed=True, replace="maps")
     assert not (transfer["request"]["seed"] or transfer["request"]["replace"] or "kept" in transfer)
+
+
+def test_a_download_from_before_the_database_is_taken_apart_too(tmp_path):
+    unpack("c5145e2", tmp_path)
+    stored = json.loads((path := tmp_path / "reader/home/library.json").read_text())[0]
+    del stored["crc"]
+    path.write_text(json.dumps([stored | {"only": ["typo"]}]))
+    [download] = Library(Home(path.parent), for_daemon=True).database.choices.transfers.values()
+    assert (download.request.files, download.request.only) == ([1], [])
+    assert [one.request.only for one in download.waiting] == [["typo"]]

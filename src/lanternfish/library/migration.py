@@ -30,7 +30,6 @@ from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
 from lanternfish.library import links
 from lanternfish.library.choices import (
     SINGLE_ROW_KEY,
-    FixityCheckSchedule,
     LibrarySnapshot,
     PendingExclusionRules,
     PublishedCollection,
@@ -41,6 +40,7 @@ from lanternfish.library.choices import (
     Transfer,
     hashed_record_key,
 )
+from lanternfish.library.conversions import PlainTables, convert
 from lanternfish.library.database import DATABASE_FILE
 from lanternfish.library.exclusion_rules import combine_rules_strictly, with_relative_exclusions
 from lanternfish.library.requests import (
@@ -50,7 +50,7 @@ from lanternfish.library.requests import (
     ShareRequest,
     TransferRequest,
 )
-from lanternfish.library.rows import document_digest
+from lanternfish.library.rows import TABLES, document_digest
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime.control_socket import call_api_method, daemon_socket_path
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption, quarantine_damaged_file
@@ -240,6 +240,8 @@ class _LegacyImporter:
                 )
                 self.choices.resume_data[old.id] = resume_data
             self.choices.transfers[old.id] = transfer
+        transfers, progress = map(msgspec.to_builtins, (self.choices.transfers, self.choices.resume_data))
+        self.choices.transfers.update(_converted("transfers", transfers, resume_data=progress))
         if len(self.choices.transfers) != _count_records(text):
             advice = "Add again any collection that `lanternfish list` lacks; none of their data is lost."
             quarantine_damaged_file(path, advice, in_place=True)
@@ -247,9 +249,9 @@ class _LegacyImporter:
     def import_check_schedules(self) -> None:
         schedules = self._decoded("checks.json", dict[str, dict[str, Any]])
         try:
-            for path, old in (schedules or {}).items():
-                old["options"] = old.pop("terms", {})
-                self.choices.schedules[path] = msgspec.convert(old, FixityCheckSchedule)
+            for old in (schedules or {}).values():
+                old["options"] = msgspec.convert(old.pop("terms", {}), dict[str, Any])
+            self.choices.schedules.update(_converted("schedules", schedules or {}))
         except msgspec.ValidationError:
             schedules = None
         if schedules is None and (file := self._home.path / "checks.json").exists():
@@ -348,6 +350,13 @@ def _count_records(text: str) -> int | None:
         if isinstance(records := json.loads(text), list):
             return len(records)
     return None
+
+
+def _converted(table: str, records: dict[str, Any], **others: dict[str, Any]) -> dict[str, Any]:
+    """Puts imported records through the conversions, like those of the first database."""
+    tables: PlainTables = {name: {} for name in TABLES} | others | {table: records}
+    convert(tables)
+    return {key: msgspec.convert(record, TABLES[table]) for key, record in tables[table].items()}
 
 
 def _intact_transfers(text: str) -> Iterator[tuple[_OldTransfer, TransferRequest]]:
