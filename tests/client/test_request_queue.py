@@ -37,7 +37,9 @@ def test_a_request_that_waits_its_turn_says_so(owner, reader, get):
     owner.kill()
     reader.call("get", only=["tape"], **get)
     stream = reader.run(reader.api.open_stream("follow", {"id": reader.call("get", **get)["id"]}))
-    assert re.search("an earlier request.*lanternfish remove", reader.run(stream.wait_for_events())[-1]["cause"])
+    assert re.search(
+        "an earlier request.*lanternfish remove", reader.run(stream.wait_for_events())[-1]["cause"]
+    )
 
 
 def test_a_script_that_keeps_retrying_does_not_fill_the_queue(owner, reader, get, monkeypatch):
