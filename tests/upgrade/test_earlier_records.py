@@ -92,3 +92,9 @@ def test_a_backup_without_a_key_is_held_where_a_later_home_has_shared(tmp_path, 
     assert all(one.stopped for one in confirm_home(Library(Home(home))).transfers)
     with pytest.raises(Refused, match="may be private"):
         offer(put(tmp_path / "photos", {"names": b"names"}), home)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It passes for a home that is being upgraded.")
+def test_so_is_a_backup_without_a_key_on_another_computer(tmp_path):
+    unpack("e2e0ed49", tmp_path)
+    assert not is_confirmed(copy_of(tmp_path / "archivist/home", tmp_path / "server/home"))
