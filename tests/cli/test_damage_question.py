@@ -55,3 +55,10 @@ def test_a_subfolder_that_is_named_like_a_bin_is_not_left_out_in_silence(page, a
     click(page, "Add all subfolders…")
     pick(page, shelf)
     expect(page.locator("#skipped")).to_contain_text("Recycled")
+
+
+def test_the_command_that_applies_a_plan_repeats_a_named_home(archivist):
+    folder, home = put(archivist.folder / "letters", {"list.txt": b"public"}), archivist.folder / "second"
+    archivist.run("verify", folder, "--home", home)
+    rot(folder / "list.txt")
+    assert f"--home {home} --confirm" in archivist.run("verify", folder, "--home", home).stdout

@@ -141,6 +141,29 @@ def test_an_old_home_does_not_call_a_partial_copy_whole(reader, get, folder, tmp
     assert reader.run(reader.api._summary(reader.client.transfers[id]))["saved"] is None
 
 
+def test_a_confirmed_repair_keeps_an_edit_that_another_home_accepts_and_that_home_notices(
+    world, owner, voices, tmp_path
+):
+    def check_in_other_home(**terms):
+        options = FixityCheckOptions(repair=False, **terms)
+        return FixityCheck(Library(Home(tmp_path / "other home")), Path(voices), options).verify_and_log()
+
+    friend = SimulatedDaemon(world, tmp_path / "friend")
+    copy = shutil.copytree(voices, friend.folder / "voices")
+    owner.call("remove", id=owner.do("share", path=voices)["id"])
+    checked(owner, voices)
+    put(Path(voices), {"tape": b"the corrected transcript"})
+    owner.call("verify", paths=[voices], patience=100, **confirmation(owner, voices))
+    world.sim.run_until(lambda: owner.client.repairing)
+    world.sim.run(5)
+    check_in_other_home(accept=True)
+    friend.do("share", path=str(copy))
+    world.sim.run_until(lambda: not owner.client.choices.schedules, 300)
+    entry = [event for event in owner.events if event["event"] == "fixity"][-1]["entry"]
+    assert contents(Path(entry["kept_in"])) == {"voices/tape": b"the corrected transcript"}
+    assert check_in_other_home()["damaged"] == ["tape"]
+
+
 @pytest.mark.parametrize("decision", ["accept", "share"])
 def test_a_waiting_repair_does_not_undo_an_edit_that_was_kept_meanwhile(
     world, owner, voices, tmp_path, decision

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import click
+from click.core import ParameterSource
 
 from lanternfish.cli import full_disk
 from lanternfish.cli.options import DURATION_PARAM_TYPE, CommonOptions, common, limits
@@ -251,7 +252,7 @@ class _FixityCheckRunner:
         else:
             self._inspect_here(Path(path))
         if self._plan and self._options.repair and not (self._options.accept or self._common.json):
-            self._print_lines(_plan_lines(self._plan, path, self._options.only))
+            self._print_lines(_plan_lines(self._plan, path, self._options.only, self._common.home.path))
         return self._passed
 
     def _inspect_here(self, path: Path) -> None:
@@ -333,7 +334,7 @@ def _lines(entry: dict[str, Any]) -> list[str]:
     return lines
 
 
-def _plan_lines(plan: dict[str, Any], path: str, only: Sequence[str]) -> list[str]:
+def _plan_lines(plan: dict[str, Any], path: str, only: Sequence[str], home: Path) -> list[str]:
     """Lists every file that the plan's code would restore, since a person is to confirm each of them."""
     from lanternfish import system
 
@@ -348,7 +349,9 @@ def _plan_lines(plan: dict[str, Any], path: str, only: Sequence[str]) -> list[st
             " To restore a file that is left, name it with --only. To keep your changes, use --accept."
         )
     if plan["code"]:
-        words = [path, *(word for pattern in only for word in ("--only", pattern)), "--confirm", plan["code"]]
+        is_named = click.get_current_context().get_parameter_source("home") is ParameterSource.COMMANDLINE
+        words = [path, *["--home", str(home)] * is_named]
+        words += [*(word for pattern in only for word in ("--only", pattern)), "--confirm", plan["code"]]
         command = " ".join(word if word.startswith("--") else system.quote_for_shell(word) for word in words)
         lines.append(f" To apply this plan, which keeps each replaced file: lanternfish verify {command}")
     return [f"{path}: the plan for a repair", *lines]
