@@ -40,7 +40,7 @@ def test_a_repair_that_was_killed_is_resumed_at_the_next_start(world, owner, voi
     link = seeder.do("share", path=voices)["link"]
     owner.do("get", link=link, to=str(owner.folder / "room"))
     seeder.kill()
-    world.sim.run(60)
+    world.sim.run(1)  # A spare copy of the only piece is still on its way, and would do for the repair.
     rot((folder := owner.folder / "room/voices") / "interviews/names.csv")
     owner.call("verify", id="voices", every=MONTH)
     world.sim.run(5)
