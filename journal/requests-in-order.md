@@ -34,4 +34,5 @@ A transfer's first round is 1, since the transfer's own id is random. It remembe
 
 A saved download's files are counted in the background (`client/tasks/saved_copy.py`), and one that lacks some is shown as a part. Calling it
 missing would have taken away playback and updates from somebody who had only deleted a file on purpose. Folders' dates would be cheaper to
-watch than every file, but FAT does not keep them. So all downloads together look for at most 500 files a second, after one count at the start.
+watch than every file, but FAT does not keep them. So all downloads together look for at most 500 files a second. Counting
+them all at each start delayed the daemon's first answer by 3 s for 100,000 files, so a large download's first count waits its turn too.

@@ -115,6 +115,16 @@ def test_a_download_with_a_deleted_file_is_shown_as_a_part(reader, get, folder, 
     assert contents(folder) == VOICES and (summary["part"], summary["notice"]) == (None, None)
 
 
+def test_a_start_does_not_wait_for_a_count_of_more_files_than_are_allowed(reader, get, folder, monkeypatch):
+    reader.do("get", **get)
+    monkeypatch.setattr("lanternfish.client.tasks.saved_copy.MAX_FILES_COUNTED_PER_S", 0.1)
+    (folder / "tape").unlink()
+    reader.start()
+    assert not reader.call("list")["transfers"][0]["part"]
+    reader.sim.run(45)
+    assert reader.call("list")["transfers"][0]["part"]
+
+
 def test_a_download_is_whole_again_once_its_file_is_put_back(reader, get, folder):
     id = reader.do("get", **get)["id"]
     away = (folder / "tape").rename(reader.folder / "tape")

@@ -55,7 +55,7 @@ class SavedCopyWatcher:
         self._host = host
         self._staging = staging
         self._on_found = on_found
-        self._check_at = self._count_at = 0.0
+        self._check_at, self._counted_at = 0.0, math.inf
 
     @property
     def is_looking(self) -> bool:
@@ -63,7 +63,7 @@ class SavedCopyWatcher:
 
     def start_afresh(self, *real_paths: str) -> None:
         """Forgets what was found, including by a check that is under way, because the files may change."""
-        self.found, self._count_at = SavedCopy(real_paths=real_paths or self.found.real_paths), 0.0
+        self.found = SavedCopy(real_paths=real_paths or self.found.real_paths)
 
     def mark_as_gone(self) -> None:
         self.found = self.found._replace(is_gone=True)
@@ -81,18 +81,22 @@ class SavedCopyWatcher:
             if earlier is before:
                 self.found = found
                 if found.files_counted:
-                    self._count_at = now + found.files_counted * transfers / MAX_FILES_COUNTED_PER_S
+                    self._counted_at = now
             self._on_found(earlier)
             self.has_looked = True
 
         if now >= self._check_at:
             before, self._check_at = self.found, math.inf
-            look = partial(_look, self._staging, saved, is_whole, before, now >= self._count_at)
+            self._counted_at = min(self._counted_at, now - CHECK_INTERVAL_S)
+            rate = MAX_FILES_COUNTED_PER_S / max(transfers, 1)
+            allowed = rate * (now - self._counted_at)
+            look = partial(_look, self._staging, saved, is_whole, before, allowed)
             failed = before._replace(is_gone=bool(saved), files_counted=0)
             self._host.run(f"file checks {mount}", look, done, lambda _, now: done(failed, now))
 
 
-def _look(staging: Path, saved: str | None, is_whole: bool, before: SavedCopy, counts: bool) -> SavedCopy:
+def _look(staging: Path, saved: str | None, is_whole: bool, before: SavedCopy, allowed: float) -> SavedCopy:
+    """Counts the files only if there are no more than `allowed`, or the first missing one is back."""
     first = before.real_paths[:1]
     moved = [path for one in first if (path := str(LOCAL_DISK.resolve(Path(one)))) != one]
     paths = (*first, *moved) if moved else before.real_paths
@@ -104,7 +108,8 @@ def _look(staging: Path, saved: str | None, is_whole: bool, before: SavedCopy, c
     if not (record and LOCAL_DISK.stat(Path(saved))) or (is_whole and 0 in marks):
         return before._replace(is_gone=True, files_counted=0, real_paths=paths)
     with contextlib.suppress(OSError):  # A file that cannot be looked for is not known to have gone.
-        is_due = counts or (before.deletions and LOCAL_DISK.stat(before.deletions.first))
+        is_back = before.deletions and LOCAL_DISK.stat(before.deletions.first)
+        is_due = is_back or len(marks) <= allowed
         if is_due and (manifest := DownloadRecord(LOCAL_DISK, staging, None).manifest()):
             files = [file for file, mark in enumerate(marks[: len(manifest.files)]) if mark]
             return SavedCopy(
