@@ -18,6 +18,7 @@ from lab.rigs.directory import NETWORK as ANOTHER_NETWORK
 from lanternfish import system
 from lanternfish.archive.copies import MirrorFolder
 from lanternfish.archive.invitation import Invitation
+from lanternfish.directory import Network
 from lanternfish.library.joining import join_by_invitation
 from lanternfish.library.library import Library
 from lanternfish.library.requests import ExcludeFiles, PublishCatalogueRequest, RemoveTransfer
@@ -250,6 +251,23 @@ def test_a_copy_of_unknown_age_pauses_what_it_fetched_only_if_it_may_have_exclud
     assert ("tape" in settle(owner)) != has_shared
 
 
+@pytest.mark.parametrize("event", ["moved", "lost its record", "removed twice"])
+def test_a_removal_outlasts_what_happens_to_the_home_afterwards(owner, voices, event):
+    id = owner.do("publish", paths=[voices], title="Harbour")["id"]
+    backup, home = back_up(owner), owner.home
+    owner.call("remove", id=id)
+    if event == "removed twice":
+        owner.call("remove", id=owner.do("publish", paths=[voices])["id"])
+    owner.kill()
+    if event == "lost its record":
+        lose_the_record(home)
+    home = be_renamed(home) if event == "moved" else home
+    Library(Home(home), for_daemon=True)
+    assert [one.stopped for one in confirm_home(Library(Home(put_back(backup, home)))).transfers] == [
+        "paused"
+    ]
+
+
 def test_a_mirror_that_was_removed_may_be_removed_again_in_a_restore_elsewhere(owner, reader, voices):
     id = seed_something(owner, reader, voices, "mirror")
     backup = back_up(owner)
@@ -412,6 +430,15 @@ def test_a_record_that_has_missed_an_exclusion_vouches_for_no_backup(tmp_path, t
     assert [path.copy_hold for path in library.database.choices.paths.values()] == ["found"]
 
 
+def test_a_home_that_cannot_make_its_key_is_held_after_a_restore(tmp_path):
+    with mock.patch.object(Home, "load_or_create_secret", side_effect=PermissionError):
+        offer(folder := put(tmp_path / "voices", {"a": b"a", "b": b"b"}), home := tmp_path / "home")
+        backup = copy_of(home, tmp_path / "backups/home")
+        exclude(home, folder, "a")
+        confirm_home(library := Library(Home(put_back(backup, home))))
+    assert [path.copy_hold for path in library.database.choices.paths.values()] == ["found"]
+
+
 def test_twin_homes_in_one_folder_do_not_hide_each_others_exclusions(tmp_path):
     offer(folder := put(tmp_path / "voices", {"a": b"a", "b": b"b", "c": b"c"}), home := tmp_path / "home")
     twin, backup = (copy_of(home, tmp_path / name) for name in ("twin", "backup"))
@@ -432,6 +459,16 @@ def test_a_home_that_has_left_its_network_since_must_join_one_before_it_is_confi
             confirm_home(Library(Home(copy_of(backup, tmp_path / place))))
     join(tmp_path / place, world.network)
     assert not is_confirmed(tmp_path / place) and confirm_home(Library(Home(tmp_path / place))).confirmed
+
+
+def test_a_directorys_new_address_is_no_change_of_network(tmp_path):
+    join(home := tmp_path / "home", ANOTHER_NETWORK)
+    offer(put(tmp_path / "maps", {"sheet": b"sheet"}), home)
+    backup = copy_of(home, tmp_path / "backups/home")
+    first, *others = map(str, ANOTHER_NETWORK.authorities)
+    moved = f"{first.partition('@')[0]}@93.184.216.34:7400"
+    join(home, Network.create([moved, *others], ANOTHER_NETWORK.testing))
+    assert confirm_home(Library(Home(put_back(backup, home)))).confirmed
 
 
 @pytest.mark.parametrize("come_back", [afresh, over_the_home, on_another_computer])
