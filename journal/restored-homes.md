@@ -39,8 +39,10 @@ would make a move to a new computer one step shorter, but would give out every f
 ## What cannot be noticed
 
 - A snapshot of the whole disk, which has the same inodes.
-- A backup from before format 3, in a place where no later home has seeded. It looks like a home that is being upgraded.
 - A home that has only ever downloaded, without a daemon or an invitation. It has no database, and no choices to lose.
+
+A backup from before format 3 looks like a home that is being upgraded, so both are asked about if they seed. Once confirmed they serve their links, unless
+a later home has seeded in that place.
 
 These are noticed, but only the owner can know what they lack: a removal, a mirror's limit or a change of network, in a restore
 where there is no record; and an exclusion that was made in a copy elsewhere, or by a service that could not write beside its home.

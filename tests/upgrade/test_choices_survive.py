@@ -44,6 +44,9 @@ def people(request, unpacked, network_file):
         # The network on which the homes were made is gone, and only `join` moves a home to another.
         for saved in ROOT.glob("*/home/network.toml"):
             shutil.copyfile(network_file, saved)
+        if request.param != "3331745e":  # These homes seed, and cannot show that they are no backups.
+            for user in users[0], users[2]:
+                assert user.ask("home", "confirm")["confirmed"]
         yield users
 
 

@@ -1,4 +1,4 @@
-"""The upgrade holds no home, and what earlier releases kept from a restored one is still kept from it."""
+"""The upgrade holds only a seeding home that might be a backup, and forgets nothing that was withheld."""
 
 import contextlib
 import errno
@@ -17,9 +17,18 @@ from tests.upgrade.make_homes import ROOT
 from tests.upgrade.rig import as_if_made_here, unpack
 
 
+def is_asked_about(commit, home):
+    """Whether a home seeds, and is from before homes could show that they are no backup."""
+    return commit != "3331745e" and home.parent.name in ("archivist", "keeper")
+
+
 @pytest.mark.parametrize("commit", ["c5145e2", "e2e0ed49", "3331745e"])
-def test_the_upgrade_holds_and_pauses_nothing(tmp_path, commit):
+def test_the_upgrade_asks_at_most_once_and_pauses_nothing(tmp_path, commit):
     unpack(commit, tmp_path)
+    for home in tmp_path.glob("*/home"):
+        assert is_confirmed(home) != is_asked_about(commit, home)
+        if is_asked_about(commit, home):
+            confirm_home(Library(Home(home)))
     for home in [*tmp_path.glob("*/home")] * 2:
         database = Library(Home(home), for_daemon=True).database
         assert not (database.is_unconfirmed or any(one.copy_hold for one in database.choices.paths.values()))
@@ -37,7 +46,11 @@ def test_nor_does_an_upgrade_that_is_cut_short_at_any_step(tmp_path, commit, err
         unpack(commit, folder := tmp_path / str(step))
         with failing_at(step, error) as taken, contextlib.suppress(Killed):
             Library(Home(folder / "archivist/home"))
-        assert is_confirmed(folder / "archivist/home"), step
+        home = folder / "archivist/home"
+        assert is_confirmed(home) != is_asked_about(commit, home), step
+        choices = Library(Home(home), for_daemon=True).database.choices
+        assert not any(one.copy_hold for one in choices.paths.values()), step
+        assert not any(one.paused for one in choices.transfers.values()), step
         if len(taken) <= step:
             return
     pytest.fail("the upgrade never ended")
@@ -87,14 +100,13 @@ def test_a_backup_without_a_key_is_held_where_a_later_home_has_shared(tmp_path, 
     unpack("e2e0ed49" if "upgraded" in successor else "3331745e", tmp_path)
     home = tmp_path / "archivist/home"
     if "upgraded" in successor:
-        assert is_confirmed(home)
+        confirm_home(Library(Home(home)))
     assert not is_confirmed(put_back(tmp_path / "backups/archivist/home", home))
     assert all(one.stopped for one in confirm_home(Library(Home(home))).transfers)
     with pytest.raises(Refused, match="may be private"):
         offer(put(tmp_path / "photos", {"names": b"names"}), home)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It passes for a home that is being upgraded.")
 def test_so_is_a_backup_without_a_key_on_another_computer(tmp_path):
     unpack("e2e0ed49", tmp_path)
     assert not is_confirmed(copy_of(tmp_path / "archivist/home", tmp_path / "server/home"))

@@ -1,7 +1,7 @@
 """Tells a home of format 3 or earlier, which has no stamp, from a backup of one. Every function here blocks.
 
 Format 3 noted the identity of its key's file, and kept a record of another form where a retired one now lies.
-Earlier formats noted nothing, so their backups show only by what a later home has left in their place.
+Earlier formats noted nothing, so if such a home seeds, only its owner can say that it is no backup.
 """
 
 import contextlib
@@ -67,6 +67,12 @@ def has_had_a_successor(home: Home) -> bool:
 
 
 def is_original(home: Home, choices: LibrarySnapshot) -> bool:
+    """Whether a home without a stamp may go on unasked: it shows that it is no copy, or gives nothing out."""
+    has_proof = bool(_identities(home))
+    return may_be_original(home, choices) and (has_proof or not record_of(home, choices).seeded)
+
+
+def may_be_original(home: Home, choices: LibrarySnapshot) -> bool:
     """Whether a home without a stamp shows no sign of being a copy, or of having a restored database."""
     identities, paths = _identities(home), choices.paths.values()
     if os.path.lexists(home.path / _COPY_MARKER_FILE):

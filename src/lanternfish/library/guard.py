@@ -65,11 +65,17 @@ class CopyGuard:
         home, records = self._home, self.records(draft)
         has_successor = earlier_homes.has_had_a_successor(home)
         is_vouched_for = not has_successor and any(one.epoch == self.stamp.epoch for one in records)
+        # An adoption that was cut short may have left a stamp, but not a confirmed one.
+        may_be_upgrade = (
+            self.stamp == FIRST_STAMP
+            and all(one.standing != "confirmed" for one in list_stamps(home))
+            and earlier_homes.may_be_original(home, draft)
+        )
         rollback.take_on_restrictions(draft, records, doubted=were_exclusions_lost)
         rollback.pause_what_has_ended(draft, records)
         if has_successor and not records:
             draft.mark_as_having_excluded()
-        if not is_vouched_for and (draft.paths or has_successor):
+        if not (is_vouched_for or may_be_upgrade) and (draft.paths or has_successor):
             rollback.hold_all_seeding(draft)
         if not kind_of_home(home) and any(one.is_hidden for one in records):
             record_kind_of_home(home, "hidden")
