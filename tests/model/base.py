@@ -206,6 +206,8 @@ class Scene(RuleBasedStateMachine):
         try:
             return self.owner.call(method, **params)
         except Refused as refusal:
+            if refusal.reason == "withdrawn":
+                self.note_withdrawal()
             question, _, code = str(refusal).rpartition(" --confirm ")
             if not (question and self.would_confirm(files_in_question(question))):
                 raise
@@ -214,6 +216,9 @@ class Scene(RuleBasedStateMachine):
             if len(code) <= len(params.get("confirm", "")):
                 raise
             return self.call_and_confirm(method, params | {"confirm": code})
+
+    def note_withdrawal(self) -> None:
+        """The owner is told that a refused request's exclusions are in force all the same."""
 
     def would_confirm(self, listed_files: list[str]) -> bool:
         """Whether the owner agrees to give out the files that the daemon has asked about."""

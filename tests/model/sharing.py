@@ -83,6 +83,7 @@ class Sharing(Scene):
     def __init__(self) -> None:
         super().__init__()
         self.has_excluded = False
+        self._is_excluding = False  # whether the latest offer has an exclusion
         self.folders = {name: Folder(self.disk / "holdings" / name) for name in NAMES}
         for folder in self.folders.values():
             for path in FIRST_FILES:
@@ -230,6 +231,10 @@ class Sharing(Scene):
         signed = {one.links[PUBLICATION][-1].uri for one in self.folders.values() if PUBLICATION in one.links}
         require(listed == signed, "a link is dead: readers are offered another edition than was published")
 
+    def note_withdrawal(self) -> None:
+        require(self.has_excluded or self._is_excluding, "a file is withdrawn, although none was excluded")
+        self.has_excluded = True
+
     def would_confirm(self, listed_files: list[str]) -> bool:
         """This owner moves no files. But one who has never excluded anything is asked only about rot.
 
@@ -299,11 +304,12 @@ class Sharing(Scene):
     # Helpers.
 
     def _offer(self, method: str, key, rules: dict, params: dict, fault) -> None:
+        self._is_excluding = any(exclude for exclude, _ in rules.values())
         if not self.ask(method, fault, **params):
             return
         self.paused[key] = False
+        self.has_excluded |= self._is_excluding
         for name, (exclude, hidden) in rules.items():
-            self.has_excluded |= bool(exclude)
             folder = self.folders[name]
             folder.exclude = folder.exclude if exclude is None else exclude
             folder.hidden = folder.hidden if hidden is None else hidden

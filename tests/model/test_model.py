@@ -5,7 +5,7 @@ from unittest.mock import call
 import pytest
 
 from tests.archive.plans import confirmation
-from tests.model.base import FULL_BEFORE, Violation
+from tests.model.base import FULL_BEFORE, Violation, tally
 from tests.model.bugs import BUGS
 from tests.model.machine import SCENES, explore, play
 from tests.model.sharing import Sharing
@@ -102,3 +102,15 @@ def test_a_publisher_with_a_rotted_file_signs_another_edition():
         call.a_publisher_loses_a_file(which=0, rot=True),
         call.a_publisher_revises(which=0, how="add"),
     )
+
+
+def test_a_first_exclusion_counts_even_if_its_request_stops_at_a_question_about_damage():
+    asked = tally["questions confirmed"]
+    play(
+        "sharing",
+        call.publish({"maps": None}, fault=None),
+        call.change_a_file("maps", which=2, how="rot"),
+        call.publish({"voices": None}, fault=None),
+        call.publish({"maps": ["tape.wav"]}, fault=None),
+    )
+    assert tally["questions confirmed"] == asked + 2
