@@ -171,6 +171,18 @@ def test_a_peer_with_part_of_the_collection_is_soon_tried_among_eight_hostile_ke
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("seed", [3, 8])
+def test_a_seeder_whose_first_connection_was_lost_is_soon_tried_again(seed, hostile):
+    world, atlas, reader = held_by_slow_seeders(seed, hostile, keys=4)
+    honest = world.seeder(atlas)
+    world.sim.run_until(lambda: is_receiving(reader, honest), 120, step=0.25)
+    honest.machine.cut()
+    world.sim.run_until(lambda: not is_receiving(reader, honest), 30, step=0.25)
+    honest.machine.heal()
+    world.sim.run_until(lambda: is_receiving(reader, honest), 90, step=1)
+
+
+@pytest.mark.slow
 def test_peers_that_have_left_do_not_delay_a_newcomers_turn(hostile):
     world, atlas, reader = held_by_slow_seeders(0, hostile, keys=1)
     leavers = hostile.add(world, atlas, Hostile.having(gap_s=15), keys=24)

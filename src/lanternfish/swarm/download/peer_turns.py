@@ -5,9 +5,9 @@ round trips, or the pieces that they claim to have. A turn depends only on the d
 or hostile peers cannot keep a download away from a good one.
 
 There is one queue and one rule. Each unconnected peer has a patience, and the next turn goes to the peer that
-has waited the most multiples of its own. A peer that has not yet shown its rate has little patience, because
-it may be the seeder that the download needs. All other peers together get one routine turn in
-`ROUTINE_TURN_INTERVAL_S`, because a busy swarm's relays cannot afford more.
+has waited the most multiples of its own. A peer starts with little patience, because it may be the seeder
+that the download needs, and one slow or broken connection does not show otherwise. In the end all peers
+together get one routine turn in `ROUTINE_TURN_INTERVAL_S`, because a busy swarm's relays cannot afford more.
 """
 
 from collections.abc import Callable, Collection
@@ -19,12 +19,12 @@ from lanternfish.rendezvous.client import RendezvousCircuit
 from lanternfish.swarm.download.connection import PeerState
 
 MIN_TURN_INTERVAL_S = 4.0
-# The patience of a peer that has not shown its rate. It doubles with each turn that brings nothing.
+# A peer's first patience, which doubles with each turn.
 NEWCOMER_PATIENCE_S = 16.0
-# In a larger swarm, that grows with the square of the size for a peer with only a part of the collection.
-# Most of a busy swarm is other downloads, so the more there are, the more slowly they are tried in all.
+# In a larger swarm, that grows with the square of the size for a peer that has served before, or has only a
+# part of the collection. A busy swarm is mostly such peers, so the more there are, the fewer are tried.
 SMALL_SWARM_PEERS = 7
-# The patience of any other peer is this interval for each known peer, and at least the second time.
+# The patience grows up to this interval for each known peer, or to the second time if that is longer.
 ROUTINE_TURN_INTERVAL_S, MIN_ROUTINE_PATIENCE_S = 40.0, 180.0
 # A turn whose circuit could not be built is not the peer's failure, and is repeated after this pause.
 TURN_RETRY_S = 1.0
@@ -38,9 +38,8 @@ MIN_TURN_FAIR_RATE = 64
 def patience_s(peer: PeerState, known_peers: int) -> float:
     """Returns how long a peer waits for its turn, when no other peer is waiting."""
     routine = max(MIN_ROUTINE_PATIENCE_S, ROUTINE_TURN_INTERVAL_S * known_peers)
-    if peer.has_served and not peer.failures:
-        return routine
-    crowding = 1 if peer.descriptor.complete else max(1, known_peers / SMALL_SWARM_PEERS) ** 2
+    is_promising = peer.descriptor.complete and (peer.failures or not peer.has_served)
+    crowding = 1 if is_promising else max(1, known_peers / SMALL_SWARM_PEERS) ** 2
     return min(routine, NEWCOMER_PATIENCE_S * crowding * (1 << peer.turns))
 
 
