@@ -1,5 +1,6 @@
 """A reader at a terminal, without a daemon, whose download a publisher's correction has stranded."""
 
+import json
 import shlex
 from random import Random
 
@@ -31,6 +32,9 @@ def test_the_waiting_command_says_how_to_go_on(reader, archivist):
     reader.ask("catalogue", "update")
     advice = old.wait_for("newer_edition")["message"].partition("run: lanternfish ")[2]
     old.terminate()
-    assert reader.ask(*shlex.split(advice))["event"] == "saved"
+    done = reader.run(*shlex.split(advice), "--json")
+    events = [json.loads(line)["event"] for line in done.stdout.splitlines()]
+    # The earlier notes are kept aside afterwards, if the first download had already fetched them.
+    assert done.returncode == 0 and events[events.index("saved") + 1 :] in ([], ["set_aside"])
     assert reader.has("reading room/talks") == files | {"notes": b"right"}
     assert not drafts_in_folder(LOCAL_DISK, room)

@@ -90,6 +90,8 @@ def find_uri(text: str, scheme: str, size_of: Callable[[str], int]) -> str:
     """
     if len(text) > MAX_LINK_TEXT_CHARACTERS:
         raise ValueError("this is too long to be a link; give only the link")
+    if re.fullmatch(rf"{re.escape(scheme)}\w+\?\S+", text.strip().lower()):
+        raise ValueError("a link takes no parameters; give it without the '?' and what follows")
     _, *candidates = _letters(text).split(_letters(scheme))
     found = set()
     for letters in candidates:
