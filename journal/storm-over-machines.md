@@ -99,6 +99,9 @@ other work, so no time here is a measurement.
 | a2a115a7 | 40044 | harsher, on ten cores | 5 | 35 | 286 | 138 | held, adding 29 ms (45 ms at the 99th percentile) |
 | c980967f | 40045 | harsher, beside other tests | 5 | 39 | 313 | 124 | held, adding 36 ms (49 ms at the 99th percentile) |
 | e01341e4 | 41008 | first, on ten cores | 5 | 29 at the start | 217 | 107 | held |
+| b79343f2, with early forms of e9255262 and 7905f183 | 50001 | harsher, on three cores, beside other tests | 5 | 89 at the start | 195 | 74 | broke `work_finishes` ([a new bug](#one-queue-for-turns)), and `strangers_delay_nobody` by adding 514 ms. Relays waited 2.6 ms for a processor |
+| e1e39188 | 50002 | harsher, on six cores, beside other tests | 5 | 59 | 206 | 93 | broke `strangers_delay_nobody`, by adding 729 ms. Relays waited 1.5 ms for a processor |
+| e4c3d54d, with 74081549 | 50003 | harsher, on six cores | 5 | 42 | 236 | 117 | broke `strangers_delay_nobody`, by adding 60 ms. Relays waited 0.3 ms for a processor |
 
 At e2e0ed49 the first form showed three known bugs: `killed_update_hides_saved_copy`, `full_disk_makes_progress_fall`
 and `relay_changes_side_during_download`. It also showed a new one, in which `get` beside a daemon exited when the
@@ -114,6 +117,23 @@ The later runs found two bugs in the fixes:
 
 Seed 39004 showed [an old home reviving a replaced download](bugs/old_home_revives_a_replaced_download.md). The check was
 left as it was, and the daemon was fixed.
+
+## One queue for turns
+
+In 50001 a download beside two slow seeders took 244 s, where 240 s are allowed. Its first connection to the honest seeder was slow, on
+the overloaded machine, and was dropped. A peer that had delivered anything then got only routine turns, so the download stayed at 5 kB/s
+for two minutes. In the simulator, beside eight slow keys, a seeder whose line was cut for 5 s was used again after 119 to 123 s, against
+62 to 69 s at 3331745e. 74081549 fixed that. The cost budget's full network gave the same figures before and after.
+
+The simulator also showed that an honest peer that lacked one piece waited 381 s or more beside those keys, against 3 to 21 s at 3331745e.
+9ee3efe2 fixed that.
+
+`unconfirmed_home_does_nothing` held on all ten restored homes that it saw in seeds 50001 to 50003. It caught two planted bugs on real
+processes: a `share` that ignores the hold, and one that says that it waits but starts its node. It skips a home without a database, which
+[is not held](restored-homes.md#what-cannot-be-noticed).
+
+The delays in these three sieges match [the earlier ones](#the-delay-in-the-siege) with similar waits for a processor. None had ten cores,
+so they neither show nor rule out that the delay has grown.
 
 ## Other checks, from 373fba53 to 16b3b791
 
