@@ -37,7 +37,7 @@ FURTHER_FAULT_EVERY_S = 6
 FURTHER_FAULTS = ["wrong clock", "wrong clock", "lies", "flood", "usual", "usual"]
 FURTHER_VICTIMS = ["rival", "household", "editor", "lender"]
 # An unconfirmed home has this long to say why it waits, and is then watched for this much longer.
-UNCONFIRMED_PATIENCE_S, UNCONFIRMED_WATCH_S = 120, 2
+UNCONFIRMED_PATIENCE_S, UNCONFIRMED_WATCH_S = 20, 2
 HOUR_S = 3600
 CLOCK_ERRORS_S = [HOUR_S, -HOUR_S, 8 * HOUR_S, -8 * HOUR_S, -24 * HOUR_S, 365 * 24 * HOUR_S]
 
