@@ -128,7 +128,7 @@ class PeerState:
     # The rate of the peer's most recently closed connection, or zero if that connection delivered nothing.
     last_rate: float | None = None
     has_served: bool = False
-    turns: int = 0  # The turns that the peer has had since its descriptor last changed.
+    turns: int = 0  # The turns that the peer has had since it first served, or its descriptor changed.
     banned: bool = False
     irreplaceable: bool = False  # Whether the peer has needed pieces that the rest of the swarm lacks.
     # Until this time, the peer's own uplink is assumed to be the bottleneck of its connections.
@@ -216,7 +216,8 @@ class PeerState:
         served = connection.delivered and now <= connection.had_work_at + CONNECTION_IDLE_AFTER_S
         self.last_rate = connection.rate_when_heard if served else 0
         self.waiting_since = now
-        self.has_served |= connection.delivered > 0
+        if connection.delivered and not self.has_served:
+            self.has_served, self.turns = True, 0
         if not self.connections:
             self.has = self.taken = 0
         elif connection.watching:

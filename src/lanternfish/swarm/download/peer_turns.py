@@ -21,6 +21,8 @@ from lanternfish.swarm.download.connection import PeerState
 MIN_TURN_INTERVAL_S = 4.0
 # A peer's first patience, which doubles with each turn.
 NEWCOMER_PATIENCE_S = 16.0
+# A peer that has served starts again from this. Under overload every peer is slow, and trying again is waste.
+SERVED_PATIENCE_S = 48.0
 # In a larger swarm, that grows with the square of the size for a peer that has served before, or has only a
 # part of the collection. A busy swarm is mostly such peers, so the more there are, the fewer are tried.
 SMALL_SWARM_PEERS = 7
@@ -40,7 +42,8 @@ def patience_s(peer: PeerState, known_peers: int) -> float:
     routine = max(MIN_ROUTINE_PATIENCE_S, ROUTINE_TURN_INTERVAL_S * known_peers)
     is_promising = peer.descriptor.complete and (peer.failures or not peer.has_served)
     crowding = 1 if is_promising else max(1, known_peers / SMALL_SWARM_PEERS) ** 2
-    return min(routine, NEWCOMER_PATIENCE_S * crowding * (1 << peer.turns))
+    least = SERVED_PATIENCE_S if peer.has_served and not peer.failures else 0
+    return min(routine, max(least, NEWCOMER_PATIENCE_S * crowding) * (1 << peer.turns))
 
 
 class PeerTurns:
