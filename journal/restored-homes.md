@@ -24,6 +24,8 @@ inode number and change time in its name.
 - The numbers are not in the database, so that damage to it neither holds a home nor confirms one.
 - An old stamp with a second link is spoilt before it is deleted, since a backup made of hard links has the same file.
 - Saved progress makes no stamp. On a full disk the old stamp stays, and the change goes through.
+- A failed commit leaves its stamp behind, since it may have taken effect all the same. The next attempt deletes it before making
+  another. Deleting only after a success let a waiting command use up each inode as it came free.
 
 ## The record
 

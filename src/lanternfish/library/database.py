@@ -147,12 +147,13 @@ class Database:
         with self._begin("IMMEDIATE") as connection:
             assert self._checksums is not None
             yield (draft := self.choices.copy())
-            stamp = self._stamp_for(draft, connection)
+            stamp = self._adopt(draft) if self.guard.is_copy else None
             checksums = {table: dict(sums) for table, sums in self._checksums.items()}
             if self._is_outdated:
                 checksums = rows.rewrite_tables(connection, self.choices, self._tables())
             rows.write_changes(connection, self.choices, draft, self._tables(), checksums, self._documents)
-            if stamp:
+            # This comes after the writes, so that SQLite's journal has first claim on a nearly full disk.
+            if stamp := stamp or self._stamp_for(draft, connection):
                 rows.write_stamp(connection, stamp)
             connection.commit()
         if stamp:
@@ -166,13 +167,14 @@ class Database:
         self.is_unconfirmed |= is_unconfirmed
         self.choices, self.is_unconfirmed = choices, is_unconfirmed
 
+    def _adopt(self, draft: LibrarySnapshot) -> Stamp:
+        if not self.for_daemon:
+            raise self._failure("the home has just been replaced", is_busy=True)
+        changed_at = int(self.path.stat().st_mtime)
+        return self.guard.adopt(draft, changed_at, were_exclusions_lost=self.were_exclusions_lost)
+
     def _stamp_for(self, draft: LibrarySnapshot, connection: sqlite3.Connection) -> Stamp | None:
         """Returns the stamp to commit with a draft, or None if no choice has changed."""
-        if self.guard.is_copy:
-            if not self.for_daemon:
-                raise self._failure("the home has just been replaced", is_busy=True)
-            changed_at = int(self.path.stat().st_mtime)
-            return self.guard.adopt(draft, changed_at, were_exclusions_lost=self.were_exclusions_lost)
         # Progress is saved often, and is no choice.
         tables = {*self._tables()} - {"resume_data"}
         if not (self._restamp or any(getattr(draft, name) != getattr(self.choices, name) for name in tables)):

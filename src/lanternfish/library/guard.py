@@ -100,11 +100,18 @@ class CopyGuard:
     def finish_commit(self, stamp: Stamp) -> None:
         self.stamp, self.is_copy = stamp, False
         if stamp != FIRST_STAMP:
-            delete_stamps_except(self._home, stamp)
+            self._delete_unused_stamps()
             earlier_homes.delete_earlier_files(self._home)
+
+    def _delete_unused_stamps(self) -> None:
+        """Deletes the stamps that the database does not name, except those that reveal a copy."""
+        delete_stamps_except(
+            self._home, lambda one: one == self.stamp or (self.is_copy and one.standing == "confirmed")
+        )
 
     def _record(self, choices: LibrarySnapshot, stamp: Stamp) -> Stamp:
         """Saves the record ahead of the commit, so that no crash leaves it behind, and creates the stamp."""
+        self._delete_unused_stamps()  # Each failed commit leaves one, which would keep a full disk full.
         home, files = self._home, rollback.RecordFiles(self._home)
         record = rollback.record_of(home, choices, is_adrift=stamp.standing == "adrift")
         record = replace(record, epoch=stamp.epoch)

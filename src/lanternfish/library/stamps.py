@@ -14,6 +14,7 @@ import contextlib
 import os
 import re
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Literal, NamedTuple, Self, cast
 
@@ -86,11 +87,12 @@ def list_stamps(home: Home) -> dict[Stamp, bool]:
     return stamps
 
 
-def delete_stamps_except(home: Home, kept: Stamp) -> None:
+def delete_stamps_except(home: Home, is_kept: Callable[[Stamp], bool]) -> None:
     """Spoils and deletes the other stamps. Whatever is left by a failure goes at the next call."""
     with contextlib.suppress(OSError):
         for path in home.path.glob(f"{_PREFIX}*"):
-            if (stamp := Stamp.parse(path.name.removeprefix(_PREFIX).partition(".")[0])) and stamp != kept:
+            stamp = Stamp.parse(path.name.removeprefix(_PREFIX).partition(".")[0])
+            if stamp and not is_kept(stamp):
                 if path.lstat().st_nlink > 1:  # A backup made of hard links has this very file.
                     system.write_file_at_offset(path, 1, b"", 1)
                 path.unlink()
