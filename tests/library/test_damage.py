@@ -33,12 +33,17 @@ from tests.store.rig import put
 VALUES = {"entries-download": b"abc" * 8, "entries-seed": b"def" * 8, "side": b"seed"}
 URI = ShareUri(bytes(32), 100)
 OLD_GET = {"kind": "get", "path": "/talks", "link": str(URI), "id": "a", "files": [1]}
+PARTS = 8  # The longest sweeps run in parts, which several cores can share.
 
 
-def flips(path):
-    """Yields once for each used byte of the file with a bit flipped, alone in an otherwise empty folder."""
+def flips(path, part=0, parts=1):
+    """Yields once for each used byte of the file with a bit flipped, alone in an otherwise empty folder.
+
+    The used bytes are cut into `parts` runs, and only those of run `part` are flipped.
+    """
     content = path.read_bytes()
-    for at in (at for at, byte in enumerate(content) if byte or at < 128):
+    used = [at for at, byte in enumerate(content) if byte or at < 128]
+    for at in used[len(used) * part // parts : len(used) * (part + 1) // parts]:
         for mask in 0x80, 1 << at % 7:
             for other in path.parent.iterdir():
                 shutil.rmtree(other) if other.is_dir() else other.unlink()
@@ -112,14 +117,15 @@ def test_a_home_of_the_first_release_keeps_all_that_it_had(tmp_path, caplog):
 
 
 @pytest.mark.slow
-def test_a_flipped_bit_in_the_library_costs_one_transfer_at_most(tmp_path, quick_disk):
+@pytest.mark.parametrize("part", range(PARTS))
+def test_a_flipped_bit_in_the_library_costs_one_transfer_at_most(tmp_path, quick_disk, part):
     transfers = {
         "a": Transfer(DownloadRequest(str(URI), "/talks", files=[1, 2])),
         "b": Transfer(ShareRequest('/a 00000000 ["transfers", "c", {}]')),
     }
     with Database(Home(tmp_path), for_daemon=True).transaction() as draft:
         draft.transfers.update(transfers)
-    for at in flips(tmp_path / DATABASE_FILE):
+    for at in flips(tmp_path / DATABASE_FILE, part, PARTS):
         found = transfers_in(tmp_path)
         assert found, at
         assert all(transfers[id] == transfer for id, transfer in found.items()), at
@@ -127,11 +133,12 @@ def test_a_flipped_bit_in_the_library_costs_one_transfer_at_most(tmp_path, quick
 
 
 @pytest.mark.slow
-def test_no_flipped_bit_gives_out_an_excluded_file(tmp_path, quick_disk):
+@pytest.mark.parametrize("part", range(PARTS))
+def test_no_flipped_bit_gives_out_an_excluded_file(tmp_path, quick_disk, part):
     folder, home = put(tmp_path / "voices", {"tape": b"public", "names": b"private"}), tmp_path / "home"
     share(Library(Home(home), for_daemon=True), folder)
     share(Library(Home(home), for_daemon=True), folder, rules=FileSelectionRules(exclude=("names",)))
-    for at in flips(home / DATABASE_FILE):
+    for at in flips(home / DATABASE_FILE, part, PARTS):
         library = Library(Home(home), for_daemon=True)
         with contextlib.suppress(Refused):
             for one in served(library, library.database.choices):
@@ -176,14 +183,15 @@ def test_the_months_count_begins_again_after_damage(tmp_path):
 
 
 @pytest.mark.slow
-def test_damage_to_subscriptions_is_told_of_and_never_makes_up_another(tmp_path, quick_disk):
+@pytest.mark.parametrize("part", range(PARTS))
+def test_damage_to_subscriptions_is_told_of_and_never_makes_up_another(tmp_path, quick_disk, part):
     library, catalogue = Library(Home(tmp_path)), Catalogue("Talks", "A library", ())
     SubscriptionTable(library.database).store_if_newer(
         pointer := SignedEditionPointer.sign(os.urandom(32), 5, URI), catalogue
     )
     library.change_subscription(SubscribeToCatalogue(str(CatalogueUri.from_secret_key(bytes(32)))))
     followed = library.database.choices.catalogues
-    for at in flips(tmp_path / DATABASE_FILE):
+    for at in flips(tmp_path / DATABASE_FILE, part, PARTS):
         database = Database(Home(tmp_path))
         found = database.read_snapshot().catalogues
         assert all(followed[link] == record for link, record in found.items()), at

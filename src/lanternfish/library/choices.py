@@ -9,7 +9,7 @@ import os
 from collections.abc import Collection
 from dataclasses import dataclass, field, fields
 from functools import cached_property, lru_cache
-from pathlib import Path, PurePath
+from pathlib import Path
 from typing import Literal, NamedTuple, Self
 
 import msgspec
@@ -23,7 +23,7 @@ from lanternfish.library.exclusion_rules import (
     ParentFolderExclusion,
     with_relative_exclusions,
 )
-from lanternfish.library.path_table import PathTable, folded_components
+from lanternfish.library.path_table import PathTable, components, folded_components, parents
 from lanternfish.library.requests import (
     CollectionDescription,
     DownloadRequest,
@@ -35,7 +35,7 @@ from lanternfish.library.requests import (
     WaitingRequest,
 )
 from lanternfish.manifest import Manifest
-from lanternfish.store import KEEP_STORED_RULES, FileSelectionRules, PartialCopySize, to_manifest_names
+from lanternfish.store import KEEP_STORED_RULES, FileSelectionRules, PartialCopySize
 
 SINGLE_ROW_KEY = "latest"  # The key under which single-row tables, such as the settings, store their row.
 COPIED_HOME_REASON = "this home has been moved, restored or damaged, and may lack later exclusions"
@@ -443,7 +443,7 @@ class LibrarySnapshot:
             transfer if as_proposed else None,
             self.transfers if transfer is None else [transfer],
         )
-        top, others, barred_by = to_manifest_names(PurePath(root).parts), [], []
+        top, others, barred_by = components(root), [], []
         waivers = (
             self.paths.get(hashed_record_key(root), SharedPathRecord()).with_pending_rules_of(proposer).waived
         )
@@ -519,13 +519,12 @@ class LibrarySnapshot:
 
     def related_paths(self, root: str) -> dict[str, SharedPathRecord]:
         """Returns the records of the other shared paths that contain this path or lie inside it."""
-        top, above = folded_components(root), map(str, PurePath(root).parents)
         related = {
             parent: self.paths[key].with_root_path(parent)
-            for parent in above
+            for parent in parents(root)
             if (key := hashed_record_key(parent)) in self.paths
         }
-        for path in self._path_table.above_or_within(top):
+        for path in self._path_table.above_or_within(folded_components(root)):
             if path.root and path.root != root:
                 related[path.root] = path
         return related
@@ -534,7 +533,7 @@ class LibrarySnapshot:
         """Returns the (path, link) pairs that a share or a published catalogue currently consists of."""
         if transfer.answered and isinstance(transfer.request, ShareRequest):
             [(path, root)] = transfer.roots.items()
-            [name] = to_manifest_names([PurePath(path).name])
+            name = components(path)[-1]
             return [(root, one.link) for one in self.issued_links_of_path(root) if one.name == name][:1]
         if (
             transfer.answered
@@ -546,13 +545,12 @@ class LibrarySnapshot:
 
     def link_of_transfer(self, transfer: Transfer) -> str | None:
         """Returns a transfer's link, or None for a share or catalogue whose link has not been issued yet."""
-        match transfer.request:
-            case ShareRequest():
-                return next((link for _, link in self.current_paths_and_links(transfer)), None)
-            case PublishCatalogueRequest():
-                return self.published_edition.link if transfer.answered and self.published_edition else None
-            case request:
-                return request.link
+        # A `match` would take several times as long, and each request asks this of every transfer.
+        if isinstance(transfer.request, ShareRequest):
+            return next((link for _, link in self.current_paths_and_links(transfer)), None)
+        if isinstance(transfer.request, PublishCatalogueRequest):
+            return self.published_edition.link if transfer.answered and self.published_edition else None
+        return transfer.request.link
 
     def why_not_served(self, root: str, link: str) -> str:
         """Returns the reason, in words for the user, why one of a transfer's links is not being served."""

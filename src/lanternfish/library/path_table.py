@@ -15,9 +15,20 @@ if TYPE_CHECKING:
 
 
 @lru_cache(maxsize=1 << 16)
+def components(root: str) -> PathComponents:
+    """Splits a path into the names that a manifest would have for its components."""
+    return to_manifest_names(PurePath(root).parts)
+
+
+@lru_cache(maxsize=1 << 16)
+def parents(root: str) -> tuple[str, ...]:
+    return tuple(map(str, PurePath(root).parents))
+
+
+@lru_cache(maxsize=1 << 16)
 def folded_components(root: str) -> PathComponents:
     """Splits a path into components, normalised as a case-insensitive file system would compare them."""
-    return tuple(map(file_name_collision_key, to_manifest_names(PurePath(root).parts)))
+    return tuple(map(file_name_collision_key, components(root)))
 
 
 class PathTable(dict[str, "SharedPathRecord"]):

@@ -54,17 +54,16 @@ def asked_again(
 
 def find_repeated_transfer(choices: LibrarySnapshot, request: TransferRequest) -> str | None:
     """Returns the id of the existing transfer that a request repeats or conflicts with, if any."""
-    for id, transfer in choices.transfers.items():
-        match request, transfer.request:
-            case PublishCatalogueRequest(), PublishCatalogueRequest():
-                return id
-            case ShareRequest(path=path), ShareRequest(path=other) if path == other:
-                return id
-            case DownloadRequest(link=link) | MirrorCatalogueRequest(link=link), _ if (
-                link == choices.link_of_transfer(transfer)
-            ):
-                return id
-    return None
+    transfers = choices.transfers.items()
+    match request:
+        case PublishCatalogueRequest():
+            found = (id for id, one in transfers if isinstance(one.request, PublishCatalogueRequest))
+        case ShareRequest(path=path):
+            shares = ((id, one.request) for id, one in transfers if isinstance(one.request, ShareRequest))
+            found = (id for id, share in shares if share.path == path)
+        case _:
+            found = (id for id, one in transfers if choices.link_of_transfer(one) == request.link)
+    return next(found, None)
 
 
 def _in_place_of(old: Transfer, new: Transfer, is_same: bool) -> Transfer:

@@ -337,7 +337,8 @@ class DownloadTask(TransferTask):
         any earlier edition of which nothing has arrived.
         """
         others = [task for task in self.client.transfers.values() if isinstance(task, DownloadTask)]
-        overtaken = [task for task in others[: others.index(self)] if self.is_update_of(task)]
+        older = others[: others.index(self)] if self.request.replace else []
+        overtaken = [task for task in older if self.is_update_of(task)]
         earlier = self.client.newer_editions.downloads_replaced_by(self.request.link)
         overtaken += [one for one in earlier if one.path == self.path and not one.resume_data.verified_bytes]
         return overtaken + [task for task in others if task is not self and task.resume_data.saved == path]
@@ -444,11 +445,15 @@ class DownloadTask(TransferTask):
         return [self.request, *(one.request for one in self.transfer.waiting)]
 
     @property
+    def goal_reached(self) -> bool:
+        """Whether the user's latest request has been saved. A save from before it does not count."""
+        known, transfer = self.resume_data, self.transfer
+        return bool(known.saved) and known.round == transfer.round and not transfer.waiting
+
+    @property
     def success_event(self) -> events.DownloadSaved | None:
-        """The `Saved` event for the user's latest request. A save from before that request does not count."""
-        known = self.resume_data
-        if known.saved and known.round == self.transfer.round and not self.transfer.waiting:
-            return events.DownloadSaved(self.request.link, known.saved, known.part)
+        if self.goal_reached and (saved := self.resume_data.saved):
+            return events.DownloadSaved(self.request.link, saved, self.resume_data.part)
         return None
 
     @property
@@ -460,7 +465,7 @@ class DownloadTask(TransferTask):
 
     @property
     def is_finished(self) -> bool:
-        return not self.request.seed and self.success_event is not None
+        return not self.request.seed and self.goal_reached
 
     @property
     def is_seeding_unsaved_files(self) -> bool:
@@ -468,7 +473,7 @@ class DownloadTask(TransferTask):
 
     @property
     def needs_download_guards(self) -> bool:
-        return not (self.success_event or self._is_choosing)
+        return not (self.goal_reached or self._is_choosing)
 
     @property
     def needs_reverification(self) -> bool:
@@ -476,11 +481,8 @@ class DownloadTask(TransferTask):
 
         This is False while its disk is missing, so that the download does not hold a place in the queue.
         """
-        return bool(
-            self.success_event
-            and not self._missing_disk_wait
-            and not (self._download and self._download.saved)
-        )
+        is_verified = self._download and self._download.saved
+        return not (is_verified or self._missing_disk_wait) and self.goal_reached
 
     @property
     def _is_choosing(self) -> bool:
