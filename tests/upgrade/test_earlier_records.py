@@ -8,6 +8,7 @@ import pytest
 
 from lanternfish.library.library import Library
 from lanternfish.library.restores import confirm_home
+from lanternfish.library.rollback import RecordFiles
 from lanternfish.runtime import Home, Refused
 from tests.client.restoring import copy_of, put_back
 from tests.client.test_restored_homes import Killed, failing_at, is_confirmed
@@ -105,6 +106,24 @@ def test_a_backup_without_a_key_is_held_where_a_later_home_has_shared(tmp_path, 
     assert all(one.stopped for one in confirm_home(Library(Home(home))).transfers)
     with pytest.raises(Refused, match="may be private"):
         offer(put(tmp_path / "photos", {"names": b"names"}), home)
+
+
+@pytest.mark.parametrize("error", [Killed, OSError(errno.ENOSPC, "full")])
+def test_it_is_held_even_if_its_first_use_is_cut_short_at_any_step(tmp_path, error):
+    unpack("e2e0ed49", tmp_path / "backups")
+    for step in range(100):
+        unpack("3331745e", folder := tmp_path / str(step))
+        home = folder / "archivist/home"
+        assert is_confirmed(home)
+        put_back(tmp_path / "backups/archivist/home", home)
+        with failing_at(step, error) as taken, contextlib.suppress(Killed):
+            Library(Home(home))
+        assert not is_confirmed(home), step
+        assert all(one.stopped for one in confirm_home(Library(Home(home))).transfers), step
+        assert not RecordFiles(Home(home)).of_other_homes(), step
+        if len(taken) <= step:
+            return
+    pytest.fail("the first use never ended")
 
 
 def test_so_is_a_backup_without_a_key_on_another_computer(tmp_path):

@@ -204,9 +204,11 @@ class RecordFiles:
             earlier = None if is_copy else Path(str(json.loads((self._home.path / PLACE_FILE).read_bytes())))
         with contextlib.suppress(OSError, Refused):
             self.ensure_key()
-        if earlier != (own := self._own()):
-            for path in filter(None, [earlier, *self.of_other_homes()]):
-                _retire(path)
+        if earlier != (own := self._own()) and earlier:
+            _retire(earlier)
+        # Until a copy has been adopted, only the other homes' records show what it may have missed.
+        for path in () if is_copy else self.of_other_homes():
+            _retire(path)
         if not (own and self.retired):
             return False
         try:
