@@ -37,6 +37,7 @@ class Reading(Scene):
         self.room = self.disk / "room"
         self.editions: list[Edition] = []
         self.requests: dict[str, list[Request]] = {}  # by link, without those that have failed
+        self.replaced: set[str] = set()  # links whose files an update has replaced since the last `get`
         self.round = 0  # of the request that was confirmed last
         self.fetched: dict[str, bytes] = {}  # the folder's files that came from an edition
         self.handiwork: set[bytes] = set()  # edits, additions and rot
@@ -180,8 +181,9 @@ class Reading(Scene):
 
     def check_choices(self, listed) -> None:
         # A later edition takes the place of the earlier one's transfer, and of updates that it overtakes.
+        # If the update is removed just after it has replaced the files, that happens at the next start.
         for key in [key for key in self.paused if key[0] == "get" and key not in listed]:
-            if self.may_replace - {key[1]} or self._saved_editions(listed):
+            if key[1] in self.replaced or self.may_replace - {key[1]} or self._saved_editions(listed):
                 del self.paused[key]
         self._forget_failed_requests(listed)
         self._check_the_folder(listed)
@@ -215,12 +217,15 @@ class Reading(Scene):
     def _check_the_folder(self, listed) -> None:
         shown = read_tree(self.room / NAME)
         fetched = {path: content for path, content in shown.items() if content not in self.handiwork}
-        is_one_edition = not fetched or any(fetched.items() <= one.files.items() for one in self.editions)
+        is_one_edition = not fetched or bool(self._links_with(fetched))
         require(is_one_edition, f"editions are mixed: {[content[:20] for content in fetched.values()]}")
         updates = [one for one in self.editions if one.link in self.may_replace]
         for path in fetched.keys() & self.fetched.keys():
             permitted = [self.fetched[path], *(one.files.get(path) for one in updates)]
             require(fetched[path] in permitted, f"a choice is lost: {path} was replaced without an update")
+        before, now = self._links_with(self.fetched), self._links_with(fetched)
+        if self.fetched and now & self.may_replace:
+            self.replaced |= before - now
         self.fetched = fetched
         for path, content in self.edits.items():
             require(shown.get(path) == content, f"a change to {path} was undone without asking")
@@ -236,6 +241,9 @@ class Reading(Scene):
                 there = len(dict(fetched.items() & edition.files.items()).keys() - self.touched)
                 require(summary["part"]["files"] >= there, "a choice is lost: the download has shrunk")
             tally["saved downloads checked"] += 1
+
+    def _links_with(self, files: dict[str, bytes]) -> set[str]:
+        return {one.link for one in self.editions if files.items() <= one.files.items()}
 
     def _saved_editions(self, listed) -> list[Edition]:
         asked = [one for one in self.editions if one.link in self.selections and ("get", one.link) in listed]
@@ -278,6 +286,7 @@ class Reading(Scene):
         if not self.ask("get", fault, may_refuse=True, **params):
             return False
         self.paused["get", edition.link] = False
+        self.replaced.discard(edition.link)
         request = Request(self.round, {*(paths or edition.files)}, is_update=bool(replace))
         self.requests.setdefault(edition.link, []).append(request)
         if replace:

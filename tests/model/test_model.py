@@ -80,6 +80,50 @@ def test_an_update_that_is_abandoned_at_any_point_leaves_no_false_claim(jobs):
     )
 
 
+def test_an_update_that_is_removed_after_its_exchange_still_replaces_a_paused_download():
+    play(
+        "reading",
+        call.get(fault=2, only=7, which=8),
+        call.an_edition_appears(how="add", which=5),
+        call.remove(discard=False, fault="full before", which=0),
+        call.verify_the_download(fault=None, restore="all"),
+        call.abandon_an_update(jobs=10, which=6),
+        call.get(fault=None, only=9, which=5),
+        call.pause_or_resume(fault=None, which=0),
+        call.verify_the_download(fault=None, restore=None),
+        call.remove(discard=False, fault=None, which=0),
+        call.abandon_an_update(jobs=0, which=5),
+        call.work_in_the_download(how="same size", which=0),
+        call.get(fault=7, only=5, which=5),
+        call.an_edition_appears(how="rewrite", which=4),
+        call.pause_or_resume(fault=None, which=7),
+        call.select(fault=20, file=9, which=9),
+        call.an_edition_appears(how="folder for a file", which=0),
+        call.select(fault=None, file=4, which=1),
+        call.damage_the_cache(how="truncate", stopped=True, stride=1),
+        call.abandon_an_update(jobs=10, which=0),
+        call.work_in_the_download(how="add", which=3),
+        call.select(fault=None, file=1, which=0),
+        call.get(fault=7, only=None, which=0),
+    )
+
+
+def test_the_model_notices_the_loss_of_a_download_that_an_abandoned_update_never_replaced():
+    run = SCENES["reading"]()
+    try:
+        run.get(which=0, only=None, fault=None)
+        run.an_edition_appears("rewrite", which=1)
+        run.the_seeder_leaves_or_returns()
+        run.after_every_step()
+        run.abandon_an_update(which=0, jobs=10)
+        run.after_every_step()
+        run.owner.call("remove", id=run.editions[0].link)
+        with pytest.raises(Violation, match="a choice is lost"):
+            run.after_every_step()
+    finally:
+        run.teardown()
+
+
 def test_consent_to_one_repair_does_not_cover_edits_made_while_the_daemon_was_down():
     run = Sharing()
     try:
