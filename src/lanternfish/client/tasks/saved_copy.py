@@ -18,6 +18,7 @@ CHECK_INTERVAL_S = 5
 CHECK_DELAY_PER_TRANSFER_S = 0.02
 # Its files are counted at those checks too, but all transfers together look for at most this many a second.
 MAX_FILES_COUNTED_PER_S = 500
+MANIFEST_COST_FILES = 100  # Each count first reads the manifest, which is charged as this many files.
 
 
 class Deletions(NamedTuple):
@@ -109,7 +110,7 @@ def _look(staging: Path, saved: str | None, is_whole: bool, before: SavedCopy, a
         return before._replace(is_gone=True, files_counted=0, real_paths=paths)
     with contextlib.suppress(OSError):  # A file that cannot be looked for is not known to have gone.
         is_back = before.deletions and LOCAL_DISK.stat(before.deletions.first)
-        is_due = is_back or len(marks) <= allowed
+        is_due = is_back or len(marks) + MANIFEST_COST_FILES <= allowed
         if is_due and (manifest := DownloadRecord(LOCAL_DISK, staging, None).manifest()):
             files = [file for file, mark in enumerate(marks[: len(manifest.files)]) if mark]
             return SavedCopy(
