@@ -20,19 +20,19 @@ is a cost for each peer, and not for each second. Everything else is a backstop,
 | One queue by fewest tries | Not built. A stream of new keys would starve a second invitation. |
 | **One queue by multiples of patience** | Built. Waiting ages every peer, so nobody starves. |
 
-Seeds 1 and 2 of [the budget's workloads](cost-budget.md), in the simulator. The first four rows are on 3331745e:
+Seeds 1 and 2 of [the budget's workloads](cost-budget.md), in the simulator. All but the last row are on 3331745e:
 
 | | `full`: relayed bytes | circuits for each download | Mbit/s | `overload`: relayed bytes | circuits | kbit/s |
 |---|---|---|---|---|---|---|
 | three lines | 7.00, 7.03 | 185, 191 | 0.93, 0.97 | 13.2, 12.1 | 205, 174 | 22.1, 23.5 |
+| three lines, and three guards left free | 6.56, 6.73 | 157, 157 | 1.05, 1.03 | | | |
 | one queue | 5.90, 6.23 | 141, 160 | 1.12, 1.20 | 9.15, 9.18 | 87, 83 | 30.2, 29.2 |
 | one queue, and no guard left free | 5.57, 5.48 | 113, 109 | 1.33, 1.35 | 9.41, 9.18 | 90, 88 | 29.3, 29.0 |
 | no turns, and no guard left free | 5.20, 5.29 | 98, 109 | 1.36, 1.36 | 9.03, 8.82 | 87, 80 | 30.9, 29.8 |
 | **one queue, and three guards left free** | 5.57, 5.48 | 113, 109 | 1.33, 1.35 | | | |
 
 The rows with one queue but the last had a least routine patience of 240 s. It is now 180 s, so that in a small swarm a tried peer waits no longer than it could
-before. Seeds 1 and 2 of `overload` then cost 9.64 and 9.32 relayed bytes.
-GUARDS_ALONE
+before.
 
 With `LATE_SEEDER_SEEDS=100:200`, all 201 runs of `tests/swarm/test_late_honest_seeder.py` kept the bound of 120 s. The queue also ended the bug in which
 [a newcomer waited behind keys that had left](bugs/peers_that_left_delay_turns.md).
@@ -41,7 +41,16 @@ With `LATE_SEEDER_SEEDS=100:200`, all 201 runs of `tests/swarm/test_late_honest_
 and it waited 381 s and more, against 3 to 21 s at 3331745e. A partial newcomer's patience now grows with the square of the swarm's size. Six seeds of that scene took
 29 to 66 s, and `full` did not change, since its downloads end before those turns are due.
 
-**What it gives up.** An untried partial peer waits 106 s among 18 peers, and 522 s among 40. One that was tried and found slow waits 40 s for each known peer.
+**A second wrong guess.** A peer that had served at first got only routine turns. In a storm over whole machines, the one good seeder's first connection was slow and
+was dropped, and the download stayed with a seeder of 5 kB/s for 118 s. Such a peer's patience now doubles too, and that gives back part of the gain under overload:
+
+| a served peer's first patience | `overload`, relayed bytes, seeds 1 and 2 |
+|---|---|
+| routine, 180 s | 9.64, 9.32 |
+| 16 s | 10.75, 10.60 |
+| **48 s** | 10.25, 10.20 |
+
+**What it gives up.** An untried partial peer waits 106 s among 18 peers, and 522 s among 40. So does one that has served.
 Ranking and the recovery from a stall can still choose either sooner.
 
 ## Guards
@@ -57,8 +66,24 @@ It can then wait until the download ends. A download may now meet a seeder at a 
 
 ## Under the judge
 
-JUDGE
+`peak` on 32 cores, with the two builds in turn. The new one has both changes and the four rules against lost data, but not the two corrections above.
+No run had a violation.
+
+    yardstick/judge.py run yardstick/workloads/peak.json --seed N --command .venv/bin/lanternfish
+
+| seeds 811, 812, 813 | 3331745e | new |
+|---|---|---|
+| time ÷ ideal, p50 | 2.03, 1.92, 1.93 | 1.45, 1.57, 1.59 |
+| time ÷ ideal, p95 | 2.95, 2.67, 2.52 | 2.22, 2.16, 2.17 |
+| relayed bytes for each verified one | 6.45, 6.37, 6.33 | 5.93, 5.87, 5.88 |
+| longest stall, s | 26, 27, 25 | **28, 43, 27** |
+| largest client, MiB | 113, 128, 123 | **136, 134, 135** |
+| relays' processor seconds for each GB | 534, 497, 467 | 450, 428, **497** |
+| processor seconds that the host withheld | 544, 76, 5 | 43, 240, 323 |
+
+The stalls and the memory are back where they were before turns. Their causes were not traced.
 
 ## What is left
 
-Vacancies, turns and the recovery from a stall still open connections independently. Turns cost `full` about 5% more relayed bytes than none would.
+Vacancies, turns and the recovery from a stall still open connections independently. Turns cost `full` about 5% more relayed bytes than none would, and `overload` 15%.
+The relays' processor time for each cell, which also rose after e2e0ed49, is unchanged.

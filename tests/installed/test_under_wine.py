@@ -133,7 +133,9 @@ CRASH_TESTS = ["tests/store/test_crashes.py", "tests/store/test_place.py"]
     [
         pytest.param(" ".join(UPDATE_TESTS), id="updates in tests/store"),
         pytest.param(" ".join(CRASH_TESTS), id="crashes in tests/store"),
-        pytest.param(" --ignore=".join(["tests/store", *UPDATE_TESTS, *CRASH_TESTS]), id="the rest of tests/store"),
+        pytest.param(
+            " --ignore=".join(["tests/store", *UPDATE_TESTS, *CRASH_TESTS]), id="the rest of tests/store"
+        ),
         "tests/system tests/runtime/test_home.py tests/runtime/test_driver.py"
         " tests/runtime/test_other_commands.py",
     ],

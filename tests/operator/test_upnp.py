@@ -39,7 +39,11 @@ class Router(BaseHTTPRequestHandler):
         if action == "AddPortMapping" and router.taken:
             self._reply(500, "<errorCode>718</errorCode>")
             return
-        if action == "AddPortMapping" and not getattr(router, "has_timed_leases", True) and int(fields["LeaseDuration"]):
+        if (
+            action == "AddPortMapping"
+            and not getattr(router, "has_timed_leases", True)
+            and int(fields["LeaseDuration"])
+        ):
             self._reply(500, "<errorCode>725</errorCode>")
             return
         if action == "AddPortMapping":
