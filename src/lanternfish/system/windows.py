@@ -104,7 +104,10 @@ def change_stamp(path: Path, found: os.stat_result) -> int:
 
 
 def inode_generation(path: Path) -> int:
-    return 0  # NTFS includes it in the inode number.
+    """Returns the creation time. NTFS has a generation in its inode numbers, but other disks reuse them."""
+    status = path.lstat()
+    created: int = getattr(status, "st_birthtime_ns", status.st_ctime_ns)
+    return created // 100 % (1 << 32)
 
 
 def read_file_at_offset(path: Path, offset: int, size: int) -> bytes:
