@@ -3,10 +3,9 @@
 A public seeder connects directly to the rendezvous point, which is a relay on the `seed` side. If the reader
 also seeded through that relay, the relay would know both users' addresses, and could link them by timing.
 
-Both uses of a relay are therefore claimed first, and whichever use comes second does without that relay until
-the first has ended. So that a share need not wait for a download, downloads also leave the home's primary
-guards free where they can, whether or not it seeds yet. They do use its reserve guards, because guards are
-the fastest relays, and a small network has few others.
+Every download therefore avoids the home's sample of seeding guards, whether or not the home seeds yet. That
+is not enough in a network with no other `seed` relay, or when a new guard is drawn. Both uses of a relay are
+therefore claimed first, and whichever use comes second does without that relay until the first has ended.
 """
 
 import math
@@ -16,7 +15,6 @@ from functools import cached_property
 
 from lanternfish.directory import Relay, Side
 from lanternfish.directory.client import DirectoryClient, PathSelector
-from lanternfish.directory.client.guards import PRIMARY_GUARD_COUNT
 from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.onion.circuit import Circuit
@@ -113,15 +111,15 @@ class SeedGuards:
         """Chooses a relay at which to meet a public seeder, or returns None if there is none for now."""
         if self.is_seeding:
             self.paths.refresh_guards(now)
-        point = self._draw_unclaimed(downloading, self._primary_guards(now), now)
+        point = self._draw_unclaimed(downloading, self.paths.sampled_guards(now), now)
         if point is None or downloading.has_failed_recently(point, now):
             point = self._draw_unclaimed(downloading, [], now)
         self.download_waits = point is None and bool(self.paths.sampled_guards(now))
         return point
 
-    def is_left_free(self, relay: Relay, now: float) -> bool:
-        """Whether a relay is one of the home's primary seeding guards, or is related to one."""
-        return self.paths.is_related(relay, self._primary_guards(now))
+    def is_in_sample(self, relay: Relay, now: float) -> bool:
+        """Whether a relay is one of the home's seeding guards, or shares a subnet or family with one."""
+        return self.paths.is_related(relay, self.paths.sampled_guards(now))
 
     def is_in_use(self, relay: Relay) -> bool:
         """Whether this command seeds through a relay, or through a related one."""
@@ -140,9 +138,6 @@ class SeedGuards:
             transfer.points.append(point)
         transfer.circuits.append(circuit)
         return True
-
-    def _primary_guards(self, now: float) -> list[Relay]:
-        return self.paths.sampled_guards(now)[:PRIMARY_GUARD_COUNT]
 
     def _draw_unclaimed(self, downloading: PathSelector, avoid: list[Relay], now: float) -> Relay | None:
         if not self._claims.can_be_shown():
@@ -198,19 +193,17 @@ class SeedGuards:
                     self._claims.release(point, RelayUse.RENDEZVOUS_POINT)
         in_use_since = now - GUARD_CLAIM_LINGER_S if self.is_seeding and self.is_hidden else math.inf
         unused = [guard for guard, chosen_at in self._guards.values() if chosen_at < in_use_since]
-        if unused and not self._may_meet_at_released_guard(now):
+        if unused and not self._is_meeting_at_sample(now):
             for guard in unused:
                 if self._links.close_if_unused(guard.address, guard.key, now):
                     self._claims.release(self._guards.pop(_place(guard))[0], RelayUse.SEEDING_GUARD)
         if self._guards or self._transfers:
             self._timer.set(now + CLAIM_REVIEW_INTERVAL_S)
 
-    def _may_meet_at_released_guard(self, now: float) -> bool:
-        """Whether a download of this command meets public seeders, or another's does so in the sample."""
-        return bool(self._transfers) or any(
-            self._claims.is_claimed(guard, RelayUse.RENDEZVOUS_POINT)
-            for guard in self.paths.sampled_guards(now)
-        )
+    def _is_meeting_at_sample(self, now: float) -> bool:
+        """Whether a download has had to use the sample, and so could come to use a guard that is released."""
+        sample = self.paths.sampled_guards(now)
+        return any(self._claims.is_claimed(guard, RelayUse.RENDEZVOUS_POINT) for guard in sample)
 
 
 def _place(relay: Relay) -> Hashable:

@@ -79,13 +79,13 @@ class RendezvousCircuit:
             path = circuits.paths.choose_path(
                 now, last=last, last_side=last_side, busy=circuits.circuits_per_relay
             )
-        # True if the last hop happens to be a primary seeding guard of the home, though others were free.
+        # True if the last hop happens to be one of the home's seeding guards, though others were available.
         self._ends_at_own_guard = bool(
             path
             and own_guards
             and not last
             and path[-1].side is Side.SEED
-            and own_guards.is_left_free(path[-1], now)
+            and own_guards.is_in_sample(path[-1], now)
         )
         if path is None:
             self._deadline.set(now + NO_PATH_BACKOFF_S)
