@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from fnmatch import fnmatch
 
 from lanternfish.library.stamps import create_stamp, list_stamps
 from lanternfish.runtime import Home
@@ -31,7 +32,8 @@ def what_it_does_unconfirmed(daemon, seconds=3):
 
     def collections():
         home = f"{daemon.home.relative_to(daemon.folder)}/"
-        files = read_tree(daemon.folder).items()
+        # A killed simulated daemon deletes its lock in the original home whenever Python collects it.
+        files = [one for one in read_tree(daemon.folder).items() if not fnmatch(one[0], "home/run/*.lock")]
         return {path: one for path, one in files if not (path.startswith(home) or ".lanternfish" in path)}
 
     deeds, before, reported = set(), collections(), len(daemon.events)
