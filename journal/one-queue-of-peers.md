@@ -1,4 +1,4 @@
-# One queue of peers, and three guards left free
+# One queue of peers
 
 Two fixes made `peak` a third slower. Peers' turns opened most of a busy download's connections, and moved its bytes from a public
 seeder's three relays to a hidden peer's five. Downloads also avoided all six seeding guards, which in a small network are its fastest relays.
@@ -26,10 +26,10 @@ Seeds 1 and 2 of [the budget's workloads](cost-budget.md), in the simulator. All
 |---|---|---|---|---|---|---|
 | three lines | 7.00, 7.03 | 185, 191 | 0.93, 0.97 | 13.2, 12.1 | 205, 174 | 22.1, 23.5 |
 | three lines, and three guards left free | 6.56, 6.73 | 157, 157 | 1.05, 1.03 | | | |
-| one queue | 5.90, 6.23 | 141, 160 | 1.12, 1.20 | 9.15, 9.18 | 87, 83 | 30.2, 29.2 |
+| **one queue** | 5.90, 6.23 | 141, 160 | 1.12, 1.20 | 9.15, 9.18 | 87, 83 | 30.2, 29.2 |
 | one queue, and no guard left free | 5.57, 5.48 | 113, 109 | 1.33, 1.35 | 9.41, 9.18 | 90, 88 | 29.3, 29.0 |
 | no turns, and no guard left free | 5.20, 5.29 | 98, 109 | 1.36, 1.36 | 9.03, 8.82 | 87, 80 | 30.9, 29.8 |
-| **one queue, and three guards left free** | 5.57, 5.48 | 113, 109 | 1.33, 1.35 | | | |
+| one queue, and three guards left free | 5.57, 5.48 | 113, 109 | 1.33, 1.35 | | | |
 
 The rows with one queue but the last had a least routine patience of 240 s. It is now 180 s, so that in a small swarm a tried peer waits no longer than it could
 before.
@@ -53,20 +53,23 @@ was dropped, and the download stayed with a seeder of 5 kB/s for 118 s. Such a p
 **What it gives up.** An untried partial peer waits 106 s among 18 peers, and 522 s among 40. So does one that has served.
 Ranking and the recovery from a stall can still choose either sooner.
 
-## Guards
+## Guards: tried, and undone
 
-The claims keep the fifth promise by themselves, and `tests/attackers/test_one_relay.py` now shows that. Leaving guards free only spares a later share a wait.
+7905f183 left only the three primary guards free, and relied on the claims for the reserves. It gained `full` 9% of its relayed bytes. Leaving none free was
+rejected at once: a long download would come to claim all of the home's guards, and a share would wait for hours.
 
-- **None left free.** A long download meets public seeders at hundreds of relays, and claims each until it ends. It would come to hold all of the
-  home's guards, and a share would wait for hours.
-- **Three left free.** A share can always begin on its primary guards. In `full`, every download seeds, so it claims those three anyway and the figures are the same.
+It had two costs. In a network of 16 relays, a share whose primary guards all failed during a download found at most one reserve unclaimed. And storm 50004 broke
+`own_guard_meets_no_seeder`: a download met a public seeder at a relay through which a share of the same home had seeded until it was killed, 32 s earlier. Claims end with their
+process, but the relay still had its link to that address. The three packets that the check saw were probably the kernel's answers to its pings, and the relay was probably a
+reserve guard. Neither was proved.
 
-In a network of 16 relays, a share whose three primary guards all failed during a download found at most one reserve guard unclaimed, where it had three.
-It can then wait until the download ends. A download may now meet a seeder at a reserve guard, so a command releases no guard while one of its downloads meets public seeders.
+Downloads therefore avoid all six again. A safe version would save which reserves have been used, and avoid those too. The rare fallback to the sample, when no other relay
+works, has the same gap.
 
 ## Under the judge
 
-`peak` on 32 cores, with the two builds in turn. The new one has both changes and the four rules against lost data, but not the two corrections above.
+`peak` on 32 cores, with the two builds in turn. The new one has one queue and the four rules against lost data, but not the two corrections above. It also left only three guards
+free, which has since been undone, so today's code is somewhat slower than this.
 No run had a violation.
 
     yardstick/judge.py run yardstick/workloads/peak.json --seed N --command .venv/bin/lanternfish
@@ -85,5 +88,5 @@ The stalls and the memory are back where they were before turns. Their causes we
 
 ## What is left
 
-Vacancies, turns and the recovery from a stall still open connections independently. Turns cost `full` about 5% more relayed bytes than none would, and `overload` 15%.
+Vacancies, turns and the recovery from a stall still open connections independently. With three guards left free, turns cost `full` about 5% more relayed bytes than none would, and `overload` 15%.
 The relays' processor time for each cell, which also rose after e2e0ed49, is unchanged.
