@@ -62,16 +62,24 @@ def identity_of(path: Path) -> Identity:
     return inode ^ system.inode_generation(path) << 32, changed
 
 
-def is_same_file(path: Path, recorded: Identity) -> bool:
-    """One number is enough, since `chown` alters the change time, and some disks renumber their inodes."""
+def _identity_of_stamp(path: Path) -> Identity:
+    """A stamp is never written to, so its creation time is stable even where a system only imitates one."""
     inode, changed = identity_of(path)
+    return inode ^ system.creation_mark(path) << 32, changed
+
+
+def is_same_file(path: Path, recorded: Identity, identify: Callable[[Path], Identity] = identity_of) -> bool:
+    """One number is enough, since `chown` alters the change time, and some disks renumber their inodes."""
+    inode, changed = identify(path)
     return inode == recorded[0] or changed == recorded[1]
 
 
 def create_stamp(home: Home, stamp: Stamp) -> None:
     system.ensure_owner_only_file(witness := home.path / f"{_PREFIX}{stamp}")
     system.fsync_path(witness)
-    system.ensure_owner_only_file(label := home.path / "{}.{}.{}".format(witness.name, *identity_of(witness)))
+    system.ensure_owner_only_file(
+        label := home.path / "{}.{}.{}".format(witness.name, *_identity_of_stamp(witness))
+    )
     system.fsync_path(label)
     system.fsync_path(home.path.resolve())
 
@@ -83,7 +91,9 @@ def list_stamps(home: Home) -> dict[Stamp, bool]:
         if (stamp := Stamp.parse(label[1])) and not stamps.setdefault(stamp, False):
             witness, recorded = home.path / f"{_PREFIX}{stamp}", (int(label["inode"]), int(label["ctime"]))
             with contextlib.suppress(FileNotFoundError):
-                stamps[stamp] = is_same_file(witness, recorded) and not witness.lstat().st_size
+                stamps[stamp] = (
+                    is_same_file(witness, recorded, _identity_of_stamp) and not witness.lstat().st_size
+                )
     return stamps
 
 

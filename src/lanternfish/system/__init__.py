@@ -27,6 +27,7 @@ from_disk_file_name = _this.from_disk_file_name
 to_long_path_form = _this.to_long_path_form
 is_symlink = _this.is_symlink
 change_stamp = _this.change_stamp
+creation_mark = _this.creation_mark
 inode_generation = _this.inode_generation
 read_file_at_offset = _this.read_file_at_offset
 write_file_at_offset = _this.write_file_at_offset

@@ -79,6 +79,10 @@ def change_stamp(path: Path, found: os.stat_result) -> int:
     return found.st_ctime_ns
 
 
+def creation_mark(path: Path) -> int:
+    return 0  # Linux does not show creation times to Python, and has `inode_generation` instead.
+
+
 def inode_generation(path: Path) -> int:
     """Returns a number that tells apart the files which have had one inode number in turn, or else 0."""
     with contextlib.suppress(OSError), _opened(path, os.O_RDONLY) as file:

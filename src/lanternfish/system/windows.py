@@ -103,11 +103,15 @@ def change_stamp(path: Path, found: os.stat_result) -> int:
     return found.st_ctime_ns + int(times[3])
 
 
-def inode_generation(path: Path) -> int:
-    """Returns the creation time. NTFS has a generation in its inode numbers, but other disks reuse them."""
+def creation_mark(path: Path) -> int:
+    """Returns a number from a file's creation time, for disks other than NTFS, which reuse inode numbers."""
     status = path.lstat()
     created: int = getattr(status, "st_birthtime_ns", status.st_ctime_ns)
     return created // 100 % (1 << 32)
+
+
+def inode_generation(path: Path) -> int:
+    return 0  # NTFS includes it in the inode number.
 
 
 def read_file_at_offset(path: Path, offset: int, size: int) -> bytes:
