@@ -28,7 +28,7 @@ budget: .venv/installed-dev
 
 ## The tests that `make test` leaves out for their processor time.
 long-test: .venv/installed-dev
-	nice $(BIN)/pytest -q -n auto --maxprocesses 22 --dist worksteal -m "long and not slow"
+	$(BIN)/pytest -q -n auto --dist worksteal -m "long and not slow"
 
 ## Times both of those sets, and divides them anew. Run it on a quiet machine.
 tiers: .venv/installed-dev

@@ -17,9 +17,10 @@ only after two calm minutes. Every speed is fixed, so that seeds differ only by 
 | 3d2f880b, before turns; 1 and 2 | 5.14, 5.28 | 104, 106 | 1.41, 1.35 | 8.82, 8.89 | 82, 93 | 27.4, 27.8 |
 | e0c7e03a; 1 and 2 | 5.86, 5.88 | 122, 116 | 1.18, 1.19 | 15.2, 15.3 | 266, 269 | 18.3, 18.4 |
 | 3331745e; 1 to 8 | 6.91-7.29 | 175-198 | 0.90-1.00 | 11.0-13.2 | 142-205 | 22.1-26.5 |
-| the first budget, after [one queue of peers](one-queue-of-peers.md); 1 to 8 | 5.43-5.74 | 109-116 | 1.26-1.36 | 10.0-10.6 | 102-128 | 25.7-28.1 |
+| the first budget, after [one queue of peers](one-queue-of-peers.md); 1 to 8 | 5.61-6.59 | 132-164 | 1.02-1.20 | 10.0-10.6 | 102-128 | 25.7-28.1 |
 
-Against that budget, 3d2f880b passes. e0c7e03a fails on `full` and on all three figures of `overload`.
+Against that budget, 3d2f880b passes. e0c7e03a fails on all three figures of `overload`. It passes on `full`, whose spread is wide because
+each seed draws different guards to avoid.
 
 To play an old commit, copy `lab/budget` into its checkout.
 

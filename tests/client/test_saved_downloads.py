@@ -117,7 +117,8 @@ def test_a_download_with_a_deleted_file_is_shown_as_a_part(reader, get, folder, 
 
 def test_a_start_does_not_wait_for_a_count_of_more_files_than_are_allowed(reader, get, folder, monkeypatch):
     reader.do("get", **get)
-    monkeypatch.setattr("lanternfish.client.tasks.saved_copy.MAX_FILES_COUNTED_PER_S", 3)
+    monkeypatch.setattr("lanternfish.client.tasks.saved_copy.MAX_FILES_COUNTED_PER_S", 0.1)
+    monkeypatch.setattr("lanternfish.client.tasks.saved_copy.MANIFEST_COST_FILES", 0)
     (folder / "tape").unlink()
     reader.start()
     assert not reader.call("list")["transfers"][0]["part"]

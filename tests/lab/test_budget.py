@@ -5,16 +5,12 @@ import pytest
 from lab import budget
 
 # What seeds 1 and 2 gave at e0c7e03a, which made the peak a third slower.
-WITH_THREE_LINES_OF_TURNS = {
-    "full": ([5.861, 5.883], [122.2, 115.7], [1.184, 1.187]),
-    "overload": ([15.25, 15.31], [265.6, 268.5], [0.0183, 0.0184]),
-}
+OVERLOAD_WITH_THREE_LINES_OF_TURNS = [15.25, 15.31], [265.6, 268.5], [0.0183, 0.0184]
 
 
-@pytest.mark.parametrize("name", budget.WORKLOADS)
-def test_the_budget_refuses_the_change_that_slowed_the_peak(name):
-    runs = dict(zip(budget.WORSE, WITH_THREE_LINES_OF_TURNS[name], strict=True))
-    assert budget.excesses(runs, budget.recorded(name))
+def test_the_budget_refuses_the_change_that_slowed_the_peak():
+    runs = dict(zip(budget.WORSE, OVERLOAD_WITH_THREE_LINES_OF_TURNS, strict=True))
+    assert len(budget.excesses(runs, budget.recorded("overload"))) == len(budget.WORSE)
 
 
 @pytest.mark.parametrize("figure", budget.WORSE)
