@@ -61,7 +61,7 @@ rejected at once: a long download would come to claim all of the home's guards, 
 It had two costs. In a network of 16 relays, a share whose primary guards all failed during a download found at most one reserve unclaimed. And storm 50004 broke
 `own_guard_meets_no_seeder`: a download met a public seeder at a relay through which a share of the same home had seeded until it was killed, 32 s earlier. Claims end with their
 process, but the relay still had its link to that address. The three packets that the check saw were probably the kernel's answers to its pings, and the relay was probably a
-reserve guard. Neither was proved.
+reserve guard. Neither was proved. That storm also added 58 ms in its siege, at a load of 34 to 40. No storm has run since.
 
 Downloads therefore avoid all six again. A safe version would save which reserves have been used, and avoid those too. The rare fallback to the sample, when no other relay
 works, has the same gap.
@@ -85,6 +85,25 @@ No run had a violation.
 | processor seconds that the host withheld | 544, 76, 5 | 43, 240, 323 |
 
 The stalls and the memory are back where they were before turns. Their causes were not traced.
+
+The other workloads ran side by side, on eight cores each, so they read slower than on a whole machine. The load briefly passed 32 in five of the six rounds. The
+new build here was 406d7938, with three guards left free and a served peer's patience of 16 s.
+
+| seeds 811, 812, 813 | 3331745e | new |
+|---|---|---|
+| `overload`, p50 | stopped at 600 s, 3.48, 3.39 | 3.08, 3.14, 3.08 |
+| `overload`, p95 | stopped, 4.11, 3.83 | 3.80, 3.77, 3.53 |
+| `overload`, relayed bytes | stopped, 11.4, 11.4 | 10.0, 10.1, 10.2 |
+| `overload`, seconds to the first piece, p95 | stopped, 130, 129 | **161, 151, 167** |
+| `duel-busy`, p50 | 2.30, 2.20, 1.85 | 1.95, 1.97, **1.94** |
+| `duel-busy`, p95 | 3.94, 2.95, 2.85 | 3.16, 2.55, 2.43 |
+| `duel-busy`, worst download | 4.55, 3.08, 3.42 | **5.20, 3.12**, 2.87 |
+| `duel-roomy`, p95 | 1.54, 1.55, 1.71 | 1.44, 1.43, 1.45 |
+| `single-hidden` | 1.08, 1.07, 1.07 | 1.07, 1.07, 1.08 |
+| `single-public` | 1.00, 0.99, 0.99 | 0.99, 0.99, 0.99 |
+| `worst-links` | 1.18, 1.15, 1.16 | 1.17, 1.17, 1.14 |
+| `sprint`, Mbit/s | 190, 186, 198 | **173, 180**, 213 |
+| the crowd, added delay at p99, ms | 20, 22, 33 | **24, 29**, 25 |
 
 ## What is left
 
