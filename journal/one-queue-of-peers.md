@@ -50,6 +50,9 @@ was dropped, and the download stayed with a seeder of 5 kB/s for 118 s. Such a p
 | 16 s | 10.75, 10.60 |
 | **48 s** | 10.25, 10.20 |
 
+**Under a siege.** With a turn every 4 s, one seed of the siege by fakes that answer took 62 s, against a bound of 60. Among more than 30 peers, turns may now come every 2.5 s,
+about as often as the three lines gave them. Six seeds then took 34 to 58 s, against 34 to 62. Only that one gained, so the margin is thin.
+
 **What it gives up.** An untried partial peer waits 106 s among 18 peers, and 522 s among 40. So does one that has served.
 Ranking and the recovery from a stall can still choose either sooner.
 

@@ -19,6 +19,8 @@ from lanternfish.rendezvous.client import RendezvousCircuit
 from lanternfish.swarm.download.connection import PeerState
 
 MIN_TURN_INTERVAL_S = 4.0
+# Among more peers than that interval can reach in two minutes, as in a siege by fakes, turns may come sooner.
+LARGE_SWARM_PEERS, LARGE_SWARM_TURN_INTERVAL_S = 30, 2.5
 # A peer's first patience, which doubles with each turn.
 NEWCOMER_PATIENCE_S = 16.0
 # A peer that has served starts again from this. Under overload every peer is slow, and trying again is waste.
@@ -74,7 +76,8 @@ class PeerTurns:
 
         peer = max((each for each in peers if _is_waiting(each, now)), key=urgency, default=None)
         if peer and urgency(peer) >= 1:
-            self._due_at = now + MIN_TURN_INTERVAL_S
+            is_large = len(peers) > LARGE_SWARM_PEERS
+            self._due_at = now + (LARGE_SWARM_TURN_INTERVAL_S if is_large else MIN_TURN_INTERVAL_S)
             self._building = RendezvousCircuit(
                 self._host,
                 self._circuits,
