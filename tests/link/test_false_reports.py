@@ -3,6 +3,7 @@
 from dataclasses import replace
 from random import Random
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -10,9 +11,10 @@ from lab import MBIT, Weather
 from lab.rigs.link import LinkTestbed, neighbours
 from lab.world import World
 from lanternfish.directory import RelayList
+from lanternfish.host import Host
 from lanternfish.link import CellKind
 from lanternfish.link.cell import CELL_KIND_SHIFT, LOSS_MASK, LOSS_SHIFT, TIMESTAMP_FLAG
-from lanternfish.link.meters import DelayMeter
+from lanternfish.link.meters import DelayMeter, LossMeter, ReportReader
 from lanternfish.link.uplink_estimator import DelaySample, UplinkEstimator
 
 LOSSY = {"rtt": (0.08, 0.3), "loss": 0.03, "jitter": 0.005}
@@ -90,14 +92,21 @@ def test_a_liar_with_many_addresses_cannot_outvote_the_relays(addresses, busy):
 
 def test_an_echo_from_before_the_clock_wrapped_does_not_pass_for_news():
     ours, theirs = DelayMeter(Random(1)), DelayMeter(Random(2))
+    uplink, link = Mock(), Mock(meter=ours, _losses=LossMeter(), rtt=1.0, reporter=("relay", True))
+    reader = ReportReader(Host(Random(1)), uplink, None)
+
+    def samples_after_reading(now):
+        reader.on_echo(link, *ours.read(theirs.report, False, now), now, now)
+        return uplink.estimator.on_delay_sample.call_count
+
     for now in 0, 0.3, 0.6:
         ours.write_timestamp(0, now)
         theirs.read(ours.report, True, now + 0.05)
-        assert ours.read(theirs.report, False, now + 0.1)
+        assert samples_after_reading(now + 0.1) == round(now / 0.3)  # The first echo only sets the base.
     ours.write_timestamp(1, 1)
     theirs.read(ours.report, True, 3.05)
     ours.write_timestamp(2, 5.096)  # This has the same tag.
-    assert ours.read(theirs.report, False, 5.1) is None
+    assert samples_after_reading(5.1) == 2
 
 
 def test_one_address_with_many_links_cannot_crowd_out_the_reports_of_a_real_queue():

@@ -14,7 +14,7 @@ from lanternfish.link.cell import CELL_WIRE_BYTES, SESSION_INDEX_SIZE, CellKind
 from lanternfish.link.downlink_meter import DownlinkMeter
 from lanternfish.link.incoming import IncomingLink
 from lanternfish.link.link import Link, LoopbackLink
-from lanternfish.link.meters import LOOP_LAG_CORRECTION_FACTOR
+from lanternfish.link.meters import LOOP_LAG_CORRECTION_FACTOR, ReportReader
 from lanternfish.link.outgoing import DummyLink, OutgoingLink
 from lanternfish.link.sealed import SealedLink
 from lanternfish.link.session import Session
@@ -72,6 +72,7 @@ class Links:
             host, UplinkEstimator(ceiling, self._ping_other_neighbours, at_relay=at_relay), at_relay=at_relay
         )
         self.downlink = DownlinkMeter(self.uplink)
+        self.reports = ReportReader(host, self.uplink, self.downlink if at_relay else None)
         self.on_unknown_circuit: Callable[[Link, CellKind, int, bytes, float], None] = (
             self._drop_unknown_circuit
         )

@@ -22,13 +22,11 @@ from lanternfish.link.cell import (
     TIMESTAMP_FLAG,
     CellKind,
 )
-from lanternfish.link.downlink_meter import DownlinkMeter
 from lanternfish.link.link import Link, LinkDispatcher
-from lanternfish.link.meters import LOOP_LAG_CORRECTION_FACTOR, DelayMeter, LossMeter
+from lanternfish.link.meters import DelayMeter, LossMeter, ReportReader
 from lanternfish.link.session import Session
 from lanternfish.link.sources import netblock_of
 from lanternfish.link.uplink import MAX_CREDIT_CELLS, Uplink
-from lanternfish.link.uplink_estimator import DEEP_QUEUE_DELAY_S, HEAVY_LOSS_DELIVERY_FRACTION, DelaySample
 from lanternfish.wire import Address
 from lanternfish.wire.sizes import CELL_BODY_SIZE
 
@@ -61,12 +59,6 @@ HOUSEKEEPING_INTERVAL_S = 0.02
 # A busy link timestamps a cell at least this often, and more often if the uplink estimator needs more delay
 # reports.
 MAX_TIMESTAMP_INTERVAL_S = 0.1
-# The round-trip estimate may rise by this factor and this amount with each sample, so that it can follow a
-# change to a longer route.
-RTT_GROWTH_FACTOR, RTT_GROWTH_S = (
-    1.01,
-    1e-4,
-)
 # The old keys are kept for this long after a rekey, because cells encrypted with them may still be in flight.
 OLD_SESSION_GRACE_S = 10
 
@@ -81,7 +73,7 @@ class LinkTable(LinkDispatcher, Protocol):
     """The parts of a node's link table that an encrypted link uses."""
 
     uplink: Uplink
-    downlink: DownlinkMeter
+    reports: ReportReader
     is_user: bool
     trusts_dialled: Callable[[Address], bool]
     is_relay: Callable[[Address], bool]
@@ -272,26 +264,15 @@ class SealedLink(Link):
 
     def _read_report(self, report: int, head: int, now: float) -> None:
         self._their_report = report
-        if stamped := head >= TIMESTAMP_FLAG:
-            self._losses.outward = head >> LOSS_SHIFT & LOSS_MASK
-            self._losses.update_inbound_loss(self._session.opener.number, self._heard)
+        stamped = head >= TIMESTAMP_FLAG
         echo = self.meter.read(report, stamped, now)
-        if stamped and not self._table.is_user:
-            inward_s = self.meter.inward_s - LOOP_LAG_CORRECTION_FACTOR * self._host.lag
-            self._table.downlink.on_delay(*self.reporter, inward_s, now)
+        if stamped:
+            level, number = head >> LOSS_SHIFT & LOSS_MASK, self._session.opener.number
+            self._table.reports.on_timestamp(
+                self, self.meter.inward_ticks, level, number, self._heard, now, now
+            )
         if echo:
-            sent_at, sent_cells, queued_s = echo
-            # The echoed timestamp had to wait for a cell to carry it, so the sample is only an upper bound on
-            # the round-trip time.
-            self.rtt = min(now - sent_at, self.rtt * RTT_GROWTH_FACTOR + RTT_GROWTH_S)
-            if queued_s is not None:
-                own_delay_s = self._host.send_delay_s(sent_at) + LOOP_LAG_CORRECTION_FACTOR * self._host.lag
-                queued_s = max(0.0, queued_s - own_delay_s)
-                arriving, (name, is_relay) = self._losses.delivery_fraction, self.reporter
-                sample = DelaySample(sent_at, sent_cells, queued_s, name, arriving, is_relay)
-                self._uplink.estimator.on_delay_sample(sample, now)
-                if queued_s < DEEP_QUEUE_DELAY_S and sample.arriving > HEAVY_LOSS_DELIVERY_FRACTION:
-                    self.healthy_at = now
+            self._table.reports.on_echo(self, *echo, now, now)
 
     def _check_liveness(self, now: float) -> None:
         if self._round and self.heard_at >= self._suspected_dead_at:
