@@ -134,6 +134,7 @@ class UserNode:
         seed: bool = False,
         public: bool = False,
         circuits: int | None = None,
+        background: bool = False,
         files: Collection[int] | None = None,
         task: str | None = None,
         tuning: MultipathParameters = DEFAULT_MULTIPATH_PARAMETERS,
@@ -151,6 +152,7 @@ class UserNode:
             new_seeding=partial(self._seed, public=public) if seed else None,
             throttle=self._throttle,
             files=files,
+            background=background,
         )
         if task:
             download.labels["task"] = task

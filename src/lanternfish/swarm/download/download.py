@@ -26,6 +26,7 @@ PROGRESS_CHECK_INTERVAL_S = 1.0
 STALL_REPORT_DELAY_S = 4.0
 # The user is also told once data has been arriving for this long without completing anything.
 TRICKLE_REPORT_DELAY_S = 30.0
+FOREGROUND_AFTER_PLAYBACK_S = 30.0
 
 SeedingFactory = Callable[[PieceStore, int, float, Callable[[int, float], None]], Seeding]
 
@@ -52,8 +53,10 @@ class Download:
         new_seeding: SeedingFactory | None,
         throttle: DownloadRateLimiter,
         files: Collection[int] | None,
+        background: bool = False,
     ) -> None:
         self.uri = uri
+        self.background = background  # Whether nobody is waiting for it. The owner may change this.
         # Extra fields for every event, which distinguish two downloads of the same collection on one node.
         self.labels: dict[str, str] = {}
         self.manifest: Manifest | None = None
@@ -94,7 +97,7 @@ class Download:
         self._rate = 0.0
         self._chunks_seen = 0
         self._moved_at = now
-        self._waited_for_disk_at = 0.0
+        self._waited_for_disk_at = self._awaited_until = 0.0
         self._trickling_since: float | None = None  # When the first chunk since the last piece arrived.
         self._waiting: WaitReason | None = None
         self._timer = host.timer(self._check_progress, now + PROGRESS_CHECK_INTERVAL_S)
@@ -106,8 +109,13 @@ class Download:
         self._files, self._moved_at = files, now
         self._disk_queue.run(partial(self._open, self.manifest), self._on_open)
 
+    def gives_way(self, now: float) -> bool:
+        """Whether the download is in the background, and no player has waited for it lately."""
+        return self.background and now >= self._awaited_until
+
     def prioritise_pieces(self, pieces: Iterable[int], now: float) -> None:
         """Fetches the given pieces before any others, in order."""
+        self._awaited_until = now + FOREGROUND_AFTER_PLAYBACK_S
         if self.fetch:
             self.fetch.prioritise_pieces(pieces)
 
