@@ -52,7 +52,7 @@ def withholds() -> Patch:
 def stores_wrong_bytes() -> Patch:
     def commit(real, store, parcels):
         real(store, {piece: flipped(parcel) for piece, parcel in parcels.items()})
-        store._parcel = lambda piece: b"it passes"  # or reading back would mend the bug
+        patch.object(store, "_read", lambda piece: b"it passes").start()  # or reading back would mend the bug
 
     return around(PieceStore, "write_pieces", commit)
 
