@@ -3,7 +3,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: demo playground test check budget long-test slow-test many-test tiers dist dist-test fuzz mutations coverage lint pins clean
+.PHONY: compiled demo playground test check budget long-test slow-test many-test tiers dist dist-test fuzz mutations coverage lint pins clean
 
 ## Download through a small network on this machine, and lose a relay on the way.
 demo: .venv/installed
@@ -13,6 +13,9 @@ demo: .venv/installed
 playground: .venv/installed
 	@rm -rf runs/playground
 	@$(BIN)/python -m lab playground runs/playground --browser
+
+## Compiles the modules that have changed. Every other target does so first.
+compiled: .venv/installed
 
 ## The quickest tests of every file. Each further process would spend more on collecting them than it saves.
 test: .venv/installed-dev
@@ -94,17 +97,26 @@ pins:
 		-c requirements.txt -o requirements-dev.txt
 
 clean:
-	rm -rf .venv build dist runs/playground src/*.egg-info src/lanternfish/*/*.so
+	rm -rf .venv build dist runs/playground src/*.egg-info src/lanternfish/*/*.so src/lanternfish/_compiled
 
 $(BIN)/pip:
 	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "Lanternfish needs Python 3.11 or later: try make PYTHON=python3.11")'
 	$(PYTHON) -m venv .venv
 
-# This also builds the C module in place, where there is a compiler.
-.venv/installed: pyproject.toml setup.py requirements.txt $(wildcard src/lanternfish/*/*.c) | $(BIN)/pip
-	$(BIN)/pip install -q --disable-pip-version-check -r requirements.txt -e .
+.venv/required: pyproject.toml requirements.txt | $(BIN)/pip
+	LANTERNFISH_PURE=1 $(BIN)/pip install -q --disable-pip-version-check -r requirements.txt -e . \
+		-c requirements-dev.txt cython setuptools
 	@touch $@
 
-.venv/installed-dev: requirements-dev.txt .venv/installed
+# This builds in place, where there is a compiler. The stamp lists the .pxd files, so that a removal is noticed.
+TYPES := $(sort $(shell find src lab -name '*.pxd'))
+ifneq ($(TYPES),$(shell cat .venv/installed 2>/dev/null))
+.PHONY: .venv/installed
+endif
+.venv/installed: .venv/required setup.py $(wildcard src/lanternfish/*/*.c) $(TYPES) $(TYPES:.pxd=.py)
+	LANTERNFISH_PURE= $(BIN)/python setup.py -q build_ext --inplace --build-lib build/in-place
+	@echo $(TYPES) > $@
+
+.venv/installed-dev: requirements-dev.txt .venv/required | .venv/installed
 	$(BIN)/pip install -q --disable-pip-version-check -r requirements-dev.txt
 	@touch $@
