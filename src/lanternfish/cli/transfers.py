@@ -70,6 +70,9 @@ if TYPE_CHECKING:
 @click.option(
     "--circuits", type=click.IntRange(1, MAX_FIXED_CIRCUITS), help="Fix how many circuits carry data."
 )
+# `--background` leaves full relays to the people who are waiting. It is off because whoever types a command
+# usually is one. Turn it on in scripts and for the night.
+@click.option("--background", is_flag=True, help="Nobody is waiting: give way while the network is full.")
 # `--detach` frees the terminal at once. That is a convenience, and was not measured. It is off because exit
 # status 0 otherwise means that the files are saved. Turn it on to queue downloads in a running daemon. The
 # journal has no entry on this flag; journal/daemon.md describes the daemon.
@@ -85,6 +88,7 @@ def get(
     replace: str | None,
     seed: bool,
     circuits: int | None,
+    background: bool,
     detach: bool,
     limits: "Limits",
 ) -> None:
@@ -103,6 +107,7 @@ def get(
         circuits=circuits,
         replace=replace,
         update=update,
+        background=background,
     )
     if detach:
         added = (connect_to_running_daemon(common) or DaemonClient(common.home)).send_request(request)

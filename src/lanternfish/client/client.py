@@ -125,7 +125,7 @@ class Client:
         self._full_disk_reported_at = -math.inf
         # The tasks that are not allowed to run, each with the `stage` of its `WaitingEvent` event.
         self._wait_stages: dict[Task, str] = {}
-        self._queue = DownloadQueue(DownloadTask.is_stalled)
+        self._queue = DownloadQueue(DownloadTask.is_stalled, precedence=DownloadTask.precedence)
         self._rechecks: dict[str | None, DownloadQueue[DownloadTask]] = {}  # By disk, since one may hang.
         self._timer = host.timer(self._periodic_reconcile, now)
         self._sync_tasks_with_choices(now)
@@ -432,6 +432,7 @@ class Client:
         downloads = [task for task in downloads if task not in being_replaced]
         fetching = [task for task in downloads if task.needs_download_guards]
         queued = self._queue.update_and_list_waiting(fetching, now)
+        self._give_way(fetching, now)
         rechecked = [task for task in downloads if task.needs_reverification]
         for mount in dict.fromkeys([*self._rechecks, *(task.resume_data.mount for task in rechecked)]):
             queue = self._rechecks.setdefault(
@@ -467,6 +468,13 @@ class Client:
         if self._user:
             self._choose_sides(bool(fetching), now)
         self.news.notify()
+
+    def _give_way(self, fetching: list[DownloadTask], now: float) -> None:
+        """Runs downloads in the background while one that the user has put ahead of them is moving."""
+        ordered = sorted(fetching, key=DownloadTask.precedence)
+        leader = next((task for task in ordered if not task.is_stalled(now)), None)
+        for task in fetching:
+            task.set_outranked(leader is not None and task.precedence() > leader.precedence())
 
     def wait_reason(self, task: Task, now: float) -> WaitingEvent | None:
         """Returns why a transfer is not running, or None if it is running, has failed or has finished."""

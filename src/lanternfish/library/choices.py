@@ -73,6 +73,7 @@ class Transfer(StoredRecord, frozen=True):
     kept: DownloadRequest | None = None
     asked: DownloadRequest | None = None  # `request` as it was made, without `kept` and matched files.
     passed_over: str | None = None  # Why a request failed while others waited, until another is made.
+    rank: int = 0  # A download gives way to those of a lower rank.
     # The remaining fields apply only to shares and published catalogues.
     roots: dict[str, str] = {}
     # For each real path, fingerprints of the files that existed when the pending request was made. Only those

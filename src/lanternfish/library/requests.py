@@ -92,6 +92,8 @@ class DownloadRequest(Request, tag="get", frozen=True):
     replace: str | None = None
     # Has the library fill in `replace`. A collection that turns out to have another name replaces nothing.
     update: bool = False
+    # Says that nobody is waiting. The latest request for a download decides this for all of them.
+    background: bool = False
 
 
 class WaitingRequest(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -227,6 +229,14 @@ class ResumeTransfer(Request, tag="resume", frozen=True):
     id: str
 
 
+class PrioritiseDownload(Request, tag="prioritise", frozen=True):
+    """Moves a download ahead of the others or behind them, and into the background or out of it."""
+
+    id: str
+    place: Literal["first", "last"] | None = None
+    background: bool | None = None
+
+
 class RemoveTransfer(Request, tag="remove", frozen=True):
     """Removes a transfer from the list. With `discard`, an unfinished download's data is deleted."""
 
@@ -234,7 +244,7 @@ class RemoveTransfer(Request, tag="remove", frozen=True):
     discard: bool = False
 
 
-TransferChange = AddFilesToDownload | PauseTransfer | ResumeTransfer | RemoveTransfer
+TransferChange = AddFilesToDownload | PauseTransfer | ResumeTransfer | PrioritiseDownload | RemoveTransfer
 
 
 # The next requests change schedules, subscriptions and settings.

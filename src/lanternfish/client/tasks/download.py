@@ -89,6 +89,7 @@ class DownloadTask(TransferTask):
         # The pieces on disk, as last known. This is used only while the download is not running.
         self._held: Collection[int] = ()
         self._contents_requested = False
+        self._is_outranked = False
         self._copy = SavedCopyWatcher(self.host, self.staging, self._on_copy_checked)
         # A cache for `find_excluded_file`: the exclusion rules' hash and the real paths, and their result.
         self._excluded: tuple[object, str | None] = None, None
@@ -173,6 +174,7 @@ class DownloadTask(TransferTask):
                 host.now,
                 seed=request.seed,
                 circuits=request.circuits,
+                background=request.background or self._is_outranked,
                 files=files,
                 task=self.id,
             )
@@ -487,6 +489,15 @@ class DownloadTask(TransferTask):
     @property
     def _is_choosing(self) -> bool:
         return bool(self._manifest and rounds.is_listing(self.request))
+
+    def precedence(self) -> tuple[int, ...]:
+        """Returns the key by which the user's downloads are ordered."""
+        return self.request.background, self.transfer.rank
+
+    def set_outranked(self, is_outranked: bool) -> None:
+        self._is_outranked = is_outranked
+        if self._download:
+            self._download.background = self.request.background or is_outranked
 
     def is_stalled(self, now: float) -> bool:
         """Returns whether the download is stalled, waiting for a seeder or for its disk."""
