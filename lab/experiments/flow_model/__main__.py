@@ -89,7 +89,7 @@ def lasting_peak(scale: int) -> Workload:
 
 
 def workload(name: str, seed: int) -> Workload:
-    """Returns the named workload, where `random` differs with each seed.
+    """Returns the named workload, where `random` and `day` differ with each seed.
 
     The numbers in names such as `real-85`, `lasting-peak-4` and `population-0.2` are the arguments of the
     functions that generate those workloads. `population-1-10` is the whole peak on ten times the network.
@@ -102,7 +102,7 @@ def workload(name: str, seed: int) -> Workload:
         return replace(population(*map(float, name.split("-")[1:])), idlers=[])
     if name.endswith(".json"):
         return Workload.load(Path(name))
-    return load(f"random-{seed}" if name == "random" else name)
+    return load(f"{name}-{seed}" if name in ("random", "day") else name)
 
 
 @cache
@@ -137,9 +137,8 @@ def main() -> None:
     parser.add_argument("designs", nargs="*", default=list(DESIGNS))
     parser.add_argument("--workloads", default="peak,duel-busy,steady-arrivals,slow-relays,random")
     parser.add_argument("--seeds", type=int, default=48)
-    parser.add_argument(
-        "--also", choices=["circuits", "twentieth", "last_mbit"], help="one more figure for each cell"
-    )
+    figures = "circuits", "twentieth", "last_mbit", "worst", "small", "medium", "large"
+    parser.add_argument("--also", choices=figures, help="one more figure for each cell")
     parser.add_argument("--jobs", type=int, default=8)
     options = parser.parse_args()
     names, seeds = options.workloads.split(","), range(1, options.seeds + 1)
