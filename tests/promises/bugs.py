@@ -111,10 +111,7 @@ def queues_without_limit() -> Patch:
 
 
 def serves_round_robin() -> Patch:
-    class NeverAhead(uplink.QuietQueue):
-        max_lead = 0
-
-    return patch.multiple(uplink, MAX_CREDIT_CELLS=0, MIN_CREDIT_CELLS=0, QuietQueue=NeverAhead)
+    return patch.multiple(uplink, MAX_CREDIT_CELLS=0, BUSY_NOISE=0)
 
 
 def enters_on_the_wrong_side() -> Patch:

@@ -16,30 +16,22 @@ from collections.abc import Callable, Hashable
 from typing import Protocol
 
 from lanternfish.host import Host, budget
-from lanternfish.link.cell import CELL_KIND_SHIFT, CELL_WIRE_BYTES, CellKind
+from lanternfish.link.cell import CELL_KIND_SHIFT, CELL_WIRE_BYTES, DATA_CELL_KIND, CellKind
 from lanternfish.link.quiet import (
-    MAX_QUIETEST_LEAD_CELLS,
-    QUIETEST_CELLS_PER_OTHER_CELL,
-    Activity,
+    BUSY_NOISE,
+    MAX_LEAD_CELLS,
+    NEW_CIRCUIT_NOISE,
     QuietQueue,
+    faded,
+    noise_after_cell,
 )
 from lanternfish.link.uplink_estimator import UplinkEstimator
 from lanternfish.wire import Address
 
-# A flow queue's credit is the number of cells that it may send ahead of bulk traffic after being idle. The
-# credit falls from MAX_CREDIT_CELLS to MIN_CREDIT_CELLS as the flow queue's average rate approaches the fair
-# rate. If all had equal credit, bulk flows just below the fair rate would get the same priority as sparse
-# flows, and would delay them.
-MIN_CREDIT_CELLS, MAX_CREDIT_CELLS = 8, 16
-# A flow queue starts with the least credit, and gains at most this much at each update of the rate
-# statistics. Otherwise bulk circuits that start together would rank with the established sparse flows.
-CREDIT_GROWTH_CELLS = 1
-# A flow queue that rejoins with more credit than this is served without waiting for the next batch.
-SPARSE_FLOW_CREDIT_CELLS = 10
+# A flow queue that was idle rejoins this many cells behind the current virtual time.
+MAX_CREDIT_CELLS = 8
 # Quiet cells count towards a flow queue's fair share, but leave it at most this far behind the others.
 MAX_QUIET_DEBT_CELLS = 2
-# A flow queue's average rate is smoothed over about this many updates of the rate statistics.
-FLOW_RATE_AVERAGING_UPDATES = 4
 
 # A flow queue drops cells that have waited this many seconds, because the endpoints will already have
 # retransmitted them. The newest NEWEST_CELLS_NEVER_DROPPED cells are always kept, because with thousands of
@@ -115,18 +107,17 @@ class FlowQueue:
     """
 
     __slots__ = (
-        "_average_rate",
         "_cells",
         "_circuit",
-        "_credit",
         "_link",
+        "_noise",
+        "_pushed_at",
         "_recent",
+        "_reverse",
         "_scheduled",
         "_tag",
         "_uplink",
-        "activity",
         "head_start",
-        "reverse_activity",
         "source",
         "user",
         "weight",
@@ -135,13 +126,13 @@ class FlowQueue:
     def __init__(self, uplink: "Uplink", link: CellTransmitter, circuit_id: int) -> None:
         self.source: Callable[[float], bytes | None] | None = None
         self.weight = 1.0
-        # Additional credit, in cells, that does not depend on how much this flow queue sends.
-        self.head_start = 0
+        self.head_start = 0  # Additional credit, in cells.
         # The user whose cells these are, if that user is our neighbour. Circuits that come from other relays
         # have none, because delays would otherwise show which circuits come from the same relay.
         self.user: Hashable = None
-        # A relay replaces `reverse_activity` with that of the same circuit's other direction.
-        self.activity = self.reverse_activity = Activity()
+        self._noise = NEW_CIRCUIT_NOISE  # As of `_pushed_at`, when the latest data cell was pushed.
+        self._pushed_at = math.inf
+        self._reverse: FlowQueue | None = None  # At a relay, the same circuit's other direction.
         self._uplink = uplink
         self._link = link
         self._circuit = circuit_id
@@ -153,8 +144,6 @@ class FlowQueue:
         self._scheduled = False
         # A decaying count of the cells sent, which is halved at each update of the rate statistics.
         self._recent = 0.0
-        self._average_rate = 0.0  # The smoothed sending rate, in cells per second.
-        self._credit: float = MIN_CREDIT_CELLS
 
     def push(self, kind: CellKind, body: bytes, now: float, circuit_id: int = 0) -> None:
         """Sends or queues a cell.
@@ -166,7 +155,10 @@ class FlowQueue:
         if not self._link.is_open:
             self._link.hold_until_open(self, (kind, body, circuit_id))
             return
-        self.activity.count_cell(now)
+        if kind is DATA_CELL_KIND:
+            if now >= self._pushed_at:
+                self._noise = noise_after_cell(self._noise, now - self._pushed_at)
+            self._pushed_at = now
         if uplink._idle and uplink._free_at <= now:
             uplink._send(self, head, body, now)
         else:
@@ -179,7 +171,7 @@ class FlowQueue:
 
     def pair_with(self, reverse: "FlowQueue") -> None:
         """Makes this the other direction of the circuit that `reverse` belongs to."""
-        self.reverse_activity, reverse.reverse_activity = reverse.activity, self.activity
+        self._reverse, reverse._reverse = reverse, self
 
     def wake(self, now: float) -> None:
         if not self._link.is_open:
@@ -189,7 +181,7 @@ class FlowQueue:
 
     def close(self) -> None:
         """Stops requesting cells from `source`. Cells that were already pushed are still sent."""
-        self.source = None
+        self.source = self._reverse = None
 
     def forget_link(self) -> None:
         """Releases a link that has closed permanently. Cells that are pushed afterwards are dropped."""
@@ -210,7 +202,7 @@ class Uplink:
         self._most_queued: float = MAX_QUEUED_CELLS
         self._heap: list[tuple[float, int, FlowQueue]] = []
         self._order = itertools.count()
-        self._quiet: QuietQueue[FlowQueue] = QuietQueue()
+        self._quiet = QuietQueue()
         self._quiet_lead = 0.0  # How many more turns quiet cells have had than others, while both waited.
         self._virtual = 0.0
         self._handshakes: deque[tuple[bytes, Address]] = deque()
@@ -312,14 +304,21 @@ class Uplink:
         self.queued += 1
         if not flow_queue._scheduled:
             self._schedule(flow_queue, now)
-        rank = flow_queue.activity.rank(flow_queue.reverse_activity, now)
         # Only data has priority. Thousands of DESTROY cells are sent at once when a neighbour is lost, and
         # CREATE cells and their refusals would crowd out the downloads at an overloaded relay.
-        if rank is not None and head >> CELL_KIND_SHIFT == CellKind.DATA:
-            self._quiet.add(flow_queue, rank, flow_queue.user)
-            self._timer.set_no_later_than(max(now, self._free_at))
+        if flow_queue._noise < BUSY_NOISE and head >> CELL_KIND_SHIFT == DATA_CELL_KIND:
+            self._add_quiet_turn(flow_queue, now)
         if self.queued > self._most_queued:
             self._shed()
+
+    def _add_quiet_turn(self, flow_queue: FlowQueue, now: float) -> None:
+        noise, reverse = flow_queue._noise, flow_queue._reverse
+        # The noisier direction counts, so a download's acknowledgements do not pass for a quiet circuit.
+        if reverse is not None and now >= reverse._pushed_at:
+            noise = max(noise, faded(reverse._noise, now - reverse._pushed_at))
+        if noise < BUSY_NOISE:
+            self._quiet.add(flow_queue, noise, flow_queue.user)
+            self._timer.set_no_later_than(max(now, self._free_at))
 
     def _shed(self) -> None:
         # A sixteenth of the limit is dropped at once. Otherwise, during a flood, every arriving cell would
@@ -340,10 +339,10 @@ class Uplink:
 
     def _schedule(self, flow_queue: FlowQueue, now: float) -> None:
         flow_queue._scheduled = True
-        flow_queue._tag = max(flow_queue._tag, self._virtual - flow_queue._credit - flow_queue.head_start)
+        flow_queue._tag = max(flow_queue._tag, self._virtual - MAX_CREDIT_CELLS - flow_queue.head_start)
         heapq.heappush(self._heap, (flow_queue._tag, next(self._order), flow_queue))
         self._start(now)
-        if flow_queue._tag < self._virtual - SPARSE_FLOW_CREDIT_CELLS:
+        if flow_queue.head_start:
             self._timer.set_no_later_than(max(now, self._free_at))
 
     def _start(self, now: float) -> None:
@@ -367,7 +366,7 @@ class Uplink:
                 self._timer.set(max(self._free_at, now + (0 if turn else MIN_SEND_BATCH_INTERVAL_S)))
                 self.estimator.on_shaper_delay(max(self._timer.due - now, turn) + self._host.lag, now)
                 return
-            if quiet and (self._quiet_lead < self._quiet.max_lead or not (heap or self._handshakes)):
+            if quiet and (self._quiet_lead < MAX_LEAD_CELLS or not (heap or self._handshakes)):
                 self._serve_quiet(now)
                 continue
             if self._handshakes:
@@ -384,13 +383,13 @@ class Uplink:
         self._timer.set(now + 1e-6)
 
     def _serve_quiet(self, now: float) -> None:
-        max_lead, flow_queue = self._quiet.max_lead, self._quiet.pop()
+        flow_queue, lead = self._quiet.pop()
         # A quiet cell also waits in the fair queue, which may have sent it already.
         if flow_queue._cells and flow_queue._link.is_open:
             _, head, body = flow_queue._cells.pop(0)
             self.queued -= 1
-            if (lead := self._quiet_lead) < max_lead:
-                self._quiet_lead += 1 if lead < MAX_QUIETEST_LEAD_CELLS else 1 / QUIETEST_CELLS_PER_OTHER_CELL
+            if self._quiet_lead < MAX_LEAD_CELLS:
+                self._quiet_lead += lead
             self._send(flow_queue, head, body, now)
             if flow_queue._tag < self._virtual + MAX_QUIET_DEBT_CELLS:
                 flow_queue._tag += 1 / flow_queue.weight
@@ -451,14 +450,6 @@ class Uplink:
             if whole
             else math.inf
         )
-        fair_rate = self.fair_rate(now) or CROWDED_BELOW_FAIR_CELLS_PER_S
-        for flow_queue in self._active:
-            flow_queue._average_rate += (
-                flow_queue._recent / FLOW_STATS_INTERVAL_S - flow_queue._average_rate
-            ) / FLOW_RATE_AVERAGING_UPDATES
-            used_fraction = min(1, flow_queue._average_rate / fair_rate / flow_queue.weight)
-            deserved = MAX_CREDIT_CELLS - (MAX_CREDIT_CELLS - MIN_CREDIT_CELLS) * used_fraction
-            flow_queue._credit = min(deserved, flow_queue._credit + CREDIT_GROWTH_CELLS)
         if self._active:
             self._stats_timer.set(now + FLOW_STATS_INTERVAL_S)
         self._save_rate()
