@@ -52,6 +52,11 @@ MIN_SEND_BATCH_INTERVAL_S = 0.002
 # up the remaining bandwidth. journal/pauses.md measures the benefit and the cost.
 RELAY_CATCH_UP_S = 0.002
 
+GRANT_LIFETIME_S = 10.0
+# A pace that has not been used lets this many seconds' worth of cells go at once.
+PACE_CATCH_UP_S = 0.01
+MAX_UNPACED_NOISE = 5.0  # A circuit up to this noise does not wait for a neighbour's grant.
+
 UPLOAD_LIMIT_WINDOW_S = 1.0  # A user's upload limit holds over every interval of this length.
 
 # After sending this many cells, the uplink yields so that the event loop can read its socket.
@@ -99,6 +104,43 @@ class _ClosedLink:
         """Drops the cell."""
 
 
+class Grant:
+    """The rate at which one neighbour accepts bulk cells."""
+
+    __slots__ = ("create_spacing", "granted_spacing", "shared_pace", "until", "usual_spacing")
+
+    def __init__(self) -> None:
+        # The seconds between cells, until the grant expires and afterwards. Zero means no limit.
+        self.granted_spacing = self.usual_spacing = 0.0
+        self.until = -math.inf
+        self.create_spacing = 0.0  # The seconds of the pace that a CREATE uses.
+        self.shared_pace: Pace | None = None
+
+    def accept(self, body: bytes, now: float) -> None:
+        """Applies a GRANT cell, whose body starts with a rate in bytes a second."""
+        self.granted_spacing = CELL_WIRE_BYTES / max(CELL_WIRE_BYTES, int.from_bytes(body[:4]))
+        self.until = now + GRANT_LIFETIME_S
+
+    def spacing(self, now: float) -> float:
+        return self.granted_spacing if now < self.until else self.usual_spacing
+
+
+class Pace:
+    """The flow queues that take turns to use a grant: all of a link's at a user, and a single one at a relay.
+
+    If a relay's circuits shared a pace, one circuit's delays would show whether another uses the same link.
+    """
+
+    __slots__ = ("free_at", "waiting")
+
+    def __init__(self) -> None:
+        self.free_at = -math.inf
+        self.waiting: list[FlowQueue] = []
+
+
+_NO_LIMIT = Grant()
+
+
 class FlowQueue:
     """One circuit's queue in the uplink, for one direction.
 
@@ -109,8 +151,11 @@ class FlowQueue:
     __slots__ = (
         "_cells",
         "_circuit",
+        "_grant",
+        "_is_released",
         "_link",
         "_noise",
+        "_pace",
         "_pushed_at",
         "_recent",
         "_reverse",
@@ -123,19 +168,24 @@ class FlowQueue:
         "weight",
     )
 
-    def __init__(self, uplink: "Uplink", link: CellTransmitter, circuit_id: int) -> None:
+    def __init__(
+        self, uplink: "Uplink", link: CellTransmitter, circuit_id: int, grant: Grant = _NO_LIMIT
+    ) -> None:
         self.source: Callable[[float], bytes | None] | None = None
         self.weight = 1.0
         self.head_start = 0  # Additional credit, in cells.
         # The user whose cells these are, if that user is our neighbour. Circuits that come from other relays
         # have none, because delays would otherwise show which circuits come from the same relay.
         self.user: Hashable = None
-        self._noise = NEW_CIRCUIT_NOISE  # As of `_pushed_at`, when the latest data cell was pushed.
+        self._noise = NEW_CIRCUIT_NOISE  # As of `_pushed_at`, when the latest data cell was pushed or made.
         self._pushed_at = math.inf
         self._reverse: FlowQueue | None = None  # At a relay, the same circuit's other direction.
         self._uplink = uplink
         self._link = link
         self._circuit = circuit_id
+        self._grant = grant
+        self._pace = grant.shared_pace  # Otherwise it is created with the first cell that a grant limits.
+        self._is_released = False  # Whether it has waited for its pace, and may now send one cell.
         # The cells are kept in a list to save memory. A deque takes 800 bytes when empty, and retains up to 8
         # KB of the blocks that it has used.
         # Each entry holds the time at which the cell was queued, its header and its body.
@@ -156,13 +206,29 @@ class FlowQueue:
             self._link.hold_until_open(self, (kind, body, circuit_id))
             return
         if kind is DATA_CELL_KIND:
-            if now >= self._pushed_at:
-                self._noise = noise_after_cell(self._noise, now - self._pushed_at)
-            self._pushed_at = now
-        if uplink._idle and uplink._free_at <= now:
+            self._count_noise(now)
+        if uplink._idle and uplink._free_at <= now and not (self._scheduled or self._must_wait(head, now)):
             uplink._send(self, head, body, now)
         else:
             uplink._enqueue(self, head, body, now)
+
+    def _count_noise(self, now: float) -> None:
+        if now >= self._pushed_at:
+            self._noise = noise_after_cell(self._noise, now - self._pushed_at)
+        self._pushed_at = now
+
+    def _pace_cost_s(self, head: int, now: float) -> float:
+        """Returns how much of the neighbour's grant a cell uses, or zero if the cell need not wait for it."""
+        kind = head >> CELL_KIND_SHIFT
+        if kind == DATA_CELL_KIND:
+            return self._grant.spacing(now) if self._noise > MAX_UNPACED_NOISE and self.weight <= 1 else 0.0
+        return self._grant.create_spacing if kind == CellKind.CREATE else 0.0
+
+    def _must_wait(self, head: int, now: float) -> bool:
+        pace = self._pace
+        if pace is None or self._is_released or (pace.free_at <= now and not pace.waiting):
+            return False
+        return self._pace_cost_s(head, now) > 0
 
     @property
     def queued_cell_count(self) -> int:
@@ -197,6 +263,7 @@ class Uplink:
         self.held_until = -math.inf  # Until this time, another cell would exceed the user's upload limit.
         self.queued = 0  # The number of cells in all flow queues together.
         self.utilisation = 0.0  # The fraction of the shaper's rate that was used recently.
+        self.max_inflow = math.inf  # The rate at which a relay's downlink can supply cells to forward.
         self._host = host
         self._at_relay = at_relay
         self._most_queued: float = MAX_QUEUED_CELLS
@@ -209,9 +276,11 @@ class Uplink:
         self._idle = True  # Whether nothing is queued, in which case a new cell may bypass the scheduler.
         self._free_at = -math.inf  # The earliest time at which the shaper allows the next cell to be sent.
         self._timer = host.timer(self._serve)
+        self._paced: list[tuple[float, int, Pace]] = []  # A heap of the paces at which flow queues wait.
+        self._pace_timer = host.timer(self._release_paced)
         self._active: list[FlowQueue] = []
         # The recent rates of the active flow queues, in cells per second and in ascending order.
-        self._flow_queue_rates: list[float] = []
+        self.flow_queue_rates: list[float] = []
         # Measured rates near one cell per second are mostly noise. While the uplink stays busy, however,
         # virtual time advances by exactly the number of cells that a backlogged flow queue sends. Virtual
         # time is therefore recorded at each update of the rate statistics, to measure the fair rate.
@@ -260,8 +329,8 @@ class Uplink:
 
     def fair_rate(self, now: float) -> float:
         """Returns the rate that one more bulk circuit would get by max-min fairness, in cells per second."""
-        left, claimants = self.rate / CELL_WIRE_BYTES, len(self._flow_queue_rates) + 1
-        for rate in self._flow_queue_rates:
+        left, claimants = min(self.rate, self.max_inflow) / CELL_WIRE_BYTES, len(self.flow_queue_rates) + 1
+        for rate in self.flow_queue_rates:
             if rate * claimants >= left:
                 break
             left -= rate
@@ -324,7 +393,10 @@ class Uplink:
         # A sixteenth of the limit is dropped at once. Otherwise, during a flood, every arriving cell would
         # require sorting the flow queues.
         excess = int(self._most_queued) // 16
-        for _, _, flow_queue in sorted(self._heap, key=lambda entry: -len(entry[2]._cells)):
+        paced = [flow_queue for _, _, pace in self._paced for flow_queue in pace.waiting]
+        for flow_queue in sorted(
+            [entry[2] for entry in self._heap] + paced, key=lambda each: -each.queued_cell_count
+        ):
             dropped = min(excess, (len(flow_queue._cells) + 1) // 2)
             del flow_queue._cells[:dropped]
             self.queued -= dropped
@@ -385,8 +457,9 @@ class Uplink:
     def _serve_quiet(self, now: float) -> None:
         flow_queue, lead = self._quiet.pop()
         # A quiet cell also waits in the fair queue, which may have sent it already.
-        if flow_queue._cells and flow_queue._link.is_open:
-            _, head, body = flow_queue._cells.pop(0)
+        cells = flow_queue._cells
+        if cells and flow_queue._link.is_open and not flow_queue._must_wait(cells[0][1], now):
+            _, head, body = cells.pop(0)
             self.queued -= 1
             if self._quiet_lead < MAX_LEAD_CELLS:
                 self._quiet_lead += lead
@@ -400,11 +473,15 @@ class Uplink:
             flow_queue._cells.clear()
             flow_queue._scheduled = False
             return
+        if flow_queue._pace is not None and self._joins_pace(flow_queue, flow_queue._pace, now):
+            return
+        flow_queue._is_released = False
         if flow_queue._cells:
             _, head, body = flow_queue._cells.pop(0)
             self.queued -= 1
             self._send(flow_queue, head, body, now)
         elif flow_queue.source and (made := flow_queue.source(now)) is not None:
+            flow_queue._count_noise(now)
             self._send(flow_queue, _DATA | flow_queue._circuit, made, now)
         elif not flow_queue._cells:  # The source may have pushed a cell instead of returning one.
             flow_queue._scheduled = False
@@ -419,12 +496,47 @@ class Uplink:
         else:
             flow_queue._scheduled = False
 
+    def _joins_pace(self, flow_queue: FlowQueue, pace: Pace, now: float) -> bool:
+        """Moves a flow queue out of the fair queue, if its next cell must wait for the neighbour's grant."""
+        cells = flow_queue._cells
+        if not (cells or flow_queue.source) or not flow_queue._must_wait(
+            cells[0][1] if cells else _DATA, now
+        ):
+            return False
+        pace.waiting.append(flow_queue)
+        if len(pace.waiting) == 1:
+            self._await_pace(pace, now)
+        return True
+
+    def _await_pace(self, pace: Pace, now: float) -> None:
+        due = max(pace.free_at, now + MIN_SEND_BATCH_INTERVAL_S)
+        heapq.heappush(self._paced, (due, next(self._order), pace))
+        self._pace_timer.set_no_later_than(due)
+
+    def _release_paced(self, now: float) -> None:
+        """Returns to the fair queue as many flow queues as each pace now has room for."""
+        while self._paced and self._paced[0][0] <= now:
+            _, _, pace = heapq.heappop(self._paced)
+            free_at = max(pace.free_at, now - PACE_CATCH_UP_S - self._host.turn - self._host.lag)
+            while pace.waiting and free_at <= now:
+                flow_queue = pace.waiting.pop(0)
+                flow_queue._is_released = True
+                self._schedule(flow_queue, now)
+                free_at += flow_queue._grant.spacing(now)
+            if pace.waiting:
+                self._await_pace(pace, now)
+        if self._paced:
+            self._pace_timer.set(self._paced[0][0])
+
     def _send(self, flow_queue: FlowQueue, head: int, body: bytes, now: float) -> None:
         estimator = self.estimator
         host = self._host
         catch_up = host.turn + RELAY_CATCH_UP_S if self._at_relay and host.turn else estimator.burst_s
         start = now - catch_up - host.lag
         self._free_at = (self._free_at if self._free_at > start else start) + estimator.spacing
+        if cost_s := flow_queue._pace_cost_s(head, now):
+            pace = flow_queue._pace = flow_queue._pace or Pace()
+            pace.free_at = max(pace.free_at, now - PACE_CATCH_UP_S - host.turn - host.lag) + cost_s
         if not flow_queue._recent:
             self._active.append(flow_queue)
             self._stats_timer.set_no_later_than(now + FLOW_STATS_INTERVAL_S)
@@ -436,10 +548,10 @@ class Uplink:
         for flow_queue in self._active:
             flow_queue._recent = flow_queue._recent / 2 if flow_queue._recent > MIN_ACTIVE_FLOW_CELLS else 0
         self._active = [flow_queue for flow_queue in self._active if flow_queue._recent]
-        self._flow_queue_rates = sorted(
+        self.flow_queue_rates = sorted(
             flow_queue._recent / FLOW_STATS_INTERVAL_S for flow_queue in self._active
         )
-        self.utilisation = min(1.0, sum(self._flow_queue_rates) * self.estimator.spacing)
+        self.utilisation = min(1.0, sum(self.flow_queue_rates) * self.estimator.spacing)
         marks = self._backlog_marks
         if self._idle:
             marks.clear()
