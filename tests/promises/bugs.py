@@ -81,9 +81,7 @@ def forgets_its_pieces() -> Patch:
 def never_replaces_a_connection() -> Patch:
     def drop(real, pool, connection, now):
         real(pool, connection, now)
-        pool._send_invitation = pool._stall_recovery._invite = lambda rendezvous, peer, now: rendezvous.close(
-            now
-        )
+        pool.dialler._invite = lambda peers, is_trial, now: False
 
     return around(ConnectionPool, "drop_connection", drop)
 

@@ -246,7 +246,7 @@ void count_circuit(User& user, const Circuit& circuit, int change) {
   user.peers[circuit.peer].circuits += change;
 }
 
-// ---- The controller: swarm/download/multipath.py and peer_ranking.py
+// ---- The controller: swarm/download/multipath.py and peer_queue.py
 
 bool is_full(const Peer& peer) { return now < users[peer.user].full_until; }
 double useful_circuits(const Peer& peer) {

@@ -7,8 +7,8 @@ import pytest
 
 from lab import MBIT
 from lab.world import Original, World
-from lanternfish.swarm.download import peer_ranking
 from lanternfish.swarm.download.multipath import MultipathController, target_connection_count
+from lanternfish.swarm.download.peer_queue import PeerQueue
 from lanternfish.swarm.download.tuning import DEFAULT_MULTIPATH_PARAMETERS
 
 FAR = 1_000_000  # chunks
@@ -18,7 +18,13 @@ INITIAL_SIZE = DEFAULT_MULTIPATH_PARAMETERS.initial_size
 @pytest.fixture
 def rank():
     random = Random(1)
-    return lambda multipath, peers, now: peer_ranking.rank_peers(peers, False, multipath, random, now)
+
+    def best(multipath, peers, now):
+        queue = PeerQueue(multipath, random, on_forgotten=None)
+        queue.peers = dict(enumerate(peers))
+        return queue.best(False, now)
+
+    return best
 
 
 def steer(working, chunks_left=FAR, *, backing_off=False) -> MultipathController:
@@ -94,9 +100,10 @@ def test_the_slowest_connection_is_replaced_now_and_then(connect):
     working = [connect(rate) for rate in (60, 30, 70, 60, 70, 60)]
     multipath = steer(working, 2000)
     multipath.update_connection_target(working, 20_000, False, 10)
-    assert multipath.size == len(working)
-    assert multipath.connection_to_drop(working, True, 10) is working[1]
-    assert multipath.connection_to_drop(working, True, 11) is None
+    assert multipath.size == len(working) and multipath.wants_new_path(10)
+    multipath.on_new_path(10)
+    assert not multipath.wants_new_path(11) and multipath.connection_to_drop(working, True, 11) is None
+    assert multipath.connection_to_drop([*working, connect(50, new=True)], True, 12) is working[1]
 
 
 @pytest.mark.parametrize("rate", [20, 60])
@@ -104,7 +111,7 @@ def test_a_public_seeder_is_preferred_until_it_is_full(rank, connect, peer, rate
     public, hidden = peer(public=True), peer()
     working = [connect(rate, public), connect(1.5 * rate, hidden)]
     multipath = steer(working)
-    hidden.invited_at = 0
+    hidden.is_untried = False
     assert all(rank(multipath, [hidden, public], 10)[0] is public for _ in range(50))
     multipath.size = 1
     assert multipath.connection_to_drop(working, True, 10).peer is hidden
@@ -112,12 +119,10 @@ def test_a_public_seeder_is_preferred_until_it_is_full(rank, connect, peer, rate
     assert multipath.connection_to_drop(working, True, 10).peer is public
 
 
-def test_a_hidden_seeder_gets_a_trial_now_and_then_whatever_the_public_one_claims(rank, connect, peer):
+def test_a_hidden_seeder_is_invited_for_comparison_whatever_the_public_one_claims(rank, connect, peer):
     public, hidden = peer(public=True), peer()
     multipath = steer([connect(5, public) for _ in range(3)])
     assert rank(multipath, [public, hidden], 10)[0] is hidden
-    hidden.invited_at = 10
-    assert rank(multipath, [public, hidden], 100)[0] is hidden
 
 
 def test_an_untried_peer_comes_before_a_second_connection_to_a_full_one(rank, connect, peer):
@@ -170,4 +175,4 @@ def test_the_last_connection_to_a_peer_with_unique_pieces_is_kept_although_it_is
     working[1].peer.irreplaceable = True
     multipath = steer(working, 2000)
     multipath.update_connection_target(working, 20_000, False, 10)
-    assert multipath.connection_to_drop(working, True, 10) is working[3]
+    assert multipath.connection_to_drop([*working, connect(60)], True, 10) is working[3]

@@ -85,9 +85,8 @@ ACK_FAIR_QUEUE_WEIGHT = 16
 # second limit applies while the download has no connections at all.
 MAX_PEER_BACKOFF_S = 60.0
 MAX_BACKOFF_WITHOUT_CONNECTIONS_S = 2.0
-# Further failures of a peer are not counted, because its backoff has already reached the maximum.
-MAX_COUNTED_FAILURES = 6
-MAX_COUNTED_TURNS = 10  # The same holds for its patience.
+# Further failures and visits of a peer are not counted, because its waits have already reached their limits.
+MAX_COUNTED_DISAPPOINTMENTS = 10
 # A peer counts as alive if one of its connections has been silent for less than this multiple of the longest
 # pause that loss could explain.
 ALIVE_SILENCE_RATIO = 1.0
@@ -115,25 +114,27 @@ class PeerState:
     taken: int = 0  # The bitset of parcels that the peer is sending to other downloaders who will seed them.
     connections: list["DownloadConnection"] = field(default_factory=list)
     invitations: int = 0
-    invited_at: float = -math.inf
-    rests_until: float = -math.inf  # The peer gets no turn before this time.
-    waiting_since: float = 0  # When the peer was found, invited or last left: its place in line for a turn.
+    is_untried: bool = True
+    waiting_since: float = 0  # When the peer was found, invited or last left: its place in line for a trial.
     # The number of pending invitations to this peer that are too overdue to be relied on.
     late_invitations: int = 0
     failures: int = 0  # The number of failed invitations since the peer last answered.
     backoff_until: float = 0
-    tried_at: float = -math.inf
     # The last time that the peer turned out to have no piece that the download needs.
     idle_at: float = -math.inf
     # The rate of the peer's most recently closed connection, or zero if that connection delivered nothing.
     last_rate: float | None = None
-    has_served: bool = False
-    turns: int = 0  # The turns that the peer has had since it first served, or its descriptor changed.
+    served_before: bool = False  # Whether a connection that has since closed delivered anything.
+    visits: int = 0  # How often the peer's last connection has closed, since its descriptor changed.
     banned: bool = False
     irreplaceable: bool = False  # Whether the peer has needed pieces that the rest of the swarm lacks.
     # Until this time, the peer's own uplink is assumed to be the bottleneck of its connections.
     full_until: float = 0
     holdings_messages: TokenBucket = field(default_factory=lambda: TokenBucket(HOLDINGS_MESSAGE_BURST))
+
+    @property
+    def has_served(self) -> bool:
+        return self.served_before or any(connection.delivered for connection in self.connections)
 
     @property
     def connections_counted_on(self) -> int:
@@ -162,24 +163,14 @@ class PeerState:
     def on_descriptor(self, descriptor: SeederDescriptor) -> None:
         if descriptor != self.descriptor:
             self.descriptor, self.backoff_until = descriptor, 0
-            self.turns = 0
+            self.visits = 0
             # A peer that has served data and publishes a new descriptor has evidently come back online.
             if self.has_served:
                 self.failures = 0
 
-    def on_stall_trial(self, now: float) -> None:
-        """Records that a stalled download is trying this peer."""
-        self.tried_at = now
-
-    def on_turn(self, now: float) -> None:
-        self.waiting_since, self.turns = now, min(self.turns + 1, MAX_COUNTED_TURNS)
-
-    def put_back(self, waiting_since: float) -> None:
-        self.waiting_since = waiting_since
-
     def on_invited(self, now: float) -> None:
         self.invitations += 1
-        self.invited_at = self.waiting_since = now
+        self.is_untried, self.waiting_since = False, now
 
     def set_overdue_invitations(self, invitations: int) -> None:
         """Records how many invitations are overdue.
@@ -195,7 +186,7 @@ class PeerState:
         # connection, the path failed and not the peer.
         alive = any(connection.silence_ratio(now) < ALIVE_SILENCE_RATIO for connection in self.connections)
         if now >= self.backoff_until and not alive:
-            self.failures = min(self.failures + 1, MAX_COUNTED_FAILURES)
+            self.failures = min(self.failures + 1, MAX_COUNTED_DISAPPOINTMENTS)
             self.backoff_until = now + self._backoff
 
     def on_invitation_withdrawn(self) -> None:
@@ -216,10 +207,11 @@ class PeerState:
         served = connection.delivered and now <= connection.had_work_at + CONNECTION_IDLE_AFTER_S
         self.last_rate = connection.rate_when_heard if served else 0
         self.waiting_since = now
-        if connection.delivered and not self.has_served:
-            self.has_served, self.turns = True, 0
+        if connection.delivered and not self.served_before:
+            self.served_before, self.visits = True, 0
         if not self.connections:
             self.has = self.taken = 0
+            self.visits = min(self.visits + 1, MAX_COUNTED_DISAPPOINTMENTS)
         elif connection.watching:
             self.connections[0].subscribe_to_holdings(now)
 
@@ -279,7 +271,8 @@ class DownloadConnection:
         self.peer = peer
         self.circuit = established.circuit
         self.opened_at = now
-        self.probation_until = now  # Until this time, the connection is not compared with the others.
+        self.is_on_trial = False
+        self.kept_until = now
         hello = messages.DownloaderHello.decode(established.hello)
         self.watching = hello.watch
         self.share = hello.share
@@ -374,7 +367,7 @@ class DownloadConnection:
             self.receiver.loss > DEGRADED_LOSS_FRACTION
             and self.rate < DEGRADED_USUAL_RATE_FRACTION * self.usual_rate
         )
-        crawling = self.has_measured_rate and self.rate < min_rate and now >= self.probation_until
+        crawling = self.has_measured_rate and self.rate < min_rate and not self.is_on_probation(now)
         if self.outstanding and (silence > SUSPECT_SILENCE_RATIO or choked or crawling):
             return ConnectionSignal.DEGRADED
         drained = not self.takes_requests and not self.outstanding
@@ -398,7 +391,11 @@ class DownloadConnection:
         The other peers' rates are then no reason to drop it, since what they send may never be verified.
         """
         self.had_work_at = now
-        self.probation_until = max(self.probation_until, now + CONNECTION_IDLE_AFTER_S)
+        self.kept_until = now + CONNECTION_IDLE_AFTER_S
+
+    def is_on_probation(self, now: float) -> bool:
+        """Whether the connection is extra to the download's target, and is not compared with the others."""
+        return self.is_on_trial or now < self.kept_until
 
     def halve_rate_estimate(self) -> None:
         self.rate = max(MIN_CHUNKS_PER_S, self.rate / 2)

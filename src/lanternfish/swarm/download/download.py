@@ -75,6 +75,7 @@ class Download:
         self._new_seeding = new_seeding
         self._throttle = throttle
         self._files = files
+        self._awaited_until = 0.0
         self._wanted = PieceSet()
         # The number of changed files that the store has set aside and that the user has already been told
         # about.
@@ -97,7 +98,7 @@ class Download:
         self._rate = 0.0
         self._chunks_seen = 0
         self._moved_at = now
-        self._waited_for_disk_at = self._awaited_until = 0.0
+        self._waited_for_disk_at = 0.0
         self._trickling_since: float | None = None  # When the first chunk since the last piece arrived.
         self._waiting: WaitReason | None = None
         self._timer = host.timer(self._check_progress, now + PROGRESS_CHECK_INTERVAL_S)
@@ -198,6 +199,7 @@ class Download:
     def _new_fetch(self, now: float) -> PieceFetcher:
         fetch = self._make_fetch(now)
         fetch.table.waits_for_disk = lambda: self._piece_writer is not None and self._piece_writer.is_behind()
+        fetch.pool.multipath.background = self.gives_way(now)
         return fetch
 
     def _open(self, manifest: Manifest) -> tuple[PieceStore, PieceSet, PieceSet]:
@@ -337,6 +339,8 @@ class Download:
     def _check_progress(self, now: float) -> None:
         """Updates the download's rate, and reports why it is waiting whenever the reason changes."""
         self._timer.set(now + PROGRESS_CHECK_INTERVAL_S)
+        if self.fetch:
+            self.fetch.pool.multipath.background = self.gives_way(now)
         chunks = self.fetch.table.received_chunks if self.fetch else 0
         self._rate += ((chunks - self._chunks_seen) * CHUNK_SIZE / PROGRESS_CHECK_INTERVAL_S - self._rate) / 2
         if chunks != self._chunks_seen:

@@ -14,11 +14,13 @@ class MultipathParameters:
     # These values set the number of connections that a download keeps. See
     # `multipath.target_connection_count`.
     initial_size: int = 6
+    min_size: int = 1
     max_size: int = 24
     # The number of connections for a download with the reference rate, remaining work and age.
     reference_size: float = 7.5
     rate_exponent: float = 0.8
-    priority_exponent: float = 0.45
+    remaining_exponent: float = 0.45
+    age_exponent: float = 0.45
     # A download's priority stops rising once fewer than this many chunks remain.
     min_remaining_chunks: int = 5000
     # A download opens no more connections if each would be slower than this, because acknowledgements and
@@ -56,9 +58,6 @@ class MultipathParameters:
     # seeder, and 3.8 for each byte from a public one. The preference exceeds that ratio because hidden
     # seeders congest the seed-side relays first.
     public_preference: float = 2.5
-    # Any peer can claim to be public and never saturated, so once in this interval the choice of a peer
-    # ignores the preference for public seeders.
-    hidden_trial_interval_s: float = 60
     complete_preference: float = 1.5  # How strongly a download prefers a peer that announces every piece.
     # A peer that had no piece that we need lowers the rank of other incomplete peers for this long.
     idle_peer_memory_s: float = 60
