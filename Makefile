@@ -46,15 +46,17 @@ MANY := tests/cli/test_many_collections.py
 many-test: .venv/installed-dev
 	nice -n -10 $(BIN)/pytest -q $(MANY) --durations 1
 
-## Builds the source archive, the wheel, the Windows installer and bundle, and their checksums. Needs NSIS.
+## Builds the source archive, a wheel for every system, a compiled wheel for this one, the Windows installer and
+## bundle, and their checksums. Needs NSIS, and MinGW to compile for Windows.
 ## NETWORK=FILE builds a network file into the installer and the bundle. WINDOWS_PYTHON=ZIP replaces the embeddable
 ## Python 3.11 that deploy/windows/python.txt names.
 dist: .venv/installed-dev
-	rm -rf dist
+	rm -rf dist build/lib.*
 	LANTERNFISH_PURE=1 $(BIN)/python -m build --quiet
+	$(BIN)/python -m build --quiet --wheel --no-isolation --outdir dist/compiled
 	$(BIN)/python deploy/windows/bundle.py dist/*.whl \
 		$(if $(NETWORK),--network '$(NETWORK)') $(if $(WINDOWS_PYTHON),--python '$(WINDOWS_PYTHON)')
-	cd dist && sha256sum lanternfish* | tee SHA256SUMS
+	cd dist && sha256sum lanternfish* compiled/* | tee SHA256SUMS
 
 ## Installs each of those in a clean place, and downloads with it. Needs Wine, MinGW and Chromium: see .ci/run.
 ## setarch turns off address randomisation, which sometimes puts the heap where Wine must map a page.
