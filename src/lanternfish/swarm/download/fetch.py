@@ -69,7 +69,7 @@ class PieceFetcher:
         self._turns: ManifestSourceRotation | None = None
         self._prefix = HashedPrefix()  # What precedes `_manifest_parts` in that peer's copy.
         self._closed = False
-        self._review_at = now
+        self._review_at = host.interactive_at = now
         self.table = RequestTable(PiecePicker(host.random, seeding), throttle, self._size_of)
         self._scheduler = RequestScheduler(self.table)
         self._first_piece = FirstPiecePrefetch(self.table)
