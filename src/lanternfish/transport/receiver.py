@@ -50,7 +50,7 @@ MAX_PINGS_WAITING = 8  # When more pings than this are waiting to be sent, the o
 _BITMAP_MASK = (1 << ACK_BITMAP_BITS) - 1
 
 
-class Receiver:
+class _Receiver:
     """The downloader's end of one connection: receives data cells, acknowledges them, and sends messages.
 
     The receiver calls `wake` when it has a cell to send, and the owner then fetches the cell with
@@ -90,7 +90,8 @@ class Receiver:
 
         self._end = 0
         self._end_at = now
-        self._bitmap = 0
+        # The bitmap leaves out the newest `_in_sequence` cells, which arrived one after the other.
+        self._bitmap = self._in_sequence = 0
         self._unreported = 0
         self._marks: deque[tuple[int, float]] = deque(maxlen=MAX_ARRIVAL_TIMES_PER_ACK)
         self._meter = _Meter(now)
@@ -156,7 +157,7 @@ class Receiver:
         kind = plaintext[0] >> 4
         if number > self._newest:
             self._newest = number
-            if plaintext[:FRAME_HEADER_SIZE] != self._header or kind == ANSWER:
+            if not (self._header and plaintext.startswith(self._header)) or kind == ANSWER:
                 self._apply_header(plaintext[:FRAME_HEADER_SIZE], now)
         if kind == DATA:
             self._record(number, now)
@@ -184,17 +185,24 @@ class Receiver:
         self._unreported = unreported = self._unreported + 1
         ahead = number + 1 - self._end
         if ahead > 0:
-            self._bitmap = (self._bitmap << ahead | 1) & _BITMAP_MASK if ahead < ACK_BITMAP_BITS else 1
+            if ahead > 1:
+                self._bitmap = self._complete_bitmap() << min(ahead - 1, ACK_BITMAP_BITS)
+            self._in_sequence += 1
             self._end = number + 1
             self._end_at = now
             if not unreported % self._mark_every:
                 self._marks.append((number, self._clock(now)))
-        elif -ahead < ACK_BITMAP_BITS:
-            self._bitmap |= 1 << -ahead
+        elif (behind := -ahead) < ACK_BITMAP_BITS:
+            self._bitmap = self._complete_bitmap() | 1 << behind
         if unreported >= self._every:
             self._acknowledge(now)
         elif unreported == 1:
             self._timer.set(min(now + self._hold, self._timer.due))
+
+    def _complete_bitmap(self) -> int:
+        self._bitmap = ((self._bitmap + 1 << self._in_sequence) - 1) & _BITMAP_MASK
+        self._in_sequence = 0
+        return self._bitmap
 
     def _clock(self, now: float) -> float:
         return (now - self._started) * self._clock_speed
@@ -223,7 +231,7 @@ class Receiver:
             self._unanswered(now),
             self._clock(now),
             self._end,
-            self._bitmap.to_bytes(ACK_BITMAP_BITS // 8),
+            self._complete_bitmap().to_bytes(ACK_BITMAP_BITS // 8),
             tuple(self._marks),
             self._downlink.max_rate(self, now) / (1 - min(self.loss, MAX_RANDOM_LOSS_FRACTION)),
             *self._runs.popleft(),
@@ -253,6 +261,10 @@ class Receiver:
         self._unreported = 0
         self._copies = 1
         self._due = False
+
+
+class Receiver(_Receiver):
+    """A receiver whose methods can be wrapped to observe arrivals, which a compiled class does not allow."""
 
 
 class _Meter:

@@ -211,11 +211,13 @@ class Sender:
 
     def _transmit(self, message: DownstreamMessage, head: bytes, now: float) -> bytes:
         sealer = self._sealer
-        if sealer.count >= self._next_skip:
-            self._flight.record_skipped_number(sealer.count)
+        number = sealer.count
+        if number >= self._next_skip:
+            self._flight.record_skipped_number(number)
             sealer.skip_cell_number()
-            self._next_skip = sealer.count + self._host.random.randrange(2 * SKIP_CELL_NUMBER_ONE_IN)
-        self._flight.on_cell_sent(message, sealer.count, now)
+            number += 1
+            self._next_skip = number + self._host.random.randrange(2 * SKIP_CELL_NUMBER_ONE_IN)
+        self._flight.on_cell_sent(message, number, now)
         earliest = now - MAX_PACING_CATCH_UP_S - self._host.lag
         self._next_at = (
             self._next_at if self._next_at > earliest else earliest
@@ -260,6 +262,7 @@ class Sender:
         self._idle_timer.set(now + CONNECTION_DEAD_AFTER_S)
         if plaintext[0] == PING:
             self._pongs.append(plaintext[1:9])
+            self._host.interactive_at = now
             self._wake(now)
             return
         try:
