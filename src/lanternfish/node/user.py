@@ -13,6 +13,7 @@ from lanternfish.directory.client.path_selection import has_saved_guards
 from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.manifest import Manifest, ShareUri
+from lanternfish.node.guard_recovery import GuardRecovery
 from lanternfish.onion import CircuitManager, SeedGuards
 from lanternfish.rendezvous import SeederDescriptor
 from lanternfish.rendezvous.client import PreemptiveCircuits
@@ -92,7 +93,12 @@ class UserNode:
             )
             self._circuits[side] = CircuitManager(self.host, self.links, paths, self._seed_guards)
             self._seed_guards.is_seeding |= seeding
-            self.directory_client.on_silence.append(paths.on_guards_silent)
+            GuardRecovery(
+                self.host,
+                self._circuits[side],
+                self.directory_client,
+                lambda now: side in self._sides_in_use(now),
+            )
             self._remember_side(side)
         return self._circuits[side]
 
