@@ -25,6 +25,7 @@ If you read only a few entries, read these five:
 | [The fair queue](queue.md) | In which order should a relay send cells, so that bulk circuits do not delay quiet ones? |
 | [The uplink estimator](uplink-estimator.md) | How does a node discover the real rate of its uplink? |
 | [The cost of a cell](cell-cost.md) | Where does a relay's processor time go? |
+| [The cell plane](cell-plane.md) | What does compiling the work of each cell gain, and what is left? |
 | [Thin flows](thin-flows.md) | How does that cost change with many slow links, or with too few cores? |
 | [Building circuits](circuit-building.md) | Should a circuit be built in one pass, or hop by hop? |
 | [The crowd](crowd.md) | What goes wrong with 2,000 circuits on one relay? |

@@ -13,11 +13,12 @@ from lanternfish.link.acceptor import LinkAcceptor
 from lanternfish.link.cell import CELL_WIRE_BYTES, SESSION_INDEX_SIZE, CellKind
 from lanternfish.link.downlink_meter import DownlinkMeter
 from lanternfish.link.incoming import IncomingLink
+from lanternfish.link.intake import Intake
 from lanternfish.link.link import Link, LoopbackLink
 from lanternfish.link.meters import LOOP_LAG_CORRECTION_FACTOR, ReportReader
 from lanternfish.link.outgoing import DummyLink, OutgoingLink
+from lanternfish.link.report_batch import ReportBatch
 from lanternfish.link.sealed import SealedLink
-from lanternfish.link.session import Session
 from lanternfish.link.sources import IPV6_HOUSEHOLD_BITS, Source, ipv6_number_of, netblock_of, subnet_of
 from lanternfish.link.uplink import Uplink
 from lanternfish.link.uplink_estimator import MIN_QUEUE_DELAY_S, NEIGHBOURS_PINGED_FOR_DELAY, UplinkEstimator
@@ -73,6 +74,7 @@ class Links:
         )
         self.downlink = DownlinkMeter(self.uplink)
         self.reports = ReportReader(host, self.uplink, self.downlink if at_relay else None)
+        self.report_batch = ReportBatch(host, self.reports, at_relay)
         self.on_unknown_circuit: Callable[[Link, CellKind, int, bytes, float], None] = (
             self._drop_unknown_circuit
         )
@@ -95,7 +97,8 @@ class Links:
         self.behind_nat = self.is_user
         # The links that outbound-only relays keep open to this node, by the relay's public key.
         self.standing: dict[bytes, Link] = {}
-        self.by_index: dict[bytes, tuple[SealedLink, Session]] = {}
+        intake = Intake(host, self.downlink, self._receive_outside_links)
+        self.receive, self.by_index = intake.receive, intake.by_index
         # The outgoing links that have a handshake in progress, by the index of the future session.
         self.dialling: dict[bytes, OutgoingLink] = {}
         self.by_token: dict[bytes, OutgoingLink] = {}
@@ -123,17 +126,10 @@ class Links:
             testing,
         )
 
-    def receive(self, datagram: bytes, source: Address, now: float) -> None:
-        self.downlink.arrived_bytes += len(datagram)
+    def _receive_outside_links(self, datagram: bytes, source: Address, now: float) -> None:
         if len(datagram) != sizes.CELL_SIZE:
             if not (self._acceptor and self._acceptor.answer_probe(datagram, source, now)):
                 self.host.drops["wrong size"] += 1
-        elif known := self.by_index.get(datagram[:SESSION_INDEX_SIZE]):
-            link, session = known
-            if cell := session.opener.open(datagram[SESSION_INDEX_SIZE:]):
-                link.receive(session, cell, source, now)
-            else:
-                self.host.drops["forged or repeated cell"] += 1
         elif dialling := self.dialling.get(datagram[:SESSION_INDEX_SIZE]):
             dialling.on_handshake_reply(datagram, now)
         elif self._acceptor and datagram[:SESSION_INDEX_SIZE] in self._acceptor.half_open:

@@ -33,15 +33,17 @@ FIRST_RANK_LEAD_CELLS = 0.25
 # When this many turns are waiting, all are dropped, which leaves their cells to the fair queue.
 MAX_QUIET_TURNS = 2048
 
+_NOISE_MEMORY_S, _QUIET_GAP_S, _MAX_NOISE = NOISE_MEMORY_S, QUIET_GAP_S, MAX_NOISE
+
 
 def faded(noise: float, seconds: float) -> float:
-    return noise * (1 - seconds / NOISE_MEMORY_S) if seconds < NOISE_MEMORY_S else 0.0
+    return noise * (1 - seconds / _NOISE_MEMORY_S) if seconds < _NOISE_MEMORY_S else 0.0
 
 
 def noise_after_cell(noise: float, gap_s: float) -> float:
     """Returns a circuit's noise after a cell that followed the one before by `gap_s`."""
-    closeness = 1 - gap_s / QUIET_GAP_S if gap_s < QUIET_GAP_S else 0.0
-    return min(MAX_NOISE, faded(noise, gap_s) + closeness * closeness * closeness)
+    closeness = 1 - gap_s / _QUIET_GAP_S if gap_s < _QUIET_GAP_S else 0.0
+    return min(_MAX_NOISE, faded(noise, gap_s) + closeness * closeness * closeness)
 
 
 class QuietQueue:

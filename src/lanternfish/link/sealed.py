@@ -10,6 +10,7 @@ from abc import abstractmethod
 from collections.abc import Callable
 from typing import Protocol
 
+from lanternfish.crypto.sealing import read_word
 from lanternfish.host import TokenBucket
 from lanternfish.link.cell import (
     CELL_HEADER_STRUCT,
@@ -23,7 +24,8 @@ from lanternfish.link.cell import (
     CellKind,
 )
 from lanternfish.link.link import Link, LinkDispatcher
-from lanternfish.link.meters import DelayMeter, LossMeter, ReportReader
+from lanternfish.link.meters import DelayMeter, LossMeter
+from lanternfish.link.report_batch import ReportBatch
 from lanternfish.link.session import Session
 from lanternfish.link.sources import netblock_of
 from lanternfish.link.uplink import MAX_CREDIT_CELLS, Uplink
@@ -62,8 +64,9 @@ MAX_TIMESTAMP_INTERVAL_S = 0.1
 # The old keys are kept for this long after a rekey, because cells encrypted with them may still be in flight.
 OLD_SESSION_GRACE_S = 10
 
-_read_header, _write_header = CELL_HEADER_STRUCT.unpack_from, CELL_HEADER_STRUCT.pack
+_write_header = CELL_HEADER_STRUCT.pack
 _BODY_AT = CELL_HEADER_STRUCT.size
+_PADDING = bytes(CELL_BODY_SIZE)
 _DATA = int(DATA_CELL_KIND)
 _PONG = CellKind.PONG << CELL_KIND_SHIFT
 _CREATED = CellKind.CREATED << CELL_KIND_SHIFT
@@ -73,7 +76,7 @@ class LinkTable(LinkDispatcher, Protocol):
     """The parts of a node's link table that an encrypted link uses."""
 
     uplink: Uplink
-    reports: ReportReader
+    report_batch: ReportBatch
     is_user: bool
     trusts_dialled: Callable[[Address], bool]
     is_relay: Callable[[Address], bool]
@@ -99,6 +102,7 @@ class SealedLink(Link):
         "_ping_timeout",
         "_pinged_at",
         "_pongs",
+        "_reports",
         "_retire",
         "_round",
         "_round_time",
@@ -115,13 +119,12 @@ class SealedLink(Link):
         "netblock",
     )
 
-    # The session whose keys encrypt outgoing cells. The attribute exists only while the link is open.
-    _session: Session
-
     def __init__(self, table: LinkTable, address: Address, outgoing: bool, now: float) -> None:
         super().__init__(table, table.uplink, address, outgoing, now)
         self.netblock = netblock_of(address, table.testing)
         self._table = table
+        self._reports = table.report_batch
+        self._session: Session | None = None  # While the link is open, the keys for outgoing cells.
         # The sessions whose cells are accepted: the current one, and at most one other during a rekey.
         self._sessions: list[Session] = []
         self._control = self.create_flow_queue(0)
@@ -151,9 +154,9 @@ class SealedLink(Link):
         self.heard_at = now
         self._unanswered = 0
         self._heard += 1
-        if source != self.address or session is not self._session:
+        if session is not self._session or (source is not self.address and source != self.address):
             self._on_new_address_or_keys(session, source, now)
-        head, report = _read_header(cell)
+        head, report = read_word(cell, 0), read_word(cell, 4)
         if head >= TIMESTAMP_FLAG or report != self._their_report:
             # Queues keep cells in order, so an overtaken cell's delay is no evidence of a queue. Its number
             # would also make the loss meter count the cells that overtook it as lost.
@@ -161,7 +164,7 @@ class SealedLink(Link):
                 self._read_report(report, head, now)
             head &= KIND_AND_CIRCUIT_MASK
         kind = head >> CELL_KIND_SHIFT
-        if kind == _DATA and (carried := self.circuits.get(head & CIRCUIT_ID_MASK)):
+        if kind == _DATA and (carried := self.circuits.get(head & CIRCUIT_ID_MASK)) is not None:
             carried.on_cell(DATA_CELL_KIND, cell[_BODY_AT:], now)
         elif kind <= CellKind.MESSAGE:
             self._deliver(head, cell[_BODY_AT:], now)
@@ -170,6 +173,8 @@ class SealedLink(Link):
                 self._answer_ping(now)
         elif kind == CellKind.CLOSE:
             self._end(now)
+        elif kind == CellKind.GRANT:
+            self.grant.accept(cell[_BODY_AT:], now)
         elif kind != CellKind.PONG:
             self._on_control(kind, cell[_BODY_AT:], now)
 
@@ -188,6 +193,9 @@ class SealedLink(Link):
         if now - self._pinged_at >= PING_AFTER_SILENCE_S:
             self._pinged_at = now
             self._host.timer(lambda now: self._control.push(CellKind.PING, b"", now), now)
+
+    def send_grant(self, body: bytes, now: float) -> None:
+        self._control.push(CellKind.GRANT, body, now)
 
     def close(self, now: float) -> None:
         if self.is_open:
@@ -213,9 +221,9 @@ class SealedLink(Link):
 
     def _seal(self, head: int, body: bytes) -> bytes:
         session = self._session
-        return session.their_index + session.sealer.seal(
-            _write_header(head, self.meter.report) + body.ljust(CELL_BODY_SIZE, b"\0")
-        )
+        assert session is not None
+        plaintext = b"".join((_write_header(head, self.meter.report), body, _PADDING[len(body) :]))
+        return session.sealer.seal(plaintext, session.their_index)
 
     def _do_housekeeping(self, head: int, now: float) -> int:
         """Does the periodic work that is too costly for every cell.
@@ -238,7 +246,7 @@ class SealedLink(Link):
         if age < HOUSEKEEPING_INTERVAL_S:
             return 0
         if age < MAX_TIMESTAMP_INTERVAL_S and (
-            self.meter.has_echo_backlog or not self._uplink.estimator.claim_delay_sample(now)
+            self.meter.has_echo_backlog() or not self._uplink.estimator.claim_delay_sample(now)
         ):
             return 0
         self._stamped_at = now
@@ -267,12 +275,11 @@ class SealedLink(Link):
         stamped = head >= TIMESTAMP_FLAG
         echo = self.meter.read(report, stamped, now)
         if stamped:
+            assert self._session is not None
             level, number = head >> LOSS_SHIFT & LOSS_MASK, self._session.opener.number
-            self._table.reports.on_timestamp(
-                self, self.meter.inward_ticks, level, number, self._heard, now, now
-            )
-        if echo:
-            self._table.reports.on_echo(self, *echo, now, now)
+            self._reports.add_timestamp((self, self.meter.inward_ticks, level, number, self._heard, now), now)
+        if echo is not None:
+            self._reports.add_echo((self, echo[0], echo[1], echo[2], now), now)
 
     def _check_liveness(self, now: float) -> None:
         if self._round and self.heard_at >= self._suspected_dead_at:
@@ -309,7 +316,7 @@ class SealedLink(Link):
         self._table.by_index[session.index] = self, session
 
     def _use(self, session: Session, now: float) -> None:
-        if self.is_open:
+        if self._session:
             self._session.release_ciphers()
         self._session = session
         self.is_open = True
@@ -320,7 +327,7 @@ class SealedLink(Link):
         """Frees the memory that the link needed when it was busier."""
         # The dictionary is copied because Python does not shrink one when its entries are deleted.
         self.circuits = dict(self.circuits)
-        if self.is_open and not self.circuits:
+        if self._session and not self.circuits:
             self._session.release_ciphers()
 
     def _retire_old_session(self, now: float = 0) -> None:
@@ -332,9 +339,8 @@ class SealedLink(Link):
                 del self._table.by_index[session.index]
 
     def _suspend(self) -> None:
-        if self.is_open:
-            # The keys are deleted now, because cancelled timers keep a dead link in memory for a while.
-            del self._session
+        # The keys are dropped now, because cancelled timers keep a dead link in memory for a while.
+        self._session = None
         self.is_open = False
         self._round = self._unanswered = 0
         self._liveness_timer.cancel()
@@ -344,6 +350,7 @@ class SealedLink(Link):
         if not self.closed:
             self.closed = True
             self._suspend()
+            self._uplink.resume(self, now)
             self._table.remove(self)
             self._lose_all_soon(now)
             # The link's reference cycles are broken here. Otherwise only a full garbage collection could free

@@ -8,15 +8,15 @@ bulk traffic, however much there is. Virtual time stands still while many flow q
 the cells of quiet circuits do not rely on it: `link/quiet.py` sends them ahead of the fair queue.
 """
 
-import heapq
-import itertools
 import math
 from collections import deque
 from collections.abc import Callable, Hashable
-from typing import Protocol
+from heapq import heapify, heappop, heappush
+from operator import attrgetter
 
 from lanternfish.host import Host, budget
 from lanternfish.link.cell import CELL_KIND_SHIFT, CELL_WIRE_BYTES, DATA_CELL_KIND, CellKind
+from lanternfish.link.pace import Grant, Pace
 from lanternfish.link.quiet import (
     BUSY_NOISE,
     MAX_LEAD_CELLS,
@@ -52,7 +52,6 @@ MIN_SEND_BATCH_INTERVAL_S = 0.002
 # up the remaining bandwidth. journal/pauses.md measures the benefit and the cost.
 RELAY_CATCH_UP_S = 0.002
 
-GRANT_LIFETIME_S = 10.0
 # A pace that has not been used lets this many seconds' worth of cells go at once.
 PACE_CATCH_UP_S = 0.01
 MAX_UNPACED_NOISE = 5.0  # A circuit up to this noise does not wait for a neighbour's grant.
@@ -75,70 +74,30 @@ CROWDED_BELOW_FAIR_CELLS_PER_S = 10_000 / 8 / CELL_WIRE_BYTES
 SAVED_UPLINK_RATE_KEY = "uplink rate"
 SAVE_RATE_AFTER_CHANGE_FACTOR = 1.25
 
-_DATA = CellKind.DATA << CELL_KIND_SHIFT
+_DATA_KIND = int(CellKind.DATA)
+_DATA = _DATA_KIND << CELL_KIND_SHIFT
 
 # A cell that waits for its link to open: the kind, body and circuit ID that were passed to `FlowQueue.push`.
 CellAwaitingLink = tuple[CellKind, bytes, int]
 
 
-class CellTransmitter(Protocol):
-    """The interface through which a flow queue sends cells on its link, or holds them until it opens."""
+class CellTransmitter:
+    """What a flow queue needs of its link. This base class behaves like a link that has closed for good."""
 
-    @property
-    def is_open(self) -> bool: ...
+    __slots__ = ("grant", "is_full", "is_open")
 
-    def transmit(self, head: int, body: bytes, now: float) -> None: ...
-
-    def hold_until_open(self, flow_queue: "FlowQueue", cell: CellAwaitingLink | None) -> None: ...
-
-
-class _ClosedLink:
-    """A placeholder for a link that has closed permanently, so that the real link can be freed."""
-
-    is_open = False
+    def __init__(self) -> None:
+        self.is_open = False
+        self.grant = Grant()
+        # A link sets this when it takes no more cells, and calls `Uplink.resume` when it does again or has
+        # closed. Its cells meanwhile stay in their flow queues, under the usual limits.
+        self.is_full = False
 
     def transmit(self, head: int, body: bytes, now: float) -> None:
-        """Does nothing. The uplink never transmits on a link that is not open."""
+        """Sends a cell immediately. The uplink calls this when the cell's turn has come on an open link."""
 
     def hold_until_open(self, flow_queue: "FlowQueue", cell: CellAwaitingLink | None) -> None:
-        """Drops the cell."""
-
-
-class Grant:
-    """The rate at which one neighbour accepts bulk cells."""
-
-    __slots__ = ("create_spacing", "granted_spacing", "shared_pace", "until", "usual_spacing")
-
-    def __init__(self) -> None:
-        # The seconds between cells, until the grant expires and afterwards. Zero means no limit.
-        self.granted_spacing = self.usual_spacing = 0.0
-        self.until = -math.inf
-        self.create_spacing = 0.0  # The seconds of the pace that a CREATE uses.
-        self.shared_pace: Pace | None = None
-
-    def accept(self, body: bytes, now: float) -> None:
-        """Applies a GRANT cell, whose body starts with a rate in bytes a second."""
-        self.granted_spacing = CELL_WIRE_BYTES / max(CELL_WIRE_BYTES, int.from_bytes(body[:4]))
-        self.until = now + GRANT_LIFETIME_S
-
-    def spacing(self, now: float) -> float:
-        return self.granted_spacing if now < self.until else self.usual_spacing
-
-
-class Pace:
-    """The flow queues that take turns to use a grant: all of a link's at a user, and a single one at a relay.
-
-    If a relay's circuits shared a pace, one circuit's delays would show whether another uses the same link.
-    """
-
-    __slots__ = ("free_at", "waiting")
-
-    def __init__(self) -> None:
-        self.free_at = -math.inf
-        self.waiting: list[FlowQueue] = []
-
-
-_NO_LIMIT = Grant()
+        """Handles a flow queue that receives a cell, or is woken, while the link is not open."""
 
 
 class FlowQueue:
@@ -161,6 +120,7 @@ class FlowQueue:
         "_reverse",
         "_scheduled",
         "_tag",
+        "_transmitter",
         "_uplink",
         "head_start",
         "source",
@@ -169,7 +129,7 @@ class FlowQueue:
     )
 
     def __init__(
-        self, uplink: "Uplink", link: CellTransmitter, circuit_id: int, grant: Grant = _NO_LIMIT
+        self, uplink: "Uplink", link: CellTransmitter, circuit_id: int, through: CellTransmitter | None = None
     ) -> None:
         self.source: Callable[[float], bytes | None] | None = None
         self.weight = 1.0
@@ -182,9 +142,10 @@ class FlowQueue:
         self._reverse: FlowQueue | None = None  # At a relay, the same circuit's other direction.
         self._uplink = uplink
         self._link = link
+        self._transmitter = through or link
         self._circuit = circuit_id
-        self._grant = grant
-        self._pace = grant.shared_pace  # Otherwise it is created with the first cell that a grant limits.
+        self._grant = link.grant
+        self._pace = link.grant.shared_pace  # Otherwise the first cell that a grant limits creates it.
         self._is_released = False  # Whether it has waited for its pace, and may now send one cell.
         # The cells are kept in a list to save memory. A deque takes 800 bytes when empty, and retains up to 8
         # KB of the blocks that it has used.
@@ -201,7 +162,8 @@ class FlowQueue:
         `circuit_id` is used only with a link's shared flow queue, which has no circuit of its own.
         """
         uplink = self._uplink
-        head = kind << CELL_KIND_SHIFT | self._circuit | circuit_id
+        head = _DATA if kind is DATA_CELL_KIND else kind << CELL_KIND_SHIFT
+        head |= self._circuit | circuit_id
         if not self._link.is_open:
             self._link.hold_until_open(self, (kind, body, circuit_id))
             return
@@ -220,11 +182,14 @@ class FlowQueue:
     def _pace_cost_s(self, head: int, now: float) -> float:
         """Returns how much of the neighbour's grant a cell uses, or zero if the cell need not wait for it."""
         kind = head >> CELL_KIND_SHIFT
-        if kind == DATA_CELL_KIND:
-            return self._grant.spacing(now) if self._noise > MAX_UNPACED_NOISE and self.weight <= 1 else 0.0
+        if kind == _DATA_KIND:
+            spacing = self._grant.spacing(now)
+            return spacing if spacing and self._noise > MAX_UNPACED_NOISE and self.weight <= 1 else 0.0
         return self._grant.create_spacing if kind == CellKind.CREATE else 0.0
 
     def _must_wait(self, head: int, now: float) -> bool:
+        if self._link.is_full:
+            return True
         pace = self._pace
         if pace is None or self._is_released or (pace.free_at <= now and not pace.waiting):
             return False
@@ -251,7 +216,7 @@ class FlowQueue:
 
     def forget_link(self) -> None:
         """Releases a link that has closed permanently. Cells that are pushed afterwards are dropped."""
-        self._link = _ClosedLink()
+        self._link = self._transmitter = CellTransmitter()
 
 
 class Uplink:
@@ -268,7 +233,9 @@ class Uplink:
         self._at_relay = at_relay
         self._most_queued: float = MAX_QUEUED_CELLS
         self._heap: list[tuple[float, int, FlowQueue]] = []
-        self._order = itertools.count()
+        self._order = 0
+        self._parked: dict[CellTransmitter, list[FlowQueue]] = {}  # Those whose turn found their link full.
+        self._busy_noise, self._credit, self._max_delay_s = BUSY_NOISE, MAX_CREDIT_CELLS, MAX_QUEUE_DELAY_S
         self._quiet = QuietQueue()
         self._quiet_lead = 0.0  # How many more turns quiet cells have had than others, while both waited.
         self._virtual = 0.0
@@ -351,6 +318,12 @@ class Uplink:
         self._handshakes.append((datagram, address))
         self._start(now)
 
+    def resume(self, link: CellTransmitter, now: float) -> None:
+        """Serves the flow queues of a link that is no longer full. They gain no credit by having waited."""
+        link.is_full = False
+        for flow_queue in self._parked.pop(link, ()):
+            self._schedule(flow_queue, now)
+
     def shrink_to_memory_limit(self) -> None:
         """Applies the host's current memory limit (`Host.room`), dropping queued cells if necessary."""
         self._most_queued = MAX_QUEUED_CELLS * self._host.room
@@ -365,7 +338,10 @@ class Uplink:
 
     def _enqueue(self, flow_queue: FlowQueue, head: int, body: bytes, now: float) -> None:
         cells = flow_queue._cells
-        while len(cells) > NEWEST_CELLS_NEVER_DROPPED and cells[0][0] < now - MAX_QUEUE_DELAY_S:
+        while cells:
+            queued_at = cells[0][0]
+            if queued_at >= now - self._max_delay_s or len(cells) <= NEWEST_CELLS_NEVER_DROPPED:
+                break
             cells.pop(0)
             self.queued -= 1
             self._host.drops["stale in queue"] += 1
@@ -375,7 +351,7 @@ class Uplink:
             self._schedule(flow_queue, now)
         # Only data has priority. Thousands of DESTROY cells are sent at once when a neighbour is lost, and
         # CREATE cells and their refusals would crowd out the downloads at an overloaded relay.
-        if flow_queue._noise < BUSY_NOISE and head >> CELL_KIND_SHIFT == DATA_CELL_KIND:
+        if flow_queue._noise < self._busy_noise and head >> CELL_KIND_SHIFT == _DATA_KIND:
             self._add_quiet_turn(flow_queue, now)
         if self.queued > self._most_queued:
             self._shed()
@@ -385,7 +361,7 @@ class Uplink:
         # The noisier direction counts, so a download's acknowledgements do not pass for a quiet circuit.
         if reverse is not None and now >= reverse._pushed_at:
             noise = max(noise, faded(reverse._noise, now - reverse._pushed_at))
-        if noise < BUSY_NOISE:
+        if noise < self._busy_noise:
             self._quiet.add(flow_queue, noise, flow_queue.user)
             self._timer.set_no_later_than(max(now, self._free_at))
 
@@ -393,10 +369,12 @@ class Uplink:
         # A sixteenth of the limit is dropped at once. Otherwise, during a flood, every arriving cell would
         # require sorting the flow queues.
         excess = int(self._most_queued) // 16
-        paced = [flow_queue for _, _, pace in self._paced for flow_queue in pace.waiting]
-        for flow_queue in sorted(
-            [entry[2] for entry in self._heap] + paced, key=lambda each: -each.queued_cell_count
-        ):
+        waiting = [entry[2] for entry in self._heap]
+        for parked in self._parked.values():
+            waiting += parked
+        for entry in self._paced:
+            waiting += entry[2].waiting
+        for flow_queue in sorted(waiting, key=attrgetter("queued_cell_count"), reverse=True):
             dropped = min(excess, (len(flow_queue._cells) + 1) // 2)
             del flow_queue._cells[:dropped]
             self.queued -= dropped
@@ -407,15 +385,19 @@ class Uplink:
         for _, _, flow_queue in self._heap:
             flow_queue._scheduled = bool(flow_queue._cells or flow_queue.source)
         self._heap[:] = [entry for entry in self._heap if entry[2]._scheduled]
-        heapq.heapify(self._heap)
+        heapify(self._heap)
 
     def _schedule(self, flow_queue: FlowQueue, now: float) -> None:
         flow_queue._scheduled = True
-        flow_queue._tag = max(flow_queue._tag, self._virtual - MAX_CREDIT_CELLS - flow_queue.head_start)
-        heapq.heappush(self._heap, (flow_queue._tag, next(self._order), flow_queue))
+        flow_queue._tag = max(flow_queue._tag, self._virtual - self._credit - flow_queue.head_start)
+        self._add_turn(flow_queue)
         self._start(now)
         if flow_queue.head_start:
             self._timer.set_no_later_than(max(now, self._free_at))
+
+    def _add_turn(self, flow_queue: FlowQueue) -> None:
+        self._order += 1
+        heappush(self._heap, (flow_queue._tag, self._order, flow_queue))
 
     def _start(self, now: float) -> None:
         if self._idle:
@@ -424,7 +406,9 @@ class Uplink:
 
     def _serve(self, now: float) -> None:
         heap, quiet = self._heap, self._quiet.turns
-        for _ in range(CELLS_PER_TURN):
+        turns = CELLS_PER_TURN
+        while turns:
+            turns -= 1
             if not heap and not quiet and not self._handshakes:
                 self._idle, self._quiet_lead = True, 0
                 # Nothing is queued, so advance virtual time to give every flow queue its full credit again.
@@ -447,12 +431,12 @@ class Uplink:
                 self.count_departure(now)
                 self._quiet_lead = max(0, self._quiet_lead - 1)
                 continue
-            tag, _, flow_queue = heapq.heappop(heap)
+            tag, _, flow_queue = heappop(heap)
             if flow_queue._tag > tag and flow_queue._cells:  # A quiet turn has taken the place of this one.
-                heapq.heappush(heap, (flow_queue._tag, next(self._order), flow_queue))
+                self._add_turn(flow_queue)
             else:
                 self._serve_flow_queue(flow_queue, now)
-        self._timer.set(now + 1e-6)
+        self._timer.set_after_input(now)
 
     def _serve_quiet(self, now: float) -> None:
         flow_queue, lead = self._quiet.pop()
@@ -473,6 +457,9 @@ class Uplink:
             flow_queue._cells.clear()
             flow_queue._scheduled = False
             return
+        if flow_queue._link.is_full:
+            self._parked.setdefault(flow_queue._link, []).append(flow_queue)
+            return
         if flow_queue._pace is not None and self._joins_pace(flow_queue, flow_queue._pace, now):
             return
         flow_queue._is_released = False
@@ -492,7 +479,7 @@ class Uplink:
             self._virtual = flow_queue._tag
         flow_queue._tag += 1 / flow_queue.weight
         if flow_queue._cells or flow_queue.source:
-            heapq.heappush(self._heap, (flow_queue._tag, next(self._order), flow_queue))
+            self._add_turn(flow_queue)
         else:
             flow_queue._scheduled = False
 
@@ -510,13 +497,14 @@ class Uplink:
 
     def _await_pace(self, pace: Pace, now: float) -> None:
         due = max(pace.free_at, now + MIN_SEND_BATCH_INTERVAL_S)
-        heapq.heappush(self._paced, (due, next(self._order), pace))
+        self._order += 1
+        heappush(self._paced, (due, self._order, pace))
         self._pace_timer.set_no_later_than(due)
 
     def _release_paced(self, now: float) -> None:
         """Returns to the fair queue as many flow queues as each pace now has room for."""
         while self._paced and self._paced[0][0] <= now:
-            _, _, pace = heapq.heappop(self._paced)
+            _, _, pace = heappop(self._paced)
             free_at = max(pace.free_at, now - PACE_CATCH_UP_S - self._host.turn - self._host.lag)
             while pace.waiting and free_at <= now:
                 flow_queue = pace.waiting.pop(0)
@@ -529,28 +517,26 @@ class Uplink:
             self._pace_timer.set(self._paced[0][0])
 
     def _send(self, flow_queue: FlowQueue, head: int, body: bytes, now: float) -> None:
-        estimator = self.estimator
-        host = self._host
-        catch_up = host.turn + RELAY_CATCH_UP_S if self._at_relay and host.turn else estimator.burst_s
-        start = now - catch_up - host.lag
-        self._free_at = (self._free_at if self._free_at > start else start) + estimator.spacing
+        turn = self._host.turn if self._at_relay else 0.0
+        catch_up = RELAY_CATCH_UP_S if turn else self.estimator.burst_s
+        lag, spacing = self._host.lag, self.estimator.spacing
+        start = now - (turn + catch_up) - lag
+        self._free_at = (self._free_at if self._free_at > start else start) + spacing
         if cost_s := flow_queue._pace_cost_s(head, now):
             pace = flow_queue._pace = flow_queue._pace or Pace()
-            pace.free_at = max(pace.free_at, now - PACE_CATCH_UP_S - host.turn - host.lag) + cost_s
+            pace.free_at = max(pace.free_at, now - PACE_CATCH_UP_S - self._host.turn - lag) + cost_s
         if not flow_queue._recent:
             self._active.append(flow_queue)
             self._stats_timer.set_no_later_than(now + FLOW_STATS_INTERVAL_S)
         flow_queue._recent += 1
-        flow_queue._link.transmit(head, body, now)
+        flow_queue._transmitter.transmit(head, body, now)
 
     def _update_stats(self, now: float) -> None:
         self.estimator.on_tick(now)
         for flow_queue in self._active:
             flow_queue._recent = flow_queue._recent / 2 if flow_queue._recent > MIN_ACTIVE_FLOW_CELLS else 0
         self._active = [flow_queue for flow_queue in self._active if flow_queue._recent]
-        self.flow_queue_rates = sorted(
-            flow_queue._recent / FLOW_STATS_INTERVAL_S for flow_queue in self._active
-        )
+        self.flow_queue_rates = sorted([each._recent / FLOW_STATS_INTERVAL_S for each in self._active])
         self.utilisation = min(1.0, sum(self.flow_queue_rates) * self.estimator.spacing)
         marks = self._backlog_marks
         if self._idle:

@@ -5,7 +5,6 @@ from lanternfish.onion.handshake import HOPS_AFTER_GUARD, CreatedStatus, HopHand
 from lanternfish.onion.outbound import OutboundCircuit, destroy_cell_copy_count
 from lanternfish.relay.hop import Hop, HopTable
 from lanternfish.relay.next_hops import NextHopHandshake
-from lanternfish.wire import sizes
 
 # The next relay is reported unreachable once it has ignored this many CREATE cells for this long. That allows
 # for a link handshake and a round trip, each with one packet loss.
@@ -83,10 +82,7 @@ class ForwardingHop(Hop):
 
     def _backward(self, kind: CellKind, body: bytes, now: float) -> None:
         if kind is DATA_CELL_KIND:
-            if self._sealer is not None:
-                self._flow_queue.push(
-                    kind, self._sealer.seal(body[: self._size - sizes.ONION_LAYER_OVERHEAD]), now
-                )
+            self.send_to_originator(body, now)
         elif kind is CellKind.CREATED:
             self._hear_progress(body, now)
         elif kind is CellKind.DESTROY:

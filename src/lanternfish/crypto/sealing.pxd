@@ -1,0 +1,26 @@
+cimport cython
+
+cdef Py_ssize_t _COUNTER_SIZE
+cdef long long _COUNTER_MASK, _HALF_RANGE
+
+@cython.locals(word=cython.longlong)
+cpdef long long read_word(bytes data, Py_ssize_t at) except -1
+
+@cython.final
+cdef class CellEncryptor:
+    cdef object _encrypt, _key
+    cdef long long _offset
+    cdef public bint keeps_cipher
+    cdef public long long count
+    @cython.locals(number=cython.longlong, counter=object)
+    cpdef bytes seal(self, plaintext, bytes prefix=*)
+
+@cython.final
+cdef class CellDecryptor:
+    cdef object _decrypt, _key, _missing
+    cdef long long _missing_from, _offset
+    cdef public bint keeps_cipher
+    cdef readonly bint last_cell_was_reordered
+    cdef readonly long long _next, number
+    @cython.locals(ahead=cython.longlong, number=cython.longlong)
+    cpdef bytes open(self, bytes data, Py_ssize_t start=*, Py_ssize_t end=*)

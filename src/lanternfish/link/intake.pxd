@@ -1,0 +1,13 @@
+cimport cython
+
+from lanternfish.link.sealed cimport SealedLink
+from lanternfish.link.session cimport Session
+
+cdef Py_ssize_t CELL_SIZE, SESSION_INDEX_SIZE
+
+@cython.final
+cdef class Intake:
+    cdef readonly dict by_index
+    cdef object _downlink, _host, _on_other
+    @cython.locals(link=SealedLink, session=Session)
+    cpdef receive(self, bytes datagram, source, double now)
