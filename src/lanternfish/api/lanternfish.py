@@ -150,6 +150,7 @@ class Lanternfish:
         *,
         progress: Callable[[Progress], object] | None = None,
         seed: bool = False,
+        public: bool = False,
         replace: str | None = None,
         background: bool = False,
         waiting: Callable[[WaitingEvent], object] | None = None,
@@ -159,10 +160,15 @@ class Lanternfish:
         `progress` is called in the caller's thread, and so is `waiting`, with each new reason for a delay.
         `replace` names an earlier download in that folder, which this collection replaces as a new edition. A
         `UserWarning` says where any replaced files were kept. A `background` download gives way to others
-        while the network is full.
+        while the network is full. With `public`, seeding does not hide this machine's address.
         """
         request = DownloadRequest(
-            link, os.path.abspath(to), seed=bool(seed), replace=replace, background=bool(background)
+            link,
+            os.path.abspath(to),
+            seed=bool(seed),
+            public=bool(public),
+            replace=replace,
+            background=bool(background),
         )
         saved = self._perform(request, progress, waiting)
         assert isinstance(saved, DownloadSaved)

@@ -63,6 +63,13 @@ if TYPE_CHECKING:
 # the downloader seeds (journal/bugs/people_who_seed_and_download_share_relays.md). Turn it on to keep a
 # collection available, if docs/threat-model.md says that you can afford to seed.
 @click.option("--seed", is_flag=True, help="Serve it to others too, during and after, until stopped.")
+# `--public` spares the relays two of a byte's five hops (journal/ordinary-days.md). It is off because it
+# shows what this machine downloads. Turn it on at an institution whose holdings are no secret.
+@click.option(
+    "--public",
+    is_flag=True,
+    help="With --seed: spare the relays, but show that this address has the collection.",
+)
 # `--circuits` switches off the controller that adapts the number of circuits, which makes experiments
 # repeatable. No gain in speed was measured. It is off because a fixed number lets one popular collection slow
 # the readers of rare ones (measured in journal/connection-count.md; journal/multipath.md has the present
@@ -87,6 +94,7 @@ def get(
     update: bool,
     replace: str | None,
     seed: bool,
+    public: bool,
     circuits: int | None,
     background: bool,
     detach: bool,
@@ -104,6 +112,7 @@ def get(
         os.path.abspath(to),
         only=[*only],
         seed=seed,
+        public=public,
         circuits=circuits,
         replace=replace,
         update=update,

@@ -176,7 +176,7 @@ class TransferStatusViews:
             "path": transfer.path,
             "saved": saved,
             "part": known.part if saved else None,
-            "public": not isinstance(request, DownloadRequest) and request.public,
+            "public": request.public,
             "seed": isinstance(transfer, DownloadTask) and any(one.seed for one in transfer.open_requests),
             "background": request.background
             if isinstance(request, DownloadRequest)

@@ -486,6 +486,8 @@ class Library:
         request = replace(
             request, link=normalise_share_link(request.link), to=absolute_path(request.to), files=files
         )
+        if request.public and not request.seed:
+            raise Refused("Only seeding can be public, so `public` needs `seed`.")
         if request.seed:  # Exclusions also apply to a download that is seeded, so load the latest ones.
             self.reload_from_database()
         # Only the daemon checks the destination in advance. A command that runs by itself meets the same

@@ -94,6 +94,7 @@ class DownloadRequest(Request, tag="get", frozen=True):
     update: bool = False
     # Says that nobody is waiting. The latest request for a download decides this for all of them.
     background: bool = False
+    public: bool = False  # Seeds without hiding this machine's address.
 
 
 class WaitingRequest(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -181,8 +182,8 @@ TransferRequest = DownloadRequest | ShareRequest | PublishCatalogueRequest | Mir
 
 def seeder_visibility_of(request: TransferRequest) -> SeederVisibility | None:
     """Returns whether a transfer seeds as "public" or "hidden", or None if it does not seed."""
-    if isinstance(request, DownloadRequest):
-        return "hidden" if request.seed else None
+    if isinstance(request, DownloadRequest) and not request.seed:
+        return None
     return "public" if request.public else "hidden"
 
 
@@ -288,6 +289,8 @@ class ChangeSettings(Request, tag="configure", frozen=True):
     monthly_limit: BytesPerMonth | msgspec.UnsetType | None = msgspec.UNSET
     # Whether to seed downloads. Turning this off also stops the seeding of all existing downloads.
     seed: bool | msgspec.UnsetType = msgspec.UNSET
+    # Whether to do that publicly. Turning this off stops the seeding of the downloads that are public.
+    public: bool | msgspec.UnsetType = msgspec.UNSET
     at_login: bool | msgspec.UnsetType = msgspec.UNSET
 
 

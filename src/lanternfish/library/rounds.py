@@ -84,7 +84,9 @@ def advanced(transfer: Transfer, progress: ResumeData) -> Transfer:
     kept = replace(_get(transfer), only=[], replace=None, update=False) if result.saved else transfer.kept
     first, terms = transfer.waiting[0], transfer.waiting[0].request
     if kept:
-        terms = replace(terms, files=union_of_files(kept.files, terms.files), seed=kept.seed or terms.seed)
+        terms = replace(terms, files=union_of_files(kept.files, terms.files))
+        if not terms.seed:
+            terms = replace(terms, seed=kept.seed, public=kept.public)
     return replace(
         ended(transfer, result),
         request=terms,

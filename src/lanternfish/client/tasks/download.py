@@ -173,6 +173,7 @@ class DownloadTask(TransferTask):
                 destination,
                 host.now,
                 seed=request.seed,
+                public=request.public,
                 circuits=request.circuits,
                 background=request.background or self._is_outranked,
                 files=files,

@@ -93,7 +93,7 @@ function useDownload(link, name, transfer, node) {
   const [clash, setClash] = useState(null);
   const { result: earlier, isStale } = useQuery(link && !transfer && "earlier_edition", { link });
   const isNamesake = (one) => one.name === name && one.path === node.folder && one.link !== link;
-  const get = (terms) => call("get", { link, to: node.folder, seed: node.seed, ...terms });
+  const get = (terms) => call("get", { link, to: node.folder, seed: node.seed, public: node.seed && node.public, ...terms });
   const update = (terms, { folder, name }) => get({ ...terms, to: folder, replace: name });
   async function beginAnew(terms) {
     const earlier = await call("earlier_edition", { link });
