@@ -71,9 +71,12 @@ class ForwardingHop(Hop):
         self._copies += 1
         # While the link is still opening, only two copies of the CREATE are queued, because more would be
         # useless.
-        if self._extending and (self._next_link.is_open or self._copies <= 2):
+        is_wanted = (
+            not self._next_flow_queue.queued_cell_count if self._next_link.is_open else self._copies <= 2
+        )
+        if self._extending and is_wanted:
             self._next_flow_queue.push(CellKind.CREATE, self._proposed.inner, now)
-        if waited > WAITING_NOTICE_AFTER_S:
+        if waited > WAITING_NOTICE_AFTER_S and not self._flow_queue.queued_cell_count:
             self._flow_queue.push(CellKind.CREATED, CreatedStatus.WAITING.to_bytes(), now)
 
     def _forward(self, inner: bytes, now: float) -> None:

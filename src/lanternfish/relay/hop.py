@@ -179,7 +179,7 @@ class Hop:
         return is_allowed
 
     def _repeat(self, now: float) -> None:
-        if self._answer is not None:
+        if self._answer is not None and not self._flow_queue.queued_cell_count:
             self._flow_queue.push(CellKind.CREATED, self._answer, now)
 
     def _forward(self, inner: bytes, now: float) -> None:
