@@ -1,10 +1,10 @@
 cimport cython
 
+from lanternfish.wire.buffers cimport copy_part, read_word
+
+cdef object _to_bytes
 cdef Py_ssize_t _COUNTER_SIZE
 cdef long long _COUNTER_MASK, _HALF_RANGE
-
-@cython.locals(word=cython.longlong)
-cpdef long long read_word(bytes data, Py_ssize_t at) except -1
 
 @cython.final
 cdef class CellEncryptor:

@@ -15,6 +15,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from lanternfish.crypto.keys import derive_key
+from lanternfish.wire.buffers import copy_part, read_word
 from lanternfish.wire.sizes import NONCE_COUNTER_SIZE
 
 # A cell is accepted if it arrives at most this many cells late. The window tolerates 40 ms of reordering at
@@ -25,18 +26,13 @@ REPLAY_WINDOW_CELLS = 1024
 # attacker's advantage in distinguishing AES-GCM from random is about 2**-51 (RFC 9001, appendix B).
 CELLS_PER_KEY = 2**32
 
+_to_bytes = int.to_bytes
 _COUNTER_SIZE = NONCE_COUNTER_SIZE
 _WINDOW_MASK = (1 << REPLAY_WINDOW_CELLS) - 1
 _COUNTER_MASK = (1 << 8 * NONCE_COUNTER_SIZE) - 1
 _HALF_RANGE = 1 << 8 * NONCE_COUNTER_SIZE - 1
 
 _Cipher = Callable[[bytes, bytes, None], bytes]
-
-
-def read_word(data: bytes, at: int) -> int:
-    """Returns the big-endian number in the four bytes from position `at`."""
-    word = data[at]
-    return word << 24 | data[at + 1] << 16 | data[at + 2] << 8 | data[at + 3]
 
 
 def _offset(key: bytes) -> int:
@@ -69,7 +65,7 @@ class CellEncryptor:
             if self.keeps_cipher:
                 self._encrypt = encrypt
         counter = number + self._offset & _COUNTER_MASK
-        return prefix + counter.to_bytes(_COUNTER_SIZE) + encrypt(number.to_bytes(12), plaintext, None)
+        return prefix + _to_bytes(counter, _COUNTER_SIZE) + encrypt(_to_bytes(number, 12), plaintext, None)
 
     def skip_cell_number(self) -> None:
         """Leaves one cell number unused. The peer cannot tell a skipped number from a lost cell."""
@@ -108,7 +104,9 @@ class CellDecryptor:
 
     def open(self, data: bytes, start: int = 0, end: int = sys.maxsize) -> bytes | None:
         """Decrypts `data[start:end]`. Returns None if it is forged, replayed or older than the window."""
-        if len(data) < start + _COUNTER_SIZE:
+        if end > len(data):
+            end = len(data)
+        if end < start + _COUNTER_SIZE:
             return None
         ahead = read_word(data, start) - self._offset - self._next
         if ahead:
@@ -119,8 +117,9 @@ class CellDecryptor:
         decrypt = self._decrypt
         if decrypt is None:
             decrypt = AESGCM(self._key).decrypt
+        ciphertext = copy_part(data, start + _COUNTER_SIZE, end)
         try:
-            plaintext = decrypt(number.to_bytes(12), data[start + _COUNTER_SIZE : end], None)
+            plaintext = decrypt(_to_bytes(number, 12), ciphertext, None)
         except InvalidTag:
             return None
         # The cipher is kept only after a cell authenticates, so that forged cells consume no memory.

@@ -8,6 +8,7 @@ from lanternfish.link.cell import SESSION_INDEX_SIZE
 from lanternfish.link.sealed import SealedLink
 from lanternfish.link.session import Session
 from lanternfish.wire import Address
+from lanternfish.wire.buffers import copy_part
 from lanternfish.wire.sizes import CELL_SIZE
 
 
@@ -30,7 +31,7 @@ class Intake:
 
     def receive(self, datagram: bytes, source: Address, now: float) -> None:
         self._downlink.arrived_bytes += len(datagram)
-        known = self.by_index.get(datagram[:SESSION_INDEX_SIZE])
+        known = self.by_index.get(copy_part(datagram, 0, SESSION_INDEX_SIZE))
         if known is None or len(datagram) != CELL_SIZE:
             self._on_other(datagram, source, now)
             return

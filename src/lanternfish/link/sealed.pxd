@@ -1,12 +1,12 @@
 cimport cython
 
-from lanternfish.crypto.sealing cimport read_word
 from lanternfish.host.timers cimport Timer
 from lanternfish.link.link cimport Link
 from lanternfish.link.report_batch cimport ReportBatch
 from lanternfish.link.session cimport Session
 from lanternfish.link.timestamps cimport Timestamps
 from lanternfish.link.uplink cimport FlowQueue
+from lanternfish.wire.buffers cimport copy_part, read_word
 
 cdef long long CELL_KIND_SHIFT, CIRCUIT_ID_MASK, KIND_AND_CIRCUIT_MASK, LOSS_MASK, LOSS_SHIFT, TIMESTAMP_FLAG
 cdef long long _DATA, _PONG, _CREATED
@@ -21,6 +21,8 @@ cdef class SealedLink(Link):
     cdef readonly Timer _liveness_timer
     cdef readonly Session _session
     cdef ReportBatch _reports
+    cdef tuple _reporter
+    cdef double _reporter_until
     cdef readonly long long _heard, _heard_at_false_alarm, _round, _their_report, _unanswered
     cdef readonly double _housekeeping_at, _ping_timeout, _pinged_at, _sent_at, _stamped_at
     cdef readonly double _suspected_dead_at, _unanswered_since

@@ -10,7 +10,6 @@ from abc import abstractmethod
 from collections.abc import Callable
 from typing import Protocol
 
-from lanternfish.crypto.sealing import read_word
 from lanternfish.host import TokenBucket
 from lanternfish.link.cell import (
     CELL_HEADER_STRUCT,
@@ -30,6 +29,7 @@ from lanternfish.link.session import Session
 from lanternfish.link.sources import netblock_of
 from lanternfish.link.uplink import MAX_CREDIT_CELLS, Uplink
 from lanternfish.wire import Address
+from lanternfish.wire.buffers import copy_part, read_word
 from lanternfish.wire.sizes import CELL_BODY_SIZE
 
 # The range of the time for which cells may go unanswered before the link sends a ping. A false alarm doubles
@@ -61,12 +61,15 @@ HOUSEKEEPING_INTERVAL_S = 0.02
 # A busy link timestamps a cell at least this often, and more often if the uplink estimator needs more delay
 # reports.
 MAX_TIMESTAMP_INTERVAL_S = 0.1
+# A node that is busy enough to space its turns looks a neighbour up in the relay list only this often.
+REPORTER_REUSE_S = 1.0
 # The old keys are kept for this long after a rekey, because cells encrypted with them may still be in flight.
 OLD_SESSION_GRACE_S = 10
 
 _write_header = CELL_HEADER_STRUCT.pack
 _BODY_AT = CELL_HEADER_STRUCT.size
 _PADDING = bytes(CELL_BODY_SIZE)
+_HOUSEKEEPING_INTERVAL_S, _MAX_TIMESTAMP_INTERVAL_S = HOUSEKEEPING_INTERVAL_S, MAX_TIMESTAMP_INTERVAL_S
 _DATA = int(DATA_CELL_KIND)
 _PONG = CellKind.PONG << CELL_KIND_SHIFT
 _CREATED = CellKind.CREATED << CELL_KIND_SHIFT
@@ -102,6 +105,8 @@ class SealedLink(Link):
         "_ping_timeout",
         "_pinged_at",
         "_pongs",
+        "_reporter",
+        "_reporter_until",
         "_reports",
         "_retire",
         "_round",
@@ -133,7 +138,7 @@ class SealedLink(Link):
         self._pongs = TokenBucket(sum(PINGS_PER_LIVENESS_ROUND))
         self.meter = DelayMeter(self._host.random)
         self._their_report = 0
-        self._housekeeping_at = self._stamped_at = self._pinged_at = -math.inf
+        self._housekeeping_at = self._stamped_at = self._pinged_at = self._reporter_until = -math.inf
         self._sent_at = now  # The time at which a cell was last sent, accurate to `HOUSEKEEPING_INTERVAL_S`.
         self._unanswered = 0  # The number of cells sent since the last cell was received.
         self._unanswered_since = now
@@ -165,7 +170,7 @@ class SealedLink(Link):
             head &= KIND_AND_CIRCUIT_MASK
         kind = head >> CELL_KIND_SHIFT
         if kind == _DATA and (carried := self.circuits.get(head & CIRCUIT_ID_MASK)) is not None:
-            carried.on_cell(DATA_CELL_KIND, cell[_BODY_AT:], now)
+            carried.on_cell(DATA_CELL_KIND, copy_part(cell, _BODY_AT, len(cell)), now)
         elif kind <= CellKind.MESSAGE:
             self._deliver(head, cell[_BODY_AT:], now)
         elif kind == CellKind.PING:
@@ -222,7 +227,8 @@ class SealedLink(Link):
     def _seal(self, head: int, body: bytes) -> bytes:
         session = self._session
         assert session is not None
-        plaintext = b"".join((_write_header(head, self.meter.report), body, _PADDING[len(body) :]))
+        padding = copy_part(_PADDING, len(body), CELL_BODY_SIZE)
+        plaintext = b"".join((_write_header(head, self.meter.report), body, padding))
         return session.sealer.seal(plaintext, session.their_index)
 
     def _do_housekeeping(self, head: int, now: float) -> int:
@@ -241,12 +247,12 @@ class SealedLink(Link):
             and not self._round
         ):
             self.ping(now)
-        self._housekeeping_at = now + HOUSEKEEPING_INTERVAL_S
+        self._housekeeping_at = now + _HOUSEKEEPING_INTERVAL_S
         age = now - self._stamped_at
-        if age < HOUSEKEEPING_INTERVAL_S:
+        if age < _HOUSEKEEPING_INTERVAL_S:
             return 0
-        if age < MAX_TIMESTAMP_INTERVAL_S and (
-            self.meter.has_echo_backlog() or not self._uplink.estimator.claim_delay_sample(now)
+        if age < _MAX_TIMESTAMP_INTERVAL_S and (
+            self.meter.has_echo_backlog() or not self._uplink.claim_timestamp(now)
         ):
             return 0
         self._stamped_at = now
@@ -259,6 +265,12 @@ class SealedLink(Link):
 
         All the links of a relay have one name, wherever they were opened, and no other neighbour has it.
         """
+        if self.heard_at >= self._reporter_until:
+            self._reporter = self._look_up_reporter()
+            self._reporter_until = self.heard_at + (REPORTER_REUSE_S if self._host.turn else 0)
+        return self._reporter
+
+    def _look_up_reporter(self) -> tuple[str, bool]:
         table, key = self._table, self.neighbour_key
         if table.is_relay(self.address) or (self.outgoing and table.trusts_dialled(self.address)):
             relay = table.main_address_of(self.address)

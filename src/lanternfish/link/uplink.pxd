@@ -39,11 +39,12 @@ cdef class Uplink:
     cdef public object estimator, _departures, _handshakes, _host
     cdef public long long queued, sent_cells, _order
     cdef public double held_until, _free_at, _most_queued, _quiet_lead, _virtual
-    cdef double _busy_noise, _credit, _max_delay_s
+    cdef double _busy_noise, _credit, _max_delay_s, _next_timestamp_at
     cdef public bint _at_relay, _idle
     cdef readonly list _active, _heap, _paced
     cdef readonly QuietQueue _quiet
     cdef readonly Timer _pace_timer, _stats_timer, _timer
+    cdef bint claim_timestamp(self, double now) except -1
     cpdef count_departure(self, double now)
     @cython.locals(queued_at=double)
     cpdef _enqueue(self, FlowQueue flow_queue, long long head, bytes body, double now)

@@ -25,7 +25,7 @@ from lanternfish.link.quiet import (
     faded,
     noise_after_cell,
 )
-from lanternfish.link.uplink_estimator import UplinkEstimator
+from lanternfish.link.uplink_estimator import DELAY_SAMPLES_PER_S, UplinkEstimator
 from lanternfish.wire import Address
 
 # A flow queue that was idle rejoins this many cells behind the current virtual time.
@@ -239,6 +239,7 @@ class Uplink:
         self._quiet = QuietQueue()
         self._quiet_lead = 0.0  # How many more turns quiet cells have had than others, while both waited.
         self._virtual = 0.0
+        self._next_timestamp_at = -math.inf
         self._handshakes: deque[tuple[bytes, Address]] = deque()
         self._idle = True  # Whether nothing is queued, in which case a new cell may bypass the scheduler.
         self._free_at = -math.inf  # The earliest time at which the shaper allows the next cell to be sent.
@@ -293,6 +294,13 @@ class Uplink:
             if len(departures) == departures.maxlen and departures[0] + UPLOAD_LIMIT_WINDOW_S > now:
                 self.held_until = departures[0] + UPLOAD_LIMIT_WINDOW_S
                 self._free_at = max(self._free_at, self.held_until)
+
+    def claim_timestamp(self, now: float) -> bool:
+        """Whether a link may add a timestamp beyond its usual ones. All links share one ration of those."""
+        if now < self._next_timestamp_at:
+            return False
+        self._next_timestamp_at = now + 1 / DELAY_SAMPLES_PER_S
+        return True
 
     def fair_rate(self, now: float) -> float:
         """Returns the rate that one more bulk circuit would get by max-min fairness, in cells per second."""

@@ -81,6 +81,7 @@ static PyObject *receive(PyObject *Py_UNUSED(module), PyObject *args) {
     static struct iovec parts[READ_AT_ONCE];
     static struct mmsghdr messages[READ_AT_ONCE];
     static int used = READ_AT_ONCE; /* messages that the kernel may have changed */
+    static int joined = 1;          /* datagrams in each of those messages, on average */
     int descriptor, enough, longest;
     if (!PyArg_ParseTuple(args, "iii", &descriptor, &enough, &longest))
         return NULL;
@@ -101,14 +102,17 @@ static PyObject *receive(PyObject *Py_UNUSED(module), PyObject *args) {
                 .msg_controllen = sizeof controls[i],
             };
         }
+        /* A batch that far exceeded `enough` would no longer fit in the processor's cache. */
+        int before = (int)PyList_GET_SIZE(batch), wanted = Py_MIN((enough - before - 1) / joined + 1, READ_AT_ONCE);
         /* An error means nothing more to read, or word of an earlier datagram that did not arrive. */
-        int wanted = (int)Py_MIN(enough - PyList_GET_SIZE(batch), READ_AT_ONCE);
         used = recvmmsg(descriptor, messages, wanted, MSG_DONTWAIT, NULL);
         for (int i = 0; batch && i < used; i++) {
             total += messages[i].msg_len;
             if (append_datagrams(batch, &messages[i], longest) < 0)
                 Py_CLEAR(batch);
         }
+        if (batch && used > 0)
+            joined = ((int)PyList_GET_SIZE(batch) - before) / used;
         if (used < wanted)
             break;
     }
