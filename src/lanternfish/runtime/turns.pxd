@@ -15,6 +15,7 @@ cdef class Turns:
                    sleep_until=double, wait=double, wait_ms=cython.int)
     cpdef run(self, receive, wakeup)
     cpdef send_outbox(self)
+    @cython.locals(batch=list)
     cdef Py_ssize_t _receive_batch(self, descriptor, receive) except -1
     @cython.locals(now=double, pauses=LoopPauseLog)
     cdef _finish_turn(self, double began)

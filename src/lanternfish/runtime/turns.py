@@ -97,10 +97,13 @@ class Turns:
         # The clock is read after the socket. In the other order, a pause between the two reads would make
         # cells seem to arrive before they were sent, which would corrupt the delay estimates.
         now = self._clock()
-        for datagram, source in batch:
+        count = len(batch)
+        batch.reverse()
+        while batch:  # Each datagram is freed at once, so that an outgoing one reuses its cached memory.
+            datagram, source = batch.pop()
             receive(datagram, source, now)
         self._pauses.end_step(LOOP_STEP_RECEIVING)
-        return len(batch)
+        return count
 
     def _finish_turn(self, began: float) -> None:
         host, pauses, clock = self._host, self._pauses, self._clock
