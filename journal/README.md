@@ -24,6 +24,7 @@ If you read only a few entries, read these five:
 | [The post-quantum handshake](hybrid-handshake.md) | How does a hybrid handshake fit into one 1,280-byte packet? |
 | [The fair queue](queue.md) | In which order should a relay send cells, so that bulk circuits do not delay quiet ones? |
 | [The uplink estimator](uplink-estimator.md) | How does a node discover the real rate of its uplink? |
+| [Sharing an access line](access-line.md) | How does one estimator tell its own queue from another's, and which of two designs does it better? |
 | [The cost of a cell](cell-cost.md) | Where does a relay's processor time go? |
 | [The cell plane](cell-plane.md) | What does compiling the work of each cell gain, and what is left? |
 | [Thin flows](thin-flows.md) | How does that cost change with many slow links, or with too few cores? |

@@ -15,7 +15,8 @@ from lanternfish.host import Host
 from lanternfish.link import CellKind
 from lanternfish.link.cell import CELL_KIND_SHIFT, LOSS_MASK, LOSS_SHIFT, TIMESTAMP_FLAG
 from lanternfish.link.meters import DelayMeter, LossMeter, ReportReader
-from lanternfish.link.uplink_estimator import DelaySample, UplinkEstimator
+from lanternfish.link.uplink_estimator import UplinkEstimator
+from lanternfish.link.witnesses import DelaySample
 
 LOSSY = {"rtt": (0.08, 0.3), "loss": 0.03, "jitter": 0.005}
 LIARS_RTT_S = 0.01
@@ -312,10 +313,8 @@ def test_users_that_report_a_queue_in_the_name_of_relays_that_do_not_cannot_cras
         ("loss", 12, 18),
         ("depth", 12, 18),
         ("loss", 12, 8),
-        pytest.param("loss", 0, 18, marks=pytest.mark.xfail(strict=True, reason="they are the majority")),
-        pytest.param(
-            "loss", 12, 4, marks=pytest.mark.xfail(strict=True, reason="the line has slowed too much")
-        ),
+        ("loss", 0, 18),
+        ("loss", 12, 4),
     ],
 )
 def test_two_relays_of_three_cannot_deepen_a_real_cut(lie, users, mbit):

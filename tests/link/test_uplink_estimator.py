@@ -7,8 +7,8 @@ from lab.rigs.link import LinkTestbed, cells_per_second, delays, neighbours
 from lab.world import Original, World
 from lanternfish.link import uplink
 from lanternfish.link.cell import LOSS_MASK
+from lanternfish.link.line import LineEstimator, Reading
 from lanternfish.link.meters import TIMESTAMP_MODULUS, LinkBaseDelay, LossMeter
-from lanternfish.link.uplink_estimator import DelaySample, UplinkEstimator
 
 LOSSY = {"rtt": (0.08, 0.3), "loss": 0.03, "jitter": 0.005}
 
@@ -320,15 +320,9 @@ def test_cells_that_waited_for_a_stalled_process_are_not_taken_for_a_queue(knows
 
 def test_losses_from_before_a_drain_do_not_deepen_the_next_cut():
     """Three neighbours go on reporting heavy loss, while a queue of two seconds drains at 1 Mbit/s."""
-    estimator = UplinkEstimator(None, lambda *_: False)
-    estimator._capacity, estimator._drained_at, estimator._pressure = 1 * MBIT, 1.0, 1.0
-    estimator._set(1 * MBIT)
-    cells = cells_per_second(1)
+    line = LineEstimator(1 * MBIT, yields=False)
     for tick in range(30):
         at = tick / 20
-        sent, queued_s = (at / 2, 2 - at / 2) if at < 1 else (at - 0.5, 1.5)
-        sample = DelaySample(at, round(sent * cells), queued_s, f"neighbour {tick % 3}", arriving=0.125)
-        estimator.on_shaper_delay(1, at + 2)
-        estimator.on_delay_sample(sample, at + 2)
-    assert estimator.cuts == 1
-    assert estimator.proven_rate > 0.8 * MBIT
+        line.update(Reading(at, 1 * MBIT, 2 - at / 2, 0.875 * (at > 0.5)), True, at + 2)
+        assert line.rate > 0.4 * MBIT
+    assert line.cuts == 1

@@ -5,15 +5,16 @@ the time at which its cell arrived, which can be earlier than `now`.
 """
 
 import math
+from bisect import bisect
+from itertools import pairwise
 from random import Random
 from typing import Protocol
 
 from lanternfish.host import Host
-from lanternfish.link.cell import LOSS_MASK
 from lanternfish.link.downlink_meter import DownlinkMeter
 from lanternfish.link.timestamps import TIMESTAMP_MODULUS, TIMESTAMP_TICKS_PER_S, Timestamps
 from lanternfish.link.uplink import Uplink
-from lanternfish.link.uplink_estimator import DEEP_QUEUE_DELAY_S, HEAVY_LOSS_DELIVERY_FRACTION, DelaySample
+from lanternfish.link.witnesses import DelaySample
 
 CLOCK_ROUNDING_S = 2 / TIMESTAMP_TICKS_PER_S  # The error in a delay that two clocks' whole ticks can cause.
 
@@ -35,7 +36,18 @@ LOOP_LAG_CORRECTION_FACTOR = 4
 # change to a longer route.
 RTT_GROWTH_FACTOR, RTT_GROWTH_S = 1.01, 1e-4
 
-LOSS_WINDOW_CELLS = 32  # The loss rate is measured over at least this many cells.
+# A neighbour reads its delays from the cells that come back, and few come back once its line has slowed. A
+# link therefore reports at once if the delay jumps by this much in a stream of at least so many cells.
+URGENT_DELAY_CHANGE_S, MIN_STREAM_CELLS = 0.05, 3
+
+# A link counts as healthy while its cells are queued for less than this, and more than this fraction arrives.
+DEEP_QUEUE_DELAY_S, HEAVY_LOSS_DELIVERY_FRACTION = 0.08, 0.5
+
+# The fraction lost that each level stands for. The first means that too few cells came to tell.
+LOSS_LEVELS = (0.0, 0.001, 0.06, 0.15, 0.3, 0.5, 0.72, 0.92)
+MAX_LOSS_WINDOW_S = 1.0  # Cells that take longer than this to make up a window are too few.
+_LOSS_LEVEL_BOUNDS = [(low + high) / 2 for low, high in pairwise(LOSS_LEVELS)]
+LOSS_WINDOW_CELLS = 16  # The loss rate is measured over at least this many cells.
 
 
 class LinkBaseDelay:
@@ -75,50 +87,57 @@ class LinkBaseDelay:
 class DelayMeter(Timestamps):
     """Derives the queueing delay in each direction of one link from its raw delays."""
 
-    __slots__ = ("_inward", "_outward", "inward_s")
+    __slots__ = ("_heard", "_inward", "_outward", "inward_s")
 
     def __init__(self, random: Random) -> None:
         super().__init__(random)
         # The seconds for which the latest timestamped cell from the neighbour was queued on its way to this
         # node.
         self.inward_s = 0.0
+        self._heard = 0
         self._inward = LinkBaseDelay()
         self._outward = LinkBaseDelay()
 
-    def measure_inward(self, ticks: int, at: float) -> None:
-        self.inward_s = self._inward.queue_delay_s(ticks, at) or 0.0
+    def measure_inward(self, ticks: int, heard: int, at: float) -> bool:
+        """Updates `inward_s`, and returns whether the neighbour should hear of the change at once."""
+        before_s, cells = self.inward_s, heard - self._heard
+        self.inward_s, self._heard = self._inward.queue_delay_s(ticks, at) or 0.0, heard
+        return cells >= MIN_STREAM_CELLS and abs(self.inward_s - before_s) > URGENT_DELAY_CHANGE_S
 
     def outward_s(self, ticks: int, at: float) -> float | None:
         return self._outward.queue_delay_s(ticks, at)
 
 
 class LossMeter:
-    """Measures heavy loss on one link, as a level for each direction.
+    """Measures the loss on one link, as an index into LOSS_LEVELS for each direction."""
 
-    At level n, the fraction of cells that arrive is at most 2 ** (-n / 2).
-    """
-
-    __slots__ = ("_heard", "_number", "inward", "outward")
+    __slots__ = ("_began_at", "_heard", "_number", "_rounding", "inward", "outward")
 
     def __init__(self) -> None:
         self.inward = self.outward = 0
         self._number = self._heard = 0
+        self._began_at = self._rounding = 0.0
 
     @property
     def delivery_fraction(self) -> float:
         """The fraction of this node's cells that reach the neighbour, according to the neighbour."""
-        return math.pow(2, -self.outward / 2)
+        return 1 - LOSS_LEVELS[self.outward]
 
-    def update_inbound_loss(self, number: int, heard: int) -> None:
+    def update_inbound_loss(self, number: int, heard: int, at: float) -> None:
         """Updates the inbound loss level from the latest cell's number and the total of cells received.
 
         Cell numbers restart when the link's keys change, and the measurement then restarts too.
         """
         sent = number - self._number
         if sent >= LOSS_WINDOW_CELLS:
-            self.inward = min(LOSS_MASK, max(0, int(2 * math.log2(sent / (heard - self._heard)))))
+            # Each level makes up for the rounding of the last, so that their mean is exact.
+            loss = 1 - (heard - self._heard) / sent + self._rounding
+            self.inward = max(1, bisect(_LOSS_LEVEL_BOUNDS, loss))
+            self._rounding = min(max(loss, -LOSS_LEVELS[3]), LOSS_LEVELS[-1]) - LOSS_LEVELS[self.inward]
+        if (at - self._began_at) * LOSS_WINDOW_CELLS > MAX_LOSS_WINDOW_S * max(sent, LOSS_WINDOW_CELLS):
+            self.inward = 0
         if not 0 <= sent < LOSS_WINDOW_CELLS:
-            self._number, self._heard = number, heard
+            self._number, self._heard, self._began_at = number, heard, at
 
 
 class MeasuredLink(Protocol):
@@ -132,6 +151,8 @@ class MeasuredLink(Protocol):
     @property
     def reporter(self) -> tuple[str, bool]: ...
 
+    def ping(self, now: float) -> None: ...
+
 
 class ReportReader:
     """Reads the reports of all of a node's links, on behalf of its uplink and its downlink."""
@@ -144,8 +165,9 @@ class ReportReader:
     ) -> None:
         """Handles a timestamped cell. It had this `number`, and brought the cells received to `heard`."""
         link._losses.outward = loss_level
-        link._losses.update_inbound_loss(number, heard)
-        link.meter.measure_inward(ticks, at)
+        link._losses.update_inbound_loss(number, heard, at)
+        if link.meter.measure_inward(ticks, heard, at):
+            link.ping(now)
         if self._downlink:
             inward_s = link.meter.inward_s - LOOP_LAG_CORRECTION_FACTOR * self._host.lag
             self._downlink.on_delay(*link.reporter, inward_s, now)
