@@ -4,7 +4,7 @@ from lanternfish.wire.buffers cimport copy_part, read_word
 
 cdef object _to_bytes
 cdef Py_ssize_t _COUNTER_SIZE
-cdef long long _COUNTER_MASK, _HALF_RANGE
+cdef long long _COUNTER_MASK, _HALF_RANGE, _MAX_CELL_NUMBER
 
 @cython.final
 cdef class CellEncryptor:
@@ -21,6 +21,6 @@ cdef class CellDecryptor:
     cdef long long _missing_from, _offset
     cdef public bint keeps_cipher
     cdef readonly bint last_cell_was_reordered
-    cdef readonly long long _next, number
+    cdef public long long _next, number
     @cython.locals(ahead=cython.longlong, number=cython.longlong)
     cpdef bytes open(self, bytes data, Py_ssize_t start=*, Py_ssize_t end=*)

@@ -26,6 +26,9 @@ REPLAY_WINDOW_CELLS = 1024
 # attacker's advantage in distinguishing AES-GCM from random is about 2**-51 (RFC 9001, appendix B).
 CELLS_PER_KEY = 2**32
 
+# A peer that skipped numbers could otherwise reach, after 2**32 cells, one that 64 bits cannot hold.
+_MAX_CELL_NUMBER = 2**62
+
 _to_bytes = int.to_bytes
 _COUNTER_SIZE = NONCE_COUNTER_SIZE
 _WINDOW_MASK = (1 << REPLAY_WINDOW_CELLS) - 1
@@ -112,7 +115,7 @@ class CellDecryptor:
         if ahead:
             ahead = (ahead + _HALF_RANGE & _COUNTER_MASK) - _HALF_RANGE
         number = self._next + ahead
-        if ahead < 0 and not self._is_missing(number):
+        if number > _MAX_CELL_NUMBER or (ahead < 0 and not self._is_missing(number)):
             return None
         decrypt = self._decrypt
         if decrypt is None:

@@ -10,6 +10,7 @@ from lanternfish.link.meters import MeasuredLink, ReportReader
 # At a relay whose event loop spaces its turns, a report waits for at most this long.
 REPORT_BATCH_S = 0.04
 MAX_BATCHED_REPORTS = 256  # So many are read without waiting any longer.
+_MAX_BATCHED_REPORTS = MAX_BATCHED_REPORTS
 
 # These are the arguments of the `ReportReader`'s two methods, except for `now`.
 RawTimestamp = tuple[MeasuredLink, int, int, int, int, float]
@@ -39,7 +40,7 @@ class ReportBatch:
         waiting = len(self._timestamps) + len(self._echoes)
         if waiting == 1 and self._at_relay and self._host.turn:
             self._timer.set(now + REPORT_BATCH_S)
-        elif waiting in (1, MAX_BATCHED_REPORTS):
+        elif waiting in (1, _MAX_BATCHED_REPORTS):
             self._read_all(now)
 
     def _read_all(self, now: float) -> None:

@@ -159,7 +159,9 @@ class SealedLink(Link):
         self.heard_at = now
         self._unanswered = 0
         self._heard += 1
-        if session is not self._session or (source is not self.address and source != self.address):
+        if source is not self.address and source == self.address:
+            self.address = source  # The sockets reuse this object, which makes the next comparison quick.
+        if session is not self._session or source is not self.address:
             self._on_new_address_or_keys(session, source, now)
         head, report = read_word(cell, 0), read_word(cell, 4)
         if head >= TIMESTAMP_FLAG or report != self._their_report:

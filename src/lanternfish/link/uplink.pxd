@@ -49,7 +49,7 @@ cdef class Uplink:
     @cython.locals(queued_at=double)
     cpdef _enqueue(self, FlowQueue flow_queue, long long head, bytes body, double now)
     @cython.locals(noise=double)
-    cdef _add_quiet_turn(self, FlowQueue flow_queue, double now)
+    cpdef _add_quiet_turn(self, FlowQueue flow_queue, double now)
     @cython.locals(flow_queue=FlowQueue)
     cdef _shed(self)
     cpdef _schedule(self, FlowQueue flow_queue, double now)
@@ -58,7 +58,7 @@ cdef class Uplink:
     @cython.locals(tag=double, flow_queue=FlowQueue, turns=Py_ssize_t)
     cpdef _serve(self, double now)
     @cython.locals(flow_queue=FlowQueue, lead=double)
-    cpdef _serve_quiet(self, double now)
+    cdef _serve_quiet(self, double now)
     cdef _serve_flow_queue(self, FlowQueue flow_queue, double now)
     cdef bint _joins_pace(self, FlowQueue flow_queue, Pace pace, double now) except -1
     cdef _await_pace(self, Pace pace, double now)
