@@ -122,8 +122,7 @@ class EventLoopDriver:
             self._gc_timer.set(self.now() + FULL_GC_INTERVAL_S)
         try:
             with self.pauses:
-                self._flush_host(self.now())
-                self._turns.run(node.receive, self._wakeup_reader)
+                self._loop(node)
         finally:
             self._saved_state.queue_for_saving(self.host.unsaved)
             self._saved_state.save()
@@ -136,6 +135,10 @@ class EventLoopDriver:
         self._other_commands.close()
         self._wakeup_reader.close()
         self._wakeup_writer.close()
+
+    def _loop(self, node: Node) -> None:
+        self._flush_host(self.now())
+        self._turns.run(node.receive, self._wakeup_reader)
 
     def _trace(self, path: str, event: Event) -> None:
         def append() -> None:
