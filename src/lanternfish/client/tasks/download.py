@@ -504,7 +504,7 @@ class DownloadTask(TransferTask):
         """Returns whether the download is stalled, waiting for a seeder or for its disk."""
         waiting = self.activity_status(now).get("waiting")
         is_trickling = self._download and self._download.is_trickling
-        return waiting is not None and waiting["stage"] != "checking" and not is_trickling
+        return waiting is not None and waiting["stage"] not in ("checking", "turn") and not is_trickling
 
     def is_update_of(self, other: "DownloadTask") -> bool:
         """Returns whether this download is an unfinished update of the folder in which `other` is saved."""

@@ -127,6 +127,8 @@ class PeerState:
     served_before: bool = False  # Whether a connection that has since closed delivered anything.
     visits: int = 0  # How often the peer's last connection has closed, since its descriptor changed.
     banned: bool = False
+    is_queued: bool = False  # Whether the download is waiting for its turn at this peer.
+    turn_due_at: float = -math.inf  # If the download leaves the line, the peer gets no trial before then.
     irreplaceable: bool = False  # Whether the peer has needed pieces that the rest of the swarm lacks.
     # Until this time, the peer's own uplink is assumed to be the bottleneck of its connections.
     full_until: float = 0
@@ -234,6 +236,12 @@ class PeerState:
 
     def clamp_holdings(self, at_least: int, at_most: int) -> None:
         self.has, self.taken = (self.has | at_least) & at_most, self.taken & at_most
+
+    def on_queued(self, until: float) -> None:
+        self.is_queued, self.turn_due_at = True, until
+
+    def on_wait_ended(self) -> None:
+        self.is_queued = False
 
     def set_irreplaceable(self, has_unique_pieces: bool) -> None:
         self.irreplaceable = has_unique_pieces
@@ -352,7 +360,7 @@ class DownloadConnection:
 
     @property
     def takes_requests(self) -> bool:
-        return self.state is not ConnectionState.DRAINING
+        return self.state is not ConnectionState.DRAINING and not self.peer.is_queued
 
     def classify_health(self, min_rate: float, now: float) -> ConnectionSignal:
         """Classifies the connection's health.

@@ -25,6 +25,7 @@ from lanternfish.swarm.download.multipath import MultipathController
 from lanternfish.swarm.download.progress import TRIED_IN_VAIN_AFTER_S
 from lanternfish.swarm.download.trace import DownloadTraceWriter
 from lanternfish.swarm.download.tuning import DEFAULT_MULTIPATH_PARAMETERS, MultipathParameters
+from lanternfish.swarm.download.turn_taking import TurnTaking
 from lanternfish.swarm.messages import DownloaderHello, FirstPieceShare, SeederMessage
 from lanternfish.swarm.wait import WaitReason
 from lanternfish.transport import DownlinkAllocator
@@ -90,6 +91,7 @@ class ConnectionPool:
         """If `size` is given, the pool keeps exactly that many connections."""
         self.connections: list[DownloadConnection] = []
         self.multipath = MultipathController(tuning, now, size)
+        self.turns = TurnTaking(now)
         self.seeds = False  # Whether the downloader will seed the pieces that this pool fetches.
         # Called when the owner has finished with the pool. Code that replaces this callback must eventually
         # close the pool.
@@ -127,7 +129,7 @@ class ConnectionPool:
 
     def allows_redundant_requests(self, now: float) -> bool:
         """Whether to send redundant requests, which save a round trip but waste bandwidth on busy relays."""
-        return self.multipath.relays_have_room and not self._circuits.budget.is_backing_off(now)
+        return self.multipath.relays_have_room and not self._is_backing_off(now)
 
     def wait_reason(self, now: float) -> WaitReason:
         """Returns the most likely reason why no data is arriving, for display to the user."""
@@ -138,6 +140,8 @@ class ConnectionPool:
             return WaitReason("relay list", cause, self._directory_client.next_request_in_s(now))
         if self._directory_client.is_ipv4_silent and (cause := self._directory_client.wait_reason):
             return WaitReason("busy", cause)
+        if in_line := self.turns.wait_reason(now):
+            return in_line
         if self._circuits.budget.is_backing_off(now):
             cause = "relays are busy or do not answer, so new circuits are tried more slowly for now"
             return WaitReason("busy", cause, self._circuits.build_delay_s(now))
@@ -154,10 +158,18 @@ class ConnectionPool:
         cause = "no seeder that we can reach is sending the missing pieces"
         return WaitReason("transfer", cause, self.dialler.lookup.poll_interval_s)
 
+    def take_turns(self, can_wait: bool, now: float) -> None:
+        """`can_wait` says that the owner has much to fetch, and that no limit of the user's slows it."""
+        if self._downlink is not None and self._downlink.is_bottleneck:
+            self.turns.take_own_turn(now)
+        if self._circuits.budget.is_backing_off(now):
+            self.turns.on_refused(now)
+        self.turns.review(self.connections, can_wait and not self.multipath.fixed, now)
+
     def adjust_connections(self, chunks_left: int, now: float) -> None:
         self._observe(now)
         self._end_trials(now)
-        backing_off = self._circuits.budget.is_backing_off(now)
+        backing_off = self._is_backing_off(now)
         self.multipath.update_connection_target(self._established(now), chunks_left, backing_off, now)
         self._trace.log_controller_state(self.multipath, self.connections, chunks_left, backing_off, now)
         for connection in self._surplus(now):
@@ -198,6 +210,9 @@ class ConnectionPool:
             connection.close(now)
         self.connections.clear()
 
+    def _is_backing_off(self, now: float) -> bool:
+        return self.turns.is_overloaded or self._circuits.budget.is_backing_off(now)
+
     def _in_state(self, state: ConnectionState) -> list[DownloadConnection]:
         return [connection for connection in self.connections if connection.state is state]
 
@@ -234,7 +249,8 @@ class ConnectionPool:
     def _surplus(self, now: float) -> list[DownloadConnection]:
         """Returns the connections that the download should close or drain."""
         active, idle = self._established(now), self._in_state(ConnectionState.IDLE)
-        surplus = []
+        idle = [each for each in idle if not each.peer.is_queued]
+        surplus = self.turns.surplus()
         if len(active) >= max(1, self.multipath.size - 1):
             # Suspect connections are closed once enough active connections have replaced them.
             surplus += self._in_state(ConnectionState.SUSPECT)
@@ -272,7 +288,7 @@ class ConnectionPool:
             # Invitations that went over this connection would otherwise be repeated only after seconds.
             while connection.carried_invitations:
                 connection.carried_invitations.pop().resend_via_intro_points(now)
-        if connection.state is ConnectionState.IDLE:
+        if connection.state is ConnectionState.IDLE and not connection.peer.is_queued:
             connection.peer.on_no_wanted_pieces(now)
         if connection.state is ConnectionState.CLOSED:
             self._remove(connection, now)
@@ -314,7 +330,9 @@ class ConnectionPool:
                     connection.subscribe_to_holdings(now)
 
     def _all_idle(self) -> bool:
-        return all(connection.state is ConnectionState.IDLE for connection in self.connections)
+        return all(
+            each.state is ConnectionState.IDLE and not each.peer.is_queued for each in self.connections
+        )
 
     def _hello_for(self, call: Call, rtt: float, now: float) -> bytes:
         peer, least_rate = call.peer, MIN_TRIAL_FAIR_RATE * call.is_trial
@@ -369,6 +387,9 @@ class ConnectionPool:
         if not connection.peer.admit_holdings_message(now):
             self._host.drops["too much news"] += 1
             self.drop_connection(connection, now)
+            return
+        if message[0] == SeederMessage.WAIT:
+            self.turns.on_answer(connection.peer, messages.read_wait(message), now)
             return
         try:
             parcels = messages.read_bitset(Reader(message[1:]))

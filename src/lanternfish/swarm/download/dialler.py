@@ -152,6 +152,8 @@ class Dialler:
 
     def _vacancies(self, now: float) -> int:
         """Returns how many invitations it takes to reach the target. Trials do not count towards it."""
+        if any(each.peer.is_queued for each in self._connections):
+            return 0  # Relays are overloaded. Other peers still get their trials.
         multipath = self._multipath
         pending = sum(not call.is_trial for call in self.calls.values())
         states = Counter(

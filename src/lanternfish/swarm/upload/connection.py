@@ -53,6 +53,7 @@ class UploadConnection:
         now: float,
         *,
         on_introduction: Callable[[bytes, float], None],
+        on_queue: Callable[["UploadConnection", float], None],
         on_close: Callable[["UploadConnection", float], None],
     ) -> None:
         hello = DownloaderHello.decode(established.hello)
@@ -61,12 +62,14 @@ class UploadConnection:
         self.sent_chunks = 0
         self.is_failing = False  # Whether acknowledgements were overdue at the seeder's last review.
         self.asked_at = self._opened_at = self._counted_at = now
-        self._served_at = now  # When a chunk was last taken for sending.
+        self.served_at = now  # When a chunk was last taken for sending.
         self._counted = 0  # The value of `sent_chunks` when the rate was last reported.
         self._host = host
         self._piece_reader = piece_reader
         self._on_introduction = on_introduction
         self._introductions = TokenBucket(INTRODUCTION_BURST_PER_CONNECTION)
+        self._on_queue = on_queue
+        self._wait_message: bytes | None = None
         self._on_close = on_close
         # The bitset of requested chunks that are not yet queued for sending, by parcel, oldest request first.
         self._wanted: dict[int, int] = {}
@@ -113,7 +116,7 @@ class UploadConnection:
     @property
     def idle_since(self) -> float:
         """Requests for nothing, and chunks that were requested long ago, do not keep a connection busy."""
-        return min(self.asked_at, self._served_at)
+        return min(self.asked_at, self.served_at)
 
     @property
     def unacknowledged_chunks(self) -> int:
@@ -155,6 +158,10 @@ class UploadConnection:
             self._full_message_due = self._announcement_due = True
             self._said_full_at = now
 
+    def send_wait(self, seconds: int, now: float) -> None:
+        self._wait_message, self._announcement_due = messages.encode_wait(seconds), True
+        self._sender.notify_data_ready(now)
+
     def announce_holdings_changes(self, now: float) -> None:
         wait = BUSY_HAVE_INTERVAL_S if self.has_pending_requests else IDLE_HAVE_INTERVAL_S
         changed = self._advertised != self._piece_reader.held or self._newly_taken()
@@ -193,6 +200,8 @@ class UploadConnection:
                     # A repeated WATCH makes the seeder announce all its pieces again, because messages on
                     # other connections may have contradicted this one.
                     self._advertised &= ~self._piece_reader.held
+                case DownloaderMessage.QUEUE:
+                    self._on_queue(self, now)
                 case DownloaderMessage.INTRODUCE:
                     if self._introductions.try_take(MAX_INTRODUCTIONS_PER_CONNECTION_PER_S, now):
                         self._on_introduction(reader.read_remaining(), now)
@@ -295,10 +304,13 @@ class UploadConnection:
         if not self._ready:
             return None
         self.sent_chunks += 1
-        self._served_at = now
+        self.served_at = now
         return self._ready.popleft()
 
     def _next_announcement(self, now: float) -> bytes | None:
+        if wait := self._wait_message:
+            self._wait_message = None
+            return wait
         held = self._piece_reader.held
         for kind, changed in (
             (SeederMessage.LACK, self._advertised & ~held),
