@@ -165,6 +165,7 @@ class ConnectionPool:
         if self._circuits.budget.is_backing_off(now):
             self.turns.on_refused(now)
         self.turns.review(self.connections, can_wait and not self.multipath.fixed, now)
+        self.multipath.takes_turns = self.turns.is_overloaded
 
     def adjust_connections(self, chunks_left: int, now: float) -> None:
         self._observe(now)

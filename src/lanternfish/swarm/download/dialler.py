@@ -143,7 +143,10 @@ class Dialler:
         self._order_spares(now)
 
     def _best(self, now: float) -> list[PeerState]:
-        return self.queue.best(not self._connections and not self._budget.is_backing_off(now), now)
+        best = self.queue.best(not self._connections and not self._budget.is_backing_off(now), now)
+        if self._multipath.takes_turns and self._connections:  # Any other peer would only say to wait.
+            return [peer for peer in best if peer.connections and not peer.is_queued]
+        return best
 
     def _overdue(self, now: float) -> list[PeerState]:
         if self._is_searching(now):
@@ -152,7 +155,7 @@ class Dialler:
 
     def _vacancies(self, now: float) -> int:
         """Returns how many invitations it takes to reach the target. Trials do not count towards it."""
-        if any(each.peer.is_queued for each in self._connections):
+        if self._connections and all(each.peer.is_queued for each in self._connections):
             return 0  # Relays are overloaded. Other peers still get their trials.
         multipath = self._multipath
         pending = sum(not call.is_trial for call in self.calls.values())

@@ -37,6 +37,8 @@ RESUMED_CHUNKS_PER_S = 50.0
 
 # The number of connections changes only when its smoothed target differs from it by more than this.
 CONNECTION_COUNT_HYSTERESIS = 0.75
+# A download uses this many connections in its turn. With one, the places gather on the slowest paths.
+TURN_CONNECTIONS = 2
 # The total rate that a download assumes until it has measured a connection.
 INITIAL_CHUNKS_PER_S = 1200.0
 
@@ -66,6 +68,7 @@ class MultipathController:
         self.background = False  # Whether nobody is waiting, so that the download gives way on full relays.
         # Whether the download is so slow that lookups and other control traffic would take much of its rate.
         self.is_congested = False
+        self.takes_turns = False  # Whether relays are so full that the download has to wait for its turns.
         self._smoothed_size = float(self.size)
         self._started_at = self._updated_at = self._resampled_at = now
         self._nearly_done = False
@@ -110,6 +113,8 @@ class MultipathController:
         )
         if not self.fixed:
             wanted = self._wanted_size(active, chunks_left, now)
+            if self.takes_turns and chunks_left > tuning.min_chunks_per_connection * TURN_CONNECTIONS:
+                wanted = self._smoothed_size = self.size = TURN_CONNECTIONS
             if self._nearly_done or backing_off or not self.has_measured:
                 wanted = min(wanted, self.size)
             self._smoothed_size += (wanted - self._smoothed_size) * -math.expm1(
@@ -178,8 +183,9 @@ class MultipathController:
         full_peers = sum(peer.is_uplink_full(now) for peer in peers)
         self.is_congested = rate < tuning.congested_download_rate and not full_peers
         wanted = target_connection_count(tuning, rate, chunks_left, self.age_s(now))
-        if self.background and not self.relays_have_room:
-            wanted = 1
+        if self.background:  # It grows only while each connection is fast, and shrinks sooner than it grows.
+            room = fmean(connection.rate for connection in active) / tuning.uncongested_connection_rate
+            wanted = min(wanted, self.size * min(room, room**3))
         wanted = max(wanted, 1 + tuning.size_per_full_peer * full_peers)
         return min(wanted, tuning.max_size, 1 + sum(self._useful_connections(peer, now) for peer in peers))
 
