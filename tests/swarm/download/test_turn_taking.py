@@ -80,3 +80,13 @@ def test_a_download_that_is_never_called_takes_turns_of_its_own(connect):
         turns.on_answer(peer, 30, now)
         running += connection.takes_requests
     assert running == pytest.approx(3 * TURN_S, rel=0.03)
+
+
+def test_a_waiting_download_returns_at_once_to_a_peer_that_has_not_said_to_wait(rig, connect):
+    rig.add(connect(5), has_work=False).peer.on_queued(240)
+    rig.announce_seeder("booked", served_before=100, turn_due_at=300)
+    lost = rig.announce_seeder("lost", served_before=100)
+    rig.pool.multipath.takes_turns = True
+    rig.have_spares()
+    rig.review(2)
+    assert {call.peer for call in rig.pool.dialler.calls.values()} == {lost}

@@ -240,6 +240,9 @@ class PeerState:
     def on_queued(self, until: float) -> None:
         self.is_queued, self.turn_due_at = True, until
 
+    def on_called(self) -> None:
+        self.turn_due_at = -math.inf
+
     def on_wait_ended(self) -> None:
         self.is_queued = False
 

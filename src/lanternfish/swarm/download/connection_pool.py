@@ -140,6 +140,8 @@ class ConnectionPool:
             return WaitReason("relay list", cause, self._directory_client.next_request_in_s(now))
         if self._directory_client.is_ipv4_silent and (cause := self._directory_client.wait_reason):
             return WaitReason("busy", cause)
+        if cause := self._circuits.paths.wait_reason():
+            return WaitReason("busy", cause)
         if in_line := self.turns.wait_reason(now):
             return in_line
         if self._circuits.budget.is_backing_off(now):

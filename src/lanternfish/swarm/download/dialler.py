@@ -9,6 +9,7 @@ while verified pieces flow. It grows quickly during a stall, when most announced
 an attacker's fakes, which only an invitation can tell from a real seeder.
 """
 
+import math
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
@@ -144,9 +145,12 @@ class Dialler:
 
     def _best(self, now: float) -> list[PeerState]:
         best = self.queue.best(not self._connections and not self._budget.is_backing_off(now), now)
-        if self._multipath.takes_turns and self._connections:  # Any other peer would only say to wait.
-            return [peer for peer in best if peer.connections and not peer.is_queued]
-        return best
+        if not (self._multipath.takes_turns and self._connections):
+            return best
+        # Any other peer would only say to wait, and is left to the trials.
+        if all(each.peer.is_queued for each in self._connections):
+            return [peer for peer in best if peer.has_served and peer.turn_due_at == -math.inf]
+        return [peer for peer in best if peer.connections and not peer.is_queued]
 
     def _overdue(self, now: float) -> list[PeerState]:
         if self._is_searching(now):
@@ -155,8 +159,6 @@ class Dialler:
 
     def _vacancies(self, now: float) -> int:
         """Returns how many invitations it takes to reach the target. Trials do not count towards it."""
-        if self._connections and all(each.peer.is_queued for each in self._connections):
-            return 0  # Relays are overloaded. Other peers still get their trials.
         multipath = self._multipath
         pending = sum(not call.is_trial for call in self.calls.values())
         states = Counter(

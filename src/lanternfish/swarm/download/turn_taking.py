@@ -92,6 +92,7 @@ class TurnTaking:
             request.repeat_at = now + max(MIN_ASKING_INTERVAL_S, wait_s)
         else:
             self._leave(peer)
+            peer.on_called()
             self._turns_until[peer] = now + TURN_S
 
     def surplus(self) -> list[DownloadConnection]:

@@ -18,7 +18,7 @@ LINE_REVIEW_INTERVAL_S = 1.0
 LINE_RATE_MEMORY_S = 10.0
 # The fraction of a line that has a turn is the rate of one turn, divided by this. Seeders that share relays
 # see the same rate, so their lines advance equally fast although they know nothing of each other.
-WHOLE_LINE_CHUNKS_PER_S = 200.0
+WHOLE_LINE_CHUNKS_PER_S = 120.0
 MIN_PLACES = 4  # With fewer, some of a seeder's lanes would often be idle.
 MIN_PLACES_FRACTION = 1 / 16  # However slowly strangers read, this much of the line has a turn.
 # The number of places is off by up to this many, and that secret changes at random intervals of this mean.
@@ -127,7 +127,7 @@ class WaitingLine:
             served[collection] += 1
             if not lines[collection]:
                 del lines[collection]
-        quotes = {}
+        quotes: dict[_Ticket, int] = {}
         for collection, line in lines.items():
             turns_per_s = max(places / TURN_S, self._rate / max(1, line[0].collection_chunks))
             turns_per_s *= readers[collection] / readers.total()

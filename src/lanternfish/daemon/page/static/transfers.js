@@ -25,7 +25,7 @@ const isStalled = ({ state, waiting }) =>
   state === "downloading" && waiting !== null && (has(`wait.${waiting.stage}`) || waiting.stage === "blocked");
 
 function State({ transfer, ...attributes }) {
-  const state = isStalled(transfer) ? "stalled" : transfer.state;
+  const state = isStalled(transfer) ? "stalled" : transfer.waiting?.stage === "turn" ? "waiting" : transfer.state;
   const variant = transfer.part ? "Part" : transfer.public ? "Public" : "";
   const key = has(`state.${state}${variant}`) ? state + variant : state;
   return html`<span class="pill" data-tone=${STATUS_COLOURS[state]} ...${attributes}>${t(`state.${key}`)}</span>`;
