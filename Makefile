@@ -81,7 +81,7 @@ mutations: .venv/installed-dev
 COVERAGE_PROCESSES ?= auto
 coverage: .venv/installed-dev
 	$(BIN)/pip install -q --disable-pip-version-check pytest-cov==7.1.0
-	$(BIN)/pytest -q -n $(COVERAGE_PROCESSES) --maxprocesses 16 --dist worksteal -m "not slow" \
+	LANTERNFISH_PURE=1 $(BIN)/pytest -q -n $(COVERAGE_PROCESSES) --maxprocesses 16 --dist worksteal -m "not slow" \
 		-k "not test_stamps_that_are_never_echoed_weigh_little" \
 		--cov=src/lanternfish --cov-branch --cov-report=json:build/coverage.json
 	$(BIN)/python -m tests.branch_coverage build/coverage.json

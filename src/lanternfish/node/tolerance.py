@@ -1,7 +1,7 @@
 """Decides how long a user's cells may wait for its event loop.
 
 A slow transfer spends most of its processor time on waking up, and hardly notices a few more milliseconds on
-a round trip of a second.
+a round trip of a second. journal/long-turns.md has the figures.
 """
 
 import math
