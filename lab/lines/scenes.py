@@ -7,6 +7,7 @@ The troubles are the methods of `TroubledLine`, and the settings are the fields 
     seeder   the uplink of that seeder
     relay    the uplink of a relay that always has cells for eight neighbours; only the link layer runs
     user     the same for a user with six guards: a quick approximation of `seeder`
+    downlink eight connections through three guards, without circuits: a quick form of `reader`
 """
 
 import math
@@ -19,7 +20,7 @@ from typing import Any
 from lab.internet import MBIT
 from lab.lines.modems import rate_at
 from lab.lines.troubles import TroubledLine
-from lab.rigs import link
+from lab.rigs import connections, link
 from lab.simulator import Machine, Simulator
 from lab.weather import ROUGH
 from lab.workload import IDEAL
@@ -38,6 +39,7 @@ class Settings:
     mbit: float = 10  # The troubled line's full rate.
     buffer: float = 250  # The modem's buffer, in milliseconds at the full rate.
     far: float = 30  # The rate of the line at the download's other end, in Mbit/s.
+    background: float = 0  # 1 makes it a background download.
     seconds: float = 80  # About how long the ideal transfers for. A run is cut off after twice the ideal.
 
 
@@ -78,6 +80,14 @@ class _Watch:
             self._queues.append(1000 * self._line.modem.delay(self._sim.now))
             self._carried.append(self._own_bytes())
 
+    def saturated(self, seconds: float, most_mbit: float = math.inf) -> Outcome:
+        """Runs a node that always has more to transfer."""
+        self.run(seconds)
+        carried_mbit = (self._carried[-1] - self._carried[0]) / MBIT
+        return self.outcome(
+            sum(min(most_mbit, self.fair_mbit(t)) for t in range(int(seconds))) / carried_mbit
+        )
+
     def outcome(self, ratio: float, relayed: float | None = None) -> Outcome:
         modem, other, carried = self._line.modem, self._line.other, self._carried
         mbit = [(end - start) / MBIT for start, end in zip(carried, carried[LOOKS_PER_S:], strict=False)]
@@ -114,7 +124,13 @@ def play(scene: str, seed: int = 1) -> Outcome:
     who, *words = scene.split(",")
     pairs = [word.split("=") for word in words if "=" in word]
     settings = Settings(**{name: float(value) for name, value in pairs})
-    stage = {"reader": _download, "seeder": _download, "relay": _saturate, "user": _saturate}[who]
+    stage = {
+        "reader": _download,
+        "seeder": _download,
+        "relay": _saturate,
+        "user": _saturate,
+        "downlink": _receive,
+    }[who]
     return stage(who, [word for word in words if "=" not in word], settings, seed)
 
 
@@ -134,7 +150,11 @@ def _download(who: str, troubles: list[str], settings: Settings, seed: int) -> O
         original, up=settings.far * MBIT if is_reader else rate, buffer=0.25 if is_reader else buffer
     )
     world.settle()
-    reader = world.downloader(original, down=rate, buffer=buffer) if is_reader else world.downloader(original)
+    reader = (
+        world.downloader(original, down=rate, buffer=buffer, background=bool(settings.background))
+        if is_reader
+        else world.downloader(original)
+    )
     watch = _Watch(
         world.sim, (reader if is_reader else seeder).machine, "down" if is_reader else "up", troubles
     )
@@ -166,7 +186,12 @@ def _saturate(who: str, troubles: list[str], settings: Settings, seed: int) -> O
     node = rig.relay(settings.mbit, **line) if who == "relay" else rig.user(**line)
     for other in rigs.neighbours(rig, node, 8 if who == "relay" else 6):
         rig.bulk(node, other)
-    watch = _Watch(rig, node, "up", troubles)
-    watch.run(settings.seconds)
-    fair = sum(map(watch.fair_mbit, range(int(settings.seconds))))
-    return watch.outcome(fair / sum(watch.outcome(0).mbit_by_second))
+    return _Watch(rig, node, "up", troubles).saturated(settings.seconds)
+
+
+def _receive(who: str, troubles: list[str], settings: Settings, seed: int) -> Outcome:
+    rigs: Any = connections
+    home = rigs.Home(
+        seed, settings.mbit * MBIT, settings.buffer / 1000, settings.far * MBIT, settings.background
+    )
+    return _Watch(home.rig, home.user, "down", troubles).saturated(settings.seconds, settings.far)

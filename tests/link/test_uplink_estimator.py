@@ -195,10 +195,10 @@ def test_a_user_tells_its_own_downlink_from_a_neighbours_uplink():
         rig.feed(other, sink, cells_per_second(2))
     others[0].up.rate = 1.5 * MBIT
     rig.run(1)
-    assert user.node.links.downlink_queue_delay_s(rig.now) < 0.02
+    assert user.node.links.downlink_witnesses.reading(rig.now).queue_s < 0.02
     user.down.rate = 1 * MBIT
     rig.run(0.8)
-    assert user.node.links.downlink_queue_delay_s(rig.now) == pytest.approx(0.25, abs=0.03)
+    assert user.node.links.downlink_witnesses.reading(rig.now).queue_s == pytest.approx(0.25, abs=0.03)
 
 
 @pytest.mark.parametrize("seconds", [3.3, 3.9, 7.5, 15])

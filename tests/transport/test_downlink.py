@@ -4,8 +4,11 @@ import functools
 import math
 import statistics
 
+import pytest
+
 from lab.path_model.model import Connection, Fifo, Station, Wire, World
 from lab.path_model.scenarios import AMPLE, between, watch
+from lanternfish.link.line import Reading
 from lanternfish.transport import DownlinkAllocator
 
 LINE = 600
@@ -15,7 +18,7 @@ class Household:
     def __init__(self, fair_rates=(400,) * 6):
         self.world = world = World(1)
         self.line = Fifo(LINE, 0.8)
-        self.downlink = DownlinkAllocator(world.host, self.line.delay)
+        self.downlink = DownlinkAllocator(world.host, self.line.read)
         wires = functools.cache(lambda a, b: Wire(0.2, 0.05))
         home = Station(world, AMPLE, self.line)
         self.connections = [
@@ -33,10 +36,10 @@ class Household:
         return arrived / seconds, statistics.median(delays)
 
     def compete(self, seconds):
-        """Like TCP, someone keeps the queue at 200 ms with whatever room we leave."""
+        """Like TCP, someone keeps a queue of 150 to 250 ms with whatever room we leave."""
 
         def fill(_, now):
-            while self.line.delay(now) < 0.2:
+            while self.line.delay(now) < 0.15 + now % 4 / 40:
                 self.line.cross(now)
 
         for step in range(100 * seconds):
@@ -68,13 +71,16 @@ def test_a_delay_reported_while_nothing_arrives_stops_nothing():
     assert home.run(2)[0] > 45
 
 
-def test_we_give_way_to_another_download_and_come_back():
+@pytest.mark.parametrize(("background", "least", "most"), [(True, 0.08, 0.2), (False, 0.45, 0.65)])
+def test_we_share_the_line_with_another_download_and_come_back(background, least, most):
     home = Household()
+    for connection in home.connections:
+        connection.receiver.is_background = lambda: background
     home.run(15)
     home.compete(30)
     home.run(10)
-    assert 0.02 * LINE < home.run(20)[0] < 0.35 * LINE
-    home.run(15)
+    assert least * LINE < home.run(20)[0] < most * LINE
+    home.run(5)
     assert home.run(5)[0] > 0.85 * LINE
 
 
@@ -103,10 +109,11 @@ def test_a_short_dip_is_soon_over():
 
 def test_many_connections_are_held_to_a_thin_line():
     class Crawling:
-        rtt, rate, heard_at = 1.0, 0.4, math.inf
+        rtt, rate, loss, heard_at = 1.0, 0.4, 0.0, math.inf
+        is_background = announce_allowance = staticmethod(lambda *_: False)
 
     world, members = World(1), [Crawling() for _ in range(50)]
-    downlink = DownlinkAllocator(world.host, lambda now: 1.0)
+    downlink = DownlinkAllocator(world.host, lambda now: Reading(now, 0, now / 4, 0))
     for member in members:
         downlink.add_connection(member)
     for tenth in range(1, 50):

@@ -54,7 +54,7 @@ CREEP_PER_S, CREEP_S, STEEPENING_S = 0.015, 3.0, 0.8
 DIP_FRACTION, PEAK_DECAY = 0.7, 0.85
 RETURN_FRACTION = 0.8  # A line that has room again is tried at up to this part of its peak.
 
-FAIR_SHARE, MIN_SHARE = 0.55, 0.125  # The part of a contested line that a node keeps, or keeps if it yields.
+FAIR_SHARE, MIN_SHARE = 0.58, 0.125  # The part of a contested line that a node keeps, or keeps if it yields.
 SHARE_FALL_PER_S, SHARE_RISE_PER_S = 0.15, 0.45
 # A contest hides the line's capacity, so a competing node overflows the line this often to measure it.
 PEAK_LIFETIME_S = 90.0
@@ -261,7 +261,7 @@ class LineEstimator:
         self._climbed_s += seconds
         doublings = max(0, self._climbed_s - CREEP_S) / max(STEEPENING_S, self.lag_s)
         slope = CREEP_PER_S * 2 ** min(doublings - self.yields, 20)
-        if self._may_let_go and doublings and self._rates[0][1] > 2 * self._mean_goodput:
+        if self._may_let_go and doublings and self._rates[0][1] > 2 * self.peak:
             self.rate = math.inf
         elif limited or self._may_let_go or self.rate < self.peak or self.ceiling < math.inf:
             self.rate *= math.exp(seconds * min(slope, math.log(2) / (2 * self.lag_s)))
@@ -341,6 +341,8 @@ class LineEstimator:
         is_confirmed = repeats and self._climbed_s > CREEP_S and drain.deepest_s < SHALLOW_QUEUE_S
         drain.is_ours |= is_confirmed or (self._is_relay and (drain.overflowed or not drain.is_deep))
         self._state, self._climbed_s = None, -CREEP_S / 2 if self._is_relay else 0.0
+        # Another program's queue would have kept our rate below the whole line's.
+        drain.is_ours |= (repeats or drain.overflowed) and self._level > MIN_GENTLE_FRACTION * self.peak
         if drain.is_deep:
             self._measured = self._level
         elif self._is_relay and self._level < MIN_GENTLE_FRACTION * self._measured:
@@ -351,6 +353,8 @@ class LineEstimator:
             if not self.capacity and not self._may_let_go:
                 self.peak = 0.0  # The first rate was only a guess.
             self.capacity, self.peak = self._level, max(self._level, PEAK_DECAY * self.peak)
+            if repeats and self._level > MIN_GENTLE_FRACTION * self.peak:
+                self._peak_measured_at = drain.began - RECOVERY_S
             if self.yields:
                 self.peak = math.sqrt(self.peak * self._level)
         if not drain.is_ours or (self.rate < DIP_FRACTION * self.peak and not self._is_relay):
@@ -358,7 +362,9 @@ class LineEstimator:
 
     def _compete(self, contest: _Contest, overflows: bool, seconds: float, now: float) -> None:
         least = MIN_SHARE if self.yields else FAIR_SHARE
-        self._floor_s = min(self.delays_since(-math.inf))
+        delays = sorted(self.delays_since(-math.inf))
+        if delays[len(delays) // 2] < delays[0] + TARGET_DELAY_S + NOISE_FACTOR * self._noise_s:
+            self._floor_s = delays[0]
         if contest.is_measuring:
             self.rate *= 1.4 ** (seconds / self.lag_s)
             if not overflows and now < self._limited_at + 3 * self.lag_s:
@@ -379,7 +385,7 @@ class LineEstimator:
                 and not self.yields
             ):
                 contest.is_measuring, self._limited_at = True, now
-        elif now > self._peak_measured_at + RECOVERY_S:
+        elif now > max(self._peak_measured_at + RECOVERY_S, self._queued_at + MIN_EMPTY_S / 2):
             contest.share += SHARE_RISE_PER_S * seconds
         self.rate = min(contest.share, RESUME_FRACTION) * self.peak
         if contest.share >= RESUME_FRACTION:

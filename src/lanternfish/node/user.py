@@ -74,7 +74,7 @@ class UserNode:
         self._listeners: dict[tuple[bool, int], SeederListener] = {}
         self._sides: list[Side] | None = None
         self._seeder = Seeder(host, self.links.uplink)
-        self._downlink = DownlinkAllocator(host, self.links.downlink_queue_delay_s)
+        self._downlink = DownlinkAllocator(host, self.links.downlink_witnesses.reading)
         self._throttle = DownloadRateLimiter()
         self._preemptive_circuits: PreemptiveCircuits | None = None
         self._downloads: list[Download] = []

@@ -88,12 +88,16 @@ class BacklogCongestionController:
     """The default `Controller`, which paces one connection to keep a target backlog at its bottleneck."""
 
     def __init__(self, fair_rate: float, rtt: float) -> None:
-        self.rate = self._first_rate = min(MAX_INITIAL_CELLS_PER_S, max(1.0, fair_rate / 2))
+        self.rate = min(MAX_INITIAL_CELLS_PER_S, max(1.0, fair_rate / 2))
         # The downloader's estimate of the rate. It is reset to zero once the rate has been measured from a
         # standing queue.
         self._hint = fair_rate
         self._rtt = rtt
         self._max_rate = math.inf
+        # The path's rate as it would be without the receiver's limit. It is resumed as that limit rises.
+        self._unlimited_rate = self.rate
+        # The line estimators answer for the queues in both ends' access lines, which may be other programs'.
+        self._line_wait_s = 0.0
         self._baseline = PathBaseDelay()
         self._losses = LossMonitor()
 
@@ -122,11 +126,13 @@ class BacklogCongestionController:
     def on_app_limited(self) -> None:
         self._pauses.append(self._sent)
 
-    def set_receiver_rate_limit(self, rate: float) -> None:
-        if rate == math.inf and self.rate >= 0.9 * self._max_rate:
-            # The receiver has lifted a limit that held the rate down, so resume from at least the initial
-            # rate.
-            self.rate = max(self.rate, self._first_rate)
+    def set_receiver_rate_limit(self, rate: float, line_wait_s: float) -> None:
+        self._line_wait_s = line_wait_s
+        if rate > self._max_rate and not self._queued_run:
+            self.rate = max(self.rate, self._unlimited_rate)
+        self._unlimited_rate = max(self._unlimited_rate, self.rate)
+        if rate < math.inf:
+            self._losses.stand_down(self._sent)
         self._max_rate = max(MIN_ESTIMATED_CELLS_PER_S, rate)
         self._update_pacing()
 
@@ -139,7 +145,8 @@ class BacklogCongestionController:
     def on_acknowledged(self, samples: Sequence[DeliverySample], rtt: float, now: float) -> None:
         self._rtt = rtt
         for sample in samples:
-            queue = max(0.0, self._baseline.update_queue_delay(sample, now) - sample.reordering_s)
+            excused_s = sample.reordering_s + self._line_wait_s
+            queue = max(0.0, self._baseline.update_queue_delay(sample, now) - excused_s)
             if not self._history or sample.sent >= self._history[-1].sent + MIN_SAMPLE_SPACING_S:
                 self._observe(sample, queue)
         if self._queued_run:
@@ -214,7 +221,7 @@ class BacklogCongestionController:
             self.rate = (
                 self._losses.cells_through_bottleneck(start, end, queue > OVERFULL_QUEUE_DELAY_S) / seconds
             )
-            self._hint = 0.0
+            self._hint, self._unlimited_rate = 0.0, self.rate
 
     def _span(self, seconds: float, cells: float, within: int) -> DeliverySample | None:
         """Returns the latest sample that precedes the newest by at least `seconds` and `cells`.

@@ -24,7 +24,6 @@ from lanternfish.transport.frames import (
     PONG,
     Ack,
 )
-from lanternfish.transport.signals import MAX_RANDOM_LOSS_FRACTION
 from lanternfish.transport.upstream import MessageBatch, UpstreamSendQueue
 from lanternfish.wire.sizes import CIRCUIT_PAYLOAD_SIZE
 
@@ -71,12 +70,13 @@ class _Receiver:
         self.rtt = rtt
         self.heard_at = now
         self.on_pong: Callable[[int, float], object] = no_op_callback
+        self.is_background: Callable[[], bool] = lambda: False
         self._drops = host.drops
         self._sealer = CellEncryptor(keys.send)
         self._opener = CellDecryptor(keys.receive)
         self._wake = wake
         self._on_message = on_message
-        self._downlink = downlink or DownlinkAllocator(host, lambda now: 0.0)
+        self._downlink = downlink or DownlinkAllocator(host, lambda now: None)
         self._downlink.add_connection(self)
         self._closed = False
 
@@ -134,6 +134,10 @@ class _Receiver:
         """Acknowledges early, unless retransmissions for the last acknowledgement may be in flight."""
         if self._unreported and self._end_at > self._meter.added_at + self.rtt + 1 / max(self.rate, 1):
             self._timer.set_no_later_than(now)
+
+    def announce_allowance(self, now: float) -> None:
+        """Acknowledges at once, so that the sender learns of a large change to its allowance."""
+        self._timer.set_no_later_than(now)
 
     def ping(self, seq: int, now: float) -> None:
         if not self._closed:
@@ -233,8 +237,9 @@ class _Receiver:
             self._end,
             self._complete_bitmap().to_bytes(ACK_BITMAP_BITS // 8),
             tuple(self._marks),
-            self._downlink.max_rate(self, now) / (1 - min(self.loss, MAX_RANDOM_LOSS_FRACTION)),
+            self._downlink.max_rate(self, now),
             *self._runs.popleft(),
+            self._downlink.queue_s,
         )
         return self._sealer.seal(ack.encode())
 

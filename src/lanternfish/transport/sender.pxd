@@ -6,7 +6,7 @@ from lanternfish.transport.recovery cimport DownstreamMessage, InFlightTracker
 cdef class Sender:
     cdef object __weakref__
     cdef public object _host, _sealer, _opener, _wake, _supply, _on_message, _on_dead
-    cdef public object _controller, _inbox, _pongs, _timer, _idle_timer
+    cdef public object _controller, _inbox, _pongs, _timer, _idle_timer, _uplink_wait_s
     cdef public InFlightTracker _flight
     cdef public bytes _header
     cdef public bint _closed, _owes_answer, _app_limited

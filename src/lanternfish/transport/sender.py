@@ -113,6 +113,7 @@ class Sender:
         fair_rate: float,
         rtt: float,
         controller: Callable[[float, float], CongestionController] = BacklogCongestionController,
+        uplink_wait_s: Callable[[float], float] = lambda now: 0.0,
     ) -> None:
         self.rtt = rtt
         self._host = host
@@ -122,6 +123,7 @@ class Sender:
         self._supply = supply
         self._on_message = on_message
         self._on_dead = on_dead
+        self._uplink_wait_s = uplink_wait_s
         self._closed = False
 
         self._controller = controller(fair_rate, rtt)
@@ -296,7 +298,7 @@ class Sender:
     def _process_ack(self, ack: Ack, now: float) -> None:
         if ack.end > self._sealer.count:
             raise Malformed("the receiver acknowledged a cell that was never sent")
-        self._controller.set_receiver_rate_limit(ack.max_rate)
+        self._controller.set_receiver_rate_limit(ack.max_rate, ack.downlink_wait_s + self._uplink_wait_s(now))
         flight = self._flight
         reported, arrived = flight.reported, flight.arrived
         samples = flight.apply_ack(ack, self.rtt)
