@@ -14,6 +14,7 @@ from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.node.guard_recovery import GuardRecovery
+from lanternfish.node.tolerance import WaitTolerance
 from lanternfish.onion import CircuitManager, SeedGuards
 from lanternfish.rendezvous import SeederDescriptor
 from lanternfish.rendezvous.client import PreemptiveCircuits
@@ -80,6 +81,7 @@ class UserNode:
         self._downloads: list[Download] = []
         self._shares: list[Seeding] = []
         self._seedings: WeakValueDictionary[tuple[ShareUri, int], Seeding] = WeakValueDictionary()
+        host.tolerable_wait_s = WaitTolerance(host, self.links.uplink, self._downlink, now).review
 
     def circuit_manager(self, side: Side) -> CircuitManager:
         """Returns the circuit builder for downloading or for seeding.
