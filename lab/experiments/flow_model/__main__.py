@@ -29,13 +29,19 @@ OLD_WEIGHTS = "download_guard_capacity=0.8 guard_use=1 duty_power=1 lane_duty=0.
 OLD_CONTROLLER = """
     max_size=32 reference_size=6.32 rate_exponent=0.5 remaining_exponent=0.3 age_exponent=0
     min_remaining_chunks=10000 min_connection_rate=0.01 max_connection_rate=250 size_smoothing_s=2
-    resample_interval_s=8 resample_chunks=1200
+    resample_interval_s=8 resample_chunks=1200 min_size=1 min_chunks_when_full=400
+"""
+FOR_SMALL_FILES = """
+    max_size=24 reference_size=7.5 rate_exponent=0.8 remaining_exponent=0.45 age_exponent=0.45 min_size=1
+    min_remaining_chunks=5000 min_connection_rate=4 max_connection_rate=160 resample_interval_s=10
+    min_chunks_when_full=400
 """
 NO_ORDER = f"{OLD_CONTROLLER} remaining_exponent=0"
 DESIGNS = {
     "before-lanes": f"lanes=0 {OLD_WEIGHTS} {OLD_CONTROLLER}",
     "lanes": f"{OLD_WEIGHTS} {OLD_CONTROLLER}",
     "flatter-weights": OLD_CONTROLLER,
+    "for-small-files": FOR_SMALL_FILES,
     "today": "",
     "steeper": "reference_size=7 rate_exponent=0.75 remaining_exponent=0.55 age_exponent=0.55",
     "no-ageing": "age_exponent=0",

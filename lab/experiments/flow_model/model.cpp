@@ -36,20 +36,21 @@ map<string, double> settings{
     {"lane_weight", 1},      // and of those for which it is the middle of a lane, if guard_weight is set too
     {"load_reports_s", 0},   // free hops are the less busy of two relays, by a mean over this many seconds
     // The controller, as in swarm/download/tuning.py.
-    {"max_size", 24},
+    {"max_size", 32},
     {"full_public_preference", 1},  // for a public seeder with a saturated uplink, while relays are congested
-    {"min_size", 1},
-    {"reference_size", 7.5},
-    {"rate_exponent", .8},
-    {"remaining_exponent", .45},
-    {"age_exponent", .45},  // The code has one exponent for both.
+    {"min_size", 2},
+    {"min_chunks_when_full", 1200},
+    {"reference_size", 10},
+    {"rate_exponent", 0.875},
+    {"remaining_exponent", 0.55},
+    {"age_exponent", 0.15},
     {"size_exponent", 0},  // The code has no such term.
     {"min_age_s", 20},
-    {"min_remaining_chunks", 5000},
-    {"min_connection_rate", 4},
-    {"max_connection_rate", 160},
+    {"min_remaining_chunks", 6500},
+    {"min_connection_rate", 8},
+    {"max_connection_rate", 400},
     {"size_smoothing_s", 3},
-    {"resample_interval_s", 10},
+    {"resample_interval_s", 13},
     {"resample_chunks", 1800},
     // Designs that need weights at relays. A download's weight is (age / size) to these powers.
     {"coupled", 0},  // 1: a download has one weight, most of which goes to its fastest circuits
@@ -335,7 +336,9 @@ void review(User& user) {
     user.typical_rate = max(sum / measured, user.resampled_at ? user.typical_rate * exp(-SETTING(step) / 6) : 0);
     if (!user.resampled_at) user.resampled_at = now;
     double rate = user.typical_rate * user.size, wanted = wanted_size(user, rate, left);
-    bool nearly_done = left < max(8 * sum / measured * active, 400. * (1 + active));
+    double repaid = left / (user.typical_rate > 50 ? 400 : SETTING(min_chunks_when_full));
+    bool nearly_done = left < 8 * sum / measured * active || repaid < 1 + active;
+    wanted = min(wanted, max(repaid, double(user.size)));
     if (nearly_done) wanted = min(wanted, double(user.size));
     user.smoothed_size += (wanted - user.smoothed_size) * (1 - exp(-SETTING(step) / SETTING(size_smoothing_s)));
     if (abs(user.smoothed_size - user.size) > .75) user.size = round(user.smoothed_size);

@@ -45,12 +45,21 @@ def test_a_nearly_finished_download_keeps_more_connections(connect):
     assert steer(working, 12_000).size >= 2 * steer(working, 200_000).size
 
 
-def test_an_old_download_ranks_with_a_shorter_and_younger_one():
+def test_a_long_download_gains_on_shorter_ones_as_it_ages():
     short, long, long_and_old = (
-        target_connection_count(DEFAULT_MULTIPATH_PARAMETERS, 100, chunks_left, age)
+        target_connection_count(DEFAULT_MULTIPATH_PARAMETERS, 300, chunks_left, age)
         for chunks_left, age in ((20_000, 60), (200_000, 60), (200_000, 600))
     )
-    assert long < long_and_old == pytest.approx(short)
+    assert 1.3 * long < long_and_old < short
+
+
+def test_sizes_from_200_mb_to_20_gb_are_ordered_and_none_is_left_with_one_connection():
+    small, middling, large = (
+        target_connection_count(DEFAULT_MULTIPATH_PARAMETERS, 1000, megabytes * 900, 600)
+        for megabytes in (200, 1000, 20_000)
+    )
+    assert DEFAULT_MULTIPATH_PARAMETERS.max_size > small > 2 * middling > 3 * large
+    assert target_connection_count(DEFAULT_MULTIPATH_PARAMETERS, 20, 20_000 * 900, 60) == 2
 
 
 def test_a_restart_does_not_cost_a_download_its_age():
@@ -100,10 +109,10 @@ def test_the_slowest_connection_is_replaced_now_and_then(connect):
     working = [connect(rate) for rate in (60, 30, 70, 60, 70, 60)]
     multipath = steer(working, 2000)
     multipath.update_connection_target(working, 20_000, False, 10)
-    assert multipath.size == len(working) and multipath.wants_new_path(10)
-    multipath.on_new_path(10)
-    assert not multipath.wants_new_path(11) and multipath.connection_to_drop(working, True, 11) is None
-    assert multipath.connection_to_drop([*working, connect(50, new=True)], True, 12) is working[1]
+    assert multipath.size == len(working) and multipath.wants_new_path(15)
+    multipath.on_new_path(15)
+    assert not multipath.wants_new_path(16) and multipath.connection_to_drop(working, True, 16) is None
+    assert multipath.connection_to_drop([*working, connect(50, new=True)], True, 17) is working[1]
 
 
 @pytest.mark.parametrize("rate", [20, 60])

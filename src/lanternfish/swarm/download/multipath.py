@@ -4,9 +4,8 @@ Relays share their uplinks equally among circuits, so on saturated relays a down
 proportional to its number of connections. The controller has two rules:
 
 1. **Size.** The number of connections rises with the download's rate, so all downloads open fewer on a busy
-   network. The number also rises with the download's priority, which is its age divided by its remaining
-   work, as in "highest response ratio next" scheduling. Short and old downloads therefore go first, although
-   no relay or seeder is told any download's size or age.
+   network. It also rises as the remaining work falls, so that short downloads go first, and slowly with
+   age, so that long ones do not starve. No relay or seeder is told any download's size or age.
 2. **Resampling.** Every few seconds one more connection is opened over a new random path, and then the one
    that is worth least is closed (Key, Massoulié and Towsley, "Path selection and multipath congestion
    control", 2007). Circuits thus stay where relays have room, and drift away from where they have none.
@@ -107,12 +106,15 @@ class MultipathController:
         remembered = self.typical_rate * math.exp(-elapsed / tuning.typical_rate_decay_s)
         self.typical_rate = max(fmean(rates), remembered if self.has_measured else 0)
         self.has_measured |= 2 * sum(map(self._has_had_trial, active)) >= len(active)
-        self._nearly_done = chunks_left < max(
-            tuning.min_time_left_s * fmean(rates) * len(active),
-            tuning.min_chunks_per_connection * (len(active) + 1),
+        repaid = chunks_left / (
+            tuning.min_chunks_per_connection
+            if self.relays_have_room
+            else tuning.min_chunks_per_connection_when_full
         )
+        time_left_s = chunks_left / (fmean(rates) * len(active))
+        self._nearly_done = time_left_s < tuning.min_time_left_s or repaid < len(active) + 1
         if not self.fixed:
-            wanted = self._wanted_size(active, chunks_left, now)
+            wanted = min(self._wanted_size(active, chunks_left, now), max(repaid, self.size))
             if self.takes_turns and chunks_left > tuning.min_chunks_per_connection * TURN_CONNECTIONS:
                 wanted = self._smoothed_size = self.size = TURN_CONNECTIONS
             if self._nearly_done or backing_off or not self.has_measured:
