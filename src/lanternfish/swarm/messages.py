@@ -51,6 +51,7 @@ class DownloaderMessage(IntEnum):
     # Asks the seeder to open another connection. Earlier releases also send type 4, which is ignored.
     INTRODUCE = 5
     QUEUE = 6  # Asks for a turn, because the download finds the relays overloaded.
+    HURRY = 7  # Names parcels whose requests the seeder should serve before all others.
 
 
 class SeederMessage(IntEnum):

@@ -82,7 +82,7 @@ class Rig(SimpleNamespace):
         connection.circuit.path = path or ("guard", "middle", "last")
         connection.circuit.suspect_hops.return_value = path[1:]
         if has_work:
-            connection.outstanding = 10
+            connection.outstanding = 100
             connection.had_work_at = 1000
         self.pool.connections.append(connection)
         return connection

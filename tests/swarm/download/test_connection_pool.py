@@ -63,6 +63,21 @@ def test_a_new_connection_is_not_suspect_for_falling_short_of_our_guess(rig, con
     assert newcomer.state is ConnectionState.ACTIVE
 
 
+def test_a_connection_is_not_suspect_for_the_losses_of_starting_too_fast(connect):
+    connection = connect(32, new=True)
+    connection.outstanding, connection.had_work_at, connection.receiver.loss = 100, 1000, 0.7
+    for step in range(1, 20):
+        connection.delivered += 8 if step < 5 else 2
+        connection.update_rate_estimate(0.3 * step)
+        assert connection.classify_health(0, 0.3 * step) is ConnectionSignal.HEALTHY
+
+
+def test_nor_for_a_round_trip_of_silence_while_its_last_chunks_are_repaired(connect):
+    connection = connect(20)
+    connection.outstanding, connection.receiver.heard_at = 2, 0
+    assert not connection.has_fallen_silent(1.5) and connection.has_fallen_silent(3)
+
+
 def test_a_suspect_connection_is_closed_once_it_has_been_replaced(rig, connect):
     crawler = rig.add(connect(2))
     for _ in range(rig.pool.multipath.size):

@@ -66,11 +66,15 @@ CIRCUIT_PING_AFTER_S = 25.0
 # so never looks silent.
 DEGRADED_LOSS_FRACTION = 0.5
 DEGRADED_USUAL_RATE_FRACTION = 0.4
+# A connection has no usual rate until it has been measured for this long. On full relays, a new one starts
+# too fast and loses most of its first cells, and so would its replacement.
+STARTUP_OVERSHOOT_S = 4.0
 USUAL_RATE_DECAY_S = 8.0  # A connection's remembered peak rate decays by a factor of e in this time.
 # A connection becomes suspect or dead when its silence reaches these multiples of the longest pause that loss
 # could explain. The first is low because a false suspicion only opens one extra connection for a while.
 SUSPECT_SILENCE_RATIO = 0.4
 DEAD_SILENCE_RATIO = 2.0
+SOUND_CONNECTIONS_PER_EXCUSED_ONE = 6
 
 # A connection that received a cell this recently may be used to invite its seeder to open another connection.
 RESPONSIVE_WITHIN_S = 0.7
@@ -140,12 +144,14 @@ class PeerState:
 
     @property
     def connections_counted_on(self) -> int:
-        """The number of connections to this peer that are healthy or are expected to open soon."""
-        sound = sum(
-            connection.state in (ConnectionState.ACTIVE, ConnectionState.IDLE)
-            for connection in self.connections
-        )
-        return sound + self.invitations - self.late_invitations
+        """The number of connections to this peer that are healthy or are expected to open soon.
+
+        One suspect among many still counts, because it will probably recover, and the others take its share.
+        """
+        states = [connection.state for connection in self.connections]
+        sound = states.count(ConnectionState.ACTIVE) + states.count(ConnectionState.IDLE)
+        excused = min(states.count(ConnectionState.SUSPECT), sound // SOUND_CONNECTIONS_PER_EXCUSED_ONE)
+        return sound + excused + self.invitations - self.late_invitations
 
     def is_uplink_full(self, now: float) -> bool:
         return now < self.full_until
@@ -319,6 +325,7 @@ class DownloadConnection:
         self._expected_since = now
         self._wants: list[tuple[int, int]] = []
         self._cancels: list[tuple[int, int]] = []
+        self._hurried: list[int] = []
         self.receiver = Receiver(
             host,
             established.keys,
@@ -365,21 +372,29 @@ class DownloadConnection:
     def takes_requests(self) -> bool:
         return self.state is not ConnectionState.DRAINING and not self.peer.is_queued
 
+    @property
+    def _is_deaf(self) -> bool:
+        return self.receiver.unconfirmed_upstream_bytes > MAX_UNCONFIRMED_UPSTREAM_BYTES
+
+    @property
+    def _suspect_silence(self) -> float:
+        """With so few chunks outstanding that all may have been lost, a round trip of silence is normal."""
+        return SUSPECT_SILENCE_RATIO if self.outstanding > CHUNKS_PER_ACK else 1
+
     def classify_health(self, min_rate: float, now: float) -> ConnectionSignal:
         """Classifies the connection's health.
 
         A connection with outstanding requests is degraded if it is slower than `min_rate`.
         """
         silence = self.silence_ratio(now)
-        is_deaf = self.receiver.unconfirmed_upstream_bytes > MAX_UNCONFIRMED_UPSTREAM_BYTES
-        if silence > DEAD_SILENCE_RATIO or now > self._drain_deadline or is_deaf:
+        if silence > DEAD_SILENCE_RATIO or now > self._drain_deadline or self._is_deaf:
             return ConnectionSignal.DEAD
         choked = (
             self.receiver.loss > DEGRADED_LOSS_FRACTION
             and self.rate < DEGRADED_USUAL_RATE_FRACTION * self.usual_rate
         )
         crawling = self.has_measured_rate and self.rate < min_rate and not self.is_on_probation(now)
-        if self.outstanding and (silence > SUSPECT_SILENCE_RATIO or choked or crawling):
+        if self.outstanding and (silence > self._suspect_silence or choked or crawling):
             return ConnectionSignal.DEGRADED
         drained = not self.takes_requests and not self.outstanding
         return (
@@ -430,7 +445,7 @@ class DownloadConnection:
     def has_fallen_silent(self, now: float) -> bool:
         """Whether the connection is still active, although it is silent for long enough to be suspect."""
         is_busy = self.state is ConnectionState.ACTIVE and self.outstanding > 0
-        return is_busy and self.silence_ratio(now) > SUSPECT_SILENCE_RATIO
+        return is_busy and self.silence_ratio(now) > self._suspect_silence
 
     def can_carry_invitation(self, now: float) -> bool:
         return now < self.receiver.heard_at + RESPONSIVE_WITHIN_S and self.takes_requests
@@ -460,7 +475,7 @@ class DownloadConnection:
         )
         weight = 1 - math.exp(-elapsed / memory)
         self.rate = max(MIN_CHUNKS_PER_S, self.rate + weight * (arrived / elapsed - self.rate))
-        if self.has_measured_rate:
+        if self.measured_for > STARTUP_OVERSHOOT_S:
             self.usual_rate = max(self.rate, self.usual_rate * math.exp(-elapsed / USUAL_RATE_DECAY_S))
         if arrived:
             self.rate_when_heard = self.rate
@@ -498,9 +513,15 @@ class DownloadConnection:
         if chunks := self.remove_outstanding(number, chunks):
             self._cancels.append((number, chunks))
 
+    def hurry(self, numbers: list[int], now: float) -> None:
+        """Asks the seeder to send what is outstanding of these parcels first, in this order."""
+        self._hurried = [number for number in numbers if number in self.asked]
+        for number in self._hurried:
+            self.due_at[number] = min(self.due_at[number], now + self.receiver.rtt / 2)
+
     def flush_requests(self, now: float) -> None:
-        """Sends the requests and cancellations that `request_chunks` and `cancel` have queued."""
-        if not (self._cancels or self._wants):
+        """Sends the messages that `request_chunks`, `cancel` and `hurry` have queued."""
+        if not (self._cancels or self._wants or self._hurried) or self._is_deaf:
             return
         cancels: dict[int, int] = {}
         for number, chunks in self._cancels:
@@ -511,7 +532,10 @@ class DownloadConnection:
             self.receiver.send(message, now)
         for message in messages.encode_chunk_range_messages(DownloaderMessage.WANT, wants):
             self.receiver.send(message, now, urgent=self.urgent or self._expected_since >= now)
-        self.urgent = False
+        if self._hurried:
+            numbers = b"".join(number.to_bytes(3) for number in self._hurried)
+            self.send_message(DownloaderMessage.HURRY, now, numbers, urgent=True)
+        self.urgent, self._hurried = False, []
 
     def subscribe_to_holdings(self, now: float) -> None:
         """Subscribes to the peer's list of pieces and its changes.

@@ -339,9 +339,11 @@ class ConnectionPool:
 
     def _hello_for(self, call: Call, rtt: float, now: float) -> bytes:
         peer, least_rate = call.peer, MIN_TRIAL_FAIR_RATE * call.is_trial
+        # The seeder sends at the hinted rate until it hears back, and full relays would drop the excess.
+        headroom = 2 if self.multipath.relays_have_room else 1
         return DownloaderHello(
             token=derive_key(self._secret, peer.descriptor.key, messages.DOWNLOAD_TOKEN_SIZE),
-            fair_rate=messages.round_up_rate(max(least_rate, 2 * self.multipath.typical_rate)),
+            fair_rate=messages.round_up_rate(max(least_rate, headroom * self.multipath.typical_rate)),
             rtt=rtt,
             watch=not peer.connections and not peer.invitations,
             wants_manifest=self._owner.wants_manifest() and not self._is_enclosed(peer),

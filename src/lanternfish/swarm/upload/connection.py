@@ -76,6 +76,7 @@ class UploadConnection:
         self._ready: deque[bytes] = deque()
         # The bitset of chunks cancelled since the send queue was last purged, by parcel.
         self._cancelled: dict[int, int] = {}
+        self._hurried: list[int] = []
         self._purge_timer = host.timer(self._purge)
         self._read_ahead_chunks = MIN_READ_AHEAD_CHUNKS
         self._loading = False
@@ -194,6 +195,9 @@ class UploadConnection:
                     self._want(messages.read_chunk_ranges(reader))
                 case DownloaderMessage.CANCEL:
                     self._cancel(messages.read_chunk_ranges(reader), now)
+                case DownloaderMessage.HURRY:
+                    self._hurried = [reader.uint(3) for _ in range(len(message) // 3)]
+                    self._purge_timer.set_no_later_than(now)
                 case DownloaderMessage.WATCH if not self._watched:
                     self._watched = self._announcement_due = True
                 case DownloaderMessage.WATCH if not self._announcement_due:
@@ -233,9 +237,9 @@ class UploadConnection:
         self._purge_timer.set_no_later_than(now)
 
     def _purge(self, now: float) -> None:
-        """Removes cancelled chunks from the send queues.
+        """Removes cancelled chunks from the send queues, and moves hurried parcels to the front.
 
-        This scans everything in flight, so it runs once for all the cancellations in a cell.
+        This scans everything in flight, so it runs once for all the messages in a cell.
         """
         cancelled, self._cancelled = self._cancelled, {}
 
@@ -245,7 +249,18 @@ class UploadConnection:
 
         self._ready = deque(message for message in self._ready if not unwanted(message))
         self._sender.cancel_messages(unwanted)
+        if self._hurried:
+            self._move_hurried_to_front()
+            self._sender.notify_data_ready(now)
         self._refill(now)
+
+    def _move_hurried_to_front(self) -> None:
+        wanted = {number + offset: 0 for number in self._hurried for offset in (0, PARITY_PARCEL_OFFSET)}
+        queued = [(int.from_bytes(message[1:4]), 1 << message[4]) for message in self._ready]
+        for number, chunks in [*queued, *self._wanted.items()]:
+            wanted[number] = wanted.get(number, 0) | chunks
+        self._wanted = {number: chunks for number, chunks in wanted.items() if chunks}
+        self._ready, self._hurried = deque(), []
 
     def _remove_request(self, number: int, chunks: int) -> None:
         if left := self._wanted.get(number, 0) & ~chunks:
