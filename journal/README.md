@@ -131,6 +131,7 @@ If you read only a few entries, read these five:
 | [Performance history](performance-history.md) | How did each later commit perform, and how did Tor, I2P and Tribler? |
 | [A cost budget](cost-budget.md) | Which tests and simulations are cheap enough to gate every merge, and still notice a slowdown? |
 | [One queue of peers](one-queue-of-peers.md) | How can every peer get a turn without slowing a busy network? |
+| [One dialler](one-dialler.md) | Who opens a download's connections, how many, and why did pieces stall on full relays? |
 | [The cost of the fixes](cost-of-the-fixes.md) | Did fixing the recorded bugs make downloads slower? |
 | [Provoked crowds on real processes](provoked-crowds.md) | Does the bound on delay hold while a crowd starts, vanishes or lies? |
 | [Checking the promises](checking-promises.md) | Do the promises hold while everything fails, and would the checks notice if they did not? |
