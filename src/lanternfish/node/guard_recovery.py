@@ -25,8 +25,8 @@ SUSPECTS_GRACE_S = 0.4
 # Spares are contacted only after every guard has been dead for this long, which outlasts a relay's restart.
 # While nobody answers, the time between searches doubles, because a line that returns during a search shows
 # the user's address to a spare.
-SPARE_SEARCH_AFTER_S = 20.0
-MAX_SPARE_SEARCH_INTERVAL_S = 320.0
+SPARE_SEARCH_AFTER_S = 15.0
+MAX_SPARE_SEARCH_INTERVAL_S = 240.0
 MIDDLES_TRIED_PER_SPARE = 6
 # An answer shows for this long that the user's own line works. That covers the time to the next search.
 LINE_EVIDENCE_VALID_S = 45.0
@@ -103,17 +103,24 @@ class GuardRecovery:
     async def _run(self) -> None:
         host, guards = self._host, self._guards
         while True:
-            if not (self._is_side_in_use(host.now) and guards.are_all_dead()):
-                self._dead_since = self._search_at = math.inf
-            elif self._dead_since == math.inf:
-                self._dead_since, self._search_interval_s = host.now, SPARE_SEARCH_AFTER_S
-                self._search_at = host.now + SPARE_SEARCH_AFTER_S
-            elif host.now >= self._search_at:
-                await self._search_spares()
             await self._failure.wait_until(lambda: guards.has_failures)
             pause = STRANDED_RETEST_INTERVAL_S if guards.are_all_dead() else REVIEW_INTERVAL_S
+            pause = min(pause, self._search_at - host.now)
             await self._failure.wait_until(lambda: self._allowed(guards.witnesses), pause)
-            await self._test_links(lambda: guards.links_to_test(host.now))
+            self._note_whether_all_dead()
+            if host.now >= self._search_at:
+                await self._search_spares()
+            else:
+                await self._test_links(partial(guards.links_to_test, host.now))
+            self._note_whether_all_dead()
+
+    def _note_whether_all_dead(self) -> None:
+        now = self._host.now
+        if not (self._is_side_in_use(now) and self._guards.are_all_dead()):
+            self._dead_since = self._search_at = math.inf
+        elif self._dead_since == math.inf:
+            self._dead_since, self._search_interval_s = now, SPARE_SEARCH_AFTER_S
+            self._search_at = now + SPARE_SEARCH_AFTER_S
 
     def _allowed(self, relays: list[Relay]) -> list[Relay]:
         now = self._host.now

@@ -374,7 +374,8 @@ class PathSelector:
             return
         if (listed.relays, listed.outbound) != (self._listed.relays, self._listed.outbound):
             self._weights = _weigh(listed)
-            self._outbound_middles = OutboundMiddles(listed)
+            if self.side is Side.DOWNLOAD:
+                self._outbound_middles = OutboundMiddles(listed)
         self._time.note_consensus(listed.serial, listed.went_back, now)
         self._listed, self._review_at = listed, now + GUARD_REVIEW_INTERVAL_S
         sample, (candidates, pool) = self._guard_sample, self._guard_candidates()
