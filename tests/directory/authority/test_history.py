@@ -26,8 +26,7 @@ def test_a_relay_returns_from_an_outage_at_its_old_weight_without_being_measured
     assert federation.sim.run_until(lambda: listing(relay, federation.a)) < 12
     # Two votes are enough for the first list, which then has the lower of their figures.
     assert listing(relay, federation.a).capacity in sorted(measured)[:2]
-    federation.periods(1)
-    assert listing(relay, federation.a).capacity == weight
+    assert federation.sim.run_until(lambda: listing(relay, federation.a).capacity == weight) < 12
 
 
 @pytest.mark.slow
