@@ -375,6 +375,7 @@ class ConnectionPool:
             slow_start=call.is_trial or not self.multipath.has_measured,
         )
         connection.is_on_trial = call.is_trial
+        connection.receiver.is_background = lambda: self.multipath.background
         # A stalled download tries many peers at once, which must not cut each other off.
         if self.multipath.fixed and len(self.connections) >= self.multipath.size and not call.during_stall:
             self.drop_connection(min(self.connections, key=lambda c: (c.is_on_probation(now), c.rate)), now)

@@ -55,6 +55,7 @@ class UploadConnection:
         on_introduction: Callable[[bytes, float], None],
         on_queue: Callable[["UploadConnection", float], None],
         on_close: Callable[["UploadConnection", float], None],
+        uplink_wait_s: Callable[[float], float],
     ) -> None:
         hello = DownloaderHello.decode(established.hello)
         self.token = hello.token
@@ -100,6 +101,7 @@ class UploadConnection:
             on_dead=self.close,
             fair_rate=hello.fair_rate,
             rtt=min(hello.rtt, 3) + self.circuit.rtt,
+            uplink_wait_s=uplink_wait_s,
         )
         self.circuit.source = self._poll
         established.set_callbacks(self._sender.receive, self.close)

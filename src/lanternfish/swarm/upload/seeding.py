@@ -78,6 +78,7 @@ class Seeder:
         self.host = host
         self.cache = ParcelCache()
         self._uplink = uplink
+        self.uplink_wait_s = uplink.estimator.line.longest_wait_s
         self._connections: dict[UploadConnection, Seeding] = {}  # Oldest first, each with its collection.
         self.line = WaitingLine(host, self._connections, lambda: self._is_uplink_full)
         self._replacements_for_busiest, self._replacements_for_others = TokenBucket(1), TokenBucket(1)
@@ -344,6 +345,7 @@ class Seeding:
                 self._seeder.line.on_asked, self.manifest.uri, messages.chunk_count(self.manifest.total_bytes)
             ),
             on_close=self._on_close,
+            uplink_wait_s=self._seeder.uplink_wait_s,
         )
         if all(other.token != connection.token for other in self._connections):
             # The cache is cleared for each new downloader, so that everything it receives is read from disk
