@@ -366,11 +366,13 @@ class LineEstimator:
         if delays[len(delays) // 2] < delays[0] + TARGET_DELAY_S + NOISE_FACTOR * self._noise_s:
             self._floor_s = delays[0]
         if contest.is_measuring:
-            self.rate *= 1.4 ** (seconds / self.lag_s)
-            if not overflows and now < self._limited_at + 3 * self.lag_s:
+            # TCP needs time, and more loss than it causes itself, before it gives up the whole line.
+            self.rate *= 1.4 ** (seconds / max(1, self.lag_s))
+            overflows = self._surges(now) or self._last.loss > self._loss.random + OVERFLOW_LOSS / 2
+            if not overflows and now < self._limited_at + RECOVERY_S:
                 return
             if not overflows:
-                self.peak *= 3  # The bottleneck is elsewhere, so this traffic fits into its part.
+                self.peak *= 2  # The bottleneck is elsewhere, so this traffic fits into its part.
             self._peak_measured_at = now
             self._state = contest = _Contest(now, least)
         elif overflows and self._last.at > contest.began + 1:

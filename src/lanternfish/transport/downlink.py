@@ -20,9 +20,9 @@ from lanternfish.transport.signals import MAX_RANDOM_LOSS_FRACTION
 BUDGET_UPDATE_INTERVAL_S = 0.1  # The seconds between updates of the budget.
 RATE_WINDOW_TICKS = 5  # The arrival rate is measured over this many updates.
 
-# A change of the budget shows in the arrivals after this many round trips, and at least this many seconds.
-FEEDBACK_DELAY_RTTS = 1.1
+# A change of the budget shows in the arrivals after a round trip, and at least this many seconds.
 MIN_FEEDBACK_DELAY_S = 0.4
+MAX_RTT_RISE_S = 0.002  # That round trip rises by at most this much in each update, to leave queues out.
 # A slow connection acknowledges seconds apart, so a budget that changes by this factor is announced at once.
 ANNOUNCED_CHANGE_FACTOR = 1.25
 
@@ -75,7 +75,8 @@ class DownlinkAllocator:
         self._counts: deque[tuple[float, int]] = deque(maxlen=RATE_WINDOW_TICKS + 1)
         self._active = 1
         self._active_rate = self._path_loss = self._line_loss = 0.0
-        self._announced = math.inf
+        self._announced = self._least_rtt = math.inf
+        self._overflowed_at = -math.inf
         self._timer = host.timer(self._tick)
 
     @property
@@ -106,7 +107,7 @@ class DownlinkAllocator:
         if not active:
             self._counts.clear()
             self._line = LineEstimator(math.inf, yields=False)
-            self.budget, self.queue_s = math.inf, 0.0
+            self.budget, self._least_rtt, self.queue_s = math.inf, math.inf, 0.0
             return
         self._timer.set(now + BUDGET_UPDATE_INTERVAL_S)
         self._counts.append((now, self.arrived))
@@ -115,10 +116,12 @@ class DownlinkAllocator:
         # The downlink's rate can be measured only while some of this node's cells are arriving.
         if self.arrived > count and (reading := self._read(now)):
             rtt = statistics.median(member.rtt for member in active)
-            self._estimate_path_loss(active, reading.loss, rtt)
+            self._estimate_path_loss(active, reading.loss, rtt, now)
+            self._least_rtt = min(rtt, self._least_rtt + MAX_RTT_RISE_S)
+            lag_s = max(MIN_FEEDBACK_DELAY_S, self._least_rtt)
             arriving = (self.arrived - count) * CELL_WIRE_BYTES / (now - since)
             reading = reading._replace(
-                at=now - max(MIN_FEEDBACK_DELAY_S, FEEDBACK_DELAY_RTTS * rtt),
+                at=now - lag_s - reading.queue_s,
                 delivered=arriving * max(1, (1 - RANDOM_LOSS) / (1 - reading.loss)),
             )
             self._line.yields = all(member.is_background() for member in active)
@@ -127,14 +130,16 @@ class DownlinkAllocator:
             self._announce_large_change(active, now)
         self.queue_s = self._line.longest_wait_s(now)
 
-    def _estimate_path_loss(self, active: list[DownlinkConnection], line_loss: float, rtt: float) -> None:
+    def _estimate_path_loss(
+        self, active: list[DownlinkConnection], line_loss: float, rtt: float, now: float
+    ) -> None:
         # The downlink's loss is averaged over the same time as the connections' losses, which include it.
         self._line_loss += (line_loss - self._line_loss) * BUDGET_UPDATE_INTERVAL_S / max(1, 2 * rtt)
         loss = sum(member.rate * member.loss for member in active) / (self._active_rate or 1)
         loss = max(0, 1 - (1 - loss) / (1 - max(0, self._line_loss - RANDOM_LOSS / 6)))
-        most = (
-            self._path_loss + MAX_PATH_LOSS_RISE if max(line_loss / 2, self._line_loss) > RANDOM_LOSS else 1
-        )
+        if max(line_loss / 2, self._line_loss) > RANDOM_LOSS or self.queue_s > rtt:
+            self._overflowed_at = now
+        most = self._path_loss + MAX_PATH_LOSS_RISE if now < self._overflowed_at + 3 * rtt else 1
         self._path_loss = min(loss, most, MAX_RANDOM_LOSS_FRACTION)
 
     def _announce_large_change(self, active: list[DownlinkConnection], now: float) -> None:
