@@ -136,7 +136,8 @@ class _Receiver:
             self._timer.set_no_later_than(now)
 
     def announce_allowance(self, now: float) -> None:
-        """Acknowledges at once, so that the sender learns of a large change to its allowance."""
+        """Acknowledges at once and in duplicate, so that the sender learns of a changed allowance."""
+        self._copies = 2
         self._timer.set_no_later_than(now)
 
     def ping(self, seq: int, now: float) -> None:
