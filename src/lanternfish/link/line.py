@@ -62,6 +62,7 @@ RECOVERY_S = 4.0  # The other flows then get this long to come back, even if the
 
 # A queue of our own stays within a quarter of its depth, plus this much, of what a drain explains.
 SLACK_S, SLACK_LAGS = 0.005, 0.02
+STEADY_FRACTION = 0.06  # It is also ours if the delivered rate varies by less than this while it stands.
 HASTE = 3  # After a dip or another's queue, a climb begins with its slope doubled so many times.
 MIN_LAG_S = 0.15
 SMOOTHING_S = 0.3  # Rates are averaged over about this long. A longer gap between readings counts as this.
@@ -116,6 +117,7 @@ class _Drain:
     omitted_s: float = 0.0  # The traffic left out so far, as far as the readings can show it.
     fastest: float = 0.0  # The capacity that the steepest fall of the queue implies.
     overflowed: bool = False
+    is_steady: bool = True  # Whether the line has delivered the same rate for as long as the queue stood.
 
 
 @dataclass(slots=True)
@@ -327,6 +329,8 @@ class LineEstimator:
         drain.deepest_s = max(drain.deepest_s, self._queue_s)
         if self._last.loss > OVERFLOW_LOSS:
             drain.overflowed, drain.rate_before = True, 0
+        if self._queue_s > MIN_QUEUE_DELAY_S and now > drain.began + SMOOTHING_S:
+            drain.is_steady &= abs(self._goodput / self._level - 1) < STEADY_FRACTION
         drain.is_deep |= self._queue_s > MIN_QUEUE_DELAY_S or self._queued_at > drain.began + 1
         # Cells leave a shrinking queue faster than they joined it.
         then, earlier_s = next((each for each in reversed(self._delays) if each[0] < now - MIN_LAG_S), (0, 0))
@@ -343,6 +347,7 @@ class LineEstimator:
         self._state, self._climbed_s = None, -CREEP_S / 2 if self._is_relay else 0.0
         # Another program's queue would have kept our rate below the whole line's.
         drain.is_ours |= (repeats or drain.overflowed) and self._level > MIN_GENTLE_FRACTION * self.peak
+        drain.is_ours |= drain.is_steady and drain.deepest_s > SHALLOW_QUEUE_S and drain.omitted_s > 0
         if drain.is_deep:
             self._measured = self._level
         elif self._is_relay and self._level < MIN_GENTLE_FRACTION * self._measured:
