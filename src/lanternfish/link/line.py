@@ -145,6 +145,7 @@ class LineEstimator:
         self.lag_s = 2 * MIN_LAG_S
         self._state: _Drain | _Contest | None = None
         self._climbed_s = math.inf  # The age of this climb, which is infinite in a search.
+        self._climbed_to = rate
         self._loss = _LossAlarm()
         self._last = Reading(-math.inf, 0.0, 0.0, 0.0)
         self._goodput = self._mean_goodput = 0.0
@@ -270,6 +271,8 @@ class LineEstimator:
 
     def _cut(self, loses: bool, fills_line: bool, now: float) -> None:
         self.cuts += 1
+        if not self._state:
+            self._climbed_to = self.rate
         if self._last.loss > OVERFLOW_LOSS:
             self._floor_s = 0.0  # A full buffer may have passed for longer paths.
         goodput = min(self._goodput, self._level if self._state else self.rate)
@@ -342,6 +345,12 @@ class LineEstimator:
 
     def _end_drain(self, drain: _Drain) -> None:
         repeats = PEAK_DECAY * self._measured < self._level < self._measured / PEAK_DECAY
+        # Beside another program's bursts, any slow climb ends at about the level at which it began.
+        repeats &= (
+            self._is_relay
+            or self._measured < PEAK_DECAY * self._climbed_to
+            or (self._may_let_go and drain.is_steady)
+        )
         is_confirmed = repeats and self._climbed_s > CREEP_S and drain.deepest_s < SHALLOW_QUEUE_S
         drain.is_ours |= is_confirmed or (self._is_relay and (drain.overflowed or not drain.is_deep))
         self._state, self._climbed_s = None, -CREEP_S / 2 if self._is_relay else 0.0
@@ -352,10 +361,17 @@ class LineEstimator:
             self._measured = self._level
         elif self._is_relay and self._level < MIN_GENTLE_FRACTION * self._measured:
             self.rate, self._measured = MIN_GENTLE_FRACTION * self._measured, 0.0  # A deep queue must decide.
+        is_costly = self._may_let_go and drain.overflowed and drain.deepest_s > max(1, self.lag_s)
+        if is_costly:  # Feedback is too slow for such dips, so stay near what the buffer absorbs in one lag.
+            self.peak = min(self.peak, self._level * (3 + drain.deepest_s / self.lag_s))
         if not drain.is_ours:
             self.rate = max(self.rate, drain.rate_before, min(drain.fastest, RETURN_FRACTION * self.peak))
         else:
-            if not self.capacity and not self._may_let_go:
+            if (
+                not self.capacity
+                and not self._may_let_go
+                and (self._is_relay or drain.deepest_s > SHALLOW_QUEUE_S)
+            ):
                 self.peak = 0.0  # The first rate was only a guess.
             self.capacity, self.peak = self._level, max(self._level, PEAK_DECAY * self.peak)
             if repeats and self._level > MIN_GENTLE_FRACTION * self.peak:
@@ -363,7 +379,7 @@ class LineEstimator:
             if self.yields:
                 self.peak = math.sqrt(self.peak * self._level)
         if not drain.is_ours or (self.rate < DIP_FRACTION * self.peak and not self._is_relay):
-            self._climbed_s = CREEP_S + HASTE * max(STEEPENING_S, self.lag_s)
+            self._climbed_s = CREEP_S + HASTE * (not is_costly) * max(STEEPENING_S, self.lag_s)
 
     def _compete(self, contest: _Contest, overflows: bool, seconds: float, now: float) -> None:
         least = MIN_SHARE if self.yields else FAIR_SHARE
