@@ -19,6 +19,8 @@ LINE_RATE_MEMORY_S = 10.0
 # The fraction of a line that has a turn is the rate of one turn, divided by this. Seeders that share relays
 # see the same rate, so their lines advance equally fast although they know nothing of each other.
 WHOLE_LINE_CHUNKS_PER_S = 120.0
+# Faster turns show that relays have room, and would make many downloads open further connections.
+MAX_MEAN_TURN_CHUNKS_PER_S = SLOW_DOWNLOAD_CHUNKS_PER_S / 2
 MIN_PLACES = 4  # With fewer, some of a seeder's lanes would often be idle.
 MIN_PLACES_FRACTION = 1 / 16  # However slowly strangers read, this much of the line has a turn.
 # The number of places is off by up to this many, and that secret changes at random intervals of this mean.
@@ -139,7 +141,7 @@ class WaitingLine:
             self._noise = self._random.uniform(-PLACES_NOISE, PLACES_NOISE)
             self._noise_until = now + self._random.expovariate(1 / PLACES_NOISE_INTERVAL_S)
         in_step = math.sqrt(downloads * self._rate / WHOLE_LINE_CHUNKS_PER_S)
-        not_slow = self._rate / SLOW_DOWNLOAD_CHUNKS_PER_S
+        not_slow = self._rate / MAX_MEAN_TURN_CHUNKS_PER_S
         return round(self._noise + max(MIN_PLACES, MIN_PLACES_FRACTION * downloads, in_step, not_slow))
 
 
