@@ -70,6 +70,7 @@ If you read only a few entries, read these five:
 | [The number of connections](connection-count.md) | How many connections should a download open? This was the first design. |
 | [The multipath controller](multipath.md) | Which single controller replaced that design, without any load reports from relays? |
 | [Ordering downloads](ordering.md) | When relays are full, how do short and old downloads get to go first? |
+| [Taking turns](waiting-line.md) | How do downloads queue under overload, and give way in the background? |
 | [Ordinary days](ordinary-days.md) | What slows steady arrivals of mixed sizes, and how was the controller tuned for them? |
 | [The retry budget](retry-budget.md) | Why did overload cause a collapse, and what prevents it? |
 | [Switching rules off](rules-off.md) | Which of the download heuristics measurably help? |
