@@ -212,6 +212,21 @@ class Puppet(Circuit):
                 self.on_close(why, now)
 
 
+class AnsweringLink:
+    """Stands for the link to every guard. It carries nothing, and has always just been heard."""
+
+    is_open = True
+
+    def __init__(self, host: Host) -> None:
+        self._host = host
+
+    @property
+    def heard_at(self) -> float:
+        return self._host.now
+
+    def ping(self, now: float) -> None: ...
+
+
 class Stage:
     def __init__(self, script: Script) -> None:
         self.script, self.random = script, Random(2)
@@ -219,7 +234,8 @@ class Stage:
         self.node = UserNode(self.host, NETWORK, 0)
         self.node.directory_client._timer.cancel()
         self.node.directory_client.refresh_soon = lambda *_: None
-        self.node.links.connect = lambda *_: None
+        link = AnsweringLink(self.host)
+        self.node.links.connect = lambda *_: link
         self.puppets: list[Puppet] = []
         self.loop = Loop(self.host, carry=self._carry)
 
