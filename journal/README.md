@@ -83,6 +83,7 @@ If you read only a few entries, read these five:
 |---|---|
 | [Users remember sides](users-remember-sides.md) | What stops a relay from changing sides after the authorities have lost their disks? |
 | [Side channels](side-channels.md) | How is a guard hidden from a peer who measures round trips and handshake times? |
+| [Dead guards](dead-guards.md) | How does a user recover when all of its guards are dead, without being herded? |
 | [Lanes](lanes.md) | Why does a seeder pair each guard with one fixed middle, and when are guards replaced? |
 | [A downloader's middles](downloader-paths.md) | Should a downloader use fresh middles, long-lived ones, or none? |
 | [Cryptography review](cryptography-review.md) | What did a review of the cryptography find? |
@@ -133,6 +134,7 @@ If you read only a few entries, read these five:
 | [A cost budget](cost-budget.md) | Which tests and simulations are cheap enough to gate every merge, and still notice a slowdown? |
 | [One queue of peers](one-queue-of-peers.md) | How can every peer get a turn without slowing a busy network? |
 | [One dialler](one-dialler.md) | Who opens a download's connections, how many, and why did pieces stall on full relays? |
+| [The ledger of waste](waste.md) | Which of the relays' idle capacity, control cells and headers can be saved? |
 | [The cost of the fixes](cost-of-the-fixes.md) | Did fixing the recorded bugs make downloads slower? |
 | [Provoked crowds on real processes](provoked-crowds.md) | Does the bound on delay hold while a crowd starts, vanishes or lies? |
 | [Checking the promises](checking-promises.md) | Do the promises hold while everything fails, and would the checks notice if they did not? |
