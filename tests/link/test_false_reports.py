@@ -377,3 +377,17 @@ def test_two_relays_of_three_cannot_deepen_a_cut_by_first_denying_the_queue():
     relay.up.rate = 12 * MBIT
     rig.run(8)
     assert rig.mbit_sent(relay, 10) > 0.9 * 12
+
+
+@pytest.mark.parametrize("liars", [1, 2, 6])
+def test_liars_cannot_wear_a_relay_down_with_delays_too_short_to_be_questioned(liars):
+    rig = LinkTestbed(**LOSSY)
+    relay = rig.relay(5, up=4 * MBIT)
+    ends = [rig.bulk(relay, other) for other in neighbours(rig, relay, 3 + liars)]
+    rig.run(8)
+    for end in ends[:3]:
+        end.flow_queue.close()
+    for end in ends[3:]:
+        make_report(end.link, lambda _: 0.03 * (rig.now % 1.5 / 1.5))
+    rig.run(15)
+    assert rig.mbit_sent(relay, 10) > 0.85 * 4

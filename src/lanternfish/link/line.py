@@ -162,6 +162,8 @@ class LineEstimator:
             self._limited_at = now
         if reading:
             seconds = min(now - self._heard_at, SMOOTHING_S)
+            if reading.queue_s < TARGET_DELAY_S and self._floor_s > SHALLOW_QUEUE_S / 2 and not self._state:
+                self.rate = max(self.rate, RETURN_FRACTION * self.peak)  # It was somebody's queue after all.
             self._observe(reading, seconds, now)
             loses = self._loss.calls_for_cut(reading, seconds, now)
             overflows = loses or self._surges(now)
@@ -227,6 +229,10 @@ class LineEstimator:
         return self.yields and self.ceiling < math.inf
 
     @property
+    def _peak_is_a_guess(self) -> bool:
+        return not self.capacity and not self._may_let_go
+
+    @property
     def _is_relieved(self) -> bool:
         """Whether a drain has already answered the reported loss, or is visibly working."""
         if not isinstance(drain := self._state, _Drain):
@@ -268,6 +274,9 @@ class LineEstimator:
             self.rate = math.inf
         elif limited or self._may_let_go or self.rate < self.peak or self.ceiling < math.inf:
             self.rate *= math.exp(seconds * min(slope, math.log(2) / (2 * self.lag_s)))
+            may_leap = self.capacity and not (self._is_relay or self._may_let_go)
+            if may_leap and RETURN_FRACTION * self._mean_goodput > self._level:
+                self.rate = max(self.rate, RETURN_FRACTION * self.peak)  # The dip is over.
 
     def _cut(self, loses: bool, fills_line: bool, now: float) -> None:
         self.cuts += 1
@@ -295,7 +304,10 @@ class LineEstimator:
         depth = self._queue_s / (DRAIN_LAGS * self.lag_s) + DEEPENING_PER_LAG * overdue_lags
         is_queued = self._queued_at == now
         self.rate = self._level * max(MIN_DRAIN_FRACTION, drain.resume_fraction - depth * is_queued)
-        was_tested = drain.omitted_s > 8 * FLAT_DELAY_S and not drain.overflowed
+        # A short buffer that overflows a little lies flat too, until the cut is deep enough.
+        was_cut = self._rates[0][1] < PEAK_DECAY * drain.resume_fraction * self._level
+        is_long = self._queue_s > MIN_QUEUE_DELAY_S
+        was_tested = (was_cut or is_long) and drain.omitted_s > 8 * FLAT_DELAY_S and not drain.overflowed
         if not is_queued:
             is_seen = self._last.at > drain.began or drain.deepest_s > SHALLOW_QUEUE_S
             if is_seen and now > self._queued_at + MIN_EMPTY_S:
@@ -311,7 +323,8 @@ class LineEstimator:
         """Corrects the measured rate. A full buffer seems to deliver everything, so the queue must move."""
         if self._last.at > drain.began:
             falls = MIN_QUEUE_DELAY_S < self._queue_s < 0.8 * drain.deepest_s
-            if drain.overflowed and falls and PEAK_DECAY * self._last.delivered < self._level:
+            is_plausible = self._rates[0][1] < PEAK_DECAY * self._last.delivered < self._level
+            if drain.overflowed and falls and is_plausible:
                 self._level, drain.resume_fraction = self._last.delivered, RESUME_FRACTION
             return
         if self._goodput > self._level:
@@ -365,14 +378,12 @@ class LineEstimator:
         if is_costly:  # Feedback is too slow for such dips, so stay near what the buffer absorbs in one lag.
             self.peak = min(self.peak, self._level * (3 + drain.deepest_s / self.lag_s))
         if not drain.is_ours:
-            self.rate = max(self.rate, drain.rate_before, min(drain.fastest, RETURN_FRACTION * self.peak))
-        else:
-            if (
-                not self.capacity
-                and not self._may_let_go
-                and (self._is_relay or drain.deepest_s > SHALLOW_QUEUE_S)
-            ):
-                self.peak = 0.0  # The first rate was only a guess.
+            has_opened = drain.fastest > 2 * self._level and not self._may_let_go
+            room = math.inf if has_opened else drain.fastest
+            self.rate = max(self.rate, drain.rate_before, min(room, RETURN_FRACTION * self.peak))
+        elif not (self._is_relay and self._floor_s > MIN_QUEUE_DELAY_S):
+            if self._peak_is_a_guess and (self._is_relay or drain.deepest_s > SHALLOW_QUEUE_S):
+                self.peak = 0.0
             self.capacity, self.peak = self._level, max(self._level, PEAK_DECAY * self.peak)
             if repeats and self._level > MIN_GENTLE_FRACTION * self.peak:
                 self._peak_measured_at = drain.began - RECOVERY_S
@@ -394,13 +405,17 @@ class LineEstimator:
                 return
             if not overflows:
                 self.peak *= 2  # The bottleneck is elsewhere, so this traffic fits into its part.
+            elif self._peak_is_a_guess:
+                self.peak = min(self.peak, self._mean_goodput / PEAK_DECAY)
             self._peak_measured_at = now
             self._state = contest = _Contest(now, least)
         elif overflows and self._last.at > contest.began + 1:
             self.peak, self._peak_measured_at = self._mean_goodput, now - PEAK_LIFETIME_S + RECOVERY_S
             self._state = contest = _Contest(now, FAIR_SHARE)
         elif self._queued_at == now:
-            if now < contest.began + FLAT_WINDOW_S and self._accept_flat_delay(now - FLAT_WINDOW_S, now):
+            # TCP's queue can lie flat for seconds, so a relay waits for the longer test above.
+            may_be_paths = not self._is_relay and now < contest.began + FLAT_WINDOW_S
+            if may_be_paths and self._accept_flat_delay(now - FLAT_WINDOW_S, now):
                 return
             contest.share = max(least, contest.share - SHARE_FALL_PER_S * seconds)
             if (

@@ -233,4 +233,5 @@ def _ranked(testimony: Collection[Reading], rank: int) -> Reading:
 
 
 def _is_trouble(reading: Reading) -> bool:
-    return reading.queue_s > MIN_QUEUE_DELAY_S or reading.loss > 2 * RANDOM_LOSS
+    loss_limit = RANDOM_LOSS if reading.queue_s > TARGET_DELAY_S else 2 * RANDOM_LOSS
+    return reading.queue_s > MIN_QUEUE_DELAY_S or reading.loss > loss_limit
