@@ -20,6 +20,8 @@ cores ran two downloads, with CPython 3.11.
 
 On a slice of the peak, relays went from 368-390 to 213-242 processor seconds for each verified GB (at 944f29d5).
 
+Compiled, the siege peaks at 183 MiB, and a relay with every table full at 157 MiB.
+
 The steps below were compared on a machine at a load of 25-30, with the variants sharing one core. There every figure
 was two to four times higher. Each has one or two runs, so differences under a tenth are only suggestive.
 
@@ -30,6 +32,7 @@ was two to four times higher. Each has one or two runs, so differences under a t
 | slices and nonces without temporary objects, and shorter joined batches | 1.05 | | |
 | each datagram freed as soon as it is handled | 1.04 | | |
 
+One alternated run of `relay_cost` itself on that loaded machine gave ratios of 0.63 saturated and 0.58 at 20 Mbit/s.
 Batching the reports, and reading the processor's clocks every 40 ms, were not timed by themselves.
 
 ## What separates each from its roofline
