@@ -531,7 +531,8 @@ class Uplink:
         start = now - (turn + catch_up) - lag
         self._free_at = (self._free_at if self._free_at > start else start) + spacing
         if cost_s := flow_queue._pace_cost_s(head, now):
-            pace = flow_queue._pace = flow_queue._pace or Pace()
+            pace = flow_queue._pace or Pace()
+            flow_queue._pace = pace
             pace.free_at = max(pace.free_at, now - PACE_CATCH_UP_S - self._host.turn - lag) + cost_s
         if not flow_queue._recent:
             self._active.append(flow_queue)
