@@ -72,3 +72,18 @@ Every flow queue now starts with 8 cells of credit, and `link/quiet.py` puts qui
   would show from which relay a circuit comes.
 
 Many quiet circuits that send in the same instant still delay each other, by the time that it takes to send their cells.
+
+## One rule: least noise first
+
+The ranks, the probation, the demotion for life and the adaptive credit above are now [one number for each
+circuit](../docs/architecture.md#the-priority-rule), and the credit is always eight cells. The old rules measured a circuit's rate, and a
+slowed download has the rate of a quiet circuit, so they had to remember its past for ever. But a download that meets no queue speeds up,
+so its cells come close together at any average rate. Noise counts only that, and can therefore fade.
+
+- **The cube** of a cell's closeness leaves 1.5 cells a second in the first rank (a noise of 1.7), and two a second ahead of the fair
+  queue (7.5). A download's four a second reach the limit.
+- **Thirty seconds** of memory keep a burst of fourteen behind the first rank for 50 s, and let a keepalive every 30 s add at most 1.6.
+- **The cost.** An idle circuit may put three cells at once into the first rank, where it had one. It can do that about once a minute.
+
+These constants were calculated and not tuned. Every scene of `tests/link/test_quiet.py` and `tests/promises/test_provoked_crowds.py` that
+had held still held, and [introduction circuits](bugs/a_burst_demotes_introduction_circuits.md) are no longer demoted.
