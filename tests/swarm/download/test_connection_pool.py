@@ -175,6 +175,15 @@ def test_holdings_are_asked_for_again_when_no_peer_seems_to_have_anything(rig, c
     connection.receiver.send.assert_called_once_with(bytes([DownloaderMessage.WATCH]), 20, urgent=False)
 
 
+def test_neither_an_outage_nor_a_full_seeder_is_taken_for_full_relays(rig, connect, peer):
+    rig.pool.multipath.typical_rate = 20
+    assert not rig.pool.finds_relays_full(0)
+    rig.add(connect(20, peer(full=True)))
+    assert not rig.pool.finds_relays_full(0)
+    rig.add(connect(20))
+    assert rig.pool.finds_relays_full(0)
+
+
 def test_copies_are_sent_at_the_end_only_where_relays_have_room(rig):
     rig.pool.multipath.typical_rate = 100
     assert rig.pool.allows_redundant_requests(0)

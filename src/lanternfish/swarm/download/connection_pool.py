@@ -131,6 +131,13 @@ class ConnectionPool:
         """Whether to send redundant requests, which save a round trip but waste bandwidth on busy relays."""
         return self.multipath.relays_have_room and not self._is_backing_off(now)
 
+    def finds_relays_full(self, now: float) -> bool:
+        """Whether the relays are known to be the limit, and not a seeder's uplink or an outage just past."""
+        is_evident = any(c.has_measured_rate and not c.peer.is_uplink_full(now) for c in self.connections)
+        return (is_evident and not self.multipath.relays_have_room) or self._circuits.budget.is_backing_off(
+            now
+        )
+
     def wait_reason(self, now: float) -> WaitReason:
         """Returns the most likely reason why no data is arriving, for display to the user."""
         if self._directory_client.is_offline and (cause := self._directory_client.wait_reason):
@@ -340,7 +347,7 @@ class ConnectionPool:
     def _hello_for(self, call: Call, rtt: float, now: float) -> bytes:
         peer, least_rate = call.peer, MIN_TRIAL_FAIR_RATE * call.is_trial
         # The seeder sends at the hinted rate until it hears back, and full relays would drop the excess.
-        headroom = 2 if self.multipath.relays_have_room else 1
+        headroom = 1 if self.finds_relays_full(now) else 2
         return DownloaderHello(
             token=derive_key(self._secret, peer.descriptor.key, messages.DOWNLOAD_TOKEN_SIZE),
             fair_rate=messages.round_up_rate(max(least_rate, headroom * self.multipath.typical_rate)),

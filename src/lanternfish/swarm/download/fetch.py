@@ -210,6 +210,7 @@ class PieceFetcher:
         self._wait_in_line(now)
         self._give_turns(now)
         self._scheduler.relays_have_room = self.pool.allows_redundant_requests(now)
+        self._scheduler.expects_growth = not self.pool.finds_relays_full(now)
         self._scheduler.assign(self.pool.connections, now)
 
     def _wait_in_line(self, now: float) -> None:

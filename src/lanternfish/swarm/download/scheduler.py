@@ -55,6 +55,7 @@ class RequestScheduler:
 
     def __init__(self, table: RequestTable) -> None:
         self.relays_have_room = True  # Whether relays have enough spare capacity for many redundant requests.
+        self.expects_growth = True  # Whether a new connection's rate may grow beyond that of the others.
         self.endgame_disabled = False  # If set, no redundant requests are made for the last parcels.
         self.awaited: list[int] = []  # The parcels that a media player is waiting for, in order.
         self.verified_at = math.inf  # When a parcel was last verified, or work was last resumed.
@@ -264,7 +265,7 @@ class RequestScheduler:
         `slack` multiplies only the part that is proportional to the rate. On a crowded network, the fixed
         part alone already takes ten seconds to deliver.
         """
-        young = self.relays_have_room and now < connection.opened_at + STARTUP_RTTS * connection.circuit.rtt
+        young = self.expects_growth and now < connection.opened_at + STARTUP_RTTS * connection.circuit.rtt
         in_transit = connection.rate * connection.request_pipeline_s - CHUNKS_PER_ACK
         longest = max(MAX_PIPELINE_TIME_S, QUEUED_PIPELINE_RTTS * connection.receiver.rtt)
         in_transit = min(in_transit, connection.rate * longest)
