@@ -40,6 +40,10 @@ def test_the_busier_the_relays_the_fewer_connections(connect):
     assert busy < INITIAL_SIZE < quiet
 
 
+def test_the_number_at_most_doubles_before_new_connections_are_measured(connect):
+    assert INITIAL_SIZE < steer([connect(150) for _ in range(6)], 20_000).size <= 2 * INITIAL_SIZE
+
+
 def test_a_nearly_finished_download_keeps_more_connections(connect):
     working = [connect(50) for _ in range(6)]
     assert steer(working, 12_000).size >= 2 * steer(working, 200_000).size

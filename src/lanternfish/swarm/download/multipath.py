@@ -105,7 +105,8 @@ class MultipathController:
         # to a new circuit's first cells.
         remembered = self.typical_rate * math.exp(-elapsed / tuning.typical_rate_decay_s)
         self.typical_rate = max(fmean(rates), remembered if self.has_measured else 0)
-        self.has_measured |= 2 * sum(map(self._has_had_trial, active)) >= len(active)
+        proven = sum(map(self._has_had_trial, active))
+        self.has_measured |= 2 * proven >= len(active)
         repaid = chunks_left / (
             tuning.min_chunks_per_connection
             if self.relays_have_room
@@ -114,7 +115,9 @@ class MultipathController:
         time_left_s = chunks_left / (fmean(rates) * len(active))
         self._nearly_done = time_left_s < tuning.min_time_left_s or repaid < len(active) + 1
         if not self.fixed:
-            wanted = min(self._wanted_size(active, chunks_left, now), max(repaid, self.size))
+            # The number at most doubles before the new connections have shown what they add.
+            most = max(self.size, min(repaid, 2 * proven))
+            wanted = min(self._wanted_size(active, chunks_left, now), most)
             if self.takes_turns and chunks_left > tuning.min_chunks_per_connection * TURN_CONNECTIONS:
                 wanted = self._smoothed_size = self.size = TURN_CONNECTIONS
             if self._nearly_done or backing_off or not self.has_measured:
