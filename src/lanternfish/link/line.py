@@ -84,6 +84,7 @@ class _LossAlarm:
         self.random = RANDOM_LOSS
         self._excess = self._cells = 0.0
         self._counts_from = -math.inf
+        self._failed_cuts = 0
         self._last_cut = 0.0, 0.0  # The rate and the loss that led to it.
 
     def calls_for_cut(self, reading: Reading, seconds: float, now: float) -> bool:
@@ -100,7 +101,11 @@ class _LossAlarm:
         self._excess, self._cells, self._counts_from = 0, 0, now + LOSS_LAG_S
         (rate_before, loss_before), self._last_cut = self._last_cut, (reading.delivered, loss)
         if_ours = 1 - rate_before * (1 - loss_before) / reading.delivered
-        if if_ours < loss_before / 2 < loss - if_ours / 2 and loss < min(MAX_RANDOM_LOSS, 1.5 * loss_before):
+        has_failed = if_ours < loss_before / 2 < loss - if_ours / 2 and loss < min(
+            MAX_RANDOM_LOSS, 1.5 * loss_before
+        )
+        self._failed_cuts = self._failed_cuts + 1 if has_failed else 0
+        if self._failed_cuts > 1:  # A policer's burst makes the first cut too shallow.
             self.random = loss + RANDOM_LOSS / 2
             return False
         return True
@@ -146,6 +151,7 @@ class LineEstimator:
         self._state: _Drain | _Contest | None = None
         self._climbed_s = math.inf  # The age of this climb, which is infinite in a search.
         self._climbed_to = rate
+        self._drops_early = False  # Whether the line last dropped cells without a queue worth the name.
         self._loss = _LossAlarm()
         self._last = Reading(-math.inf, 0.0, 0.0, 0.0)
         self._goodput = self._mean_goodput = 0.0
@@ -205,6 +211,8 @@ class LineEstimator:
         if self._is_relay and not self._state:
             is_probing = self._measured and self.rate < self.ceiling and self._limited_at == now
             target_s = GENTLE_TARGET_DELAY_S if is_probing else MIN_QUEUE_DELAY_S
+        elif self._drops_early and self._may_let_go:  # Loss would come too late for so slow a feedback.
+            target_s = GENTLE_TARGET_DELAY_S - self._noise_s
         if self._queue_s > target_s + NOISE_FACTOR * self._noise_s + CELL_WIRE_BYTES / self._goodput:
             self._queued_at, self._empty_at = now, min(self._empty_at, now)
         else:
@@ -282,6 +290,8 @@ class LineEstimator:
         self.cuts += 1
         if not self._state:
             self._climbed_to = self.rate
+        if loses:
+            self._drops_early = max(self.delays_since(now - FLAT_WINDOW_S)) < MIN_QUEUE_DELAY_S
         if self._last.loss > OVERFLOW_LOSS:
             self._floor_s = 0.0  # A full buffer may have passed for longer paths.
         goodput = min(self._goodput, self._level if self._state else self.rate)

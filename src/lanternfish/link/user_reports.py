@@ -1,6 +1,7 @@
 """Lets a user's guards witness the user's own downlink, as well as the uplink."""
 
 from lanternfish.host import Host
+from lanternfish.link.line import MIN_QUEUE_DELAY_S
 from lanternfish.link.meters import LOOP_LAG_CORRECTION_FACTOR, LOSS_LEVELS, MeasuredLink, ReportReader
 from lanternfish.link.uplink import Uplink
 from lanternfish.link.witnesses import DelaySample, Witnesses
@@ -12,6 +13,8 @@ class UserReportReader(ReportReader):
     def __init__(self, host: Host, uplink: Uplink, downlink: Witnesses) -> None:
         super().__init__(host, uplink, None)
         self._witnesses = downlink
+        # Unlike echoes, arrivals are equally fresh on every link, so their delays can be compared.
+        downlink.max_private_queue_s = 2 * MIN_QUEUE_DELAY_S
 
     def on_timestamp(
         self, link: MeasuredLink, ticks: int, loss_level: int, number: int, heard: int, at: float, now: float

@@ -82,6 +82,8 @@ class Witnesses:
         """`ask_others` pings neighbours other than those named, and returns whether there were any."""
         self._ask_others = ask_others
         self._at_relay = at_relay
+        # A guard whose queue exceeds the agreed one by this much is losing cells on its own line.
+        self.max_private_queue_s = math.inf
         # Both tables have the latest reporter last. Listed relays have their own, so nobody crowds them out.
         self._listed: dict[str, _Reporter] = {}
         self._others: dict[str, _Reporter] = {}
@@ -128,7 +130,8 @@ class Witnesses:
         agreed = _ranked(voters.values(), (len(voters) - 1) // (REPORTS_OUTVOTED_BY_A_DENIAL + 1))
         if not self._at_relay:
             # Idle links cannot measure loss. A user's guards gain nothing by a lie, so the busy ones decide.
-            losses = [each.loss for each in voters.values() if each.loss]
+            longest_s = agreed.queue_s + self.max_private_queue_s
+            losses = [each.loss for each in voters.values() if each.loss and each.queue_s < longest_s]
             return agreed._replace(loss=median_low(losses)) if len(losses) > 1 else agreed
         if 0 < len(relays) < len(voters):
             # However few the relays are, half of them must see the trouble. If only they do, more are asked.
