@@ -166,6 +166,13 @@ def test_spares_are_kept_unless_the_network_is_crowded(rig, connect):
     assert spares(6) > 0 == spares(2)
 
 
+@pytest.mark.parametrize("failures", [4, 8])
+def test_circuits_are_kept_ready_for_a_lost_seeders_return_but_not_for_ever(rig, failures):
+    rig.announce_seeder(served_before=True, failures=failures, backoff_until=1000)
+    rig.review(0)
+    assert (rig.circuits_wanted >= rig.pool.multipath.size) == (failures == 4)
+
+
 def test_holdings_are_asked_for_again_when_no_peer_seems_to_have_anything(rig, connect):
     connection = rig.add(connect(50), has_work=False)
     connection.watching = True

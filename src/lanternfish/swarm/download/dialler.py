@@ -45,6 +45,9 @@ MAX_IDLE_CONNECTIONS = 8
 # After this many failed invitations, a peer's descriptor is presumed outdated, and any other descriptor of
 # that peer is accepted.
 FAILURES_BEFORE_DESCRIPTOR_REFRESH = 4
+# A download that has lost every connection keeps circuits ready for a seeder's return, until that seeder has
+# failed this often, which takes about a minute.
+FAILURES_WHILE_EXPECTED = 6
 
 
 class Call(NamedTuple):
@@ -200,13 +203,13 @@ class Dialler:
 
     def _order_spares(self, now: float) -> None:
         """Has a circuit built for each invitation that is due, and a few more in advance."""
-        known, tuning = (
-            [peer for peer in self.queue.peers.values() if not peer.banned],
-            self._multipath.tuning,
-        )
+        known = [peer for peer in self.queue.peers.values() if not peer.banned]
+        tuning = self._multipath.tuning
         wanted = min(self._multipath.size // tuning.connections_per_spare, tuning.max_spares)
         vacancies = self._vacancies(now)
-        if vacancies > 0 and (self._best(now) or not (known or self._budget.is_backing_off(now))):
+        was_just_lost = any(peer.has_served and peer.failures < FAILURES_WHILE_EXPECTED for peer in known)
+        expects_a_peer = not self._connections and (was_just_lost or not known)
+        if vacancies > 0 and (self._best(now) or (expects_a_peer and not self._budget.is_backing_off(now))):
             wanted += vacancies
         if trials := self._trials_allowed(now):
             wanted += min(trials, len(self._overdue(now)))
