@@ -51,6 +51,9 @@ seeder start at two to four times the typical rate, so it lost 50 to 80% of its 
 round trip while the last chunks were repaired. With a lower hint on full relays, and neither counted as a fault, the four scenes built 53 circuits for each
 download, instead of 62.
 
+At first any low typical rate lowered the hint. That slowed the recovery when a seeder returned from an outage, so it now takes a measured connection
+to a seeder whose uplink is not full.
+
 ## The number of connections
 
 The values come from a search in the flow model. With packets they first made the budget's `full` much worse, because its downloads of 10 MB opened up to 32
@@ -67,3 +70,17 @@ connections. On full relays, a connection must now have 1,200 chunks left to rep
 
 Those runs had a `min_connection_rate` of 6. It is now 8, so that overloaded downloads keep a single connection. They also had a `max_connection_rate` of 250.
 With 400, one seed of `real-85` went from 1.60 / 3.09 to 1.26 / 2.51.
+
+## Together
+
+Seed 1 of the budget's `full`. Seeds differ by about 1 in relayed bytes, so the second row shows no gain.
+
+| | relayed bytes | circuits for each download | mean seconds | longest stall, s |
+|---|---|---|---|---|
+| d29213eb | 5.85 | 134 | 71 | 21 |
+| the dialler alone | 5.79 | 144 | 77 | 20 |
+| and HURRY, fewer suspicions, and the new values with 400 chunks | 6.21 | 257 | 84 | 19 |
+| with 1,200 chunks, and avoiding only the seeding guards in use | 5.28 | 88 | 60 | 10 |
+
+The last two changes were not measured apart. None of this helped the budget's `overload`, which had 10.5 relayed bytes and 103 circuits before
+seeders kept a line. Lookups built 30 of those circuits.
