@@ -2,7 +2,9 @@
 
 import pytest
 
+from lab import MBIT
 from lab.lines.scenes import play
+from lab.rigs.link import LinkTestbed, neighbours
 
 SMALL = "mbit=3,seconds=40"
 
@@ -37,3 +39,19 @@ def test_a_relay_yields_to_a_bulk_upload_keeps_its_minimum_and_soon_returns():
     outcome = play("relay,cubic:5:35,mbit=4,seconds=47")
     assert 0.1 * 4 < sum(outcome.mbit_by_second[20:35]) / 15 < 0.25 * 4
     assert outcome.back_s < 5
+
+
+@pytest.mark.parametrize("seconds", [1.5, 6])
+def test_another_programs_deep_bursts_leave_a_lightly_loaded_relay_its_minimum(seconds):
+    rig = LinkTestbed()
+    relay = rig.relay(40, up=40 * MBIT, buffer=2)
+    for other in neighbours(rig, relay, 4):
+        rig.steady(relay, other, 40)
+    for _ in range(4):
+        rig.run(3)
+        for tick in range(int(seconds * 10)):
+            relay.up.idle_at = max(relay.up.idle_at, rig.now + 0.2 + 0.04 * (tick % 15))
+            rig.run(0.1)
+            assert relay.node.links.uplink.rate > 4 * MBIT
+    rig.run(5)
+    assert relay.node.links.uplink.rate > 0.8 * 40 * MBIT

@@ -21,6 +21,7 @@ from typing import NamedTuple
 from lanternfish.link.cell import CELL_WIRE_BYTES
 
 MIN_LINE_BYTES_PER_S = 20_000.0  # No line is taken to be slower than this.
+MIN_CEILING_FRACTION = 1 / 32  # Nor can a relay's neighbours take it below this part of its ceiling.
 
 # A delay counts as a queue above this target, plus so many times the usual change between two readings.
 TARGET_DELAY_S, NOISE_FACTOR = 0.012, 2
@@ -183,7 +184,8 @@ class LineEstimator:
                 self._drain(self._state, seconds, now)
             elif not self._state and self._empty_at == now:
                 self._climb(limited, seconds)
-        self.rate = min(self.ceiling, max(MIN_LINE_BYTES_PER_S, self.rate))
+        least = MIN_CEILING_FRACTION * self.ceiling if self._is_relay else 0
+        self.rate = min(self.ceiling, max(MIN_LINE_BYTES_PER_S, least, self.rate))
         if reading:
             self._rates.append((now, self.rate))
         return self.rate
@@ -235,6 +237,12 @@ class LineEstimator:
     @property
     def _is_relay(self) -> bool:
         return self.yields and self.ceiling < math.inf
+
+    @property
+    def _is_light(self) -> bool:
+        """Whether the node chooses to send so little that no queue or loss is likely to be its own."""
+        is_held = self._may_let_go or self._limited_at > self._heard_at - RECOVERY_S
+        return not is_held and self._last.delivered < MIN_SHARE * self.peak
 
     @property
     def _peak_is_a_guess(self) -> bool:
@@ -294,7 +302,8 @@ class LineEstimator:
             self._drops_early = max(self.delays_since(now - FLAT_WINDOW_S)) < MIN_QUEUE_DELAY_S
         if self._last.loss > OVERFLOW_LOSS:
             self._floor_s = 0.0  # A full buffer may have passed for longer paths.
-        goodput = min(self._goodput, self._level if self._state else self.rate)
+        before = self._level if self._state else self.rate
+        goodput = min(self._goodput, before)
         self._state = _Drain(
             now,
             0 if fills_line else self.rate,
@@ -302,7 +311,8 @@ class LineEstimator:
             loses,
         )
         # Light traffic says little about the capacity.
-        self._level = max(goodput, 0 if fills_line else min(self.rate, 2 * MIN_SHARE * self.peak))
+        is_measure = fills_line and (not self._is_light or self._last.loss > MAX_RANDOM_LOSS)
+        self._level = max(goodput, 0 if is_measure else min(before, 2 * MIN_SHARE * self.peak))
         self.peak = max(self.peak, self._level * self._may_let_go)
         if self._last.loss > 3 * self._loss.random and self._level > PEAK_DECAY * self.peak:
             self._peak_measured_at = now
@@ -343,7 +353,11 @@ class LineEstimator:
             stands = now - self._empty_at > SMOOTHING_S and self._queue_s > drain.deepest_s - TARGET_DELAY_S
             # The loss is the coarser measure, so it makes only large corrections.
             is_coarse = self._is_lossy and self._goodput > DIP_FRACTION * self._level
-            counts = stands and not is_coarse and (self._limited_at == now or self._queue_s > SURGE_S)
+            counts = (
+                stands
+                and not (is_coarse or self._is_light)
+                and (self._limited_at == now or self._queue_s > SURGE_S)
+            )
         if counts:
             self._level += (self._goodput - self._level) * seconds / SMOOTHING_S
 
@@ -380,6 +394,7 @@ class LineEstimator:
         # Another program's queue would have kept our rate below the whole line's.
         drain.is_ours |= (repeats or drain.overflowed) and self._level > MIN_GENTLE_FRACTION * self.peak
         drain.is_ours |= drain.is_steady and drain.deepest_s > SHALLOW_QUEUE_S and drain.omitted_s > 0
+        drain.is_ours &= not self._is_light or drain.overflowed
         if drain.is_deep:
             self._measured = self._level
         elif self._is_relay and self._level < MIN_GENTLE_FRACTION * self._measured:
@@ -419,7 +434,7 @@ class LineEstimator:
                 self.peak = min(self.peak, self._mean_goodput / PEAK_DECAY)
             self._peak_measured_at = now
             self._state = contest = _Contest(now, least)
-        elif overflows and self._last.at > contest.began + 1:
+        elif overflows and self._last.at > contest.began + 1 and (self._is_lossy or not self._is_light):
             self.peak, self._peak_measured_at = self._mean_goodput, now - PEAK_LIFETIME_S + RECOVERY_S
             self._state = contest = _Contest(now, FAIR_SHARE)
         elif self._queued_at == now:
