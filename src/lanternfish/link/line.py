@@ -407,7 +407,8 @@ class LineEstimator:
             room = math.inf if has_opened else drain.fastest
             self.rate = max(self.rate, drain.rate_before, min(room, RETURN_FRACTION * self.peak))
         elif not (self._is_relay and self._floor_s > MIN_QUEUE_DELAY_S):
-            if self._peak_is_a_guess and (self._is_relay or drain.deepest_s > SHALLOW_QUEUE_S):
+            is_clear = drain.deepest_s > (MIN_QUEUE_DELAY_S if drain.is_steady else SHALLOW_QUEUE_S)
+            if self._peak_is_a_guess and (self._is_relay or is_clear):
                 self.peak = 0.0
             self.capacity, self.peak = self._level, max(self._level, PEAK_DECAY * self.peak)
             if repeats and self._level > MIN_GENTLE_FRACTION * self.peak:
