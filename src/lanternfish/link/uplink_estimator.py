@@ -110,6 +110,11 @@ class UplinkEstimator:
         self._reported_at = max(self._reported_at, sample.sent_at + excused_s)
         self.on_tick(now)
 
+    def on_link_lost(self, now: float) -> None:
+        """Stops waiting for reports that cannot come, so that there is room to open other links."""
+        self._reported_at, self._pressure, self._is_overdue = now, 0.0, False
+        self._apply()
+
     def on_tick(self, now: float) -> None:
         elapsed = now - self._step_at
         if elapsed < RATE_UPDATE_INTERVAL_S:
