@@ -15,6 +15,7 @@ from lab.world import OUT, SHARED, Original
 from lanternfish.crypto import CellDecryptor, CellEncryptor, Initiator, Responder, SessionKeys
 from lanternfish.directory.client import client as following
 from lanternfish.host import Host
+from lanternfish.link.link import LoopbackLink
 from lanternfish.node.user import UserNode
 from lanternfish.onion import END_TO_END_DATA_COMMAND, Circuit, CloseReason, circuits
 from lanternfish.rendezvous.descriptors import IntroCircuitAddress, SeederKeys
@@ -212,19 +213,11 @@ class Puppet(Circuit):
                 self.on_close(why, now)
 
 
-class AnsweringLink:
-    """Stands for the link to every guard. It carries nothing, and has always just been heard."""
+class AnsweringLink(LoopbackLink):
+    """Stands for the link to every guard. It carries no circuit, and answers each ping at once."""
 
-    is_open = True
-
-    def __init__(self, host: Host) -> None:
-        self._host = host
-
-    @property
-    def heard_at(self) -> float:
-        return self._host.now
-
-    def ping(self, now: float) -> None: ...
+    def ping(self, now: float) -> None:
+        self.heard_at = now
 
 
 class Stage:
@@ -234,7 +227,7 @@ class Stage:
         self.node = UserNode(self.host, NETWORK, 0)
         self.node.directory_client._timer.cancel()
         self.node.directory_client.refresh_soon = lambda *_: None
-        link = AnsweringLink(self.host)
+        link = AnsweringLink(self.node.links, self.node.links.uplink, ("", 0), 0)
         self.node.links.connect = lambda *_: link
         self.puppets: list[Puppet] = []
         self.loop = Loop(self.host, carry=self._carry)
