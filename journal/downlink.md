@@ -68,6 +68,8 @@ With either estimator, senders at first delivered as little as a tenth of the bu
   neighbour's old clock. [A throttled guard](going-round-trouble.md) is one too, and so is the loss of two throttled guards of three.
 - **A video ratchets the rate down** if a repeated level counts as the capacity. A seeder stayed at an eighth of its line. A level
   now counts only after a climb has passed it.
+- **Bursts of random loss set a budget** on a line with room, and cost up to 14% on the worst links. Until a budget binds, loss
+  must now be heavy or sustained.
 - **The least delay of a contest is no floor.** CUBIC's troughs then looked like an empty queue, and a background download took 37%.
 
 ## Costs

@@ -1,6 +1,7 @@
 """Endless connections into one user's downlink. Only the last hop of each path is a real link."""
 
 from collections import deque
+from dataclasses import asdict
 
 from lab import MBIT
 from lab.internet import Route
@@ -21,8 +22,8 @@ RATE_HINT_CELLS_PER_S = 200
 class Home:
     """A user whose oldest connection is regularly replaced. The guards together send at most `far`."""
 
-    def __init__(self, seed, rate, buffer, far, background=False):
-        self.rig = LinkTestbed(seed, rtt=ROUGH.rtt, loss=ROUGH.loss, jitter=ROUGH.jitter)
+    def __init__(self, seed, rate, buffer, far, background=False, weather=ROUGH):
+        self.rig = LinkTestbed(seed, **asdict(weather))
         self.user = self.rig.user(down=rate, buffer=buffer)
         self.guards = deque(neighbours(self.rig, self.user, GUARDS, ceiling=far / MBIT / GUARDS))
         self.downlink = DownlinkAllocator(self.user.host, self.user.node.links.downlink_witnesses.reading)
@@ -74,7 +75,7 @@ class _Connection:
         self._receiver.is_background = lambda: home.background
         end = rig.circuit(home.user, guard)
         end.on_cell = lambda kind, body, now: self._receiver.receive(body[:CIRCUIT_PAYLOAD_SIZE], now)
-        self._flow_queue = next(iter(guard.node.sinks.values())).link.create_flow_queue(end.id)
+        self._flow_queue = next(iter(guard.node.links._incoming)).create_flow_queue(end.id)
         # Acknowledgements bypass the link, so other cells keep it alive.
         self._keepalive = rig.feed(home.user, end, 2).timer
 

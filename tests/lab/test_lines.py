@@ -1,8 +1,13 @@
 """Every role keeps its speed, and its manners, on an access line that is shared or that changes."""
 
+import math
+from dataclasses import replace
+
 import pytest
 
 from lab.lines.scenes import play
+from lab.rigs.connections import Home
+from lab.weather import WORST
 
 MBIT = 4
 
@@ -53,3 +58,10 @@ def test_a_policer_is_not_flooded(who):
     outcome = played(who, "policer")
     assert outcome.ratio < 1.15
     assert outcome.dropped < 0.13  # Relays then send 7.5 bytes for each byte, instead of 6.5.
+
+
+def test_bursts_of_random_loss_do_not_ration_a_downlink_with_room():
+    home = Home(4, rate=12e6, buffer=0.25, far=2e6, weather=replace(WORST, jitter=0.02))
+    for _ in range(30):
+        home.rig.run(1)
+        assert home.downlink.budget == math.inf

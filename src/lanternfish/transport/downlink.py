@@ -14,7 +14,7 @@ from typing import Protocol
 
 from lanternfish.host import Host
 from lanternfish.link.cell import CELL_WIRE_BYTES
-from lanternfish.link.line import RANDOM_LOSS, LineEstimator, Reading
+from lanternfish.link.line import OVERFLOW_LOSS, RANDOM_LOSS, LineEstimator, Reading
 from lanternfish.transport.signals import MAX_RANDOM_LOSS_FRACTION
 
 BUDGET_UPDATE_INTERVAL_S = 0.1  # The seconds between updates of the budget.
@@ -25,6 +25,9 @@ MIN_FEEDBACK_DELAY_S = 0.4
 MAX_RTT_RISE_S = 0.002  # That round trip rises by at most this much in each update, to leave queues out.
 # A slow connection acknowledges seconds apart, so a budget that changes by this factor is announced at once.
 ANNOUNCED_CHANGE_FACTOR = 1.25
+
+# Random loss comes in bursts, so until a budget binds, moderate loss counts only if it averages this much.
+SUSTAINED_LOSS = 0.08
 
 # Allowances make up for the cells that are lost before the downlink. That estimate rises by at most this much
 # in each update while the downlink itself drops cells, because more cells would only add to those drops.
@@ -120,12 +123,14 @@ class DownlinkAllocator:
             self._least_rtt = min(rtt, self._least_rtt + MAX_RTT_RISE_S)
             lag_s = max(MIN_FEEDBACK_DELAY_S, self._least_rtt)
             arriving = (self.arrived - count) * CELL_WIRE_BYTES / (now - since)
+            limited = arriving > self._line.rate / 2
+            if not limited and reading.loss < OVERFLOW_LOSS and self._line_loss < SUSTAINED_LOSS:
+                reading = reading._replace(loss=min(reading.loss, RANDOM_LOSS))
             reading = reading._replace(
                 at=now - lag_s - reading.queue_s,
                 delivered=arriving * max(1, (1 - RANDOM_LOSS) / (1 - reading.loss)),
             )
             self._line.yields = all(member.is_background() for member in active)
-            limited = arriving > self._line.rate / 2
             self.budget = self._line.update(reading, limited, now) / CELL_WIRE_BYTES
             self._announce_large_change(active, now)
         self.queue_s = self._line.longest_wait_s(now)
