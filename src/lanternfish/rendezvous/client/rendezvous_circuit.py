@@ -84,6 +84,9 @@ class RendezvousCircuit:
         if path is None:
             self._deadline.set(now + NO_PATH_BACKOFF_S)
             return
+        if own_guards and path[-1].side is Side.SEED:
+            # Drawing the sample only at the invitation could fail that, and the seeder would be blamed.
+            own_guards.paths.sampled_guards(now)
         path = circuits.paths.with_outbound_middle(path, now)
         request = bytes([ServiceRequest.WAIT]) + self._cookie
         self._circuit = circuits.build(
