@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING
 if TYPE_CHECKING:
     from lanternfish.link.uplink import FlowQueue
 
-# A cell adds no noise if it follows the one before by this long, an eighth at half of it, and 1 in a burst.
+# A cell adds no noise if it follows the one before by this long, 1/16 at half of it, and 1 in a burst.
 QUIET_GAP_S = 1.0
 NOISE_MEMORY_S = 30.0  # The time constant with which noise fades.
 
@@ -22,15 +22,15 @@ NOISE_MEMORY_S = 30.0  # The time constant with which noise fades.
 # nothing, and a stream of cells from idle circuits cannot overtake it.
 QUIET_NOISE = 2.0
 NEW_CIRCUIT_NOISE = 3.0  # Downloads also begin quietly, so a new circuit starts behind the quiet ones.
-BUSY_NOISE = 10.0  # From this noise on, a circuit has only its fair share.
+BUSY_NOISE = 8.0  # From this noise on, a circuit has only its fair share.
 MAX_NOISE = 16.0
 
 # A cell that goes ahead adds one to the lead, and a cell of the fair queue takes one away. At this lead the
 # fair queue goes next, so it keeps half of the uplink.
-MAX_LEAD_CELLS = 64
+MAX_LEAD_CELLS = 128
 # A cell of the first rank adds only this, so that such cells may take four fifths of the uplink.
 FIRST_RANK_LEAD_CELLS = 0.25
-# When this many turns are waiting, all are dropped, which leaves their cells to the fair queue.
+# When this many turns are waiting, the half that ranks last is left to the fair queue.
 MAX_QUIET_TURNS = 2048
 
 _NOISE_MEMORY_S, _QUIET_GAP_S, _MAX_NOISE = NOISE_MEMORY_S, QUIET_GAP_S, MAX_NOISE
@@ -43,7 +43,7 @@ def faded(noise: float, seconds: float) -> float:
 def noise_after_cell(noise: float, gap_s: float) -> float:
     """Returns a circuit's noise after a cell that followed the one before by `gap_s`."""
     closeness = 1 - gap_s / _QUIET_GAP_S if gap_s < _QUIET_GAP_S else 0.0
-    return min(_MAX_NOISE, faded(noise, gap_s) + closeness * closeness * closeness)
+    return min(_MAX_NOISE, faded(noise, gap_s) + closeness * closeness * closeness * closeness)
 
 
 class QuietQueue:
@@ -59,7 +59,7 @@ class QuietQueue:
     def add(self, flow_queue: "FlowQueue", noise: float, user: Hashable) -> None:
         """Adds a turn. A burst that one user spreads over many circuits ranks as it would on one."""
         if len(self.turns) >= MAX_QUIET_TURNS:
-            self.turns.clear()
+            self.turns[:] = [(*turn[:3], None) for turn in sorted(self.turns)[: MAX_QUIET_TURNS // 2]]
             self._waiting.clear()
         if noise > NEW_CIRCUIT_NOISE:
             user = None  # Such turns may wait for long, and must not hold up the user's quiet circuits.
