@@ -96,3 +96,6 @@ second behind a starting crowd's first cells. The table gives the delay that thi
 | the same | 6 | 128 | 36, 38, 30 | New quiet circuits waited behind bursts. |
 | (1 - gap / 0.8)³ | 4 | 128 | 31, 38, 36 | Circuits of two cells a second took two thirds of the uplink. Rounding the ranks cured that, and failed four other scenes. |
 | **(1 - gap)⁴**, busy from 8 instead of 10 | 3 | 128 | 42, 38, 30 | |
+
+The first rank has twice that lead. While it shared one with the slow downloads, which keep theirs spent, one user's bursts on a hundred
+idle circuits added 107 ms.

@@ -71,6 +71,10 @@ class QuietQueue:
             noise = max(noise, waiting)
         heapq.heappush(self.turns, (max(noise, QUIET_NOISE), next(self._order), flow_queue, user))
 
+    def max_lead(self) -> int:
+        """The lead at which the next turn gives way. Noisier circuits cannot use up the first rank's."""
+        return 2 * MAX_LEAD_CELLS if self.turns[0][0] == QUIET_NOISE else MAX_LEAD_CELLS
+
     def pop(self) -> tuple["FlowQueue", float]:
         """Returns the flow queue whose turn is next, and what its cell adds to the lead."""
         rank, _, flow_queue, user = heapq.heappop(self.turns)

@@ -19,7 +19,6 @@ from lanternfish.link.cell import CELL_KIND_SHIFT, CELL_WIRE_BYTES, DATA_CELL_KI
 from lanternfish.link.pace import Grant, Pace
 from lanternfish.link.quiet import (
     BUSY_NOISE,
-    MAX_LEAD_CELLS,
     NEW_CIRCUIT_NOISE,
     QuietQueue,
     faded,
@@ -430,7 +429,7 @@ class Uplink:
                 self._timer.set(max(self._free_at, now + (0 if turn else MIN_SEND_BATCH_INTERVAL_S)))
                 self.estimator.on_shaper_delay(max(self._timer.due - now, turn) + self._host.lag, now)
                 return
-            if quiet and (self._quiet_lead < MAX_LEAD_CELLS or not (heap or self._handshakes)):
+            if quiet and (self._quiet_lead < self._quiet.max_lead() or not (heap or self._handshakes)):
                 self._serve_quiet(now)
                 continue
             if self._handshakes:
@@ -447,13 +446,14 @@ class Uplink:
         self._timer.set_after_input(now)
 
     def _serve_quiet(self, now: float) -> None:
+        max_lead = self._quiet.max_lead()
         flow_queue, lead = self._quiet.pop()
         # A quiet cell also waits in the fair queue, which may have sent it already.
         cells = flow_queue._cells
         if cells and flow_queue._link.is_open and not flow_queue._must_wait(cells[0][1], now):
             _, head, body = cells.pop(0)
             self.queued -= 1
-            if self._quiet_lead < MAX_LEAD_CELLS:
+            if self._quiet_lead < max_lead:
                 self._quiet_lead += lead
             self._send(flow_queue, head, body, now)
             if flow_queue._tag < self._virtual + MAX_QUIET_DEBT_CELLS:
