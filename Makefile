@@ -64,7 +64,7 @@ dist-test: dist
 	$(BIN)/mypy --platform win32 --cache-dir .mypy_cache/win32 -p lanternfish.system
 	$(BIN)/mypy --platform darwin --cache-dir .mypy_cache/darwin -p lanternfish.system
 	cd dist && sha256sum --check --quiet SHA256SUMS
-	DIST=dist setarch -R $(BIN)/pytest -q -n 4 --dist worksteal tests/installed --durations 6
+	DIST=dist setarch -R $(BIN)/pytest -q -n 8 --dist worksteal tests/installed --durations 6
 
 ## Fuzz every decoder and state machine for FUZZ_S seconds each. Atheris has wheels for few platforms, so it comes here.
 FUZZ_S ?= 10
