@@ -264,11 +264,13 @@ class Dialler:
                 self.calls.pop(rendezvous).peer.on_invitation_withdrawn()
 
     def _on_unanswered(self, rendezvous: RendezvousCircuit, now: float) -> None:
-        peer = self.calls.pop(rendezvous).peer
-        peer.on_invitation_timeout(now)
-        # The descriptor is kept if busy relays refused the introduction, because waiting will help and
-        # another lookup will not.
+        peer, is_trial, _ = self.calls.pop(rendezvous)
+        # If busy relays refused the introduction, the peer has not had its trial, and its descriptor is kept.
         was_refused = self._budget.is_backing_off(now) and not rendezvous.is_invitation_delivered
+        if was_refused and is_trial:
+            peer.on_invitation_withdrawn()
+        else:
+            peer.on_invitation_timeout(now)
         if peer.failures >= FAILURES_BEFORE_DESCRIPTOR_REFRESH and not was_refused:
             self.lookup.forget_signer(peer.descriptor.key)
 
