@@ -1,5 +1,7 @@
 """Quiet circuits go first whatever other circuits do, and circuits that only look quiet gain little."""
 
+from itertools import pairwise
+
 import pytest
 
 from lab import MBIT
@@ -7,9 +9,18 @@ from lab.rigs.link import LinkTestbed, arrivals, cells_per_second, delays
 from lab.rigs.onion import CircuitTestbed
 from lanternfish.link import CellKind
 from lanternfish.link.outgoing import OutgoingLink
-from lanternfish.link.quiet import MAX_QUIET_TURNS, QuietQueue
+from lanternfish.link.quiet import (
+    MAX_QUIET_TURNS,
+    NEW_CIRCUIT_NOISE,
+    QUIET_NOISE,
+    QuietQueue,
+    noise_after_cell,
+)
 
 BOUND_S = 0.095 + 0.02
+MISRANKED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/noise_misranks_some_circuits.md"
+)
 
 
 def crowded_relay(mbit=5, bulk_flows=200):
@@ -157,6 +168,31 @@ def test_downloads_that_a_crowd_has_slowed_do_not_go_ahead_of_a_quiet_circuit(ce
     assert max(delays(quiet, other, since)) < BOUND_S
 
 
+def ranks_first_after(cell_times):
+    noise = NEW_CIRCUIT_NOISE
+    for before, now in pairwise(cell_times):
+        noise = noise_after_cell(noise, now - before)
+    return noise <= QUIET_NOISE
+
+
+@pytest.mark.parametrize("stall_s", [4, pytest.param(10, marks=MISRANKED)])
+def test_a_quiet_circuit_whose_cells_were_once_held_up_is_still_quiet(stall_s):
+    assert ranks_first_after(20 + stall_s if 20 <= second < 20 + stall_s else second for second in range(60))
+
+
+@pytest.mark.parametrize(
+    ("burst_at", "asked_at", "is_first"),
+    [(1, 30, True), (9, 30, False), pytest.param(9, 900, False, marks=MISRANKED)],
+)
+def test_a_circuit_ranks_lower_if_it_was_busy_after_its_opening(burst_at, asked_at, is_first):
+    assert ranks_first_after([0, *[burst_at] * 14, asked_at]) == is_first
+
+
+@MISRANKED
+def test_a_download_that_was_never_fast_enough_to_be_busy_ranks_lower_too():
+    assert not ranks_first_after([*(cell / 1.5 for cell in range(90)), 80])
+
+
 @pytest.mark.parametrize("cells", [4, 10, 100])
 def test_a_circuit_that_once_sent_a_burst_is_quiet_again_within_a_minute_or_so(cells):
     rig, relay, other = crowded_relay(bulk_flows=0)
@@ -222,3 +258,11 @@ def test_waiting_quiet_cells_are_bounded():
     for user in range(3 * MAX_QUIET_TURNS):
         queue.add("flow queue", 0, user)
     assert len(queue._waiting) <= len(queue.turns) <= MAX_QUIET_TURNS
+
+
+def test_the_quietest_turn_survives_an_overflow():
+    queue = QuietQueue()
+    queue.add("quietest", QUIET_NOISE, "user")
+    for number in range(3 * MAX_QUIET_TURNS):
+        queue.add("other", NEW_CIRCUIT_NOISE, number)
+    assert queue.pop()[0] == "quietest"

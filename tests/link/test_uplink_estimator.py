@@ -9,6 +9,8 @@ from lanternfish.link import uplink
 from lanternfish.link.cell import LOSS_MASK
 from lanternfish.link.line import LineEstimator, Reading
 from lanternfish.link.meters import TIMESTAMP_MODULUS, LinkBaseDelay, LossMeter
+from lanternfish.link.uplink_estimator import UplinkEstimator
+from lanternfish.link.witnesses import DelaySample
 
 LOSSY = {"rtt": (0.08, 0.3), "loss": 0.03, "jitter": 0.005}
 
@@ -318,8 +320,27 @@ def test_cells_that_waited_for_a_stalled_process_are_not_taken_for_a_queue(knows
     assert (relay.node.links.uplink.estimator.cuts == 0) == knows
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/old_losses_deepen_a_later_cut.md")
 def test_losses_from_before_a_drain_do_not_deepen_the_next_cut():
     """Three neighbours go on reporting heavy loss, while a queue of two seconds drains at 1 Mbit/s."""
+    estimator = UplinkEstimator(None, lambda *_: False)
+    estimator.resume_from_saved_rate(1 * MBIT)
+    line, estimator._pressure = estimator.line, 1.0
+    line.capacity = line.peak = line._level = line._measured = 1 * MBIT  # As the earlier drain left them.
+    line._climbed_s = 0.0
+    cells = cells_per_second(1)
+    for tick in range(30):
+        at = tick / 20
+        sent, queued_s = (at / 2, 2 - at / 2) if at < 1 else (at - 0.5, 1.5)
+        sample = DelaySample(at, round(sent * cells), queued_s, f"neighbour {tick % 3}", arriving=0.125)
+        estimator.on_shaper_delay(1, at + 2)
+        estimator.on_delay_sample(sample, at + 2)
+    assert estimator.cuts == 1
+    assert estimator.proven_rate > 0.8 * MBIT
+    assert line._level > 0.8 * MBIT  # This becomes the proven rate when the new drain ends.
+
+
+def test_losses_reported_while_a_queue_falls_do_not_deepen_the_cut():
     line = LineEstimator(1 * MBIT, yields=False)
     for tick in range(30):
         at = tick / 20

@@ -51,6 +51,13 @@ class Scene:
     def share(self, public: bool = False):
         return self.command(self.world.seeder(NOTES, public=public))
 
+    def end_download(self, reader, ending):
+        if ending == "killed":
+            reader.machine.kill()
+            reader.machine.host.other_commands.close()
+        else:
+            self.sim.run_until(lambda: reader.saved_at, 120)
+
     def next_to_both(self) -> list:
         points = [r for r in self.world.relays if self.sent[self.archive, r.address] > RENDEZVOUS_DATAGRAMS]
         assert points
@@ -167,13 +174,21 @@ def test_a_share_waits_and_says_why_while_another_command_downloads_at_its_only_
     scene.sim.run(10)
     sharer = scene.share()
     scene.sim.run_until(lambda: SEEDING_WAITS_MESSAGE in causes(sharer), 20)
-    if ending == "killed":
-        reader.machine.kill()
-        reader.machine.host.other_commands.close()
-    else:
-        scene.sim.run_until(lambda: reader.saved_at, 120)
+    scene.end_download(reader, ending)
     assert not scene.next_to_both()
     scene.sim.run_until(lambda: sharer.machine.reported("sharing"), 60)
+
+
+@pytest.mark.parametrize("ending", ["saved", "killed"])
+def test_a_share_that_begins_during_a_download_keeps_apart_from_it_on_two_seed_relays(scene_with, ending):
+    scene = scene_with(2)
+    reader = scene.get()
+    scene.sim.run(10)
+    sharer = scene.share()
+    scene.sim.run_until(lambda: sharer.machine.reported("sharing"), 20)
+    assert not reader.saved_at
+    scene.end_download(reader, ending)
+    assert not scene.next_to_both()
 
 
 def test_a_download_waits_and_says_why_while_the_home_seeds_through_every_seed_relay(scene_with):

@@ -3,6 +3,7 @@
 from unittest.mock import Mock
 
 from lanternfish.swarm.download.connection import PeerState
+from lanternfish.swarm.download.connection_state import ConnectionState
 from lanternfish.swarm.download.progress import (
     MIN_PROGRESS_CHUNKS,
     PEERS_TRIED_BEFORE_ALARM,
@@ -29,6 +30,28 @@ def test_it_rings_only_when_many_peers_were_tried_in_vain_and_stops_when_chunks_
     connection.delivered = MIN_PROGRESS_CHUNKS
     assert not alarm.rings(200, [connection], 110)
     assert not alarm.rings(200, [connection], 110 + 2 * RAISE_FLOOD_ALARM_AFTER_S)
+
+
+def test_with_no_retry_budget_nobody_is_invited_and_only_real_trials_ring_it(rig, connect):
+    rig.circuits.budget.is_backing_off.return_value = True
+    rig.circuits.build_delay_s.return_value = 1.0
+    peers, dialler = [rig.announce_seeder(key) for key in range(200)], rig.pool.dialler
+    connection = rig.add(connect(0, peers[0], new=True))
+    connection.state = ConnectionState.SUSPECT
+
+    def rings(now):
+        dialler.review(True, now)
+        assert not dialler.calls
+        return dialler.lookup.flood_alarm_raised
+
+    assert not rings(100)
+    for peer in peers[:PEERS_TRIED_BEFORE_ALARM]:
+        dialler.progress.on_tried(peer, 100)
+    assert not rings(100 + TRIED_IN_VAIN_AFTER_S - 1)
+    assert rings(100 + TRIED_IN_VAIN_AFTER_S + 1)
+    connection.delivered = MIN_PROGRESS_CHUNKS
+    assert not rings(110)
+    assert not rings(110 + 2 * RAISE_FLOOD_ALARM_AFTER_S)
 
 
 def test_it_rings_when_the_ring_names_nobody():
