@@ -8,7 +8,7 @@ provoked](bugs/one_flood_slows_a_relay_for_minutes.md). Gentler gains had failed
 
 **The experiment** is backpressure. The relay tells each neighbour a rate, and the excess waits in that neighbour's fair queue.
 **It is not merged**, because it failed one scene that passes without it, and most slow tests were never run on it. The fair queue can
-already obey a grant (`link/pace.py`), but no relay sends one. The rest is on the branch `crowd-grants`.
+already obey a grant (`link/pace.py`), but no relay sends one. The rest is in `lab/experiments/grants.patch`.
 
 ## Results
 
