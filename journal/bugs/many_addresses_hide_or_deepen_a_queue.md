@@ -61,7 +61,7 @@ A rule can only choose which lie is the dearer.
 **Test.** In `tests/link/test_false_reports.py`: `test_a_liar_with_many_addresses_cannot_hide_a_queue`,
 `test_a_liar_that_runs_listed_relays_cannot_outvote_three_honest_ones`, each with an expected failure,
 `test_two_relays_of_three_cannot_deepen_a_real_cut`,
-`test_two_relays_of_three_cannot_deepen_a_cut_by_first_denying_the_queue`, which is an expected failure,
+`test_two_relays_of_three_cannot_deepen_a_cut_by_first_denying_the_queue`, which now passes on its seed although no change aimed at it,
 `test_one_relay_of_three_with_many_addresses_cannot_keep_the_cuts_too_shallow`,
 `test_five_relays_that_seldom_report_do_not_silence_the_users`,
 `test_a_liar_with_many_addresses_cannot_deepen_a_real_cut` and

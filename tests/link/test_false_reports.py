@@ -366,7 +366,6 @@ def test_a_link_that_a_relay_opened_loses_its_vote_with_its_listing_unless_it_le
     assert not to_relay.reporter[1] and to_directory.reporter[1]
 
 
-@pytest.mark.xfail(strict=True, reason="the users' reports do not undo a lie that comes late")
 def test_two_relays_of_three_cannot_deepen_a_cut_by_first_denying_the_queue():
     rig, relay, _ = busy_relay_with_strangers(12, relays=3)
     lie_at = rig.now + 3.5

@@ -41,6 +41,7 @@ FLOOR_WINDOW_S = 12.0  # In a contest, the least delay of this long belongs to t
 RANDOM_LOSS = 0.065  # This much loss is taken to be random, and more only if a cut fails to lower it.
 MAX_RANDOM_LOSS = 0.35
 OVERFLOW_LOSS = 0.25  # TCP backs off long before it causes this much loss, so the queue must be ours.
+COARSE_LOSS = 0.8  # Above this, so few cells arrive that a reading can be wrong by half.
 EXCESS_LOSS_CELLS = 16  # The rate is cut once so many cells have been lost beyond the random loss.
 LOSS_LAG_S = 0.4  # A reading's loss can be this much older than its delay.
 
@@ -347,6 +348,8 @@ class LineEstimator:
             if drain.overflowed and falls and is_plausible:
                 self._level, drain.resume_fraction = self._last.delivered, RESUME_FRACTION
             return
+        if self._is_relay and self._last.loss > COARSE_LOSS and self._level < DIP_FRACTION * self._goodput:
+            self._level = self._goodput  # A relay would take many seconds to climb back from such an error.
         if self._goodput > self._level:
             counts = abs(self._queue_s - drain.deepest_s) > drain.deepest_s / 10 and not self._is_lossy
         else:
