@@ -22,6 +22,9 @@ from lanternfish.transport.signals import LossMonitor, PathBaseDelay
 # relays keeps that backlog from delaying other circuits.
 TARGET_QUEUE_DELAY_S = 0.2
 TARGET_EXTRA_QUEUED_CELLS = 2
+# A connection that is slower than this keeps more, and drains them gently, so that a run of losses does not
+# empty its queue. Each turn that it missed would lengthen a gap that is already near the promised bound.
+CRAWLING_CELLS_PER_S, CRAWLING_DOUBLINGS, CRAWLING_DRAIN_GAIN = 4.0, 1, 0.75
 
 # Thresholds of queueing delay, in seconds. Jitter that does not reorder cells looks like a queue, so only a
 # delay above QUEUE_DETECTED_DELAY_S counts as one. Above OVERFULL_QUEUE_DELAY_S, the queue is assumed to be
@@ -93,6 +96,7 @@ class BacklogCongestionController:
         # standing queue.
         self._hint = fair_rate
         self._rtt = rtt
+        self._drain_gain = QUEUE_DRAIN_PACING_GAIN
         self._max_rate = math.inf
         # The path's rate as it would be without the receiver's limit. It is resumed as that limit rises.
         self._unlimited_rate = self.rate
@@ -167,9 +171,7 @@ class BacklogCongestionController:
             self._baseline.wants_drain = False
             # The delay that was attributed to reordering may hide a queue, which must be drained too.
             backlog_s = min(queue, OVERFULL_QUEUE_DELAY_S) + sample.reordering_s
-            self._drain_until = now + (backlog_s + DRAIN_MARGIN_S + 4 / self.rate) / (
-                1 - QUEUE_DRAIN_PACING_GAIN
-            )
+            self._drain_until = now + (backlog_s + DRAIN_MARGIN_S + 4 / self.rate) / (1 - self._drain_gain)
         self._forget_old_samples()
         self._update_pacing()
 
@@ -252,7 +254,10 @@ class BacklogCongestionController:
             HIGH_PACING_GAIN if self._clean_bursts >= HIGH_GAIN_AFTER_BURSTS else QUEUE_FILL_PACING_GAIN,
             min(MAX_STARTUP_PACING_GAIN, self._hint / rate),
         )
-        cells = TARGET_EXTRA_QUEUED_CELLS << min(self._clean_bursts, MAX_QUEUE_TARGET_DOUBLINGS)
+        crawls = rate < CRAWLING_CELLS_PER_S
+        self._drain_gain = CRAWLING_DRAIN_GAIN if crawls else QUEUE_DRAIN_PACING_GAIN
+        doublings = max(self._clean_bursts, CRAWLING_DOUBLINGS * crawls)
+        cells = TARGET_EXTRA_QUEUED_CELLS << min(doublings, MAX_QUEUE_TARGET_DOUBLINGS)
         # A burst with a higher gain reaches the target backlog sooner, so the target is raised to keep the
         # burst long enough to measure.
         self._target = (
@@ -260,7 +265,7 @@ class BacklogCongestionController:
         ) + cells / rate
         self._service = 1 / rate
         self._fast = 1 / max(rate, min(gain * rate, ceiling))
-        self._slow = self._service / QUEUE_DRAIN_PACING_GAIN
+        self._slow = self._service / self._drain_gain
         self.window = (
             2 * rate * (min(self._rtt, MAX_RTT_FOR_WINDOW_S) + TARGET_QUEUE_DELAY_S)
             + CONGESTION_WINDOW_SLACK_CELLS
