@@ -25,6 +25,7 @@ TARGET_EXTRA_QUEUED_CELLS = 2
 # A connection that is slower than this keeps more, and drains them gently, so that a run of losses does not
 # empty its queue. Each turn that it missed would lengthen a gap that is already near the promised bound.
 CRAWLING_CELLS_PER_S, CRAWLING_DOUBLINGS, CRAWLING_DRAIN_GAIN = 4.0, 1, 0.75
+MAX_CRAWLING_RTT_S = 8.0  # Beyond this, its backlog is so old that relays would drop it.
 
 # Thresholds of queueing delay, in seconds. Jitter that does not reorder cells looks like a queue, so only a
 # delay above QUEUE_DETECTED_DELAY_S counts as one. Above OVERFULL_QUEUE_DELAY_S, the queue is assumed to be
@@ -254,7 +255,7 @@ class BacklogCongestionController:
             HIGH_PACING_GAIN if self._clean_bursts >= HIGH_GAIN_AFTER_BURSTS else QUEUE_FILL_PACING_GAIN,
             min(MAX_STARTUP_PACING_GAIN, self._hint / rate),
         )
-        crawls = rate < CRAWLING_CELLS_PER_S
+        crawls = rate < CRAWLING_CELLS_PER_S and self._rtt < MAX_CRAWLING_RTT_S
         self._drain_gain = CRAWLING_DRAIN_GAIN if crawls else QUEUE_DRAIN_PACING_GAIN
         doublings = max(self._clean_bursts, CRAWLING_DOUBLINGS * crawls)
         cells = TARGET_EXTRA_QUEUED_CELLS << min(doublings, MAX_QUEUE_TARGET_DOUBLINGS)
