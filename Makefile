@@ -39,7 +39,7 @@ tiers: .venv/installed-dev
 
 ## The tests that start real processes, or run for long.
 slow-test: .venv/installed-dev
-	$(BIN)/pytest -q -n auto --maxprocesses 24 --dist worksteal -m slow --ignore $(MANY) --durations 10
+	$(BIN)/pytest -q -n auto --maxprocesses 20 --dist worksteal -m slow --ignore $(MANY) --durations 10
 
 ## A daemon with 2,000 collections. It takes ten minutes on one core, so CI starts it first, and with priority.
 MANY := tests/cli/test_many_collections.py
