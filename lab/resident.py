@@ -96,8 +96,7 @@ class Resident:
                 user.start_seeding(shared_path, self._driver.now(), public=member.public)
             else:
                 uri = site.links[name]
-                destination = DownloadDestination(uri, self._home / "out")
-                user.start_download(uri, destination, now, seed=member.stay, background=member.patient)
+                user.start_download(uri, DownloadDestination(uri, self._home / "out"), now, seed=member.stay)
         return user
 
     def _hear(self, event: Event, now: float) -> None:

@@ -14,11 +14,8 @@ from pathlib import Path
 from lanternfish.cli import main
 from lanternfish.link import CellKind
 from lanternfish.link.cell import LOSS_MASK
-from lanternfish.link.incoming import IncomingLink
 from lanternfish.link.meters import LossMeter
-from lanternfish.link.outgoing import OutgoingLink
 from lanternfish.link.sealed import SealedLink
-from lanternfish.swarm.upload import connection
 from lanternfish.transport import Receiver, Sender
 from lanternfish.transport.frames import ANSWER
 
@@ -41,19 +38,19 @@ def note_arrivals() -> None:
     Receiver._record = noting
 
 
-class FloodingSender(Sender):
-    def next_payload(self, now):
-        due = max(getattr(self, "flood_at", now), now - 0.1)
-        if self._closed:
+def flood() -> None:
+    poll = Sender.next_payload
+
+    def flooding(sender, now):
+        due = max(getattr(sender, "flood_at", now), now - 0.1)
+        if sender._closed:
             return None
-        self.flood_at = due if now < due else due + 1 / FLOOD_CELLS_PER_S
-        payload = None if now < due else super().next_payload(now) or self._control(ANSWER)
-        self._timer.set(self.flood_at)
+        sender.flood_at = due if now < due else due + 1 / FLOOD_CELLS_PER_S
+        payload = None if now < due else poll(sender, now) or sender._control(ANSWER)
+        sender._timer.set(sender.flood_at)
         return payload
 
-
-def flood() -> None:
-    connection.Sender = FloodingSender
+    Sender.next_payload = flooding
 
 
 def lie() -> None:
@@ -76,7 +73,7 @@ def lie() -> None:
         # The report leaves late enough for the queue to be possible.
         link._host.timer(lambda now: link._control.push(CellKind.PONG, b"", now), now + 0.03)
 
-    IncomingLink.receive = OutgoingLink.receive = lying
+    SealedLink.receive = lying
     LossMeter.update_inbound_loss = lambda *_: None
 
 

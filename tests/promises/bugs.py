@@ -81,7 +81,9 @@ def forgets_its_pieces() -> Patch:
 def never_replaces_a_connection() -> Patch:
     def drop(real, pool, connection, now):
         real(pool, connection, now)
-        pool.dialler._invite = lambda peers, is_trial, now: False
+        pool._send_invitation = pool._stall_recovery._invite = lambda rendezvous, peer, now: rendezvous.close(
+            now
+        )
 
     return around(ConnectionPool, "drop_connection", drop)
 
@@ -109,7 +111,10 @@ def queues_without_limit() -> Patch:
 
 
 def serves_round_robin() -> Patch:
-    return patch.multiple(uplink, MAX_CREDIT_CELLS=0, BUSY_NOISE=0)
+    class NeverAhead(uplink.QuietQueue):
+        max_lead = 0
+
+    return patch.multiple(uplink, MAX_CREDIT_CELLS=0, MIN_CREDIT_CELLS=0, QuietQueue=NeverAhead)
 
 
 def enters_on_the_wrong_side() -> Patch:

@@ -1,12 +1,13 @@
 """One source cannot use up the answers that a relay gives to CREATE cells that are repeated or refused."""
 
 import itertools
+from types import SimpleNamespace
 
 import pytest
 
 from lab import MBIT
 from lab.rigs.onion import CircuitTestbed
-from lanternfish.link import CellKind, FlowQueue
+from lanternfish.link import CellKind
 from lanternfish.onion import CloseReason
 from tests.relay.test_circuit_table import neighbours
 
@@ -72,8 +73,7 @@ class Middle:
 
     def is_answered(self, hop, after_s):
         answers = []
-        recorder = type("Recorder", (FlowQueue,), {"push": lambda *_: answers.append(1)})
-        hop._flow_queue = recorder(hop._table.links.uplink, hop._link, 0)
+        hop._flow_queue = SimpleNamespace(push=lambda *_: answers.append(1))
         hop.on_cell(CellKind.CREATE, b"", self.bed.sim.now + after_s)
         return bool(answers)
 

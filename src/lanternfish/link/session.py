@@ -1,7 +1,6 @@
 """The keys and indexes that one handshake produces. A link starts a new session each time it rekeys."""
 
-from lanternfish.crypto import SessionKeys
-from lanternfish.crypto.sealing import CellDecryptor, CellEncryptor
+from lanternfish.crypto import CellDecryptor, CellEncryptor, SessionKeys
 
 
 class Session:

@@ -26,5 +26,4 @@ class DownloadRateLimiter:
         return self._bucket.available_tokens(self.rate, now)
 
     def spend(self, size: int) -> None:
-        if self.rate:
-            self._bucket.spend(size)
+        self._bucket.spend(size if self.rate else 0)

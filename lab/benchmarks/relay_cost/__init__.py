@@ -1,1 +1,0 @@
-"""What a forwarded cell costs a production relay. `__main__.py` gives the usage."""

@@ -1,1 +1,0 @@
-"""Simulated scenes on an access line that a household shares, or whose rate or delay changes."""

@@ -1,1 +1,0 @@
-cpdef bytes encode_cell_plaintext(command, payload)

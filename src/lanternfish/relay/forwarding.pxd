@@ -1,1 +1,0 @@
-cdef object DATA_CELL_KIND
