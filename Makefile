@@ -3,7 +3,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: demo playground test check budget long-test slow-test many-test tiers dist dist-test fuzz mutations coverage lint pins clean
+.PHONY: compiled demo playground test check budget long-test slow-test many-test tiers dist dist-test fuzz mutations coverage lint pins clean
 
 ## Download through a small network on this machine, and lose a relay on the way.
 demo: .venv/installed
@@ -13,6 +13,9 @@ demo: .venv/installed
 playground: .venv/installed
 	@rm -rf runs/playground
 	@$(BIN)/python -m lab playground runs/playground --browser
+
+## Compiles the modules that have changed. Every other target does so first.
+compiled: .venv/installed
 
 ## The quickest tests of every file. Each further process would spend more on collecting them than it saves.
 test: .venv/installed-dev
@@ -36,22 +39,24 @@ tiers: .venv/installed-dev
 
 ## The tests that start real processes, or run for long.
 slow-test: .venv/installed-dev
-	$(BIN)/pytest -q -n auto --maxprocesses 24 --dist worksteal -m slow --ignore $(MANY) --durations 10
+	$(BIN)/pytest -q -n auto --maxprocesses 20 --dist worksteal -m slow --ignore $(MANY) --durations 10
 
 ## A daemon with 2,000 collections. It takes ten minutes on one core, so CI starts it first, and with priority.
 MANY := tests/cli/test_many_collections.py
 many-test: .venv/installed-dev
 	nice -n -10 $(BIN)/pytest -q $(MANY) --durations 1
 
-## Builds the source archive, the wheel, the Windows installer and bundle, and their checksums. Needs NSIS.
+## Builds the source archive, a wheel for every system, a compiled wheel for this one, the Windows installer and
+## bundle, and their checksums. Needs NSIS, and MinGW to compile for Windows.
 ## NETWORK=FILE builds a network file into the installer and the bundle. WINDOWS_PYTHON=ZIP replaces the embeddable
 ## Python 3.11 that deploy/windows/python.txt names.
 dist: .venv/installed-dev
-	rm -rf dist
+	rm -rf dist build/lib.*
 	LANTERNFISH_PURE=1 $(BIN)/python -m build --quiet
+	$(BIN)/python -m build --quiet --wheel --no-isolation --outdir dist/compiled
 	$(BIN)/python deploy/windows/bundle.py dist/*.whl \
 		$(if $(NETWORK),--network '$(NETWORK)') $(if $(WINDOWS_PYTHON),--python '$(WINDOWS_PYTHON)')
-	cd dist && sha256sum lanternfish* | tee SHA256SUMS
+	cd dist && sha256sum lanternfish* compiled/* | tee SHA256SUMS
 
 ## Installs each of those in a clean place, and downloads with it. Needs Wine, MinGW and Chromium: see .ci/run.
 ## setarch turns off address randomisation, which sometimes puts the heap where Wine must map a page.
@@ -59,7 +64,7 @@ dist-test: dist
 	$(BIN)/mypy --platform win32 --cache-dir .mypy_cache/win32 -p lanternfish.system
 	$(BIN)/mypy --platform darwin --cache-dir .mypy_cache/darwin -p lanternfish.system
 	cd dist && sha256sum --check --quiet SHA256SUMS
-	DIST=dist setarch -R $(BIN)/pytest -q -n 4 --dist worksteal tests/installed --durations 6
+	DIST=dist setarch -R $(BIN)/pytest -q -n 8 --dist worksteal tests/installed --durations 6
 
 ## Fuzz every decoder and state machine for FUZZ_S seconds each. Atheris has wheels for few platforms, so it comes here.
 FUZZ_S ?= 10
@@ -76,7 +81,7 @@ mutations: .venv/installed-dev
 COVERAGE_PROCESSES ?= auto
 coverage: .venv/installed-dev
 	$(BIN)/pip install -q --disable-pip-version-check pytest-cov==7.1.0
-	$(BIN)/pytest -q -n $(COVERAGE_PROCESSES) --maxprocesses 16 --dist worksteal -m "not slow" \
+	LANTERNFISH_PURE=1 $(BIN)/pytest -q -n $(COVERAGE_PROCESSES) --maxprocesses 16 --dist worksteal -m "not slow" \
 		-k "not test_stamps_that_are_never_echoed_weigh_little" \
 		--cov=src/lanternfish --cov-branch --cov-report=json:build/coverage.json
 	$(BIN)/python -m tests.branch_coverage build/coverage.json
@@ -94,17 +99,26 @@ pins:
 		-c requirements.txt -o requirements-dev.txt
 
 clean:
-	rm -rf .venv build dist runs/playground src/*.egg-info src/lanternfish/*/*.so
+	rm -rf .venv build dist runs/playground src/*.egg-info src/lanternfish/*/*.so src/lanternfish/_compiled
 
 $(BIN)/pip:
 	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "Lanternfish needs Python 3.11 or later: try make PYTHON=python3.11")'
 	$(PYTHON) -m venv .venv
 
-# This also builds the C module in place, where there is a compiler.
-.venv/installed: pyproject.toml setup.py requirements.txt $(wildcard src/lanternfish/*/*.c) | $(BIN)/pip
-	$(BIN)/pip install -q --disable-pip-version-check -r requirements.txt -e .
+.venv/required: pyproject.toml requirements.txt | $(BIN)/pip
+	LANTERNFISH_PURE=1 $(BIN)/pip install -q --disable-pip-version-check -r requirements.txt -e . \
+		-c requirements-dev.txt cython setuptools
 	@touch $@
 
-.venv/installed-dev: requirements-dev.txt .venv/installed
+# This builds in place, where there is a compiler. The stamp lists the .pxd files, so that a removal is noticed.
+TYPES := $(sort $(shell find src lab -name '*.pxd'))
+ifneq ($(TYPES),$(shell cat .venv/installed 2>/dev/null))
+.PHONY: .venv/installed
+endif
+.venv/installed: .venv/required setup.py $(wildcard src/lanternfish/*/*.c) $(TYPES) $(TYPES:.pxd=.py)
+	LANTERNFISH_PURE= $(BIN)/python setup.py -q build_ext --inplace --build-lib build/in-place
+	@echo $(TYPES) > $@
+
+.venv/installed-dev: requirements-dev.txt .venv/required | .venv/installed
 	$(BIN)/pip install -q --disable-pip-version-check -r requirements-dev.txt
 	@touch $@

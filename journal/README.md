@@ -24,7 +24,11 @@ If you read only a few entries, read these five:
 | [The post-quantum handshake](hybrid-handshake.md) | How does a hybrid handshake fit into one 1,280-byte packet? |
 | [The fair queue](queue.md) | In which order should a relay send cells, so that bulk circuits do not delay quiet ones? |
 | [The uplink estimator](uplink-estimator.md) | How does a node discover the real rate of its uplink? |
+| [Sharing an access line](access-line.md) | How does one estimator tell its own queue from another's, and which of two designs does it better? |
 | [The cost of a cell](cell-cost.md) | Where does a relay's processor time go? |
+| [The cell plane](cell-plane.md) | What does compiling the work of each cell gain, and what is left? |
+| [Compiled modules](compiled-modules.md) | How are they built, and what still limits a fast download? |
+| [Long turns](long-turns.md) | How can slow users wake less often, without slowing anybody? |
 | [Thin flows](thin-flows.md) | How does that cost change with many slow links, or with too few cores? |
 | [Building circuits](circuit-building.md) | Should a circuit be built in one pass, or hop by hop? |
 | [The crowd](crowd.md) | What goes wrong with 2,000 circuits on one relay? |
@@ -37,6 +41,7 @@ If you read only a few entries, read these five:
 |---|---|
 | [Congestion control](congestion.md) | How fast may a connection send, when loss is random and feedback is a second old? |
 | [Loss recovery](loss-recovery.md) | Should losses be repaired at the ends or at each hop, and by retransmission or with an erasure code? |
+| [Grants](grants.md) | How does a relay keep senders' bursts from queueing in its downlink? |
 | [The downlink](downlink.md) | How do a dozen connections leave bandwidth for the rest of the household? |
 
 ## The directory
@@ -66,7 +71,10 @@ If you read only a few entries, read these five:
 | [The number of connections](connection-count.md) | How many connections should a download open? This was the first design. |
 | [The multipath controller](multipath.md) | Which single controller replaced that design, without any load reports from relays? |
 | [Ordering downloads](ordering.md) | When relays are full, how do short and old downloads get to go first? |
-| [The dialler, the line estimator and the cell plane are held back](dialler-lines-and-plane-held-back.md) | Where is that work, and what keeps it out? |
+| [Taking turns](waiting-line.md) | How do downloads queue under overload, and give way in the background? |
+| [Gaps of crawling connections](crawling-connections.md) | How many cells should a very slow connection keep queued? |
+| [The peak, with the dialler and the cell plane](peak-with-the-dialler.md) | What did those changes give together, under the judge? |
+| [Ordinary days](ordinary-days.md) | What slows steady arrivals of mixed sizes, and how was the controller tuned for them? |
 | [The retry budget](retry-budget.md) | Why did overload cause a collapse, and what prevents it? |
 | [Switching rules off](rules-off.md) | Which of the download heuristics measurably help? |
 | [Avoiding bad relays](going-round-trouble.md) | How does a download move away from a relay that has died or slowed? |
@@ -78,6 +86,7 @@ If you read only a few entries, read these five:
 |---|---|
 | [Users remember sides](users-remember-sides.md) | What stops a relay from changing sides after the authorities have lost their disks? |
 | [Side channels](side-channels.md) | How is a guard hidden from a peer who measures round trips and handshake times? |
+| [Dead guards](dead-guards.md) | How does a user recover when all of its guards are dead, without being herded? |
 | [Lanes](lanes.md) | Why does a seeder pair each guard with one fixed middle, and when are guards replaced? |
 | [A downloader's middles](downloader-paths.md) | Should a downloader use fresh middles, long-lived ones, or none? |
 | [Cryptography review](cryptography-review.md) | What did a review of the cryptography find? |
@@ -127,6 +136,8 @@ If you read only a few entries, read these five:
 | [Performance history](performance-history.md) | How did each later commit perform, and how did Tor, I2P and Tribler? |
 | [A cost budget](cost-budget.md) | Which tests and simulations are cheap enough to gate every merge, and still notice a slowdown? |
 | [One queue of peers](one-queue-of-peers.md) | How can every peer get a turn without slowing a busy network? |
+| [One dialler](one-dialler.md) | Who opens a download's connections, how many, and why did pieces stall on full relays? |
+| [The ledger of waste](waste.md) | Which of the relays' idle capacity, control cells and headers can be saved? |
 | [The cost of the fixes](cost-of-the-fixes.md) | Did fixing the recorded bugs make downloads slower? |
 | [Provoked crowds on real processes](provoked-crowds.md) | Does the bound on delay hold while a crowd starts, vanishes or lies? |
 | [Checking the promises](checking-promises.md) | Do the promises hold while everything fails, and would the checks notice if they did not? |

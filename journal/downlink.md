@@ -21,41 +21,66 @@ The second row passed in the model and failed in the whole system, where there a
 and stall more often. Holding a 50 ms queue through a 1.3 s loop needs the sum of the rates right to 4%, and
 every new connection is 8% or more.
 
-**What ships** (`transport/downlink.py`). The link layer measures the queue: it is the delay that all links
-to guards have in common, against baselines older than any connection. While it stands, the arrival rate is the line's
-rate. The user hands out slightly less than that, as an allowance in each acknowledgement, so the sum is right
-by construction, and the line stays 97-99% used. The budget then creeps up, and is dropped after six loops
-without a queue. A queue that outlasts our draining is someone else's, and we give way to it.
+**What ships** (`transport/downlink.py`). The guards' links witness the queue and the loss, and the line estimator
+(`link/line.py`) turns those into a budget. The user hands the budget out as an allowance in each acknowledgement, so the sum
+is right by construction. The budget is dropped once it is twice what the line has ever delivered.
+
+## Which estimator
+
+The first budget took every queue for its own, and ignored loss. Two replacements were built behind one interface: a model of
+the delivery rate, and a delay target with a competitive mode.
+
+    python -m lab.experiments.rate_model downlink
+    python -m lab.lines downlink
+
+These are fair bytes over carried bytes in 80 s, on seed 1, for the first working version of each. Starting up accounts for 1.04.
+The model had been tuned only on uplinks, and the delay target only on downlinks.
+
+| 10 Mbit/s, 250 ms buffer | rate model | **delay target** |
+|---|---|---|
+| alone | 1.08 | 1.08 |
+| a video takes a quarter | 1.30 | 1.23 |
+| a 5 Mbit/s video on 25, with 8 from the seeder | 2.55 | 1.10 |
+| CUBIC; BBR | 1.08; 1.84 | 1.10; 0.92 |
+| paths 60 ms longer, and the time until back at speed | 1.19, 11 s | 1.11, 1 s |
+| tenfold swings, and the share dropped | 1.90, 35% | 2.95, 27% |
+| a mobile trace, and the share dropped | 1.35, 26% | 1.71, 13% |
+| a call's loss behind 20 ms | 3.6% | 4.0% |
+| a policer's drops | 14% | 11% |
+
+The delay target also won on uplinks, so it is used in both directions.
+
+## Making senders follow the budget
+
+With either estimator, senders at first delivered as little as a tenth of the budget. Four changes made them follow it.
+
+- **Acknowledgements carry the line's queue,** and a sender subtracts it from the queue that it measures. Otherwise a sender
+  drains for ever behind TCP's 200 ms. The seeder does the same for its uplink. Shifting the reported arrival times instead needed
+  no new field, but failed: a stale shift lowers the sender's base delay, which leaves a phantom queue for 90 s. Swings gave 5.4
+  that way, and 2.5 with the field and the next change.
+- **A sender resumes its earlier rate** as its allowance rises, and a large change is announced at once.
+- **The loss cap stands down** while there is an allowance. It stays for short buffers at relays, which no end can see.
+- **Allowances make up only for loss before the line.** Making up for all loss fed the overflow that caused it.
 
 ## What went wrong
 
-- **A phantom queue is a disaster**: the budget follows the arrivals down for as long as it lasts. After a pause,
-  `mobile.json` had one download at 2.25 times its ideal. The causes were in the link's gauge: stamps read late
-  wrapped around, and a link that reconnected kept the baseline of its neighbour's old clock.
-- **Letting go after 14 loops** left a line that had been throttled underused for half a minute. Six costs
-  little: the model's p95 rose from 149 to 163 ms.
-- **A floor of a fifth of the line** while giving way did nothing, because senders back off from the same queue
-  by themselves. It was removed.
-
-With those mended, `yardstick/judge.py run yardstick/workloads/mobile.json` gives a p95 ratio of 1.20, 1.25 and
-1.19 on seeds 1-3 (6848a6a).
-
-Two more were found later, in [going-round-trouble.md](going-round-trouble.md):
-
-- **A throttled guard is a phantom queue too,** when it is the only one that we hear from. It held one download to
-  1 Mbit/s for 15 s. Now a queue makes us ping a guard that has been quiet, and a budget ends when the traffic does.
-- **After a dip in the line, six loops are 12 s,** since the dip has stretched the loop. While the line gives under half
-  of what lately arrived, we now come back three times as fast. The price is more probing: in the 25 s after a fall to
-  an eighth, the model's median queue is 140 ms instead of 70. The gain is small and noisy: see the `dip` row there.
-  Remembering the old rate for 30 s instead of 20 kept the queue above 100 ms for too long.
+- **A phantom queue is a disaster.** Stamps read late wrapped around, and a link that reconnected kept the baseline of its
+  neighbour's old clock. [A throttled guard](going-round-trouble.md) is one too, and so is the loss of two throttled guards of three.
+- **A video ratchets the rate down** if a repeated level counts as the capacity. A seeder stayed at an eighth of its line. A level
+  now counts only after a climb has passed it.
+- **Bursts of random loss set a budget** on a line with room, and cost up to 14% on the worst links. Until a budget binds, loss
+  must now be heavy or sustained.
+- **The least delay of a contest is no floor.** CUBIC's troughs then looked like an empty queue, and a background download took 37%.
 
 ## Costs
 
-- Beside a TCP download that keeps the buffer full, we fall to a few percent of the line, and need 10-15 s to
-  come back.
-- The first seconds of a download overshoot a slow line, since nothing is known of it yet: 326 cells dropped and
-  a p95 of 518 ms in the first half minute above.
-- A quarter of the budget is shared equally, so connections that are slow for other reasons waste some of it: the
-  line is 92% used when three of five are.
-- While the line is the limit, a seeder learns roughly its speed, and colluding seeders could match allowances
+- **Fast, deep swings are not followed.** Feedback takes 1.4 s, which is half of a swing. A sender that reacted perfectly would reach
+  about 1.4 with a quarter dropped, or about 2 with a seventh. Returning fast after such dips gave 2.6-3.2 with 38-43% dropped, so
+  we return cautiously: 3.5-3.7 with 18-24%. Letting guards pace their links to the user would cut the feedback to 0.2 s.
+- Beside a video that needs a quarter of a full line, the ratio is 1.3-1.65.
+- The first seconds of a download overshoot a slow line, since nothing is known of it yet. Beside bulk TCP, a person's download
+  overflows the line again every 90 s to measure it.
+- A download that is held below the line's rate elsewhere never learns that rate, and may leave TCP less than a third.
+- A quarter of the budget is shared equally, so connections that are slow for other reasons waste some of it.
+- While the line is the limit, a seeder learns roughly its speed, and colluding seeders could match allowances and queues
   to link connections to one user. They could do the same, less easily, from the delays that they measure.

@@ -67,7 +67,7 @@ process, but the relay still had its link to that address. The three packets tha
 reserve guard. Neither was proved. That storm also added 58 ms in its siege, at a load of 34 to 40. No storm has run since.
 
 Downloads therefore avoid all six again. A safe version would save which reserves have been used, and avoid those too. The rare fallback to the sample, when no other relay
-works, has the same gap.
+works, has the same gap. [The safe version](waste.md#seeding-guards) has since been built.
 
 ## Under the judge
 

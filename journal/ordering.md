@@ -98,8 +98,7 @@ probe again, so that fewer are active at once.
 | 12 | 2.60 / 2.90 | 8.9 |
 | 20 | 2.56 / 3.02 | 8.9 |
 
-Uncoordinated probes cost what the turns save. A seeder could give out the turns instead, but that needs a new message,
-and would stall streams on purpose, which the third promise rules out. We did not build it.
+Uncoordinated probes cost what the turns save. [Seeders now give out the turns](waiting-line.md) instead.
 
 Where the time goes in that run: the first 30 s deliver almost nothing, while 200 clients that know nothing of each
 other start at once. After that, relays send 6.6 cells for each chunk, where five lossy hops need 5.5. The rest is

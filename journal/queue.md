@@ -72,3 +72,30 @@ Every flow queue now starts with 8 cells of credit, and `link/quiet.py` puts qui
   would show from which relay a circuit comes.
 
 Many quiet circuits that send in the same instant still delay each other, by the time that it takes to send their cells.
+
+## One rule: least noise first
+
+The ranks, the probation, the demotion for life and the adaptive credit above are now [one number for each
+circuit](../docs/architecture.md#the-priority-rule), and the credit is always eight cells. The old rules measured a circuit's rate, and a
+slowed download has the rate of a quiet circuit, so they had to remember its past for ever. But a download that meets no queue speeds up,
+so its cells come close together at any average rate. Noise counts only that, and can therefore fade.
+
+- **The fourth power** of a cell's closeness leaves 1.5 cells a second in the first rank (a noise of 0.6), and two a second ahead of the fair
+  queue (3.8). A download's four a second reach the limit.
+- **Thirty seconds** of memory keep a burst of fourteen behind the first rank for 50 s, and let a keepalive every 30 s add at most 1.6.
+- **The cost.** An idle circuit may put three cells at once into the first rank, where it had one. It can do that about once a minute.
+
+[Introduction circuits](bugs/a_burst_demotes_introduction_circuits.md) are no longer demoted for life. The first constants put two pings a
+second behind a starting crowd's first cells. The table gives the delay that this added in `tests/promises/crowding.py`, on seeds 1 to 3.
+
+| a cell's noise | a new circuit's | lead, cells | p99, ms | why not |
+|---|---|---|---|---|
+| (1 - gap)³ | 3 | 64 | 109 on seed 1 | |
+| the same | 3 | 128 | 34, 59, 131 | |
+| the same | 4 | 128 | 32, 44, 62 | |
+| the same | 6 | 128 | 36, 38, 30 | New quiet circuits waited behind bursts. |
+| (1 - gap / 0.8)³ | 4 | 128 | 31, 38, 36 | Circuits of two cells a second took two thirds of the uplink. Rounding the ranks cured that, and failed four other scenes. |
+| **(1 - gap)⁴**, busy from 8 instead of 10 | 3 | 128 | 42, 38, 30 | |
+
+The first rank has twice that lead. While it shared one with the slow downloads, which keep theirs spent, one user's bursts on a hundred
+idle circuits added 107 ms.

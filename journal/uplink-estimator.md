@@ -1,5 +1,7 @@
 # Finding the uplink's real rate
 
+[One estimator for both directions](access-line.md) has since replaced this design.
+
 **The problem.** A fair queue isolates circuits only if the queue forms in it, and not in the modem. A relay's
 `--upload` may be wrong, or the household may be using the line, and a user gives no figure at all. A seeder's uplink is
 usually what limits a download, so every per cent that it leaves idle is a per cent of the download's time.

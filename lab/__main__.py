@@ -11,8 +11,8 @@ from typing import Any
 import click
 import msgspec
 
+from lab import days, records
 from lab import demo as demonstration
-from lab import records
 from lab.fingerprint import fingerprint as take_fingerprint
 from lab.layout import Layout
 from lab.performance import documents
@@ -125,6 +125,16 @@ def trace(file: Path, picture: Path, download: int | None) -> None:
 def population(part: float, network_part: float) -> None:
     """Print a workload: the target network, carrying PART of its peak, such as 0.2."""
     click.echo(msgspec.json.encode(make_population(part, network_part)))
+
+
+@lab.command()
+@click.argument("number", type=int)
+def day(number: int) -> None:
+    """Print a workload: the busy hours of a generated day, for the simulator or the judge."""
+    workload = msgspec.to_builtins(days.day(number))
+    for group in workload["seeders"]:
+        group.setdefault("public", False)  # The judge has no default for it.
+    click.echo(json.dumps(workload))
 
 
 @lab.command()

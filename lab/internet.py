@@ -43,19 +43,25 @@ class Fifo:
         return max(0.0, self.idle_at - now)
 
 
-@dataclass(slots=True)
 class Route:
     """The delay, loss and reordering in one direction between two simulated machines."""
 
-    delay: float
-    loss: float = 0.0
-    jitter: float = 0.0
-    burst: float = 1.0  # The mean number of consecutive packets in a burst of loss.
-    reorder: float = 0.0  # The fraction of packets that are delayed, so that later packets overtake them.
-    max_hold: float = 0.0  # The longest extra delay of a reordered packet, in seconds.
-    packets: int = 0
-    _losing: bool = False
-    _last_arrival: float = 0.0
+    def __init__(
+        self,
+        delay: float,
+        loss: float = 0.0,
+        jitter: float = 0.0,
+        burst: float = 1.0,
+        reorder: float = 0.0,
+        max_hold: float = 0.0,
+    ) -> None:
+        self.delay, self.loss, self.jitter = delay, loss, jitter
+        self.burst = burst  # The mean number of consecutive packets in a burst of loss.
+        self.reorder = reorder  # The fraction of packets that are delayed, so that others overtake them.
+        self.max_hold = max_hold  # The longest extra delay of a reordered packet, in seconds.
+        self.packets = 0
+        self._losing = False
+        self._last_arrival = 0.0
 
     def carry(self, sent: float, random: Random) -> float | None:
         """Returns the arrival time of a packet sent at the time `sent`, or None if the packet is lost."""

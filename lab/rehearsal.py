@@ -94,6 +94,7 @@ class Rehearsal:
                     "collection": member.collections[0],
                     "down_mbit": member.down_mbit,
                     "start_s": member.start_s,
+                    "patient": member.patient,
                     "first_verified_s": gains[0] if gains else math.inf,
                     "longest_stall_s": max(
                         (after - before for before, after in pairwise(gains)), default=0.0
@@ -128,7 +129,7 @@ class Rehearsal:
         carried = sum(self.machines[relay].up.bytes for relay in relays)
 
         def column(name: str, percent: float) -> float:
-            return percentile([row[name] for row in rows], percent)
+            return percentile([row[name] for row in rows if not row["patient"]], percent)
 
         late = sum(self._took(member) == math.inf for member in self.cast.of("downloader"))
         figures = {
@@ -138,6 +139,7 @@ class Rehearsal:
             "downloads": len(rows),
             **{f"ratio_p{p}": column("ratio", p) for p in (50, 95, 100)},
             **{f"seconds_p{p}": column("seconds", p) for p in (50, 95)},
+            "patient_ratio_p100": max((row["ratio"] for row in rows if row["patient"]), default=None),
             "first_verified_s_p95": column("first_verified_s", 95),
             "relay_utilisation": carried / (sum(relay.up_mbit for relay in relays) * MBIT * self.now),
             "relays_busy": self._busy(relays),
@@ -164,9 +166,10 @@ class Rehearsal:
 
     def _start(self, member: Member) -> None:
         wanted = self.originals[member.collections[0]]
-        self._enter(
-            member, self.world.downloader(wanted, seed=member.stay, tuning=self._tuning, **_shape(member))
+        user = self.world.downloader(
+            wanted, seed=member.stay, background=member.patient, tuning=self._tuning, **_shape(member)
         )
+        self._enter(member, user)
 
     def _took(self, member: Member) -> float:
         saved_at = self.users[member].saved_at if member in self.users else None

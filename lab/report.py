@@ -60,7 +60,7 @@ class Report:
         # shorten the ideal times.
         self.ideal = cast.ideal_seconds(self.judged)
         self.took = {member: (self.saved(member) or math.inf) - member.start_s for member in self.judged}
-        self.ratios = [self.took[member] / self.ideal[member] for member in self.judged]
+        self.ratios = [self.took[member] / self.ideal[member] for member in self.judged if not member.patient]
 
     def saved(self, member: Member) -> float | None:
         return self.lives[member.name].saved_s if member.name in self.lives else None

@@ -96,7 +96,8 @@ class Resident:
                 user.start_seeding(shared_path, self._driver.now(), public=member.public)
             else:
                 uri = site.links[name]
-                user.start_download(uri, DownloadDestination(uri, self._home / "out"), now, seed=member.stay)
+                destination = DownloadDestination(uri, self._home / "out")
+                user.start_download(uri, destination, now, seed=member.stay, background=member.patient)
         return user
 
     def _hear(self, event: Event, now: float) -> None:

@@ -68,11 +68,12 @@ class Group(msgspec.Struct, frozen=True, omit_defaults=True):
     collections: list[str] = []
     public: bool = False
     corrupt_pct: float = 0
-    # The relative probability that a node wants each collection. This and the next two fields apply only to
+    # The relative probability that a node wants each collection. This and the next three fields apply only to
     # downloaders.
     wants: dict[str, float] = {}
     start_s: Range = 0
     stay: bool = False
+    patient: bool = False  # A background download, which must finish but is left out of the ratios.
 
 
 class Fault(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -145,6 +146,7 @@ class Member:
     corrupt_pct: float = 0
     start_s: float = 0
     stay: bool = False
+    patient: bool = False
     mtu: float = math.inf
     nat: Nat = ""
     outages: list[Outage] = field(default_factory=list)
@@ -219,7 +221,7 @@ class Cast:
         up, down = (draw(mbit, self.random) * self.scale for mbit in (group.up_mbit, group.down_mbit))
         member = Member(f"{role}{self._counts[role]}", role, up, down, group.buffer_ms)
         member.start_s, member.mtu = start_s, group.mtu
-        member.nat = group.nat
+        member.nat, member.patient = group.nat, group.patient
         member.public, member.corrupt_pct, member.stay = group.public, group.corrupt_pct, group.stay
         self._counts[role] += 1
         self.members.append(member)

@@ -15,10 +15,10 @@ demoted gained nothing, except for a second in the last case.
 
 **Cause.** A relay ranks a circuit by what it has sent, and cannot see who caused the cells. An honest crowd has the same effect.
 
-**Fix.** Open, for a seeder that gets about 20 introductions a minute or more on each circuit, through so crowded a relay. Downloaders send
-each introduction to two of the three circuits, and retry. Forgetting the burst would not be enough, because the stranger can go on sending.
+**Fix.** [A circuit's noise](../queue.md#one-rule-least-noise-first) fades, so any burst is forgotten in about a minute. A stranger who goes on
+sending still makes the circuit a busy one for that long, and it then has its fair share.
 
-**Test.** `tests/link/test_demoted_circuits.py`, whose last case is a strict expected failure.
+**Test.** `tests/link/test_demoted_circuits.py`.
 
 **Cost.** None.
 

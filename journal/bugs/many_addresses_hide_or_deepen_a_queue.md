@@ -45,9 +45,10 @@ the same figures as before.
 | 12 | 2.0-3.8 | 11.9 | 11.8-11.9 | the same |
 | 8 | 2.0-3.2 | 7.9, and once 3.5 | 3.7-8.0 | the same |
 
-Three cases are open. Two relays of three still deepen a cut if no users contradict them, or if the line has slowed by much more
-than half: at 4 Mbit/s, the relay sends 2.3. A tester showed that they also do so beside honest users, if they understate or deny the queue for
-a few seconds before they claim the loss. The relay then sends about 4 of 12 Mbit/s.
+[The line estimator](../access-line.md) replaced that rule. The mildest reports now set the first cut, the median counts only
+once the queue has stood, and loss is ignored while the queue falls. Two relays of three then no longer deepen a cut where no users
+contradict them, or where the line has slowed to a fifth. One case is open: they still do so if they deny the queue for a few seconds
+before they claim the loss.
 
 While fewer than three relays report often, a few addresses can hide a real queue for seconds at a
 time, or for good if there are only two. They can then also deepen a cut or hide a full downlink. And a party that runs over three quarters of the reporting relays can invent a queue, while one that
@@ -58,9 +59,9 @@ whether the ten lie or the three do, since either group can choose its reports, 
 A rule can only choose which lie is the dearer.
 
 **Test.** In `tests/link/test_false_reports.py`: `test_a_liar_with_many_addresses_cannot_hide_a_queue`,
-`test_a_liar_that_runs_listed_relays_cannot_outvote_three_honest_ones` and
-`test_two_relays_of_three_cannot_deepen_a_real_cut`, each with expected failures,
-`test_two_relays_of_three_cannot_deepen_a_cut_by_first_denying_the_queue`, which is an expected failure,
+`test_a_liar_that_runs_listed_relays_cannot_outvote_three_honest_ones`, each with an expected failure,
+`test_two_relays_of_three_cannot_deepen_a_real_cut`,
+`test_two_relays_of_three_cannot_deepen_a_cut_by_first_denying_the_queue`, which now passes on its seed although no change aimed at it,
 `test_one_relay_of_three_with_many_addresses_cannot_keep_the_cuts_too_shallow`,
 `test_five_relays_that_seldom_report_do_not_silence_the_users`,
 `test_a_liar_with_many_addresses_cannot_deepen_a_real_cut` and

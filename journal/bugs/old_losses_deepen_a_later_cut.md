@@ -9,11 +9,13 @@ ten seconds, and then overshot and filled its modem.
 **Cause.** Neighbours still reported the heavy loss of the first overflow when a later cut was made, and that cut took
 only the arriving fraction of a rate that was already right.
 
-**Fix.** A queue that shrank during the last drain was not overflowing, so reported loss does not deepen the cut that
-follows. The scene now passes with thirty seeds of thirty.
+**Fix.** Open. The earlier estimator had a rule for it: a queue that shrank during the last drain was not overflowing, so
+reported loss did not deepen the cut that followed. The line estimator applies the reported loss to every cut. Given
+the same reports, it takes a line of 1 Mbit/s for one of 0.16, which is its floor. How often a whole network produces
+such reports has not been measured.
 
-**Test.** The test above, in `tests/link/test_uplink_estimator.py`, and
-`test_losses_from_before_a_drain_do_not_deepen_the_next_cut` beside it.
+**Test.** `test_losses_from_before_a_drain_do_not_deepen_the_next_cut`, in `tests/link/test_uplink_estimator.py`, is the
+strict expected failure.
 
 **Cost.** None.
 

@@ -1,6 +1,7 @@
 """What a delivered gigabyte costs each role in processor time, with many links and few cells on each.
 
     python -m lab.benchmarks.cell_cost thin     one machine's part of `lab population 0.2`
+    python -m lab.benchmarks.cell_cost slice    1/300 of the whole peak, at its real speeds
     python -m lab.benchmarks.cell_cost swarm    a third of the users and relays of swarm.json, without faults
 
 Every node is a process on the lab's emulated links, whose cost is included. Needs Linux, but not root.
@@ -30,8 +31,8 @@ SETTLED = 15
 SAMPLE_INTERVAL = 3
 
 
-def thin() -> Workload:
-    part = population(0.2, network_part=20 / 3000)
+def thin(speed: float = 0.2, relays: int = 20) -> Workload:
+    part = population(speed, network_part=relays / 3000)
     downloaders = [replace(group, start_s=STARTS) for group in part.downloaders]
     return replace(part, downloaders=downloaders, faults=[])
 
@@ -77,11 +78,12 @@ def figures(folder: Path, cast: Cast) -> dict[str, object]:
 
 
 def main() -> None:
+    loads = {"thin": thin, "slice": lambda: thin(1, 10), "swarm": swarm}
     parser = new_parser(__doc__)
-    parser.add_argument("load", choices=["thin", "swarm"])
+    parser.add_argument("load", choices=loads)
     parser.add_argument("--seconds", type=float, default=30, help="of steady downloading")
     options = parser.parse_args()
-    cast = Cast({"thin": thin, "swarm": swarm}[options.load](), options.seed)
+    cast = Cast(loads[options.load](), options.seed)
     host = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}.1"
     with tempfile.TemporaryDirectory() as scratch:
         folder = Path(scratch)

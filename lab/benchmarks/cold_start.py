@@ -13,8 +13,8 @@ from lab.workload import Cast, Workload
 
 STEPS = {
     "relay list": lambda user, fetch: user.machine.node.directory_client.current,
-    "first peer": lambda user, fetch: fetch.pool._peer_list.peers,
-    "first invitation": lambda user, fetch: fetch.pool._invited,
+    "first peer": lambda user, fetch: fetch.pool.dialler.queue.peers,
+    "first invitation": lambda user, fetch: fetch.pool.dialler.calls,
     "first channel": lambda user, fetch: fetch.pool.connections,
     "manifest": lambda user, fetch: user.download.manifest,
     "first 100 chunks": lambda user, fetch: fetch.table.received_chunks >= 100,

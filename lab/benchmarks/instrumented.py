@@ -14,8 +14,11 @@ from pathlib import Path
 from lanternfish.cli import main
 from lanternfish.link import CellKind
 from lanternfish.link.cell import LOSS_MASK
+from lanternfish.link.incoming import IncomingLink
 from lanternfish.link.meters import LossMeter
+from lanternfish.link.outgoing import OutgoingLink
 from lanternfish.link.sealed import SealedLink
+from lanternfish.swarm.upload import connection
 from lanternfish.transport import Receiver, Sender
 from lanternfish.transport.frames import ANSWER
 
@@ -38,19 +41,19 @@ def note_arrivals() -> None:
     Receiver._record = noting
 
 
-def flood() -> None:
-    poll = Sender.next_payload
-
-    def flooding(sender, now):
-        due = max(getattr(sender, "flood_at", now), now - 0.1)
-        if sender._closed:
+class FloodingSender(Sender):
+    def next_payload(self, now):
+        due = max(getattr(self, "flood_at", now), now - 0.1)
+        if self._closed:
             return None
-        sender.flood_at = due if now < due else due + 1 / FLOOD_CELLS_PER_S
-        payload = None if now < due else poll(sender, now) or sender._control(ANSWER)
-        sender._timer.set(sender.flood_at)
+        self.flood_at = due if now < due else due + 1 / FLOOD_CELLS_PER_S
+        payload = None if now < due else super().next_payload(now) or self._control(ANSWER)
+        self._timer.set(self.flood_at)
         return payload
 
-    Sender.next_payload = flooding
+
+def flood() -> None:
+    connection.Sender = FloodingSender
 
 
 def lie() -> None:
@@ -73,7 +76,7 @@ def lie() -> None:
         # The report leaves late enough for the queue to be possible.
         link._host.timer(lambda now: link._control.push(CellKind.PONG, b"", now), now + 0.03)
 
-    SealedLink.receive = lying
+    IncomingLink.receive = OutgoingLink.receive = lying
     LossMeter.update_inbound_loss = lambda *_: None
 
 

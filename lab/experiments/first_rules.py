@@ -85,9 +85,9 @@ class FirstRules(MultipathController):
         self, working: Sequence[DownloadConnection], chunks_left: int, backing_off: bool, now: float
     ) -> None:
         # The production controller still runs, to estimate the rate that new connections should expect.
-        super().update(working, chunks_left, False, now)
+        super().update_connection_target(working, chunks_left, False, now)
         pool, self.is_congested = self._pool, False
-        if circuits := pool._in_use():
+        if circuits := [connection.circuit for connection in pool.connections]:
             self._rivals = geometric_mean(map(self._rivals_on, circuits))
         pieces_left = round(chunks_left * CHUNK_SIZE / MAX_PARCEL_BYTES)
         self._pieces = max(self._pieces, pieces_left)
@@ -107,7 +107,9 @@ class FirstRules(MultipathController):
         return connections_to_one(rate, len(self._answering()), self._rivals, peer.is_uplink_full(now))
 
     def _answering(self) -> list[PeerState]:
-        return [peer for peer in self._pool._peer_list.peers.values() if not (peer.banned or peer.failures)]
+        return [
+            peer for peer in self._pool.dialler.queue.peers.values() if not (peer.banned or peer.failures)
+        ]
 
 
 def play(name: str, seed: int) -> dict[str, object]:

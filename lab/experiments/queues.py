@@ -21,7 +21,7 @@ ONE_WAY_DELAY = 0.095
 class WithoutPriority(Uplink):
     """The production fair queue alone, in which a quiet circuit has only its credit."""
 
-    def _serve_quiet(self, flow_queue, now):
+    def _add_quiet_turn(self, flow_queue, now):
         pass
 
 

@@ -18,6 +18,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from lab.days import day
 from lab.experiments.switches import RULES
 from lab.options import new_parser
 from lab.random_workloads import random_workload
@@ -36,7 +37,9 @@ CUT_DOWN = {
 
 
 def load(name: str) -> Workload:
-    """Loads a workload by its name in a `workloads` folder or in `CUT_DOWN`, or as `random-NUMBER`."""
+    """Loads a workload by its name in a `workloads` folder or in `CUT_DOWN`, or as `random-N` or `day-N`."""
+    if name.startswith("day-"):
+        return day(int(name.removeprefix("day-")))
     if name.startswith("random-"):
         return random_workload(int(name.removeprefix("random-")))
     if name not in CUT_DOWN:

@@ -76,9 +76,7 @@ RULES: dict[str, Switch] = {
         "_request_redundant_chunks(table, connections, partial_piece, now)",
         "pass",
     ),
-    "make-way": edit(
-        ENDGAME, "prioritise_playback", "_cancel_other_parcels(table, connection, awaited)", "pass"
-    ),
+    "make-way": edit(ENDGAME, "prioritise_playback", "connection.hurry(awaited, now)", "pass"),
     "least-overlap": edit(
         SPARES, "CircuitPool.take_best_spare", "for circuit in in_use", "for circuit in ()"
     ),

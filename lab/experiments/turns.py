@@ -36,7 +36,7 @@ class TakingTurns(MultipathController):
     def update_connection_target(
         self, active: Sequence[DownloadConnection], chunks_left: int, backing_off: bool, now: float
     ) -> None:
-        super().update(active, chunks_left, backing_off, now)
+        super().update_connection_target(active, chunks_left, backing_off, now)
         is_crawling = len(active) == 1 and active[0].has_measured_rate
         if is_crawling and now >= self._probe_until and chunks_left <= self._turn_ends_at:
             if active[0].rate_when_heard >= self.min_turn_rate:

@@ -13,6 +13,7 @@ from random import Random
 
 from lanternfish.crypto import SessionKeys
 from lanternfish.host import Host
+from lanternfish.link.line import Reading
 from lanternfish.transport import Receiver, Sender
 
 MBIT = 1e6 / 8 / 1400  # The cells per second in one megabit per second.
@@ -88,9 +89,16 @@ class Fifo:
         self.rate, self.buffer = rate, buffer
         self.idle_at = 0.0
         self.dropped = self.passed = 0
+        self._counts = deque(maxlen=5)
 
     def delay(self, now):
         return max(0.0, self.idle_at - now)
+
+    def read(self, now):
+        """Returns what a user's links would agree on, if this were the user's downlink."""
+        self._counts.append((self.dropped, self.passed))
+        dropped, passed = self.dropped - self._counts[0][0], self.passed - self._counts[0][1]
+        return Reading(now, 0.0, self.delay(now), dropped / (dropped + passed + 1))
 
     def cross(self, now):
         if self.idle_at - now > self.buffer:

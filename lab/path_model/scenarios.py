@@ -124,7 +124,7 @@ def downlink(seed, mbit=10, rationed=True, **options):
     """
     world = World(seed)
     fifo = Fifo(mbit * MBIT, 0.8)
-    rationing = DownlinkAllocator(world.host, fifo.delay) if rationed else None
+    rationing = DownlinkAllocator(world.host, fifo.read) if rationed else None
     connections, delays = [], []
 
     def add():

@@ -111,9 +111,9 @@ def cells_per_second(mbit):
     return mbit * MBIT / CELL_WIRE_BYTES
 
 
-def neighbours(rig, sender, count, **shape):
+def neighbours(rig, sender, count, ceiling=100, **shape):
     """Adds relays to which `sender` has open, idle links, as it would before a transfer."""
-    others = [rig.relay(100, **shape) for _ in range(count)]
+    others = [rig.relay(ceiling, **shape) for _ in range(count)]
     for other in others:
         rig.circuit(sender, other).flow_queue.push(CellKind.CREATE, b"", rig.now)
     rig.run(3)

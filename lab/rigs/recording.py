@@ -12,8 +12,10 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from unittest.mock import patch
 
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
 from lab.simulator import Machine
-from lanternfish.crypto import CellDecryptor, noise
+from lanternfish.crypto import noise, sealing
 from lanternfish.link import CellKind, CircuitEndpoint
 from lanternfish.rendezvous.messages import RENDEZVOUS_COOKIE_SIZE, ServiceRequest
 from lanternfish.wire import Address, Reader
@@ -93,13 +95,16 @@ class Auditor:
     @contextmanager
     def reading_everything(self) -> Iterator[None]:
         """Searches everything that any node decrypts, in any layer, which is more than relays alone see."""
-        open_cell, read_handshake = CellDecryptor.open, noise._read
+        read_handshake, search = noise._read, self._search
 
-        def cell(opener, sealed):
-            plain = open_cell(opener, sealed)
-            if plain is not None:
-                self._search(plain)
-            return plain
+        class SearchedCipher:
+            def __init__(self, key):
+                cipher = AESGCM(key)
+                self.encrypt, self._decrypt = cipher.encrypt, cipher.decrypt
+
+            def decrypt(self, nonce, ciphertext, associated):
+                search(plain := self._decrypt(nonce, ciphertext, associated))
+                return plain
 
         def handshake(state, key, message):
             result = read_handshake(state, key, message)
@@ -107,7 +112,7 @@ class Auditor:
             self._search(result[1])
             return result
 
-        with patch.object(CellDecryptor, "open", cell), patch.object(noise, "_read", handshake):
+        with patch.object(sealing, "AESGCM", SearchedCipher), patch.object(noise, "_read", handshake):
             yield
 
     def recruit(self, relay: Machine) -> None:

@@ -3,12 +3,14 @@
 No cell is sent. Each seeder runs the production choice of guards and lanes, on a list of 3,000 relays that
 changes every two hours. A relay is stable once it has served for long enough, as the authorities count it.
 The attacker's relay has been stable from the start, and counts as a guard even if it only ever stood in for
-one.
+one. With --attack, it also floods every lane, or blocks every relay but its own, once a day.
 
     python -m tests.attackers.becoming_a_guard [--seeders 4000] [--stable-after-days 0 4 14]
+    python -m tests.attackers.becoming_a_guard --attack floods [--without-spares]
 """
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from random import Random
 from types import SimpleNamespace
@@ -74,8 +76,20 @@ def new_relay(random: Random) -> Relay:
     return Relay(random.randbytes(32), address, random.choice(list(Side)), int(mbit * MBIT))
 
 
+def strand(paths: PathSelector, now: float, is_let_through: Callable[[Relay], bool]) -> None:
+    """Does what a seeder comes to do while every lane is kept dead, and only some relays answer it."""
+    for spare in filter(is_let_through, paths.spare_guards(now) if paths.may_adopt_spare else ()):
+        if paths.may_adopt_spare and (path := paths.path_from_spare(spare, [], now)):
+            paths.adopt_spare(path, now)
+
+
 def exposure(
-    churn: Churn, seeders: int, stable_after: float = PRODUCTION_TIMINGS.stable_after, seed: int = 1
+    churn: Churn,
+    seeders: int,
+    stable_after: float = PRODUCTION_TIMINGS.stable_after,
+    seed: int = 1,
+    attack: str | None = None,
+    spares: bool = True,
 ) -> tuple[float, float]:
     """The parts of the seeders that used the attacker's relay as a guard, and as a lane's middle."""
     random = Random(seed)
@@ -96,7 +110,12 @@ def exposure(
             1_800_000_000 + now, [attacker, *filter(None, (place.step() for place in places))]
         )
         for number, paths in enumerate(users):
-            for guard, lane in paths.lanes_in_use(now):
+            lanes = paths.lanes_in_use(now)
+            if attack and now % DAY == 0:
+                if spares:
+                    strand(paths, now, lambda relay: attack == "floods" or relay.id == attacker.id)
+                lanes = [(guard, lane) for guard in paths.sample if (lane := paths._lane(guard))]
+            for guard, lane in lanes:
                 if guard.id == attacker.id:
                     as_guard.add(number)
                 if lane.middle_id == attacker.id:
@@ -113,10 +132,22 @@ def main() -> None:
     parser.add_argument(
         "--churns", type=int, nargs="+", default=range(len(CHURNS)), help="their numbers, from 0"
     )
+    parser.add_argument("--attack", choices=["floods", "blocks"])
+    parser.add_argument("--without-spares", action="store_true")
     options = parser.parse_args()
     for name in (list(CHURNS)[number] for number in options.churns):
         for days in options.stable_after_days:
-            runs = [exposure(CHURNS[name], options.seeders // 8, days * DAY, seed) for seed in range(1, 9)]
+            runs = [
+                exposure(
+                    CHURNS[name],
+                    options.seeders // 8,
+                    days * DAY,
+                    seed,
+                    options.attack,
+                    not options.without_spares,
+                )
+                for seed in range(1, 9)
+            ]
             guard, middle = (sum(column) / len(runs) for column in zip(*runs, strict=True))
             error = math.sqrt(guard * (1 - guard) / options.seeders)
             shares = f"a guard of {guard:.1%} ± {error:.1%}, a middle of {middle:.1%}"

@@ -52,14 +52,14 @@ def test_no_nonce_repeats_across_restarts_rekeys_and_repeated_handshakes(encrypt
 
 
 def test_the_check_fails_if_a_sealer_steps_back(encryptions, monkeypatch):
-    monkeypatch.setattr(
-        sealing.CellEncryptor, "skip_cell_number", lambda sealer: setattr(sealer, "count", sealer.count - 1)
-    )
     world = World(1, relays=6)
     world.seeder(TALK)
-    world.downloader(TALK)
+    links = world.downloader(TALK).machine.node.links
     with pytest.raises(AssertionError, match="used twice"):
-        world.sim.run(30)
+        for _ in range(30):
+            world.sim.run(1)
+            for _, session in links.by_index.values():
+                session.sealer.count = max(0, session.sealer.count - 1)
 
 
 def test_real_nodes_draw_on_the_operating_system(tmp_path):

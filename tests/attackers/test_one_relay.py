@@ -103,11 +103,13 @@ def fetch_and_seed(relays: int, seeds_from: float) -> Auditor:
 @pytest.mark.parametrize("seeds_from", [0, 8])
 def test_no_guard_of_a_downloader_carries_a_public_seeders_end(seeds_from):
     assert fetch_and_seed(10, seeds_from).at_a_guard_of_the_downloader() == 0
-    with (
-        patch.object(RelayClaims, "is_claimed", return_value=False),
-        patch.object(SeedGuards, "is_in_use", return_value=False),
-    ):
-        assert fetch_and_seed(10, seeds_from).at_a_guard_of_the_downloader() > 0
+    with patch.object(SeedGuards, "_avoided", return_value=[]):  # The claims alone must suffice.
+        assert fetch_and_seed(10, seeds_from).at_a_guard_of_the_downloader() == 0
+        with (
+            patch.object(RelayClaims, "is_claimed", return_value=False),
+            patch.object(SeedGuards, "is_in_use", return_value=False),
+        ):
+            assert fetch_and_seed(10, seeds_from).at_a_guard_of_the_downloader() > 0
 
 
 @pytest.mark.xfail(

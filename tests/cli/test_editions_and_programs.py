@@ -142,6 +142,32 @@ def test_a_call_that_makes_many_reads_is_not_interleaved_with_another_threads(
     assert content in parts
 
 
+def test_a_program_hears_of_delays_and_can_switch_its_download(reader, network_file):
+    nowhere, switched = str(ShareUri.for_manifest(b"y" * 100)), []
+    with Lanternfish(reader.home, network_file) as node:
+
+        def switch(wait):
+            [task] = node._client.transfers.values()
+            switched.append(task.request.background)
+            node.prioritise(nowhere, "first")
+            switched.append(task.request.background)
+            raise InterruptedError(wait.cause)
+
+        with pytest.raises(InterruptedError):
+            node.get(nowhere, reader.folder, background=True, waiting=switch)
+        with pytest.raises(Refused, match="not being downloaded"):
+            node.prioritise(nowhere, background=True)
+    assert switched == [True, False]
+
+
+def test_commands_put_a_download_in_the_background_and_bring_it_back(reader):
+    reader.daemon()
+    added = reader.ask("get", str(ShareUri.for_manifest(b"y" * 100)), "--background", "--detach")
+    choices = ["--foreground"], ["--last", "--background"], ["--last"], []
+    changed = [reader.ask("prioritise", added["id"], *choice) for choice in choices]
+    assert [each["background"] for each in (added, *changed)] == [True, False, True, True, False]
+
+
 def test_a_program_is_told_why_it_gets_nothing(reader, network_file):
     nowhere = str(ShareUri.for_manifest(b"x" * 100))
     with Lanternfish(reader.home, network_file, patience=1) as node:

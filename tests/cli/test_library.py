@@ -275,6 +275,8 @@ def test_a_reader_subscribes_searches_plays_downloads_and_mirrors(page, archivis
     expect(page.locator("#why")).to_contain_text("What you have is safe")
     expect(page.locator("#figures")).not_to_contain_text("left")
     look(page, "stalled")
+    page.get_by_label("In the background").click()
+    reader.transfer(name="voices", background=True)
     click(page, "Pause")
     expect(page.locator("#state")).to_have_text("Paused")
     look(page, "paused")

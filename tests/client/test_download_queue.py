@@ -19,3 +19,13 @@ def test_a_stalled_download_is_not_requeued_while_none_is_waiting():
     assert not turns.update_and_list_waiting(MANY[:-2], 0)
     assert not turns.update_and_list_waiting(MANY[:-2], 10 * QUEUE_STALL_TIMEOUT_S)
     assert turns.update_and_list_waiting(MANY[:-1], 10 * QUEUE_STALL_TIMEOUT_S + 1) == {MANY[-2]}
+
+
+def test_a_download_that_is_put_first_runs_at_once_and_still_makes_way_if_it_stalls():
+    ranks = dict.fromkeys(MANY, 0)
+    turns = DownloadQueue(lambda download, now: download == MANY[-1], precedence=lambda each: (ranks[each],))
+    assert turns.update_and_list_waiting(MANY, 0) == set(MANY[-2:])
+    ranks[MANY[-1]] = -1
+    assert turns.update_and_list_waiting(MANY, 1) == set(MANY[-3:-1])
+    for now in QUEUE_STALL_TIMEOUT_S + 2, QUEUE_STALL_TIMEOUT_S + 3:
+        assert turns.update_and_list_waiting(MANY, now) == set(MANY[-2:])

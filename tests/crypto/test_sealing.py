@@ -71,3 +71,10 @@ def test_counters_under_different_keys_have_nothing_in_common():
 def test_the_vector_in_the_protocol_document():
     sealed = CellEncryptor(KEY).seal(b"lanternfish")
     assert sealed.hex() == "0ceddb6e62dddbaad05eeddb61dbc1979418de51d58fd89f1caf31400cb329"
+
+
+def test_a_peer_cannot_skip_ahead_to_a_number_that_overflows():
+    sealer, opener = CellEncryptor(bytes(32)), CellDecryptor(bytes(32))
+    sealer.count = opener._next = 2**62
+    assert opener.open(sealer.seal(b"last")) == b"last"
+    assert opener.open(sealer.seal(b"too far")) is None

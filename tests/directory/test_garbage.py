@@ -8,6 +8,8 @@ import pytest
 from lab.rigs.directory import Federation, directory_client, listing
 from lanternfish.directory.consensus import SignatureSubject
 from lanternfish.link import MAX_MESSAGE_BYTES, Link
+from lanternfish.link.incoming import IncomingLink
+from lanternfish.link.outgoing import OutgoingLink
 
 
 def damage(data: bytes, random: Random) -> bytes:
@@ -37,7 +39,8 @@ def test_a_raving_authority_relay_and_user_harm_nobody_else(seed, monkeypatch):
             digest = hashlib.sha256(body).digest()
         testify(voting_round, subject, digest, body, now)
 
-    monkeypatch.setattr(Link, "send_message", send_damaged)
+    for end in IncomingLink, OutgoingLink:
+        monkeypatch.setattr(end, "send_message", send_damaged)
     voting._sign_and_broadcast = testify_damaged
     user, newcomer = federation.user(), federation.relay()
     federation.periods(12)

@@ -1,9 +1,13 @@
 """Fuzzes with coverage guidance, from the corpus on: `python -m tests.fuzz [TARGET ...] --seconds 60`.
 
 Inputs that crash a target, take over 30 s or need over 1 GiB are left in runs/fuzz, beside the logs.
+
+Only uncompiled modules report their coverage. Half of the time therefore goes to the sources, and the
+compiled build continues from the inputs that were found there. Set LANTERNFISH_PURE=1 with `--keep`.
 """
 
 import argparse
+import os
 import re
 import subprocess
 import sys
@@ -22,10 +26,20 @@ def fuzz(target: str, seconds: int, seed: int) -> bool:
     found.mkdir(parents=True, exist_ok=True)
     for number, data in enumerate(corpus(target)):
         (found / f"kept-{number}").write_bytes(data)
+    return all(fuzz_build(target, found, build, (seconds + 1) // 2, seed) for build in ("source", "compiled"))
+
+
+def fuzz_build(target: str, found: Path, build: str, seconds: int, seed: int) -> bool:
+    environment = os.environ | {"LANTERNFISH_PURE": "1" if build == "source" else ""}
     command = [sys.executable, "-m", "tests.fuzz.worker", target, *LIMITS, str(found)]
     command += [f"-max_total_time={seconds}", f"-seed={seed}", f"-artifact_prefix={found}-"]
     run = subprocess.run(
-        command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, errors="replace"
+        command,
+        env=environment,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+        errors="replace",
     )
     log = found.with_suffix(".log")
     log.write_text(run.stdout)
@@ -34,7 +48,7 @@ def fuzz(target: str, seconds: int, seed: int) -> bool:
         for pattern in (r"executed_units: (\d+)", r"cov: (\d+)")
     )
     outcome = f"FAILED: see {log}" if run.returncode else "ok"
-    print(f"{target:20} {inputs:10,} inputs {edges:6,} edges  {outcome}", flush=True)
+    print(f"{target:20} {build:8} {inputs:10,} inputs {edges:6,} edges  {outcome}", flush=True)
     return not run.returncode
 
 

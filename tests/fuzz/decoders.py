@@ -211,7 +211,9 @@ def link_formats(script: Script) -> None:
     def report() -> None:
         loop[0] += script.byte() ** 2 / 1000
         reading = meter.read(script.number(4, meter.report >> 24 << 12), script.flag(), loop[0])
-        assert 0 <= meter.inward_s < 5 and (reading is None or 0 <= (reading[2] or 0) < 5)
+        meter.measure_inward(meter.inward_ticks, round(100 * loop[0]), loop[0])
+        assert 0 <= meter.inward_s < 5
+        assert reading is None or 0 <= (meter.outward_s(reading[2], loop[0]) or 0) < 5
 
     script.play(report, lambda: meter.write_timestamp(1, loop[0]))
 

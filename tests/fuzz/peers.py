@@ -15,6 +15,7 @@ from lab.world import OUT, SHARED, Original
 from lanternfish.crypto import CellDecryptor, CellEncryptor, Initiator, Responder, SessionKeys
 from lanternfish.directory.client import client as following
 from lanternfish.host import Host
+from lanternfish.link.link import LoopbackLink
 from lanternfish.node.user import UserNode
 from lanternfish.onion import END_TO_END_DATA_COMMAND, Circuit, CloseReason, circuits
 from lanternfish.rendezvous.descriptors import IntroCircuitAddress, SeederKeys
@@ -212,6 +213,13 @@ class Puppet(Circuit):
                 self.on_close(why, now)
 
 
+class AnsweringLink(LoopbackLink):
+    """Stands for the link to every guard. It carries no circuit, and answers each ping at once."""
+
+    def ping(self, now: float) -> None:
+        self.heard_at = now
+
+
 class Stage:
     def __init__(self, script: Script) -> None:
         self.script, self.random = script, Random(2)
@@ -219,7 +227,8 @@ class Stage:
         self.node = UserNode(self.host, NETWORK, 0)
         self.node.directory_client._timer.cancel()
         self.node.directory_client.refresh_soon = lambda *_: None
-        self.node.links.connect = lambda *_: None
+        link = AnsweringLink(self.node.links, self.node.links.uplink, ("", 0), 0)
+        self.node.links.connect = lambda *_: link
         self.puppets: list[Puppet] = []
         self.loop = Loop(self.host, carry=self._carry)
 

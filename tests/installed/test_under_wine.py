@@ -243,6 +243,7 @@ def test_a_double_click_on_a_federations_bundle_opens_a_page_that_needs_only_a_l
         [sys.executable, ROOT / "deploy/windows/bundle.py", wheel, "--network", network_file], check=True
     )
     with WindowsUser(tmp_path / "user", next(tmp_path.glob("*.zip"))) as user:
+        assert "build: compiled" in user.run("doctor").stdout
         opened = user.set_browser()
         user.wine("cmd", "/c", "Open Lanternfish.cmd")
         page, _, token = opened().partition("#")

@@ -1,4 +1,4 @@
-"""Whoever has a link can send a burst down a seeder's introduction circuits, and so demote them for life."""
+"""Whoever has a link can send a burst down a seeder's introduction circuits. A relay forgets it."""
 
 import pytest
 
@@ -6,12 +6,10 @@ from lab.rigs.link import delays
 from lanternfish.rendezvous.service.intro_circuits import INTRO_CIRCUIT_PING_INTERVAL_S
 from tests.link.test_quiet import BOUND_S, burst, crowded_relay
 
-DEMOTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it gets only its fair share")
-
 
 @pytest.mark.parametrize(
     ("per_second", "burst_cells"),
-    [(1 / INTRO_CIRCUIT_PING_INTERVAL_S, 20), (0.5, 0), pytest.param(0.5, 20, marks=DEMOTED)],
+    [(1 / INTRO_CIRCUIT_PING_INTERVAL_S, 20), (0.5, 0), (0.5, 20)],
     ids=["idle, after a burst", "popular", "popular, after a burst"],
 )
 def test_an_introduction_circuit_is_not_delayed_by_a_crowd(per_second, burst_cells):

@@ -3,6 +3,7 @@
 from dataclasses import replace
 from random import Random
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -10,10 +11,12 @@ from lab import MBIT, Weather
 from lab.rigs.link import LinkTestbed, neighbours
 from lab.world import World
 from lanternfish.directory import RelayList
+from lanternfish.host import Host
 from lanternfish.link import CellKind
 from lanternfish.link.cell import CELL_KIND_SHIFT, LOSS_MASK, LOSS_SHIFT, TIMESTAMP_FLAG
-from lanternfish.link.meters import DelayMeter
-from lanternfish.link.uplink_estimator import DelaySample, UplinkEstimator
+from lanternfish.link.meters import DelayMeter, LossMeter, ReportReader
+from lanternfish.link.uplink_estimator import UplinkEstimator
+from lanternfish.link.witnesses import DelaySample
 
 LOSSY = {"rtt": (0.08, 0.3), "loss": 0.03, "jitter": 0.005}
 LIARS_RTT_S = 0.01
@@ -90,14 +93,21 @@ def test_a_liar_with_many_addresses_cannot_outvote_the_relays(addresses, busy):
 
 def test_an_echo_from_before_the_clock_wrapped_does_not_pass_for_news():
     ours, theirs = DelayMeter(Random(1)), DelayMeter(Random(2))
+    uplink, link = Mock(), Mock(meter=ours, _losses=LossMeter(), rtt=1.0, reporter=("relay", True))
+    reader = ReportReader(Host(Random(1)), uplink, None)
+
+    def samples_after_reading(now):
+        reader.on_echo(link, *ours.read(theirs.report, False, now), now, now)
+        return uplink.estimator.on_delay_sample.call_count
+
     for now in 0, 0.3, 0.6:
         ours.write_timestamp(0, now)
         theirs.read(ours.report, True, now + 0.05)
-        assert ours.read(theirs.report, False, now + 0.1)
+        assert samples_after_reading(now + 0.1) == round(now / 0.3)  # The first echo only sets the base.
     ours.write_timestamp(1, 1)
     theirs.read(ours.report, True, 3.05)
     ours.write_timestamp(2, 5.096)  # This has the same tag.
-    assert ours.read(theirs.report, False, 5.1) is None
+    assert samples_after_reading(5.1) == 2
 
 
 def test_one_address_with_many_links_cannot_crowd_out_the_reports_of_a_real_queue():
@@ -303,10 +313,8 @@ def test_users_that_report_a_queue_in_the_name_of_relays_that_do_not_cannot_cras
         ("loss", 12, 18),
         ("depth", 12, 18),
         ("loss", 12, 8),
-        pytest.param("loss", 0, 18, marks=pytest.mark.xfail(strict=True, reason="they are the majority")),
-        pytest.param(
-            "loss", 12, 4, marks=pytest.mark.xfail(strict=True, reason="the line has slowed too much")
-        ),
+        ("loss", 0, 18),
+        ("loss", 12, 4),
     ],
 )
 def test_two_relays_of_three_cannot_deepen_a_real_cut(lie, users, mbit):
@@ -358,7 +366,6 @@ def test_a_link_that_a_relay_opened_loses_its_vote_with_its_listing_unless_it_le
     assert not to_relay.reporter[1] and to_directory.reporter[1]
 
 
-@pytest.mark.xfail(strict=True, reason="the users' reports do not undo a lie that comes late")
 def test_two_relays_of_three_cannot_deepen_a_cut_by_first_denying_the_queue():
     rig, relay, _ = busy_relay_with_strangers(12, relays=3)
     lie_at = rig.now + 3.5
@@ -369,3 +376,17 @@ def test_two_relays_of_three_cannot_deepen_a_cut_by_first_denying_the_queue():
     relay.up.rate = 12 * MBIT
     rig.run(8)
     assert rig.mbit_sent(relay, 10) > 0.9 * 12
+
+
+@pytest.mark.parametrize("liars", [1, 2, 6])
+def test_liars_cannot_wear_a_relay_down_with_delays_too_short_to_be_questioned(liars):
+    rig = LinkTestbed(**LOSSY)
+    relay = rig.relay(5, up=4 * MBIT)
+    ends = [rig.bulk(relay, other) for other in neighbours(rig, relay, 3 + liars)]
+    rig.run(8)
+    for end in ends[:3]:
+        end.flow_queue.close()
+    for end in ends[3:]:
+        make_report(end.link, lambda _: 0.03 * (rig.now % 1.5 / 1.5))
+    rig.run(15)
+    assert rig.mbit_sent(relay, 10) > 0.85 * 4

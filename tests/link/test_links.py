@@ -154,7 +154,7 @@ def test_a_restarted_neighbours_new_clock_is_not_taken_for_a_queue(seed):
         new.link.ping(rig.now)
         rig.run(0.2)
     assert new.link.is_open
-    assert user.node.links.downlink_queue_delay_s(rig.now) < 0.02
+    assert user.node.links.downlink_witnesses.reading(rig.now).queue_s < 0.02
 
 
 def test_new_keys_lose_no_cell(monkeypatch):

@@ -1,7 +1,6 @@
 from collections import Counter
 from random import Random
 from statistics import median
-from unittest.mock import Mock
 
 import pytest
 
@@ -27,20 +26,68 @@ def test_a_backlog_leaves_just_under_the_ceiling_in_every_second():
     assert min(sent[second] for second in range(1, 10)) >= 0.975 * cells_per_second(5)
 
 
+class CountingLink(uplink.CellTransmitter):
+    """It records what it is given, and is full whenever it holds `room` cells."""
+
+    def __init__(self, room=None):
+        super().__init__()
+        self.is_open, self.cells, self._room = True, [], room
+
+    def transmit(self, head, body, now):
+        self.cells.append(body)
+        self.is_full = len(self.cells) == self._room
+
+
+def test_a_full_links_cells_wait_in_the_fair_queue_and_delay_no_other_link():
+    host = Host(Random(1))
+    shaper = Links(host, ceiling=50 * MBIT).uplink
+    slow, fast = CountingLink(room=3), CountingLink()
+    pushed, pulled, other = (uplink.FlowQueue(shaper, link, 1) for link in (slow, slow, fast))
+    pulled.source = lambda now: b"pulled"
+    for number in range(20):
+        pushed.push(CellKind.DATA, b"%d" % number, 0)
+        other.push(CellKind.DATA, b"", 0)
+    pulled.wake(0)
+    carried = []
+    for step in range(1, 16):
+        host.timers.fire_due_timers(step / 50)
+        assert len(slow.cells) == 3 and (step == 1 or len(fast.cells) == 20)
+        carried += slow.cells
+        slow.cells.clear()
+        shaper.resume(slow, step / 50)
+    assert [cell for cell in carried if cell != b"pulled"] == [b"%d" % number for number in range(20)]
+    assert not shaper.queued and not host.drops
+
+
+def test_a_link_that_stays_full_holds_no_more_cells_than_the_limit_and_none_once_it_closes(monkeypatch):
+    monkeypatch.setattr(uplink, "MAX_QUEUED_CELLS", 64)
+    host, link = Host(Random(1)), CountingLink(room=1)
+    shaper = Links(host, ceiling=50 * MBIT).uplink
+    flow_queue = uplink.FlowQueue(shaper, link, 1)
+    for step in range(500):
+        flow_queue.push(CellKind.DATA, b"", step / 1000)
+        host.timers.fire_due_timers(step / 1000)
+    assert len(link.cells) == 1 and 32 < shaper.queued <= 64
+    link.is_open = False
+    shaper.resume(link, 1)
+    host.timers.fire_due_timers(1)
+    assert not shaper.queued
+
+
 def batches(turn_times):
     """The milliseconds' worth of cells that a 50 Mbit/s relay sends in turns meant to be 2 ms apart."""
     host = Host(Random(1))
     host.turn = 0.002
     shaper = Links(host, identity=PrivateKey(bytes(32)), ceiling=50 * MBIT).uplink
-    link = Mock(is_open=True)
+    link = CountingLink()
     flow_queue = uplink.FlowQueue(shaper, link, 1)
     flow_queue.source = lambda now: b""
     flow_queue.wake(0)
     sizes = []
     for milliseconds in turn_times:
-        link.reset_mock()
+        link.cells.clear()
         host.timers.fire_due_timers(milliseconds / 1000)
-        sizes.append(1000 * link.transmit.call_count * shaper.estimator.spacing)
+        sizes.append(1000 * len(link.cells) * shaper.estimator.spacing)
     return sizes
 
 

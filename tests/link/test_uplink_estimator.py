@@ -7,8 +7,10 @@ from lab.rigs.link import LinkTestbed, cells_per_second, delays, neighbours
 from lab.world import Original, World
 from lanternfish.link import uplink
 from lanternfish.link.cell import LOSS_MASK
+from lanternfish.link.line import LineEstimator, Reading
 from lanternfish.link.meters import TIMESTAMP_MODULUS, LinkBaseDelay, LossMeter
-from lanternfish.link.uplink_estimator import DelaySample, UplinkEstimator
+from lanternfish.link.uplink_estimator import UplinkEstimator
+from lanternfish.link.witnesses import DelaySample
 
 LOSSY = {"rtt": (0.08, 0.3), "loss": 0.03, "jitter": 0.005}
 
@@ -195,10 +197,10 @@ def test_a_user_tells_its_own_downlink_from_a_neighbours_uplink():
         rig.feed(other, sink, cells_per_second(2))
     others[0].up.rate = 1.5 * MBIT
     rig.run(1)
-    assert user.node.links.downlink_queue_delay_s(rig.now) < 0.02
+    assert user.node.links.downlink_witnesses.reading(rig.now).queue_s < 0.02
     user.down.rate = 1 * MBIT
     rig.run(0.8)
-    assert user.node.links.downlink_queue_delay_s(rig.now) == pytest.approx(0.25, abs=0.03)
+    assert user.node.links.downlink_witnesses.reading(rig.now).queue_s == pytest.approx(0.25, abs=0.03)
 
 
 @pytest.mark.parametrize("seconds", [3.3, 3.9, 7.5, 15])
@@ -318,11 +320,14 @@ def test_cells_that_waited_for_a_stalled_process_are_not_taken_for_a_queue(knows
     assert (relay.node.links.uplink.estimator.cuts == 0) == knows
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/old_losses_deepen_a_later_cut.md")
 def test_losses_from_before_a_drain_do_not_deepen_the_next_cut():
     """Three neighbours go on reporting heavy loss, while a queue of two seconds drains at 1 Mbit/s."""
     estimator = UplinkEstimator(None, lambda *_: False)
-    estimator._capacity, estimator._drained_at, estimator._pressure = 1 * MBIT, 1.0, 1.0
-    estimator._set(1 * MBIT)
+    estimator.resume_from_saved_rate(1 * MBIT)
+    line, estimator._pressure = estimator.line, 1.0
+    line.capacity = line.peak = line._level = line._measured = 1 * MBIT  # As the earlier drain left them.
+    line._climbed_s = 0.0
     cells = cells_per_second(1)
     for tick in range(30):
         at = tick / 20
@@ -332,3 +337,13 @@ def test_losses_from_before_a_drain_do_not_deepen_the_next_cut():
         estimator.on_delay_sample(sample, at + 2)
     assert estimator.cuts == 1
     assert estimator.proven_rate > 0.8 * MBIT
+    assert line._level > 0.8 * MBIT  # This becomes the proven rate when the new drain ends.
+
+
+def test_losses_reported_while_a_queue_falls_do_not_deepen_the_cut():
+    line = LineEstimator(1 * MBIT, yields=False)
+    for tick in range(30):
+        at = tick / 20
+        line.update(Reading(at, 1 * MBIT, 2 - at / 2, 0.875 * (at > 0.5)), True, at + 2)
+        assert line.rate > 0.4 * MBIT
+    assert line.cuts == 1

@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from lab import MBIT, Weather
-from lab.world import SHARED, Original, World
+from lab.world import OUT, SHARED, Original, World
 from lanternfish.directory import Side
 from lanternfish.directory.client.guards import PRIMARY_GUARD_COUNT
 from lanternfish.onion.seed_guards import (
@@ -15,7 +15,7 @@ from lanternfish.onion.seed_guards import (
 )
 from lanternfish.runtime import SavedState
 from lanternfish.runtime.other_commands import OtherCommandsInHome
-from lanternfish.store import SharedPath
+from lanternfish.store import DownloadDestination, SharedPath
 from tests.runtime.test_other_commands import no_new_files
 from tests.runtime.test_reserve import full_disk
 
@@ -51,6 +51,13 @@ class Scene:
     def share(self, public: bool = False):
         return self.command(self.world.seeder(NOTES, public=public))
 
+    def end_download(self, reader, ending):
+        if ending == "killed":
+            reader.machine.kill()
+            reader.machine.host.other_commands.close()
+        else:
+            self.sim.run_until(lambda: reader.saved_at, 120)
+
     def next_to_both(self) -> list:
         points = [r for r in self.world.relays if self.sent[self.archive, r.address] > RENDEZVOUS_DATAGRAMS]
         assert points
@@ -85,6 +92,50 @@ def test_a_download_avoids_the_guards_of_a_share_in_another_command(scene_with, 
     assert not scene.next_to_both()
 
 
+def test_a_download_that_seeds_meets_at_its_unused_reserves_and_at_no_guard_in_use(scene_with):
+    scene = scene_with(7)
+    reader = scene.get(seed=True)
+    scene.sim.run(12)
+    reserves = reader.machine.node.circuit_manager(Side.SEED).paths.sample[PRIMARY_GUARD_COUNT:]
+    assert any(scene.sent[scene.archive, guard.address] > RENDEZVOUS_DATAGRAMS for guard in reserves)
+    assert not scene.next_to_both()
+
+
+def test_a_download_avoids_the_reserves_of_a_share_that_began_and_was_killed_after_it_started(scene_with):
+    scene = scene_with(7)
+    scene.archive.kill()
+    scene.sim.run(1)
+    reader = scene.command(scene.world.seeder())
+    (node := reader.machine.node).keep_circuits_ready(True, scene.sim.now)
+    scene.sim.run(5)
+    sharer = scene.share()
+    scene.sim.run_until(lambda: sharer.machine.reported("sharing"), 15)
+    paths = sharer.machine.node.circuit_manager(Side.SEED).paths
+    for guard in paths.sample[:2]:
+        paths.on_lane_failed(guard, scene.sim.now)
+    scene.sim.run(3)
+    sharer.machine.kill()
+    sharer.machine.host.other_commands.close()
+    scene.archive.restart()
+    node.start_download(
+        MAPS.uri, DownloadDestination(MAPS.uri, OUT, disk=reader.disk), scene.sim.now, circuits=8
+    )
+    scene.sim.run(25)
+    assert not scene.next_to_both()
+
+
+def test_a_share_can_turn_to_its_reserves_during_another_commands_download(scene_with):
+    scene = scene_with(7)
+    sharer = scene.share()
+    scene.world.settle()
+    scene.get()
+    scene.sim.run(10)
+    paths = sharer.machine.node.circuit_manager(Side.SEED).paths
+    for guard in paths.sample[:PRIMARY_GUARD_COUNT]:
+        paths.on_lane_failed(guard, scene.sim.now)
+    assert paths.refresh_guards(scene.sim.now) == paths.sample[PRIMARY_GUARD_COUNT:]
+
+
 @pytest.mark.parametrize("where", ["one command", "another command", "another command with new guards"])
 def test_a_share_that_begins_during_a_download_uses_none_of_its_rendezvous_points(scene_with, where):
     scene = scene_with(12)
@@ -117,19 +168,27 @@ def test_a_download_that_seeds_keeps_a_relay_for_itself_until_it_ends(scene_with
 
 
 @pytest.mark.parametrize("ending", ["saved", "killed"])
-def test_a_share_waits_and_says_why_while_another_command_downloads_at_its_only_guards(scene_with, ending):
-    scene = scene_with(2)
+def test_a_share_waits_and_says_why_while_another_command_downloads_at_its_only_guard(scene_with, ending):
+    scene = scene_with(1)
     reader = scene.get()
     scene.sim.run(10)
     sharer = scene.share()
     scene.sim.run_until(lambda: SEEDING_WAITS_MESSAGE in causes(sharer), 20)
-    if ending == "killed":
-        reader.machine.kill()
-        reader.machine.host.other_commands.close()
-    else:
-        scene.sim.run_until(lambda: reader.saved_at, 120)
+    scene.end_download(reader, ending)
     assert not scene.next_to_both()
     scene.sim.run_until(lambda: sharer.machine.reported("sharing"), 60)
+
+
+@pytest.mark.parametrize("ending", ["saved", "killed"])
+def test_a_share_that_begins_during_a_download_keeps_apart_from_it_on_two_seed_relays(scene_with, ending):
+    scene = scene_with(2)
+    reader = scene.get()
+    scene.sim.run(10)
+    sharer = scene.share()
+    scene.sim.run_until(lambda: sharer.machine.reported("sharing"), 20)
+    assert not reader.saved_at
+    scene.end_download(reader, ending)
+    assert not scene.next_to_both()
 
 
 def test_a_download_waits_and_says_why_while_the_home_seeds_through_every_seed_relay(scene_with):

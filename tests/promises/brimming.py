@@ -12,7 +12,9 @@ import json
 import multiprocessing
 import re
 import sys
+from itertools import filterfalse
 from multiprocessing.connection import Connection
+from operator import attrgetter
 from pathlib import Path
 from random import Random
 from types import SimpleNamespace
@@ -86,7 +88,7 @@ class Attackers:
         self._count = 0
 
     def step(self, now: float, flooding: bool) -> None:
-        self._held = [circuit for circuit in self._held if not circuit.closed]
+        self._held = [*filterfalse(attrgetter("closed"), self._held)]
         for _ in range(6):
             self._count += 1
             if len(self._held) < MAX_CIRCUITS_PER_RELAY - 400 and self._count % 3 == 0:

@@ -81,9 +81,7 @@ def forgets_its_pieces() -> Patch:
 def never_replaces_a_connection() -> Patch:
     def drop(real, pool, connection, now):
         real(pool, connection, now)
-        pool._send_invitation = pool._stall_recovery._invite = lambda rendezvous, peer, now: rendezvous.close(
-            now
-        )
+        pool.dialler._invite = lambda peers, is_trial, now: False
 
     return around(ConnectionPool, "drop_connection", drop)
 
@@ -111,10 +109,7 @@ def queues_without_limit() -> Patch:
 
 
 def serves_round_robin() -> Patch:
-    class NeverAhead(uplink.QuietQueue):
-        max_lead = 0
-
-    return patch.multiple(uplink, MAX_CREDIT_CELLS=0, MIN_CREDIT_CELLS=0, QuietQueue=NeverAhead)
+    return patch.multiple(uplink, MAX_CREDIT_CELLS=0, BUSY_NOISE=0)
 
 
 def enters_on_the_wrong_side() -> Patch:

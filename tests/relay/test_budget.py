@@ -1,14 +1,12 @@
 """The memory budget adds up, entries weigh no more than it says, and a relay that outgrows it sheds load."""
 
 import gc
-import inspect
 import os
 import platform
 import re
 import struct
 import subprocess
 import sys
-import tracemalloc
 from collections import Counter
 from pathlib import Path
 from random import Random
@@ -33,23 +31,9 @@ from lanternfish.link.incoming import INCOMING_LINK_IDLE_TIMEOUT_S
 from lanternfish.link.meters import DelayMeter
 from lanternfish.node.relay import RelayNode
 from lanternfish.operator import memory_usage
-from lanternfish.relay import admission
+from lanternfish.relay import admission, circuit_table
 from lanternfish.runtime.driver import GC_THRESHOLDS
 from tests.relay.test_circuit_table import many, still_open
-
-
-def left_behind(action, by) -> int:
-    """Weighs what the code of the class `by` allocates during `action`, and keeps."""
-    tracemalloc.start()
-    try:
-        kept = action()  # noqa: F841  # it must live to be weighed
-        gc.collect()
-        snapshot = tracemalloc.take_snapshot()
-        # Other threads allocate too, and so do the finalisers of earlier tests' garbage.
-        ours = tracemalloc.Filter(True, inspect.getfile(by))
-        return sum(trace.size for trace in snapshot.filter_traces([ours]).traces)
-    finally:
-        tracemalloc.stop()
 
 
 def holds_cipher(half: CellEncryptor | CellDecryptor) -> bool:
@@ -82,9 +66,9 @@ def test_room_is_whole_until_the_tables_are_full_and_least_before_the_ceiling():
 
 def test_stamps_that_are_never_echoed_weigh_little():
     gauge = DelayMeter(Random(1))
-    size = left_behind(
-        lambda: [gauge.write_timestamp(1000 + n, n / 10) for n in range(500)].clear(), by=DelayMeter
-    )
+    for number in range(500):
+        gauge.write_timestamp(1000 + number, number / 10)
+    size = sum(sys.getsizeof(each) for each in gc.get_referents(gauge) if not isinstance(each, type))
     assert 0 < size < 1.25 * KIB
 
 
@@ -108,12 +92,17 @@ def test_only_an_authentic_cell_makes_a_cipher():
     assert opener.open(cell) is None
 
 
-def test_a_hop_keeps_no_cipher():
+@pytest.mark.parametrize("is_crowded", [False, True])
+def test_a_hop_keeps_ciphers_only_while_it_is_in_use_and_the_table_has_room(monkeypatch, is_crowded):
+    monkeypatch.setattr(circuit_table, "MAX_CIRCUITS_WITH_CIPHERS", 0 if is_crowded else 1)
     bed = CircuitTestbed()
     bed.say(attempt := bed.build(), b"word")
     hops = [hop for machine in bed.machines for hop in machine.node.circuit_table._admission.hops]
     assert attempt.cells == [b"word"] and len(hops) == 3
-    assert not any(holds_cipher(half) for hop in hops for half in (hop._opener, hop._sealer))
+    halves = [half for hop in hops for half in (hop._opener, hop._sealer)]
+    assert set(map(holds_cipher, halves)) == {not is_crowded}
+    bed.sim.run(2 * circuit_table.IDLE_CIRCUIT_SWEEP_INTERVAL_S)
+    assert not any(map(holds_cipher, halves))
 
 
 def test_an_idle_link_lets_go_of_its_ciphers_and_its_table_and_still_works():

@@ -1,13 +1,12 @@
 """One source cannot use up the answers that a relay gives to CREATE cells that are repeated or refused."""
 
 import itertools
-from types import SimpleNamespace
 
 import pytest
 
 from lab import MBIT
 from lab.rigs.onion import CircuitTestbed
-from lanternfish.link import CellKind
+from lanternfish.link import CellKind, FlowQueue
 from lanternfish.onion import CloseReason
 from tests.relay.test_circuit_table import neighbours
 
@@ -73,7 +72,8 @@ class Middle:
 
     def is_answered(self, hop, after_s):
         answers = []
-        hop._flow_queue = SimpleNamespace(push=lambda *_: answers.append(1))
+        recorder = type("Recorder", (FlowQueue,), {"push": lambda *_: answers.append(1)})
+        hop._flow_queue = recorder(hop._table.links.uplink, hop._link, 0)
         hop.on_cell(CellKind.CREATE, b"", self.bed.sim.now + after_s)
         return bool(answers)
 

@@ -1,8 +1,10 @@
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
 from lanternfish.host import Host
+from lanternfish.node.tolerance import WaitTolerance
 from lanternfish.runtime.loop_pacer import LoopPacer
 
 
@@ -38,3 +40,51 @@ def test_one_long_pause_is_not_taken_for_starvation():
     pacer.record_wakeup_lateness(60)
     pacer.update_load_estimate(2000, 1)
     assert (pacer.turn, host.lag) == (0.005, 0)
+
+
+class PacedUser:
+    """A user whose shaper allows 2,000 cells a second, in bursts of 20."""
+
+    def __init__(self):
+        self.host, self.now = Host(Random(0)), 0
+        self.uplink = SimpleNamespace(sent_cells=0, estimator=SimpleNamespace(burst_s=0.01, spacing=0.0005))
+        self.downlink = SimpleNamespace(arrived=0, is_bottleneck=False)
+        self.host.tolerable_wait_s = WaitTolerance(self.host, self.uplink, self.downlink, 0).review
+        self.pacer = LoopPacer(self.host, 0)
+
+    def turn_after(self, seconds, sent_per_s, arrived_per_s):
+        for _ in range(seconds):
+            self.now += 1
+            self.uplink.sent_cells += sent_per_s
+            self.downlink.arrived += arrived_per_s
+            self.pacer.update_load_estimate(self.uplink.sent_cells + self.downlink.arrived, self.now)
+        assert self.host.lag == 0, "lag is subtracted from measured delays, and would hide a queue"
+        return pytest.approx(self.pacer.turn)
+
+
+@pytest.mark.parametrize(
+    ("seconds", "sent", "arrived", "turn"),
+    [
+        (10, 20, 300, 0.02),
+        (3, 20, 300, 0.005),
+        (10, 60, 1500, 0.005),
+        (10, 400, 0, 0.02),
+        (10, 625, 0, 0.016),
+    ],
+    ids=["slow", "starting", "fast", "seeding", "near its shaper's burst"],
+)
+def test_only_slow_and_steady_users_take_long_turns(seconds, sent, arrived, turn):
+    user = PacedUser()
+    user.turn_after(60, 0, 0)
+    assert user.turn_after(seconds, sent, arrived) == turn
+
+
+@pytest.mark.parametrize("cause", ["ping", "full downlink"])
+def test_long_turns_end_at_once_when_delay_matters(cause):
+    user = PacedUser()
+    assert user.turn_after(60, 20, 300) == 0.02
+    if cause == "ping":
+        user.host.interactive_at = user.now
+    else:
+        user.downlink.is_bottleneck = True
+    assert user.turn_after(1, 20, 300) == 0.005

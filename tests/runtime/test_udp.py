@@ -3,6 +3,7 @@
 import contextlib
 import select
 import socket
+import sys
 from collections import Counter
 from random import Random
 
@@ -61,6 +62,7 @@ def test_each_neighbour_gets_its_own_in_order_and_the_refused_are_counted(new_so
 def test_more_cells_than_one_call_takes_all_arrive_and_are_read_a_batch_at_a_time(new_socket, monkeypatch):
     monkeypatch.setattr(udp, "MAX_RECEIVE_BATCH", 70)
     sender, end = new_socket(), new_socket()
+    sender.may_segment = False
     cells, address = [bytes([n]) * sizes.CELL_SIZE for n in range(75)], address_of(end)
     sender.send([(cell, address) for cell in cells], Counter())
     first = end.receive(end._v4.fileno())
@@ -92,4 +94,16 @@ def test_cells_are_not_joined_where_the_kernel_does_not_know_segmentation(new_so
         receiver._v4.setsockopt(socket.IPPROTO_UDP, UDP_GRO, 1)
     cell = bytes(sizes.CELL_SIZE)
     sender.send([(cell, address_of(receiver))] * 5, Counter())
+    monkeypatch.setattr(udp, "_batches", None)  # It would separate joined cells.
     assert [len(datagram) for datagram, _ in read(receiver, 1)] == [len(cell)] * 5
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux joins datagrams")
+@pytest.mark.parametrize("size", [1, 700, sizes.CELL_SIZE, 1400, 9000])
+def test_joined_datagrams_arrive_and_count_as_if_they_had_come_singly(new_socket, size):
+    sender, end = new_socket(), new_socket()
+    datagrams = [bytes([n]) * size for n in range(6)] + [b"!"]
+    joining = [(socket.IPPROTO_UDP, sockets.UDP_SEGMENT, size.to_bytes(2, sys.byteorder))]
+    sender._v4.sendmsg(datagrams, joining, 0, address_of(end))
+    assert read(end, 7) == [(datagram[: sizes.CELL_SIZE + 1], address_of(sender)) for datagram in datagrams]
+    assert end.received_bytes == 6 * size + 1 + 7 * udp.HEADER_BYTES

@@ -35,7 +35,7 @@ class Paced:
     def expect_rate(self, rate):
         pass
 
-    def set_receiver_rate_limit(self, rate):
+    def set_receiver_rate_limit(self, rate, line_wait_s):
         self.max_rate = rate
 
 

@@ -29,19 +29,28 @@ map<string, double> settings{
     {"download_guard_capacity", .9},
     {"guard_use", .5},  // a downloader's guards get circuits by this power of their capacity
     {"duty_power", 0},  // 1: a relay's expected duty counts its capacity twice
+    {"duty", .2},       // the fraction of all traffic that is reserved for the guards of each side
+    {"least_free", .1},  // the fraction of a relay's capacity that free hops count on, whatever its duty
+    {"opposite_middle", 0},  // how often a rendezvous point that must be on the seed side has a middle on the other
+    {"guard_weight", 1},     // at a relay, of the circuits whose guard it is
+    {"lane_weight", 1},      // and of those for which it is the middle of a lane, if guard_weight is set too
+    {"load_reports_s", 0},   // free hops are the less busy of two relays, by a mean over this many seconds
     // The controller, as in swarm/download/tuning.py.
-    {"max_size", 24},
+    {"max_size", 32},
     {"full_public_preference", 1},  // for a public seeder with a saturated uplink, while relays are congested
-    {"min_size", 1},  // The code has no such floor.
-    {"reference_size", 7.5},
-    {"rate_exponent", .8},
-    {"remaining_exponent", .45},
-    {"age_exponent", .45},  // The code has one exponent for both.
-    {"min_remaining_chunks", 5000},
-    {"min_connection_rate", 4},
-    {"max_connection_rate", 160},
+    {"min_size", 2},
+    {"min_chunks_when_full", 1200},
+    {"reference_size", 10},
+    {"rate_exponent", 0.875},
+    {"remaining_exponent", 0.55},
+    {"age_exponent", 0.15},
+    {"size_exponent", 0},  // The code has no such term.
+    {"min_age_s", 20},
+    {"min_remaining_chunks", 6500},
+    {"min_connection_rate", 8},
+    {"max_connection_rate", 400},
     {"size_smoothing_s", 3},
-    {"resample_interval_s", 10},
+    {"resample_interval_s", 13},
     {"resample_chunks", 1800},
     // Designs that need weights at relays. A download's weight is (age / size) to these powers.
     {"coupled", 0},  // 1: a download has one weight, most of which goes to its fastest circuits
@@ -76,6 +85,7 @@ struct Fault {
   int count, busiest;
 };
 struct Relay {
+  double load = 0;
   double mbit, duty = 0, sent = 0, relist_at = NEVER;
   int side;
   bool listed = true;
@@ -132,7 +142,7 @@ double listed_mbit;
 // ---- Paths: directory/client/weights.py and path_selection.py
 
 // The fastest relays of a side that hold `part` of its capacity. They are charged with `duty` of all traffic.
-Pool assign_duty(int side, double part, size_t fewest, double duty = .2) {
+Pool assign_duty(int side, double part, size_t fewest, double duty = SETTING(duty)) {
   vector<int> ids;
   double total = 0, sum = 0, squares = 0, shares = 0;
   for (size_t id = 0; id < relays.size(); id++)
@@ -160,7 +170,7 @@ void weigh() {
   for (auto& pool : free_pool) pool = {};
   for (size_t id = 0; id < relays.size(); id++)
     if (auto& relay = relays[id]; relay.listed)
-      for (int side : {relay.side, int(ANY)}) free_pool[side].add(id, max(relay.mbit - relay.duty, .1 * relay.mbit));
+      for (int side : {relay.side, int(ANY)}) free_pool[side].add(id, max(relay.mbit - relay.duty, SETTING(least_free) * relay.mbit));
 }
 
 bool works(int relay) { return relays[relay].mbit_at(now) > 0; }
@@ -196,6 +206,8 @@ Member* best_member(User& user, int side, int wanted, int avoided = -1) {
 int draw_free_hop(const Pool& pool, const User& user, int other, int another) {
   for (int tries = 0; tries < 60; tries++) {
     int id = pool.draw(), busy = 0;
+    if (SETTING(load_reports_s))
+      if (int rival = pool.draw(); relays[rival].load < relays[id].load) id = rival;
     if (id == other || id == another || !works(id)) continue;
     for (auto& circuit : user.circuits) busy += count(circuit.hop, circuit.hop + SEED_MIDDLE, id);
     double part = (1 + 3. * user.circuits.size() * relays[id].mbit / listed_mbit) / (1 + busy);
@@ -219,7 +231,8 @@ bool choose_path(User& user, Circuit& circuit) {
   bool knows_public =
       any_of(user.peers.begin(), user.peers.end(), [](auto& peer) { return users[peer.user].is_public; });
   hop[RENDEZVOUS] = draw_free_hop(free_pool[knows_public ? SEED : ANY], user, hop[GUARD], -1);
-  hop[MIDDLE] = draw_free_hop(free_pool[ANY], user, hop[GUARD], hop[RENDEZVOUS]);
+  bool opposite = knows_public && SETTING(opposite_middle) && uniform() < SETTING(opposite_middle);
+  hop[MIDDLE] = draw_free_hop(free_pool[opposite ? DOWNLOAD : ANY], user, hop[GUARD], hop[RENDEZVOUS]);
   return true;
 }
 
@@ -234,7 +247,7 @@ void count_circuit(User& user, const Circuit& circuit, int change) {
   user.peers[circuit.peer].circuits += change;
 }
 
-// ---- The controller: swarm/download/multipath.py and peer_ranking.py
+// ---- The controller: swarm/download/multipath.py and peer_queue.py
 
 bool is_full(const Peer& peer) { return now < users[peer.user].full_until; }
 double useful_circuits(const Peer& peer) {
@@ -285,11 +298,12 @@ void close_circuit(User& user, size_t index) {
 }
 
 double wanted_size(User& user, double rate, double left) {
-  double age = user.lies ? 1e5 : max(now - user.start, 20.);
+  double age = user.lies ? 1e5 : max(now - user.start, SETTING(min_age_s));
   double shortness = 20000 / max(SETTING(min_remaining_chunks), user.lies ? 0 : left);
   double size = SETTING(reference_size) * pow(rate / 200, SETTING(rate_exponent)) *
-                pow(shortness, SETTING(remaining_exponent)) * pow(age / 60, SETTING(age_exponent));
-  size = max(size, min(SETTING(min_size), 1 + rate / 20));
+                pow(shortness, SETTING(remaining_exponent)) * pow(age / 60, SETTING(age_exponent)) *
+                pow(40000 / (sizes[user.collections[0]] + SETTING(min_remaining_chunks)), SETTING(size_exponent));
+  size = max(size, SETTING(min_size));
   size = min(max(size, rate / SETTING(max_connection_rate)), rate / SETTING(min_connection_rate));
   double full_peers = 0, limit = 1;
   for (auto& peer : user.peers)
@@ -322,7 +336,9 @@ void review(User& user) {
     user.typical_rate = max(sum / measured, user.resampled_at ? user.typical_rate * exp(-SETTING(step) / 6) : 0);
     if (!user.resampled_at) user.resampled_at = now;
     double rate = user.typical_rate * user.size, wanted = wanted_size(user, rate, left);
-    bool nearly_done = left < max(8 * sum / measured * active, 400. * (1 + active));
+    double repaid = left / (user.typical_rate > 50 ? 400 : SETTING(min_chunks_when_full));
+    bool nearly_done = left < 8 * sum / measured * active || repaid < 1 + active;
+    wanted = min(wanted, max(repaid, double(user.size)));
     if (nearly_done) wanted = min(wanted, double(user.size));
     user.smoothed_size += (wanted - user.smoothed_size) * (1 - exp(-SETTING(step) / SETTING(size_smoothing_s)));
     if (abs(user.smoothed_size - user.size) > .75) user.size = round(user.smoothed_size);
@@ -386,6 +402,41 @@ vector<double> share_out(vector<Flow>& flows, vector<double> room) {
       fullest.push({risen, link});
     else
       for (Flow* flow : crossing[link]) fix(*flow, level);
+  }
+  return room;
+}
+
+// The same, where a flow's weight differs from hop to hop. Each link in turn divides its room, given the others' offers.
+vector<double> share_out_by_place(vector<Flow>& flows, vector<double> room) {
+  vector<vector<double>> offers;
+  vector<vector<pair<int, int>>> crossing(room.size());
+  for (size_t id = 0; id < flows.size(); id++) {
+    offers.emplace_back(flows[id].links.size(), NEVER).push_back(flows[id].circuit->pace);
+    for (size_t place = 0; place < flows[id].links.size(); place++)
+      crossing[flows[id].links[place].first].push_back({id, place});
+  }
+  for (int round = 0; round < 12; round++)
+    for (int link = 0; link < int(room.size()); link++) {
+      vector<tuple<double, double, double, double*>> claims;
+      double left = room[link], load = 0, level = NEVER;
+      for (auto [id, place] : crossing[link]) {
+        int* hop = flows[id].circuit->hop;
+        double weight = link == hop[SEED_MIDDLE] ? SETTING(lane_weight) : 1, cost = flows[id].links[place].second;
+        if (link == hop[GUARD] || link == hop[SEED_GUARD]) weight = SETTING(guard_weight);
+        offers[id][place] = NEVER;
+        claims.push_back({ranges::min(offers[id]) / weight, weight, cost, &offers[id][place]});
+        load += weight * cost;
+      }
+      ranges::sort(claims);
+      for (auto [wanted, weight, cost, offer] : claims) {
+        if (level == NEVER && wanted * load > left) level = left / load;
+        left -= wanted * weight * cost, load -= weight * cost;
+      }
+      for (auto [wanted, weight, cost, offer] : claims) *offer = level * weight;
+    }
+  for (size_t id = 0; id < flows.size(); id++) {
+    flows[id].circuit->rate = ranges::min(offers[id]);
+    for (auto [link, cost] : flows[id].links) room[link] -= cost * flows[id].circuit->rate;
   }
   return room;
 }
@@ -539,7 +590,7 @@ Step take_step(const vector<double>& ideal) {
   }
   for (size_t id = 0; id < relays.size(); id++)
     room[all_relays()] += room[id] = relays[id].mbit_at(now) * CELLS_PER_MBIT * USABLE;
-  auto unused = share_out(flows, room);
+  auto unused = (SETTING(guard_weight) == 1 ? share_out : share_out_by_place)(flows, room);
   for (auto& flow : flows) deliver(flow);
   for (auto& circuit : users.back().circuits) step.last_rate += circuit.rate;
   for (size_t id = 0; id < users.size(); id++) {
@@ -555,6 +606,8 @@ Step take_step(const vector<double>& ideal) {
     int link = SETTING(one_relay) ? all_relays() : id;
     step.sent += relays[id].sent = room[id] ? room[id] * (1 - unused[link] / room[link]) : 0;
     step.capacity += room[id] / USABLE;
+    if (SETTING(load_reports_s) && room[id])
+      relays[id].load += (relays[id].sent / room[id] - relays[id].load) * SETTING(step) / SETTING(load_reports_s);
   }
   return step;
 }
@@ -586,16 +639,22 @@ int main(int argc, char** argv) {
     }
 
   auto ideal = ideal_seconds();
-  vector<double> ratios, twentieths;
+  vector<double> ratios, twentieths, by_size[3];
   for (size_t id = 0; id < users.size(); id++)
     if (!users[id].origin) {
       ratios.push_back((min(users[id].done, now) - users[id].start) / ideal[id]);
+      double bytes = sizes[users[id].collections[0]] * CHUNK;
+      by_size[(bytes >= 15e6) + (bytes >= 60e6)].push_back(ratios.back());
       if (id % 20 == 0) twentieths.push_back(ratios.back());
     }
-  sort(ratios.begin(), ratios.end());
-  auto percentile = [&](double part) { return ratios[ceil(ratios.size() * part) - 1]; };
-  printf(R"({"busy": %f, "p50": %f, "p95": %f, "circuits": %f, "twentieth": %f, "last_mbit": %f})",
-         total.sent / total.capacity, percentile(.5), percentile(.95), total.circuits / total.downloads,
+  auto percentile = [](vector<double>& values, double part) {
+    sort(values.begin(), values.end());
+    return values.empty() ? 0 : values[ceil(values.size() * part) - 1];
+  };
+  printf(R"({"worst": %f, "small": %f, "medium": %f, "large": %f, )", percentile(ratios, 1),
+         percentile(by_size[0], .95), percentile(by_size[1], .95), percentile(by_size[2], .95));
+  printf(R"("busy": %f, "p50": %f, "p95": %f, "circuits": %f, "twentieth": %f, "last_mbit": %f})",
+         total.sent / total.capacity, percentile(ratios, .5), percentile(ratios, .95), total.circuits / total.downloads,
          accumulate(twentieths.begin(), twentieths.end(), 0.) / max<size_t>(1, twentieths.size()),
          total.last_rate * CHUNK * 8e-6 / busy_steps);
 }

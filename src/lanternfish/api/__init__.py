@@ -6,7 +6,7 @@ These names are kept stable. The rest of the package is not.
 from lanternfish.api.lanternfish import Lanternfish
 from lanternfish.api.remote_file import RemoteFile
 from lanternfish.client.client import Limits
-from lanternfish.client.events import Progress
+from lanternfish.client.events import Progress, WaitingEvent
 from lanternfish.runtime.errors import Refused
 
-__all__ = ["Lanternfish", "Limits", "Progress", "Refused", "RemoteFile"]
+__all__ = ["Lanternfish", "Limits", "Progress", "Refused", "RemoteFile", "WaitingEvent"]

@@ -7,7 +7,7 @@ import threading
 import warnings
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Self
+from typing import Literal, Self
 
 from lanternfish.api.remote_file import RemoteFile
 from lanternfish.api.runner import ClientRunner
@@ -15,7 +15,13 @@ from lanternfish.client.client import Limits
 from lanternfish.client.events import DownloadSaved, Event, Progress, ShareAnnounced, WaitingEvent
 from lanternfish.client.task import TransferTask
 from lanternfish.library.library import Library
-from lanternfish.library.requests import DownloadRequest, RemoveTransfer, ShareRequest, seeder_visibility_of
+from lanternfish.library.requests import (
+    DownloadRequest,
+    PrioritiseDownload,
+    RemoveTransfer,
+    ShareRequest,
+    seeder_visibility_of,
+)
 from lanternfish.library.restores import HomeSummary, confirm_home, describe_home
 from lanternfish.library.validation import normalise_share_link
 from lanternfish.runtime import EventLoopDriver, Home, Refused, UdpSockets
@@ -44,6 +50,14 @@ class _Callers:
         self.count = 0  # How many have not returned.
         self.task: TransferTask | None = None
         self.seeded_task: TransferTask | None = None
+
+
+class _Call:
+    """What one call has been told, and for how long it has seen no progress."""
+
+    def __init__(self) -> None:
+        self.reported: dict[type, Event] = {}
+        self.idle_s = 0.0
 
 
 class Lanternfish:
@@ -136,18 +150,38 @@ class Lanternfish:
         *,
         progress: Callable[[Progress], object] | None = None,
         seed: bool = False,
+        public: bool = False,
         replace: str | None = None,
+        background: bool = False,
+        waiting: Callable[[WaitingEvent], object] | None = None,
     ) -> Path:
         """Downloads a collection into the folder `to`, and returns the path that was saved.
 
-        `progress` is called in the caller's thread. `replace` names an earlier download in that folder, which
-        this collection replaces as a new edition. A `UserWarning` says where any replaced files were kept.
+        `progress` is called in the caller's thread, and so is `waiting`, with each new reason for a delay.
+        `replace` names an earlier download in that folder, which this collection replaces as a new edition. A
+        `UserWarning` says where any replaced files were kept. A `background` download gives way to others
+        while the network is full. With `public`, seeding does not hide this machine's address.
         """
-        saved = self._perform(
-            DownloadRequest(link, os.path.abspath(to), seed=bool(seed), replace=replace), progress
+        request = DownloadRequest(
+            link,
+            os.path.abspath(to),
+            seed=bool(seed),
+            public=bool(public),
+            replace=replace,
+            background=bool(background),
         )
+        saved = self._perform(request, progress, waiting)
         assert isinstance(saved, DownloadSaved)
         return Path(saved.path)
+
+    def prioritise(
+        self, link: str, place: Literal["first", "last"] | None = None, *, background: bool | None = None
+    ) -> None:
+        """Reorders a download that another thread is running, or moves it into or out of the background."""
+        callers = self._callers.get(normalise_share_link(link))
+        if not (task := callers.task if callers else None):
+            raise Refused("That link is not being downloaded. Call `get` first, in another thread.")
+        self._bridge.run(self._client.change_transfer(PrioritiseDownload(task.id, place, background)))
 
     def open(self, link: str, path: str | None = None) -> RemoteFile:
         """Opens one file of a collection by its path, without downloading the whole collection.
@@ -179,20 +213,24 @@ class Lanternfish:
             self._driver.run(self._client, embedded=True)
 
     def _perform(
-        self, request: DownloadRequest | ShareRequest, progress: Callable[[Progress], object] | None
+        self,
+        request: DownloadRequest | ShareRequest,
+        progress: Callable[[Progress], object] | None,
+        waiting: Callable[[WaitingEvent], object] | None = None,
     ) -> Event:
         """Adds a transfer, blocks until it is saved or shared, and returns the event that says so."""
         self._require_confirmed_home()
         with self._as_caller_of(request) as callers:
             task, round = self._bridge.run(self._client.add_transfer(request))
-            callers.task, last_reported = task, None
+            callers.task, call = task, _Call()
             try:
                 while isinstance(
-                    found := self._bridge.run(self._next_event(task, round, last_reported)), Progress
+                    found := self._bridge.run(self._next_event(task, round, call)), Progress | WaitingEvent
                 ):
-                    last_reported = found
-                    if progress:
+                    if progress and isinstance(found, Progress):
                         progress(found)
+                    elif waiting and isinstance(found, WaitingEvent):
+                        waiting(found)
                 if seeder_visibility_of(request):
                     callers.seeded_task = task
             finally:  # Files may have been set aside although the call is interrupted.
@@ -221,24 +259,34 @@ class Lanternfish:
                     with contextlib.suppress(Refused):  # The node may have been closed.
                         self._bridge.run(self._client.change_transfer(RemoveTransfer(task.id)))
 
-    async def _next_event(self, task: TransferTask, round: int, last_reported: Progress | None) -> Event:
-        """Waits for a progress event other than the one last reported, or for the transfer's outcome."""
+    async def _next_event(self, task: TransferTask, round: int, call: _Call) -> Event:
+        """Waits for progress or a delay other than those last reported, or for the transfer's outcome."""
 
         def news() -> Event | None:
             outcome = task.outcome_of(round)
-            latest = next((event for event in task.latest_events() if isinstance(event, Progress)), None)
-            return latest if latest and latest != last_reported else outcome
+            latest = {type(event): event for event in client.latest_events(task, client.host.now)}
+            kinds = (Progress,) if outcome else (Progress, WaitingEvent)
+            unreported = (
+                latest[kind] for kind in kinds if latest.get(kind) not in (None, call.reported.get(kind))
+            )
+            return next(unreported, outcome)
 
         client = self._client
-        idle_s, step_s = 0.0, min(LOCAL_WORK_CHECK_INTERVAL_S, self._timeout_s / 4)
+        step_s = min(LOCAL_WORK_CHECK_INTERVAL_S, self._timeout_s / 4)
         while True:
             received = task.received_chunks
             if found := await client.news.wait_until(news, step_s):
+                call.reported[type(found)] = found
+                if isinstance(found, Progress):
+                    call.idle_s = 0.0
+                    call.reported.pop(WaitingEvent, None)
                 return found
             if task.received_chunks > received:  # On a slow line, a whole piece can take minutes.
-                idle_s = 0.0
-            elif not task.is_working_locally and (idle_s := idle_s + step_s) >= self._timeout_s:
-                break
+                call.idle_s = 0.0
+            elif not task.is_working_locally:
+                call.idle_s += step_s
+                if call.idle_s >= self._timeout_s:
+                    break
         waits = (
             event.cause
             for event in client.latest_events(task, client.host.now)

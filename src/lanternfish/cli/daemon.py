@@ -141,6 +141,7 @@ def list_(common: CommonOptions, links: bool) -> None:
         for note in (
             part and f"A partial copy: {describe_partial_copy(part)}",
             one["waiting"] and describe_wait_reason(one["waiting"]),
+            one.get("background") and one["kind"] == "get" and not one["saved"] and "In the background.",
             one["notice"],
             _newer_edition(one, links),
             _check(one),
@@ -215,6 +216,20 @@ def resume(common: CommonOptions, which: str) -> None:
 
 @click.command()
 @which
+@click.option("--first", "place", flag_value="first", help="Put it ahead of your other downloads.")
+@click.option("--last", "place", flag_value="last", help="Put it behind your other downloads.")
+@click.option(
+    "--background/--foreground", default=None, help="Whether it gives way while the network is full."
+)
+@common
+def prioritise(common: CommonOptions, which: str, place: str | None, background: bool | None) -> None:
+    """Reorder a download, or move it into or out of the background. By default, it goes first."""
+    place = place or ("first" if background is None else None)
+    _act(common, "prioritise", "Changed the priority of {}.", id=which, place=place, background=background)
+
+
+@click.command()
+@which
 # `--discard` frees the space that an unfinished download takes, which is not a measured gain. It is off
 # because the verified pieces are then lost. Turn it on if the download will not be resumed. The journal has
 # no entry on this flag; journal/deleting.md gives the rules for deleting.
@@ -225,4 +240,4 @@ def remove(common: CommonOptions, which: str, discard: bool) -> None:
     _act(common, "remove", "Removed {}.", id=which, discard=discard)
 
 
-COMMANDS = (daemon, page, list_, pause, resume, remove)
+COMMANDS = (daemon, page, list_, pause, resume, prioritise, remove)

@@ -20,6 +20,7 @@ from lanternfish import system
 from lanternfish.cli.options import SECONDS_PARAM_TYPE, CommonOptions, common
 from lanternfish.cli.output import print_json, print_notice, print_result
 from lanternfish.cli.process import NodeProcess, error_for_early_stop
+from lanternfish.compiled import COMPILED
 from lanternfish.directory import RelayList, Side
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.host import no_op_callback
@@ -78,7 +79,7 @@ def doctor(common: CommonOptions, to: Path, patience: float) -> None:
 def _examine(common: CommonOptions, to: Path, patience: float) -> Iterator[DiagnosticResult]:
     yield (home := check_folder_is_usable("home", common.home.path, private=True))
     yield check_folder_is_usable("downloads", to.absolute())
-    yield from (check_sqlite(), check_timer(), check_udp_segmentation())
+    yield from (check_sqlite(), check_timer(), check_udp_segmentation(), check_build())
     if home.verdict != "problem":
         yield check_locks(common.home.path)
     try:
@@ -192,6 +193,15 @@ def check_udp_segmentation() -> DiagnosticResult:
     with socket.socket(type=socket.SOCK_DGRAM) as sock:
         found = "available" if can_segment_udp(sock) else "absent, which only costs a relay processor time"
     return DiagnosticResult("UDP segmentation", "ok", found)
+
+
+def check_build() -> DiagnosticResult:
+    if COMPILED.why_unused:
+        advice = (
+            "Fast transfers cost more processor time. Install again with a C compiler and Python's headers."
+        )
+        return DiagnosticResult("build", "warning", f"uncompiled, as {COMPILED.why_unused}", advice)
+    return DiagnosticResult("build", "ok", "compiled")
 
 
 def check_locks(home: Path) -> DiagnosticResult:

@@ -51,7 +51,10 @@ def describe_partial_copy(part: Mapping[str, int]) -> str:
 
 
 def describe_wait_reason(wait: dict[str, Any]) -> str:
-    retry = f"; trying again in {format_duration(max(1, wait['retry_s']))}" if wait.get("retry_s") else ""
+    will_retry = (
+        wait.get("retry_s") and wait["stage"] != "turn"
+    )  # A turn's cause already says when it is due.
+    retry = f"; trying again in {format_duration(max(1, wait['retry_s']))}" if will_retry else ""
     return f"Waiting ({wait['stage']}): {wait['cause']}{retry}."
 
 

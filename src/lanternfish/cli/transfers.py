@@ -63,6 +63,13 @@ if TYPE_CHECKING:
 # the downloader seeds (journal/bugs/people_who_seed_and_download_share_relays.md). Turn it on to keep a
 # collection available, if docs/threat-model.md says that you can afford to seed.
 @click.option("--seed", is_flag=True, help="Serve it to others too, during and after, until stopped.")
+# `--public` spares the relays two of a byte's five hops (journal/ordinary-days.md). It is off because it
+# shows what this machine downloads. Turn it on at an institution whose holdings are no secret.
+@click.option(
+    "--public",
+    is_flag=True,
+    help="With --seed: spare the relays, but show that this address has the collection.",
+)
 # `--circuits` switches off the controller that adapts the number of circuits, which makes experiments
 # repeatable. No gain in speed was measured. It is off because a fixed number lets one popular collection slow
 # the readers of rare ones (measured in journal/connection-count.md; journal/multipath.md has the present
@@ -70,6 +77,9 @@ if TYPE_CHECKING:
 @click.option(
     "--circuits", type=click.IntRange(1, MAX_FIXED_CIRCUITS), help="Fix how many circuits carry data."
 )
+# `--background` leaves full relays to the people who are waiting. It is off because whoever types a command
+# usually is one. Turn it on in scripts and for the night.
+@click.option("--background", is_flag=True, help="Nobody is waiting: give way while the network is full.")
 # `--detach` frees the terminal at once. That is a convenience, and was not measured. It is off because exit
 # status 0 otherwise means that the files are saved. Turn it on to queue downloads in a running daemon. The
 # journal has no entry on this flag; journal/daemon.md describes the daemon.
@@ -84,7 +94,9 @@ def get(
     update: bool,
     replace: str | None,
     seed: bool,
+    public: bool,
     circuits: int | None,
+    background: bool,
     detach: bool,
     limits: "Limits",
 ) -> None:
@@ -100,9 +112,11 @@ def get(
         os.path.abspath(to),
         only=[*only],
         seed=seed,
+        public=public,
         circuits=circuits,
         replace=replace,
         update=update,
+        background=background,
     )
     if detach:
         added = (connect_to_running_daemon(common) or DaemonClient(common.home)).send_request(request)

@@ -17,13 +17,18 @@ DownloadT = TypeVar("DownloadT")
 
 
 class DownloadQueue(Generic[DownloadT]):
-    """A first-in, first-out queue of downloads, in which a stalled download gives up its place."""
+    """A queue of downloads by precedence and then by age, in which a stalled download gives up its place."""
 
     def __init__(
-        self, is_stuck: Callable[[DownloadT, float], bool], max_active: int = MAX_ACTIVE_DOWNLOADS
+        self,
+        is_stuck: Callable[[DownloadT, float], bool],
+        max_active: int = MAX_ACTIVE_DOWNLOADS,
+        precedence: Callable[[DownloadT], tuple[int, ...]] = lambda _: (),
     ) -> None:
         self._max_active = max_active
         self._is_stuck = is_stuck
+        self._precedence = precedence
+        self._sorted_by: dict[DownloadT, tuple[int, ...]] = {}
         # The downloads in queue order, each with the last time at which it was not stalled.
         self._queue: dict[DownloadT, float] = {}
 
@@ -35,6 +40,10 @@ class DownloadQueue(Generic[DownloadT]):
         asking = dict.fromkeys(downloads, now)
         queue = {each: since for each, since in self._queue.items() if each in asking}
         queue |= {each: now for each in asking if each not in queue}
+        before, self._sorted_by = self._sorted_by, {each: self._precedence(each) for each in queue}
+        # Sorting every time would bring stalled downloads straight back to the front.
+        if self._sorted_by.items() - before.items():
+            queue = {each: queue[each] for each in sorted(queue, key=self._precedence)}
         for each in list(queue):
             if len(queue) <= self._max_active or not self._is_stuck(each, now):
                 queue[each] = now

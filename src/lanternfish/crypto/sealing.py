@@ -8,12 +8,14 @@ A cipher object takes 1.4 KB of memory, so it is created only when a cell needs 
 it. Without `keeps_cipher`, one is created for every cell, which takes about half a microsecond.
 """
 
+import sys
 from collections.abc import Callable
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from lanternfish.crypto.keys import derive_key
+from lanternfish.wire.buffers import copy_part, read_word
 from lanternfish.wire.sizes import NONCE_COUNTER_SIZE
 
 # A cell is accepted if it arrives at most this many cells late. The window tolerates 40 ms of reordering at
@@ -24,7 +26,11 @@ REPLAY_WINDOW_CELLS = 1024
 # attacker's advantage in distinguishing AES-GCM from random is about 2**-51 (RFC 9001, appendix B).
 CELLS_PER_KEY = 2**32
 
-_read_integer = int.from_bytes  # This alias avoids an attribute lookup for every cell.
+# A peer that skipped numbers could otherwise reach, after 2**32 cells, one that 64 bits cannot hold.
+_MAX_CELL_NUMBER = 2**62
+
+_to_bytes = int.to_bytes
+_COUNTER_SIZE = NONCE_COUNTER_SIZE
 _WINDOW_MASK = (1 << REPLAY_WINDOW_CELLS) - 1
 _COUNTER_MASK = (1 << 8 * NONCE_COUNTER_SIZE) - 1
 _HALF_RANGE = 1 << 8 * NONCE_COUNTER_SIZE - 1
@@ -39,10 +45,10 @@ def _offset(key: bytes) -> int:
 class CellEncryptor:
     """Numbers and encrypts the cells that are sent under one key."""
 
-    __slots__ = ("_encrypt", "_keeps_cipher", "_key", "_offset", "count")
+    __slots__ = ("_encrypt", "_key", "_offset", "count", "keeps_cipher")
 
     def __init__(self, key: bytes, *, keeps_cipher: bool = True) -> None:
-        self._key, self._keeps_cipher = key, keeps_cipher
+        self._key, self.keeps_cipher = key, keeps_cipher
         self._encrypt: _Cipher | None = None
         self._offset = _offset(key)
         self.count = 0  # The number that the next cell will have.
@@ -52,11 +58,17 @@ class CellEncryptor:
         """Whether the key is due to be retired. Encryption still works afterwards, and repeats no nonce."""
         return self.count >= CELLS_PER_KEY
 
-    def seal(self, plaintext: bytes) -> bytes:
+    def seal(self, plaintext: bytes, prefix: bytes = b"") -> bytes:
+        """Returns `prefix`, followed by the next cell's counter, ciphertext and tag."""
         number = self.count
         self.count = number + 1
-        counter = (number + self._offset & _COUNTER_MASK).to_bytes(NONCE_COUNTER_SIZE)
-        return counter + (self._encrypt or self._create_cipher)(number.to_bytes(12), plaintext, None)
+        encrypt = self._encrypt
+        if encrypt is None:
+            encrypt = AESGCM(self._key).encrypt
+            if self.keeps_cipher:
+                self._encrypt = encrypt
+        counter = number + self._offset & _COUNTER_MASK
+        return prefix + _to_bytes(counter, _COUNTER_SIZE) + encrypt(_to_bytes(number, 12), plaintext, None)
 
     def skip_cell_number(self) -> None:
         """Leaves one cell number unused. The peer cannot tell a skipped number from a lost cell."""
@@ -66,89 +78,78 @@ class CellEncryptor:
         """Frees the cipher object to save memory while idle. The next cell creates it again."""
         self._encrypt = None
 
-    def _create_cipher(self, nonce: bytes, plaintext: bytes, associated: None) -> bytes:
-        encrypt = AESGCM(self._key).encrypt
-        if self._keeps_cipher:
-            self._encrypt = encrypt
-        return encrypt(nonce, plaintext, associated)
-
 
 class CellDecryptor:
     """Authenticates and decrypts the cells that are received under one key, and rejects replays."""
 
     __slots__ = (
-        "_counter",
         "_decrypt",
-        "_keeps_cipher",
         "_key",
         "_missing",
         "_missing_from",
         "_next",
+        "_offset",
+        "keeps_cipher",
+        "last_cell_was_reordered",
         "number",
     )
 
     def __init__(self, key: bytes, *, keeps_cipher: bool = True) -> None:
-        self._key, self._keeps_cipher = key, keeps_cipher
+        self._key, self.keeps_cipher = key, keeps_cipher
         self._decrypt: _Cipher | None = None
         self._next = 0  # One more than the highest cell number that has been accepted.
-        # The transmitted counter that the next cell in sequence will carry, before reduction to 32 bits.
-        self._counter = _offset(key)
+        self._offset = _offset(key)
         # The replay window. Bit i of `_missing` is set if cell `_missing_from - i` has not yet arrived. Cells
         # that arrive in order change neither field.
         self._missing = self._missing_from = 0
         self.number = -1  # The number of the most recently accepted cell.
+        self.last_cell_was_reordered = False  # Whether it arrived after a cell with a higher number.
 
-    @property
-    def last_cell_was_reordered(self) -> bool:
-        """Whether the most recently accepted cell arrived after a cell with a higher number."""
-        return self.number < self._next - 1
-
-    def open(self, sealed: bytes) -> bytes | None:
-        """Returns the plaintext, or None if the cell is forged, replayed or older than the replay window."""
-        if _read_integer(sealed[:NONCE_COUNTER_SIZE]) != self._counter:
-            return self._open_out_of_order(sealed)
+    def open(self, data: bytes, start: int = 0, end: int = sys.maxsize) -> bytes | None:
+        """Decrypts `data[start:end]`. Returns None if it is forged, replayed or older than the window."""
+        if end > len(data):
+            end = len(data)
+        if end < start + _COUNTER_SIZE:
+            return None
+        ahead = read_word(data, start) - self._offset - self._next
+        if ahead:
+            ahead = (ahead + _HALF_RANGE & _COUNTER_MASK) - _HALF_RANGE
+        number = self._next + ahead
+        if number > _MAX_CELL_NUMBER or (ahead < 0 and not self._is_missing(number)):
+            return None
+        decrypt = self._decrypt
+        if decrypt is None:
+            decrypt = AESGCM(self._key).decrypt
+        ciphertext = copy_part(data, start + _COUNTER_SIZE, end)
         try:
-            plaintext = (self._decrypt or self._create_cipher)(
-                self._next.to_bytes(12), sealed[NONCE_COUNTER_SIZE:], None
-            )
+            plaintext = decrypt(_to_bytes(number, 12), ciphertext, None)
         except InvalidTag:
             return None
-        self.number = self._next
-        self._next += 1
-        self._counter += 1
+        # The cipher is kept only after a cell authenticates, so that forged cells consume no memory.
+        if self.keeps_cipher:
+            self._decrypt = decrypt
+        if ahead:
+            self._update_window(number)
+        if ahead >= 0:
+            self._next = number + 1
+        self.number = number
+        self.last_cell_was_reordered = ahead < 0
         return plaintext
 
     def release_cipher(self) -> None:
         """Frees the cipher object to save memory while idle. The next cell creates it again."""
         self._decrypt = None
 
-    def _create_cipher(self, nonce: bytes, ciphertext: bytes, associated: None) -> bytes:
-        decrypt = AESGCM(self._key).decrypt
-        plaintext = decrypt(nonce, ciphertext, associated)
-        # The cipher is cached only after a cell authenticates, so that forged cells consume no memory.
-        if self._keeps_cipher:
-            self._decrypt = decrypt
-        return plaintext
-
-    def _open_out_of_order(self, sealed: bytes) -> bytes | None:
-        counter = _read_integer(sealed[:NONCE_COUNTER_SIZE])
-        ahead = (counter - self._counter + _HALF_RANGE & _COUNTER_MASK) - _HALF_RANGE
-        number = self._next + ahead
+    def _is_missing(self, number: int) -> bool:
         bit = self._missing_from - number
-        if ahead < 0 and not (ahead >= -REPLAY_WINDOW_CELLS and bit >= 0 and self._missing >> bit & 1):
-            return None
-        try:
-            plaintext = (self._decrypt or self._create_cipher)(
-                number.to_bytes(12), sealed[NONCE_COUNTER_SIZE:], None
-            )
-        except InvalidTag:
-            return None
-        if ahead < 0:
+        return number >= self._next - REPLAY_WINDOW_CELLS and bit >= 0 and bool(self._missing >> bit & 1)
+
+    def _update_window(self, number: int) -> None:
+        """Records the arrival of a cell that was not the next in order."""
+        bit = self._missing_from - number
+        if number < self._next:
             self._missing ^= 1 << bit
         else:
-            skipped = (1 << min(ahead, REPLAY_WINDOW_CELLS)) - 1 << 1
+            skipped = (1 << min(number - self._next, REPLAY_WINDOW_CELLS)) - 1 << 1
             self._missing = (self._missing << min(-bit, REPLAY_WINDOW_CELLS) | skipped) & _WINDOW_MASK
             self._missing_from = number
-            self._next, self._counter = number + 1, counter + 1
-        self.number = number
-        return plaintext

@@ -206,6 +206,7 @@ class Api:
             requests.AddFilesToDownload,
             requests.PauseTransfer,
             requests.ResumeTransfer,
+            requests.PrioritiseDownload,
             requests.RemoveTransfer,
         )
         self.register_handler(self._verify, requests.ScheduleFixityChecks)
@@ -382,7 +383,8 @@ class Api:
             found = [task for task in found if task.transfer.request.__struct_config__.tag == query.kind]
         if query.at_risk:
             found = [task for task in found if self._risk_status(task)["at_risk"]]
-        shown = found if query.limit is None else found[::-1][: query.limit]
+        by_age = found if query.limit is None else found[::-1]
+        shown = sorted(by_age, key=lambda task: task.transfer.rank)[: query.limit]
         overview: dict[str, Any] = self._views.describe_all_transfers(self._host.now) | {
             "transfers": [self._describe(task) for task in shown],
             "matches": len(found),

@@ -46,6 +46,7 @@ class SetupService:
             and {"name": stored.federation_name_for_network(network.digest), "testing": network.testing},
             "folder": self._folder if "folder" in self._fixed else stored.folder or self._folder,
             "seed": stored.seed,
+            "public": stored.public,
             "unconfirmed": self._client.is_unconfirmed,
         }
 
@@ -72,6 +73,7 @@ class SetupService:
             "upload_limit": limits.upload,
             "monthly_limit": limits.monthly,
             "seed": stored.seed,
+            "public": stored.public,
             "at_login": at_login,
             "fixed": self._fixed,
         }

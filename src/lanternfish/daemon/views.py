@@ -16,7 +16,7 @@ from lanternfish.client.events import Event, NodeNotice, event_to_json
 from lanternfish.client.task import TransferTask
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.client.tasks.publish import PublishTask
-from lanternfish.library.requests import DownloadRequest
+from lanternfish.library.requests import DownloadRequest, MirrorCatalogueRequest
 from lanternfish.library.rounds import union_of_files
 from lanternfish.manifest import PIECE_SIZE, Manifest
 from lanternfish.runtime.traffic_meter import TrafficMeter
@@ -176,8 +176,11 @@ class TransferStatusViews:
             "path": transfer.path,
             "saved": saved,
             "part": known.part if saved else None,
-            "public": not isinstance(request, DownloadRequest) and request.public,
+            "public": request.public,
             "seed": isinstance(transfer, DownloadTask) and any(one.seed for one in transfer.open_requests),
+            "background": request.background
+            if isinstance(request, DownloadRequest)
+            else isinstance(request, MirrorCatalogueRequest),
             "verified_bytes": known.verified_bytes,
             "total_bytes": known.total_bytes,
             "state": activity["state"],

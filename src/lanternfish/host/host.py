@@ -1,5 +1,6 @@
 """The interfaces between a node and its driver: the services a node uses, and the calls a driver makes."""
 
+import math
 from collections import Counter, deque
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
@@ -87,6 +88,11 @@ class Host:
         # The seconds by which iterations of the event loop run later than on an idle machine. The driver sets
         # this value.
         self.lag = 0.0
+        # Returns the seconds for which arriving cells and due timers may wait, so that the driver wakes less
+        # often. The driver asks a few times a second.
+        self.tolerable_wait_s: Callable[[float], float] = lambda now: 0.0
+        # The last time that this node did something in which somebody notices each round trip.
+        self.interactive_at = -math.inf
         # The start and end times of the latest iterations of the event loop that took unusually long to send
         # their datagrams, oldest first. The driver appends to this.
         self.slow_turns: deque[tuple[float, float]] = deque(maxlen=MAX_SLOW_TURNS)

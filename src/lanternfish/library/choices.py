@@ -73,6 +73,7 @@ class Transfer(StoredRecord, frozen=True):
     kept: DownloadRequest | None = None
     asked: DownloadRequest | None = None  # `request` as it was made, without `kept` and matched files.
     passed_over: str | None = None  # Why a request failed while others waited, until another is made.
+    rank: int = 0  # A download gives way to those of a lower rank.
     # The remaining fields apply only to shares and published catalogues.
     roots: dict[str, str] = {}
     # For each real path, fingerprints of the files that existed when the pending request was made. Only those
@@ -275,6 +276,7 @@ class Settings(StoredRecord, frozen=True):
     # (journal/bugs/people_who_seed_and_download_share_relays.md). Turn it on to keep collections available,
     # if docs/threat-model.md says that you can afford to seed.
     seed: bool = False  # Whether downloads started from the web page are seeded.
+    public: bool = False  # Whether they are seeded publicly.
     # `at_login` resumes downloads and shares after a restart. The gain was not measured. It is off because
     # the machine then contacts the network at every login, without being asked. Turn it on for a machine that
     # should keep seeding (journal/bugs/second_home_cancels_start_at_login.md).

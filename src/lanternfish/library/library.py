@@ -32,6 +32,7 @@ from lanternfish.library.database import EXCLUSIONS_LOST_MARKER_FILE, Database
 from lanternfish.library.earlier_editions import with_earlier_edition
 from lanternfish.library.exclusion_rules import EffectiveExclusionRules, combine_rules_strictly
 from lanternfish.library.moves import follow_moves, locate_inner_paths
+from lanternfish.library.priorities import prioritised
 from lanternfish.library.repeats import asked_again, find_repeated_transfer
 from lanternfish.library.requests import (
     AddFilesToDownload,
@@ -39,6 +40,7 @@ from lanternfish.library.requests import (
     ExcludeFiles,
     MirrorCatalogueRequest,
     PauseTransfer,
+    PrioritiseDownload,
     PublishCatalogueRequest,
     RemoveTransfer,
     RequestWithExclusionRules,
@@ -249,7 +251,7 @@ class Library:
         return msgspec.msgpack.decode(content, type=tuple[str, HashesByPath])[1] if content else {}
 
     def change_transfer(self, request: TransferChange, places: Collection[str] = ()) -> int:
-        """Pauses, resumes, widens or removes a transfer, and returns the round that is to be followed.
+        """Pauses, resumes, widens, moves or removes a transfer, and returns the round that is to be followed.
 
         Removing a transfer also cancels the scheduled fixity checks of the paths in `places`, except for
         regular checks that were requested by path.
@@ -278,6 +280,8 @@ class Library:
                     transfer, round = rounds.with_files_chosen(transfer, progress, files)
                 case AddFilesToDownload(), _:
                     raise Refused("Files can be chosen only in a download.")
+                case PrioritiseDownload() as change, _:
+                    transfer = prioritised(transfer, change, draft.transfers.values())
                 case RemoveTransfer(), _:
                     self._remove(draft, request.id, places)
                     return transfer.latest_round
@@ -482,6 +486,8 @@ class Library:
         request = replace(
             request, link=normalise_share_link(request.link), to=absolute_path(request.to), files=files
         )
+        if request.public and not request.seed:
+            raise Refused("Only seeding can be public, so `public` needs `seed`.")
         if request.seed:  # Exclusions also apply to a download that is seeded, so load the latest ones.
             self.reload_from_database()
         # Only the daemon checks the destination in advance. A command that runs by itself meets the same

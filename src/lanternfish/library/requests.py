@@ -92,6 +92,9 @@ class DownloadRequest(Request, tag="get", frozen=True):
     replace: str | None = None
     # Has the library fill in `replace`. A collection that turns out to have another name replaces nothing.
     update: bool = False
+    # Says that nobody is waiting. The latest request for a download decides this for all of them.
+    background: bool = False
+    public: bool = False  # Seeds without hiding this machine's address.
 
 
 class WaitingRequest(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -179,8 +182,8 @@ TransferRequest = DownloadRequest | ShareRequest | PublishCatalogueRequest | Mir
 
 def seeder_visibility_of(request: TransferRequest) -> SeederVisibility | None:
     """Returns whether a transfer seeds as "public" or "hidden", or None if it does not seed."""
-    if isinstance(request, DownloadRequest):
-        return "hidden" if request.seed else None
+    if isinstance(request, DownloadRequest) and not request.seed:
+        return None
     return "public" if request.public else "hidden"
 
 
@@ -227,6 +230,14 @@ class ResumeTransfer(Request, tag="resume", frozen=True):
     id: str
 
 
+class PrioritiseDownload(Request, tag="prioritise", frozen=True):
+    """Moves a download ahead of the others or behind them, and into the background or out of it."""
+
+    id: str
+    place: Literal["first", "last"] | None = None
+    background: bool | None = None
+
+
 class RemoveTransfer(Request, tag="remove", frozen=True):
     """Removes a transfer from the list. With `discard`, an unfinished download's data is deleted."""
 
@@ -234,7 +245,7 @@ class RemoveTransfer(Request, tag="remove", frozen=True):
     discard: bool = False
 
 
-TransferChange = AddFilesToDownload | PauseTransfer | ResumeTransfer | RemoveTransfer
+TransferChange = AddFilesToDownload | PauseTransfer | ResumeTransfer | PrioritiseDownload | RemoveTransfer
 
 
 # The next requests change schedules, subscriptions and settings.
@@ -278,6 +289,8 @@ class ChangeSettings(Request, tag="configure", frozen=True):
     monthly_limit: BytesPerMonth | msgspec.UnsetType | None = msgspec.UNSET
     # Whether to seed downloads. Turning this off also stops the seeding of all existing downloads.
     seed: bool | msgspec.UnsetType = msgspec.UNSET
+    # Whether to do that publicly. Turning this off stops the seeding of the downloads that are public.
+    public: bool | msgspec.UnsetType = msgspec.UNSET
     at_login: bool | msgspec.UnsetType = msgspec.UNSET
 
 

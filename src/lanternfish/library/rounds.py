@@ -59,6 +59,7 @@ def queued(transfer: Transfer, progress: ResumeData, new: Transfer) -> tuple[Tra
     # Any request that has not failed fetches the list of files too.
     if is_listing(request) and not (result and result.error):
         return transfer, transfer.latest_round
+    transfer = in_background(request.background, transfer)
     running = WaitingRequest(transfer.round, transfer.asked or _get(transfer), transfer.replaces_edition)
     # An identical request is the same request, unless an update lies between them.
     for earlier in reversed([*([] if result else [running]), *transfer.waiting]):
@@ -83,7 +84,9 @@ def advanced(transfer: Transfer, progress: ResumeData) -> Transfer:
     kept = replace(_get(transfer), only=[], replace=None, update=False) if result.saved else transfer.kept
     first, terms = transfer.waiting[0], transfer.waiting[0].request
     if kept:
-        terms = replace(terms, files=union_of_files(kept.files, terms.files), seed=kept.seed or terms.seed)
+        terms = replace(terms, files=union_of_files(kept.files, terms.files))
+        if not terms.seed:
+            terms = replace(terms, seed=kept.seed, public=kept.public)
     return replace(
         ended(transfer, result),
         request=terms,
@@ -107,7 +110,7 @@ def with_files_chosen(
         return replace(transfer, request=chosen, asked=chosen), transfer.round
     # Choosing is no new consent to bring back an edition, so it names the same successor as before.
     successor = None if get.replace else transfer.replaces_edition
-    request = DownloadRequest(get.link, get.to, files, circuits=get.circuits)
+    request = DownloadRequest(get.link, get.to, files, circuits=get.circuits, background=get.background)
     return queued(transfer, progress, Transfer(request, replaces_edition=successor))
 
 
@@ -150,6 +153,10 @@ def with_every_request(change: Callable[[DownloadRequest], DownloadRequest], tra
         kept=transfer.kept and change(transfer.kept),
         waiting=tuple(replace(one, request=change(one.request)) for one in transfer.waiting),
     )
+
+
+def in_background(background: bool, transfer: Transfer) -> Transfer:
+    return with_every_request(lambda request: replace(request, background=background), transfer)
 
 
 def is_listing(request: DownloadRequest) -> bool:

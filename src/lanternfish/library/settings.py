@@ -2,6 +2,7 @@
 
 import os
 import sys
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -29,14 +30,17 @@ def apply_settings_change(library: Library, request: ChangeSettings) -> None:
     changes = {name: value for name, value in asdict(request).items() if value is not msgspec.UNSET}
     if "folder" in changes:
         changes["folder"] = _download_folder(library.home, changes["folder"])
+    if request.public is True:
+        release = library.roles.acquire("public", tentatively=True)  # It refuses in a home that hides.
+        release()
     registered_before = None
     try:
         with errors_as_refusals(), library.database.transaction() as draft:
             old = draft.current_settings
             draft.settings[SINGLE_ROW_KEY] = new = replace(old, **changes)
-            for id, transfer in draft.transfers.items() if request.seed is False else ():
+            for id, transfer in draft.transfers.items() if False in (request.seed, request.public) else ():
                 if isinstance(transfer.request, DownloadRequest):
-                    draft.transfers[id] = with_every_request(lambda get: replace(get, seed=False), transfer)
+                    draft.transfers[id] = with_every_request(partial(_as_allowed_by, request), transfer)
             if "at_login" in changes:
                 _register_at_login(library.home, new.at_login)
                 registered_before = old.at_login
@@ -45,6 +49,11 @@ def apply_settings_change(library: Library, request: ChangeSettings) -> None:
             with errors_as_refusals():
                 _register_at_login(library.home, registered_before)
         raise
+
+
+def _as_allowed_by(change: ChangeSettings, get: DownloadRequest) -> DownloadRequest:
+    must_stop = change.seed is False or (change.public is False and get.public)
+    return replace(get, seed=False, public=False) if must_stop else get
 
 
 def _download_folder(home: Home, text: str) -> str:

@@ -8,7 +8,6 @@ from lanternfish.link.acceptor import HalfOpenLink, LinkAcceptor
 from lanternfish.link.cell import CELL_KIND_SHIFT, CellKind
 from lanternfish.link.sealed import LinkTable, SealedLink
 from lanternfish.link.session import Session
-from lanternfish.link.uplink import CellAwaitingLink, FlowQueue
 from lanternfish.wire import Address, Malformed
 
 # Longer than the initiator's idle timeout, so that the initiator is normally the one to close an idle link.
@@ -42,9 +41,6 @@ class IncomingLink(SealedLink):
         self._add_session(opened.session)
         self._use(opened.session, now)
         self._expiry = self._host.timer(self._expire, now + INCOMING_LINK_IDLE_TIMEOUT_S)
-
-    def hold_until_open(self, flow_queue: FlowQueue, cell: CellAwaitingLink | None) -> None:
-        """Drops the cell, because an incoming link that is not open has been closed for good."""
 
     def _on_new_address_or_keys(self, session: Session, source: Address, now: float) -> None:
         if session is self._pending_session:

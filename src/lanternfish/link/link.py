@@ -1,13 +1,13 @@
 """The interface that links offer to higher layers: circuits, flow queues and messages."""
 
 import math
-from abc import ABC, abstractmethod
+from abc import abstractmethod
 from collections.abc import Callable
 from typing import Protocol
 
 from lanternfish.host import Host
 from lanternfish.link.cell import CELL_KIND_SHIFT, CIRCUIT_CELL_KINDS, CIRCUIT_ID_MASK, CellKind
-from lanternfish.link.uplink import CellAwaitingLink, CellTransmitter, FlowQueue, Uplink
+from lanternfish.link.uplink import CellTransmitter, FlowQueue, Uplink
 from lanternfish.wire import Address, Malformed, Reader, sizes
 from lanternfish.wire.reader import length_prefixed
 
@@ -28,7 +28,7 @@ class LinkDispatcher(Protocol):
     message_handlers: dict[int, Callable[["Link", bytes, float], None]]
 
 
-class Link(ABC):
+class Link(CellTransmitter):
     """An association with one neighbouring node, which carries the cells of many circuits."""
 
     __slots__ = (
@@ -41,7 +41,6 @@ class Link(ABC):
         "closed",
         "healthy_at",
         "heard_at",
-        "is_open",
         "neighbour_key",
         "outgoing",
         "rtt",
@@ -51,6 +50,7 @@ class Link(ABC):
     def __init__(
         self, dispatcher: LinkDispatcher, uplink: Uplink, address: Address, outgoing: bool, now: float
     ) -> None:
+        super().__init__()
         self.address = address
         # Whether this node opened the link. Only the opener may create circuits on a link, unless it is a
         # standing link.
@@ -60,7 +60,6 @@ class Link(ABC):
         self.standing = False
         # The public key of the neighbour that opened this link, once the neighbour has proved its identity.
         self.neighbour_key = b""
-        self.is_open = False
         self.closed = False
         self.rtt = 0.0
         self.heard_at = now
@@ -89,7 +88,7 @@ class Link(ABC):
 
         If `through` is given, the queue's cells go to it instead of directly to this link.
         """
-        return FlowQueue(self._uplink, through or self, circuit_id)
+        return FlowQueue(self._uplink, self, circuit_id, through)
 
     def send(self, kind: CellKind, circuit_id: int, body: bytes, now: float) -> None:
         """Sends a cell that has no flow queue of its own, such as a directory message.
@@ -108,23 +107,15 @@ class Link(ABC):
         self._common_flow_queue = self._common_flow_queue or self.create_flow_queue(0)
         self._common_flow_queue.weight = weight
 
-    def ping(self, now: float) -> None:  # noqa: B027
+    def ping(self, now: float) -> None:
         """Asks the neighbour for a sign of life, if the link crosses the network."""
 
-    def postpone_idle_timeout(self, now: float) -> None:  # noqa: B027
+    def postpone_idle_timeout(self, now: float) -> None:
         """Postpones the idle timeout of an outgoing link to nearly a whole timeout from now."""
 
     @abstractmethod
     def close(self, now: float) -> None:
         """Closes the link, and notifies each of its circuits."""
-
-    @abstractmethod
-    def transmit(self, head: int, body: bytes, now: float) -> None:
-        """Sends a cell immediately. The uplink's scheduler calls this when the cell's turn has come."""
-
-    @abstractmethod
-    def hold_until_open(self, flow_queue: FlowQueue, cell: CellAwaitingLink | None) -> None:
-        """Handles a flow queue that receives a cell, or is woken, while the link is not open."""
 
     def _deliver(self, head: int, body: bytes, now: float) -> None:
         kind, circuit_id = head >> CELL_KIND_SHIFT, head & CIRCUIT_ID_MASK
@@ -184,9 +175,6 @@ class LoopbackLink(Link):
     def transmit(self, head: int, body: bytes, now: float) -> None:
         self._other._arrived.append((head, body.ljust(sizes.CELL_BODY_SIZE, b"\0")))
         self._other._timer.set_no_later_than(now)
-
-    def hold_until_open(self, flow_queue: FlowQueue, cell: CellAwaitingLink | None) -> None:
-        """Drops the cell, because a loopback link that is not open has been closed for good."""
 
     def _deliver_arrived(self, now: float) -> None:
         arrived, self._arrived = self._arrived, []

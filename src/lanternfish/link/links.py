@@ -13,14 +13,17 @@ from lanternfish.link.acceptor import LinkAcceptor
 from lanternfish.link.cell import CELL_WIRE_BYTES, SESSION_INDEX_SIZE, CellKind
 from lanternfish.link.downlink_meter import DownlinkMeter
 from lanternfish.link.incoming import IncomingLink
+from lanternfish.link.intake import Intake
 from lanternfish.link.link import Link, LoopbackLink
-from lanternfish.link.meters import LOOP_LAG_CORRECTION_FACTOR
+from lanternfish.link.meters import ReportReader
 from lanternfish.link.outgoing import DummyLink, OutgoingLink
+from lanternfish.link.report_batch import ReportBatch
 from lanternfish.link.sealed import SealedLink
-from lanternfish.link.session import Session
 from lanternfish.link.sources import IPV6_HOUSEHOLD_BITS, Source, ipv6_number_of, netblock_of, subnet_of
 from lanternfish.link.uplink import Uplink
-from lanternfish.link.uplink_estimator import MIN_QUEUE_DELAY_S, NEIGHBOURS_PINGED_FOR_DELAY, UplinkEstimator
+from lanternfish.link.uplink_estimator import NEIGHBOURS_PINGED_FOR_DELAY, UplinkEstimator
+from lanternfish.link.user_reports import UserReportReader
+from lanternfish.link.witnesses import Witnesses
 from lanternfish.wire import Address, sizes
 
 # The limit on incoming links. In a full table, `_loser_in_full_table` chooses which link gives way.
@@ -42,9 +45,6 @@ MAX_PROTECTED_LINKS_FRACTION = 0.75
 HELLO_RETRY_UPLINK_FRACTION = 0.05
 HELLO_RETRY_BURST = 48  # Enough for all the HELLO retransmissions to two neighbours that never answer.
 
-DELAY_SAMPLE_LIFETIME_S = 0.5
-CROSS_CHECK_PING_INTERVAL_S = 0.4
-CROSS_CHECK_LIFETIME_S = 1.5  # A cross-check stays valid until the next ping can have been answered.
 LOOPBACK_BYTES_PER_S = 1e9
 
 
@@ -72,6 +72,13 @@ class Links:
             host, UplinkEstimator(ceiling, self._ping_other_neighbours, at_relay=at_relay), at_relay=at_relay
         )
         self.downlink = DownlinkMeter(self.uplink)
+        self.downlink_witnesses = Witnesses(self._ping_other_neighbours, at_relay=False)
+        self.reports = (
+            ReportReader(host, self.uplink, self.downlink)
+            if at_relay
+            else UserReportReader(host, self.uplink, self.downlink_witnesses)
+        )
+        self.report_batch = ReportBatch(host, self.reports, at_relay)
         self.on_unknown_circuit: Callable[[Link, CellKind, int, bytes, float], None] = (
             self._drop_unknown_circuit
         )
@@ -94,7 +101,8 @@ class Links:
         self.behind_nat = self.is_user
         # The links that outbound-only relays keep open to this node, by the relay's public key.
         self.standing: dict[bytes, Link] = {}
-        self.by_index: dict[bytes, tuple[SealedLink, Session]] = {}
+        intake = Intake(host, self.downlink, self._receive_outside_links)
+        self.receive, self.by_index = intake.receive, intake.by_index
         # The outgoing links that have a handshake in progress, by the index of the future session.
         self.dialling: dict[bytes, OutgoingLink] = {}
         self.by_token: dict[bytes, OutgoingLink] = {}
@@ -110,7 +118,6 @@ class Links:
         self._may_search_table_at = -math.inf
         self._max_outgoing = max_outgoing
         self._hello_retries = TokenBucket(HELLO_RETRY_BURST)
-        self._next_cross_check_at = 0.0
         self._loop: LoopbackLink | None = None
         self._acceptor = identity and LinkAcceptor(
             host,
@@ -122,17 +129,10 @@ class Links:
             testing,
         )
 
-    def receive(self, datagram: bytes, source: Address, now: float) -> None:
-        self.downlink.arrived_bytes += len(datagram)
+    def _receive_outside_links(self, datagram: bytes, source: Address, now: float) -> None:
         if len(datagram) != sizes.CELL_SIZE:
             if not (self._acceptor and self._acceptor.answer_probe(datagram, source, now)):
                 self.host.drops["wrong size"] += 1
-        elif known := self.by_index.get(datagram[:SESSION_INDEX_SIZE]):
-            link, session = known
-            if cell := session.opener.open(datagram[SESSION_INDEX_SIZE:]):
-                link.receive(session, cell, source, now)
-            else:
-                self.host.drops["forged or repeated cell"] += 1
         elif dialling := self.dialling.get(datagram[:SESSION_INDEX_SIZE]):
             dialling.on_handshake_reply(datagram, now)
         elif self._acceptor and datagram[:SESSION_INDEX_SIZE] in self._acceptor.half_open:
@@ -204,25 +204,6 @@ class Links:
         else:
             # A relay's link to itself needs no handshake, so it is reported as instantaneous.
             self.host.timer(lambda now: done(0.0, now), now)
-
-    def downlink_queue_delay_s(self, now: float) -> float:
-        """Estimates the queueing delay in a user's own downlink, as the least delay on any of its links."""
-        links = [link for link in self._outgoing.values() if link.is_open]
-        delay = min(
-            (link.meter.inward_s for link in links if now - link.heard_at < DELAY_SAMPLE_LIFETIME_S),
-            default=0.0,
-        )
-        # The queue may instead be at the one or two relays that are currently sending to us, so another relay
-        # is pinged. If the queue is not in our own downlink, that relay's link will show no delay.
-        quiet = [link for link in links if link.circuits and now - link.heard_at >= DELAY_SAMPLE_LIFETIME_S]
-        if quiet and delay > MIN_QUEUE_DELAY_S:
-            other = max(quiet, key=lambda link: link.heard_at)
-            if now >= self._next_cross_check_at:
-                self._next_cross_check_at = now + CROSS_CHECK_PING_INTERVAL_S
-                other.ping(now)
-            if now - other.heard_at < CROSS_CHECK_LIFETIME_S:
-                delay = min(delay, other.meter.inward_s)
-        return max(0.0, delay - LOOP_LAG_CORRECTION_FACTOR * self.host.lag)
 
     def has_received_since(self, then: float) -> bool:
         """Whether any open outgoing link has received a cell since the given time."""

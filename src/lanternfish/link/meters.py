@@ -1,32 +1,22 @@
-"""Measures the queueing delay and the loss on one link, in both directions.
+"""Turns a link's raw delay reports into queueing delays and loss levels, and feeds them to the estimators.
 
-    stamp (12 bits) | tag of the last stamp received (8) | its delay (12)
-
-Every cell carries a delay report in the format above. A sender periodically timestamps a cell with a
-millisecond clock. The receiver subtracts the timestamp from its own clock, and echoes the difference in every
-cell that it sends. Each end of each link has its own clock with a random origin, which wraps every four
-seconds. A measured delay therefore includes an unknown offset, and only its excess over the lowest recent
-delay is meaningful. That excess is the time spent in queues.
+The cell plane only records raw delays and counts. It may hand them over in batches, so each comes with `at`,
+the time at which its cell arrived, which can be earlier than `now`.
 """
 
 import math
-import struct
+from bisect import bisect
+from itertools import pairwise
 from random import Random
+from typing import Protocol
 
-from lanternfish.link.cell import LOSS_MASK
+from lanternfish.host import Host
+from lanternfish.link.downlink_meter import DownlinkMeter
+from lanternfish.link.timestamps import TIMESTAMP_MODULUS, TIMESTAMP_TICKS_PER_S, Timestamps
+from lanternfish.link.uplink import Uplink
+from lanternfish.link.witnesses import DelaySample
 
-TIMESTAMP_TICKS_PER_S = 1000
-TIMESTAMP_MODULUS = 1 << 12
-TICKS_PER_TIMESTAMP_TAG = (
-    16  # A timestamp is identified by a tag, which is the timestamp divided by this number.
-)
-TIMESTAMP_ECHO_BITS = 20
 CLOCK_ROUNDING_S = 2 / TIMESTAMP_TICKS_PER_S  # The error in a delay that two clocks' whole ticks can cause.
-
-# At most this many timestamps await an echo. Beyond that, the oldest is discarded.
-MAX_UNECHOED_TIMESTAMPS = 48
-# The record of one timestamp: when it was sent, and the uplink's total of cells sent at that time.
-_MARK = struct.Struct("dQ")
 
 # The lowest delay is remembered for between one and two periods of this many seconds, so that the base delay
 # follows route changes and clock drift.
@@ -42,7 +32,22 @@ BASE_DELAY_CONFIRMATION_S = 0.2
 # from each measured delay.
 LOOP_LAG_CORRECTION_FACTOR = 4
 
-LOSS_WINDOW_CELLS = 32  # The loss rate is measured over at least this many cells.
+# The round-trip estimate may rise by this factor and this amount with each sample, so that it can follow a
+# change to a longer route.
+RTT_GROWTH_FACTOR, RTT_GROWTH_S = 1.01, 1e-4
+
+# A neighbour reads its delays from the cells that come back, and few come back once its line has slowed. A
+# link therefore reports at once if the delay jumps by this much in a stream of at least so many cells.
+URGENT_DELAY_CHANGE_S, MIN_STREAM_CELLS = 0.05, 3
+
+# A link counts as healthy while its cells are queued for less than this, and more than this fraction arrives.
+DEEP_QUEUE_DELAY_S, HEAVY_LOSS_DELIVERY_FRACTION = 0.08, 0.5
+
+# The fraction lost that each level stands for. The first means that too few cells came to tell.
+LOSS_LEVELS = (0.0, 0.001, 0.06, 0.15, 0.3, 0.5, 0.72, 0.92)
+MAX_LOSS_WINDOW_S = 1.0  # Cells that take longer than this to make up a window are too few.
+_LOSS_LEVEL_BOUNDS = [(low + high) / 2 for low, high in pairwise(LOSS_LEVELS)]
+LOSS_WINDOW_CELLS = 16  # The loss rate is measured over at least this many cells.
 
 
 class LinkBaseDelay:
@@ -79,110 +84,111 @@ class LinkBaseDelay:
         return max(0, delay - min(self._least, self._least_before)) / TIMESTAMP_TICKS_PER_S
 
 
-class DelayMeter:
-    """Writes and reads one link's delay reports, and derives the queueing delay in each direction."""
+class DelayMeter(Timestamps):
+    """Derives the queueing delay in each direction of one link from its raw delays."""
 
-    __slots__ = (
-        "_echo",
-        "_inward",
-        "_marks",
-        "_outward",
-        "_stamp",
-        "_tags",
-        "_their_echo",
-        "_zero",
-        "inward_s",
-        "report",
-    )
+    __slots__ = ("_heard", "_inward", "_outward", "inward_s")
 
     def __init__(self, random: Random) -> None:
-        self.report = 0  # The encoded delay report to put in outgoing cells.
+        super().__init__(random)
         # The seconds for which the latest timestamped cell from the neighbour was queued on its way to this
         # node.
         self.inward_s = 0.0
-        self._zero = random.randrange(TIMESTAMP_MODULUS)
-        self._stamp = self._echo = self._their_echo = 0
-        # The timestamps that await an echo, oldest first. They are packed into bytes to save memory, because
-        # a neighbour that never echoes keeps these records at their limit.
-        self._tags = b""
-        self._marks = b""
+        self._heard = 0
         self._inward = LinkBaseDelay()
         self._outward = LinkBaseDelay()
 
-    @property
-    def has_echo_backlog(self) -> bool:
-        """Whether so many timestamps await an echo that new ones could evict them before the echo comes."""
-        return len(self._tags) > MAX_UNECHOED_TIMESTAMPS // 2
+    def measure_inward(self, ticks: int, heard: int, at: float) -> bool:
+        """Updates `inward_s`, and returns whether the neighbour should hear of the change at once."""
+        before_s, cells = self.inward_s, heard - self._heard
+        self.inward_s, self._heard = self._inward.queue_delay_s(ticks, at) or 0.0, heard
+        return cells >= MIN_STREAM_CELLS and abs(self.inward_s - before_s) > URGENT_DELAY_CHANGE_S
 
-    def write_timestamp(self, sent_cells: int, now: float) -> None:
-        """Writes the current time into `report`, for a cell that is about to be sent."""
-        self._stamp = self._clock(now)
-        self.report = self._stamp << TIMESTAMP_ECHO_BITS | self._echo
-        tag = self._stamp // TICKS_PER_TIMESTAMP_TAG
-        tags, marks = self._tags, self._marks
-        at = tags.find(tag)
-        if at >= 0 or len(tags) == MAX_UNECHOED_TIMESTAMPS:
-            at = max(at, 0)
-            tags = tags[:at] + tags[at + 1 :]
-            marks = marks[: at * _MARK.size] + marks[(at + 1) * _MARK.size :]
-        self._tags, self._marks = tags + tag.to_bytes(), marks + _MARK.pack(now, sent_cells)
-
-    def read(self, report: int, stamped: bool, now: float) -> tuple[float, int, float | None] | None:
-        """Processes the delay report in a received cell.
-
-        If the report echoes a timestamp for the first time, returns when the timestamped cell was sent, the
-        uplink's total of cells sent at that time, and that cell's queueing delay in seconds. Otherwise
-        returns None, as it does for an impossible report.
-        """
-        stamp, echo = divmod(report, 1 << TIMESTAMP_ECHO_BITS)
-        if stamped:
-            delay = (self._clock(now) - stamp) % TIMESTAMP_MODULUS
-            self.inward_s = self._inward.queue_delay_s(delay, now) or 0.0
-            self._echo = stamp // TICKS_PER_TIMESTAMP_TAG * TIMESTAMP_MODULUS + delay
-            self.report = self._stamp << TIMESTAMP_ECHO_BITS | self._echo
-        if echo == self._their_echo:
-            return None
-        self._their_echo = echo
-        tag, delay = divmod(echo, TIMESTAMP_MODULUS)
-        if (at := self._tags.find(tag)) < 0:
-            return None
-        sent_at, sent_cells = _MARK.unpack_from(self._marks, at * _MARK.size)
-        queued_s = self._outward.queue_delay_s(delay, now)
-        if queued_s and queued_s > now - sent_at + CLOCK_ROUNDING_S:
-            # No cell can have queued for longer than it has existed. Either the neighbour lies, or it echoes
-            # an older timestamp that had the same tag before the clock wrapped.
-            return None
-        self._tags, self._marks = self._tags[at + 1 :], self._marks[(at + 1) * _MARK.size :]
-        return sent_at, sent_cells, queued_s
-
-    def _clock(self, now: float) -> int:
-        return (int(now * TIMESTAMP_TICKS_PER_S) + self._zero) % TIMESTAMP_MODULUS
+    def outward_s(self, ticks: int, at: float) -> float | None:
+        return self._outward.queue_delay_s(ticks, at)
 
 
 class LossMeter:
-    """Measures heavy loss on one link, as a level for each direction.
+    """Measures the loss on one link, as an index into LOSS_LEVELS for each direction."""
 
-    At level n, the fraction of cells that arrive is at most 2 ** (-n / 2).
-    """
-
-    __slots__ = ("_heard", "_number", "inward", "outward")
+    __slots__ = ("_began_at", "_heard", "_number", "_rounding", "inward", "outward")
 
     def __init__(self) -> None:
         self.inward = self.outward = 0
         self._number = self._heard = 0
+        self._began_at = self._rounding = 0.0
 
     @property
     def delivery_fraction(self) -> float:
         """The fraction of this node's cells that reach the neighbour, according to the neighbour."""
-        return math.pow(2, -self.outward / 2)
+        return 1 - LOSS_LEVELS[self.outward]
 
-    def update_inbound_loss(self, number: int, heard: int) -> None:
+    def update_inbound_loss(self, number: int, heard: int, at: float) -> None:
         """Updates the inbound loss level from the latest cell's number and the total of cells received.
 
         Cell numbers restart when the link's keys change, and the measurement then restarts too.
         """
         sent = number - self._number
         if sent >= LOSS_WINDOW_CELLS:
-            self.inward = min(LOSS_MASK, max(0, int(2 * math.log2(sent / (heard - self._heard)))))
+            # Each level makes up for the rounding of the last, so that their mean is exact.
+            loss = 1 - (heard - self._heard) / sent + self._rounding
+            self.inward = max(1, bisect(_LOSS_LEVEL_BOUNDS, loss))
+            self._rounding = min(max(loss, -LOSS_LEVELS[3]), LOSS_LEVELS[-1]) - LOSS_LEVELS[self.inward]
+        if (at - self._began_at) * LOSS_WINDOW_CELLS > MAX_LOSS_WINDOW_S * max(sent, LOSS_WINDOW_CELLS):
+            self.inward = 0
         if not 0 <= sent < LOSS_WINDOW_CELLS:
-            self._number, self._heard = number, heard
+            self._number, self._heard, self._began_at = number, heard, at
+
+
+class MeasuredLink(Protocol):
+    """The parts of an encrypted link that its reports update."""
+
+    meter: DelayMeter
+    _losses: LossMeter
+    rtt: float
+    healthy_at: float
+
+    @property
+    def reporter(self) -> tuple[str, bool]: ...
+
+    def ping(self, now: float) -> None: ...
+
+
+class ReportReader:
+    """Reads the reports of all of a node's links, on behalf of its uplink and its downlink."""
+
+    def __init__(self, host: Host, uplink: Uplink, downlink: DownlinkMeter | None) -> None:
+        self._host, self._uplink, self._downlink = host, uplink, downlink
+
+    def on_timestamp(
+        self, link: MeasuredLink, ticks: int, loss_level: int, number: int, heard: int, at: float, now: float
+    ) -> None:
+        """Handles a timestamped cell. It had this `number`, and brought the cells received to `heard`."""
+        link._losses.outward = loss_level
+        link._losses.update_inbound_loss(number, heard, at)
+        if link.meter.measure_inward(ticks, heard, at):
+            link.ping(now)
+        if self._downlink:
+            inward_s = link.meter.inward_s - LOOP_LAG_CORRECTION_FACTOR * self._host.lag
+            self._downlink.on_delay(*link.reporter, inward_s, now)
+
+    def on_echo(
+        self, link: MeasuredLink, sent_at: float, sent_cells: int, ticks: int, at: float, now: float
+    ) -> None:
+        """Handles the first echo of a timestamp, which was sent in the uplink's cell number `sent_cells`."""
+        queued_s = link.meter.outward_s(ticks, at)
+        if queued_s and queued_s > at - sent_at + CLOCK_ROUNDING_S:
+            # No cell can have queued for longer than it has existed. Either the neighbour lies, or it echoes
+            # an older timestamp that had the same tag before the clock wrapped.
+            return
+        # The echoed timestamp had to wait for a cell to carry it, so the sample is only an upper bound on the
+        # round-trip time.
+        link.rtt = min(at - sent_at, link.rtt * RTT_GROWTH_FACTOR + RTT_GROWTH_S)
+        if queued_s is not None:
+            own_delay_s = self._host.send_delay_s(sent_at) + LOOP_LAG_CORRECTION_FACTOR * self._host.lag
+            queued_s = max(0.0, queued_s - own_delay_s)
+            arriving, (name, is_relay) = link._losses.delivery_fraction, link.reporter
+            sample = DelaySample(sent_at, sent_cells, queued_s, name, arriving, is_relay)
+            self._uplink.estimator.on_delay_sample(sample, now)
+            if queued_s < DEEP_QUEUE_DELAY_S and arriving > HEAVY_LOSS_DELIVERY_FRACTION:
+                link.healthy_at = at

@@ -22,14 +22,14 @@ from lanternfish.link.cell import (
     TIMESTAMP_FLAG,
     CellKind,
 )
-from lanternfish.link.downlink_meter import DownlinkMeter
 from lanternfish.link.link import Link, LinkDispatcher
-from lanternfish.link.meters import LOOP_LAG_CORRECTION_FACTOR, DelayMeter, LossMeter
+from lanternfish.link.meters import DelayMeter, LossMeter
+from lanternfish.link.report_batch import ReportBatch
 from lanternfish.link.session import Session
 from lanternfish.link.sources import netblock_of
 from lanternfish.link.uplink import MAX_CREDIT_CELLS, Uplink
-from lanternfish.link.uplink_estimator import DEEP_QUEUE_DELAY_S, HEAVY_LOSS_DELIVERY_FRACTION, DelaySample
 from lanternfish.wire import Address
+from lanternfish.wire.buffers import copy_part, read_word
 from lanternfish.wire.sizes import CELL_BODY_SIZE
 
 # The range of the time for which cells may go unanswered before the link sends a ping. A false alarm doubles
@@ -61,17 +61,15 @@ HOUSEKEEPING_INTERVAL_S = 0.02
 # A busy link timestamps a cell at least this often, and more often if the uplink estimator needs more delay
 # reports.
 MAX_TIMESTAMP_INTERVAL_S = 0.1
-# The round-trip estimate may rise by this factor and this amount with each sample, so that it can follow a
-# change to a longer route.
-RTT_GROWTH_FACTOR, RTT_GROWTH_S = (
-    1.01,
-    1e-4,
-)
+# A node that is busy enough to space its turns looks a neighbour up in the relay list only this often.
+REPORTER_REUSE_S = 1.0
 # The old keys are kept for this long after a rekey, because cells encrypted with them may still be in flight.
 OLD_SESSION_GRACE_S = 10
 
-_read_header, _write_header = CELL_HEADER_STRUCT.unpack_from, CELL_HEADER_STRUCT.pack
+_write_header = CELL_HEADER_STRUCT.pack
 _BODY_AT = CELL_HEADER_STRUCT.size
+_PADDING = bytes(CELL_BODY_SIZE)
+_HOUSEKEEPING_INTERVAL_S, _MAX_TIMESTAMP_INTERVAL_S = HOUSEKEEPING_INTERVAL_S, MAX_TIMESTAMP_INTERVAL_S
 _DATA = int(DATA_CELL_KIND)
 _PONG = CellKind.PONG << CELL_KIND_SHIFT
 _CREATED = CellKind.CREATED << CELL_KIND_SHIFT
@@ -81,7 +79,7 @@ class LinkTable(LinkDispatcher, Protocol):
     """The parts of a node's link table that an encrypted link uses."""
 
     uplink: Uplink
-    downlink: DownlinkMeter
+    report_batch: ReportBatch
     is_user: bool
     trusts_dialled: Callable[[Address], bool]
     is_relay: Callable[[Address], bool]
@@ -107,6 +105,9 @@ class SealedLink(Link):
         "_ping_timeout",
         "_pinged_at",
         "_pongs",
+        "_reporter",
+        "_reporter_until",
+        "_reports",
         "_retire",
         "_round",
         "_round_time",
@@ -123,13 +124,12 @@ class SealedLink(Link):
         "netblock",
     )
 
-    # The session whose keys encrypt outgoing cells. The attribute exists only while the link is open.
-    _session: Session
-
     def __init__(self, table: LinkTable, address: Address, outgoing: bool, now: float) -> None:
         super().__init__(table, table.uplink, address, outgoing, now)
         self.netblock = netblock_of(address, table.testing)
         self._table = table
+        self._reports = table.report_batch
+        self._session: Session | None = None  # While the link is open, the keys for outgoing cells.
         # The sessions whose cells are accepted: the current one, and at most one other during a rekey.
         self._sessions: list[Session] = []
         self._control = self.create_flow_queue(0)
@@ -138,7 +138,7 @@ class SealedLink(Link):
         self._pongs = TokenBucket(sum(PINGS_PER_LIVENESS_ROUND))
         self.meter = DelayMeter(self._host.random)
         self._their_report = 0
-        self._housekeeping_at = self._stamped_at = self._pinged_at = -math.inf
+        self._housekeeping_at = self._stamped_at = self._pinged_at = self._reporter_until = -math.inf
         self._sent_at = now  # The time at which a cell was last sent, accurate to `HOUSEKEEPING_INTERVAL_S`.
         self._unanswered = 0  # The number of cells sent since the last cell was received.
         self._unanswered_since = now
@@ -159,9 +159,11 @@ class SealedLink(Link):
         self.heard_at = now
         self._unanswered = 0
         self._heard += 1
-        if source != self.address or session is not self._session:
+        if source is not self.address and source == self.address:
+            self.address = source  # The sockets reuse this object, which makes the next comparison quick.
+        if session is not self._session or source is not self.address:
             self._on_new_address_or_keys(session, source, now)
-        head, report = _read_header(cell)
+        head, report = read_word(cell, 0), read_word(cell, 4)
         if head >= TIMESTAMP_FLAG or report != self._their_report:
             # Queues keep cells in order, so an overtaken cell's delay is no evidence of a queue. Its number
             # would also make the loss meter count the cells that overtook it as lost.
@@ -169,8 +171,8 @@ class SealedLink(Link):
                 self._read_report(report, head, now)
             head &= KIND_AND_CIRCUIT_MASK
         kind = head >> CELL_KIND_SHIFT
-        if kind == _DATA and (carried := self.circuits.get(head & CIRCUIT_ID_MASK)):
-            carried.on_cell(DATA_CELL_KIND, cell[_BODY_AT:], now)
+        if kind == _DATA and (carried := self.circuits.get(head & CIRCUIT_ID_MASK)) is not None:
+            carried.on_cell(DATA_CELL_KIND, copy_part(cell, _BODY_AT, len(cell)), now)
         elif kind <= CellKind.MESSAGE:
             self._deliver(head, cell[_BODY_AT:], now)
         elif kind == CellKind.PING:
@@ -178,6 +180,8 @@ class SealedLink(Link):
                 self._answer_ping(now)
         elif kind == CellKind.CLOSE:
             self._end(now)
+        elif kind == CellKind.GRANT:
+            self.grant.accept(cell[_BODY_AT:], now)
         elif kind != CellKind.PONG:
             self._on_control(kind, cell[_BODY_AT:], now)
 
@@ -196,6 +200,9 @@ class SealedLink(Link):
         if now - self._pinged_at >= PING_AFTER_SILENCE_S:
             self._pinged_at = now
             self._host.timer(lambda now: self._control.push(CellKind.PING, b"", now), now)
+
+    def send_grant(self, body: bytes, now: float) -> None:
+        self._control.push(CellKind.GRANT, body, now)
 
     def close(self, now: float) -> None:
         if self.is_open:
@@ -221,9 +228,10 @@ class SealedLink(Link):
 
     def _seal(self, head: int, body: bytes) -> bytes:
         session = self._session
-        return session.their_index + session.sealer.seal(
-            _write_header(head, self.meter.report) + body.ljust(CELL_BODY_SIZE, b"\0")
-        )
+        assert session is not None
+        padding = copy_part(_PADDING, len(body), CELL_BODY_SIZE)
+        plaintext = b"".join((_write_header(head, self.meter.report), body, padding))
+        return session.sealer.seal(plaintext, session.their_index)
 
     def _do_housekeeping(self, head: int, now: float) -> int:
         """Does the periodic work that is too costly for every cell.
@@ -241,12 +249,12 @@ class SealedLink(Link):
             and not self._round
         ):
             self.ping(now)
-        self._housekeeping_at = now + HOUSEKEEPING_INTERVAL_S
+        self._housekeeping_at = now + _HOUSEKEEPING_INTERVAL_S
         age = now - self._stamped_at
-        if age < HOUSEKEEPING_INTERVAL_S:
+        if age < _HOUSEKEEPING_INTERVAL_S:
             return 0
-        if age < MAX_TIMESTAMP_INTERVAL_S and (
-            self.meter.has_echo_backlog or not self._uplink.estimator.claim_delay_sample(now)
+        if age < _MAX_TIMESTAMP_INTERVAL_S and (
+            self.meter.has_echo_backlog() or not self._uplink.claim_timestamp(now)
         ):
             return 0
         self._stamped_at = now
@@ -259,6 +267,12 @@ class SealedLink(Link):
 
         All the links of a relay have one name, wherever they were opened, and no other neighbour has it.
         """
+        if self.heard_at >= self._reporter_until:
+            self._reporter = self._look_up_reporter()
+            self._reporter_until = self.heard_at + (REPORTER_REUSE_S if self._host.turn else 0)
+        return self._reporter
+
+    def _look_up_reporter(self) -> tuple[str, bool]:
         table, key = self._table, self.neighbour_key
         if table.is_relay(self.address) or (self.outgoing and table.trusts_dialled(self.address)):
             relay = table.main_address_of(self.address)
@@ -272,26 +286,14 @@ class SealedLink(Link):
 
     def _read_report(self, report: int, head: int, now: float) -> None:
         self._their_report = report
-        if stamped := head >= TIMESTAMP_FLAG:
-            self._losses.outward = head >> LOSS_SHIFT & LOSS_MASK
-            self._losses.update_inbound_loss(self._session.opener.number, self._heard)
+        stamped = head >= TIMESTAMP_FLAG
         echo = self.meter.read(report, stamped, now)
-        if stamped and not self._table.is_user:
-            inward_s = self.meter.inward_s - LOOP_LAG_CORRECTION_FACTOR * self._host.lag
-            self._table.downlink.on_delay(*self.reporter, inward_s, now)
-        if echo:
-            sent_at, sent_cells, queued_s = echo
-            # The echoed timestamp had to wait for a cell to carry it, so the sample is only an upper bound on
-            # the round-trip time.
-            self.rtt = min(now - sent_at, self.rtt * RTT_GROWTH_FACTOR + RTT_GROWTH_S)
-            if queued_s is not None:
-                own_delay_s = self._host.send_delay_s(sent_at) + LOOP_LAG_CORRECTION_FACTOR * self._host.lag
-                queued_s = max(0.0, queued_s - own_delay_s)
-                arriving, (name, is_relay) = self._losses.delivery_fraction, self.reporter
-                sample = DelaySample(sent_at, sent_cells, queued_s, name, arriving, is_relay)
-                self._uplink.estimator.on_delay_sample(sample, now)
-                if queued_s < DEEP_QUEUE_DELAY_S and sample.arriving > HEAVY_LOSS_DELIVERY_FRACTION:
-                    self.healthy_at = now
+        if stamped:
+            assert self._session is not None
+            level, number = head >> LOSS_SHIFT & LOSS_MASK, self._session.opener.number
+            self._reports.add_timestamp((self, self.meter.inward_ticks, level, number, self._heard, now), now)
+        if echo is not None:
+            self._reports.add_echo((self, echo[0], echo[1], echo[2], now), now)
 
     def _check_liveness(self, now: float) -> None:
         if self._round and self.heard_at >= self._suspected_dead_at:
@@ -328,7 +330,7 @@ class SealedLink(Link):
         self._table.by_index[session.index] = self, session
 
     def _use(self, session: Session, now: float) -> None:
-        if self.is_open:
+        if self._session:
             self._session.release_ciphers()
         self._session = session
         self.is_open = True
@@ -339,7 +341,7 @@ class SealedLink(Link):
         """Frees the memory that the link needed when it was busier."""
         # The dictionary is copied because Python does not shrink one when its entries are deleted.
         self.circuits = dict(self.circuits)
-        if self.is_open and not self.circuits:
+        if self._session and not self.circuits:
             self._session.release_ciphers()
 
     def _retire_old_session(self, now: float = 0) -> None:
@@ -351,9 +353,8 @@ class SealedLink(Link):
                 del self._table.by_index[session.index]
 
     def _suspend(self) -> None:
-        if self.is_open:
-            # The keys are deleted now, because cancelled timers keep a dead link in memory for a while.
-            del self._session
+        # The keys are dropped now, because cancelled timers keep a dead link in memory for a while.
+        self._session = None
         self.is_open = False
         self._round = self._unanswered = 0
         self._liveness_timer.cancel()
@@ -363,6 +364,7 @@ class SealedLink(Link):
         if not self.closed:
             self.closed = True
             self._suspend()
+            self._uplink.resume(self, now)
             self._table.remove(self)
             self._lose_all_soon(now)
             # The link's reference cycles are broken here. Otherwise only a full garbage collection could free

@@ -1,6 +1,7 @@
 """The keys and indexes that one handshake produces. A link starts a new session each time it rekeys."""
 
-from lanternfish.crypto import CellDecryptor, CellEncryptor, SessionKeys
+from lanternfish.crypto import SessionKeys
+from lanternfish.crypto.sealing import CellDecryptor, CellEncryptor
 
 
 class Session:

@@ -8,38 +8,29 @@ bulk traffic, however much there is. Virtual time stands still while many flow q
 the cells of quiet circuits do not rely on it: `link/quiet.py` sends them ahead of the fair queue.
 """
 
-import heapq
-import itertools
 import math
 from collections import deque
 from collections.abc import Callable, Hashable
-from typing import Protocol
+from heapq import heapify, heappop, heappush
+from operator import attrgetter
 
 from lanternfish.host import Host, budget
-from lanternfish.link.cell import CELL_KIND_SHIFT, CELL_WIRE_BYTES, CellKind
+from lanternfish.link.cell import CELL_KIND_SHIFT, CELL_WIRE_BYTES, DATA_CELL_KIND, CellKind
+from lanternfish.link.pace import Grant, Pace
 from lanternfish.link.quiet import (
-    MAX_QUIETEST_LEAD_CELLS,
-    QUIETEST_CELLS_PER_OTHER_CELL,
-    Activity,
+    BUSY_NOISE,
+    NEW_CIRCUIT_NOISE,
     QuietQueue,
+    faded,
+    noise_after_cell,
 )
-from lanternfish.link.uplink_estimator import UplinkEstimator
+from lanternfish.link.uplink_estimator import DELAY_SAMPLES_PER_S, UplinkEstimator
 from lanternfish.wire import Address
 
-# A flow queue's credit is the number of cells that it may send ahead of bulk traffic after being idle. The
-# credit falls from MAX_CREDIT_CELLS to MIN_CREDIT_CELLS as the flow queue's average rate approaches the fair
-# rate. If all had equal credit, bulk flows just below the fair rate would get the same priority as sparse
-# flows, and would delay them.
-MIN_CREDIT_CELLS, MAX_CREDIT_CELLS = 8, 16
-# A flow queue starts with the least credit, and gains at most this much at each update of the rate
-# statistics. Otherwise bulk circuits that start together would rank with the established sparse flows.
-CREDIT_GROWTH_CELLS = 1
-# A flow queue that rejoins with more credit than this is served without waiting for the next batch.
-SPARSE_FLOW_CREDIT_CELLS = 10
+# A flow queue that was idle rejoins this many cells behind the current virtual time.
+MAX_CREDIT_CELLS = 8
 # Quiet cells count towards a flow queue's fair share, but leave it at most this far behind the others.
 MAX_QUIET_DEBT_CELLS = 2
-# A flow queue's average rate is smoothed over about this many updates of the rate statistics.
-FLOW_RATE_AVERAGING_UPDATES = 4
 
 # A flow queue drops cells that have waited this many seconds, because the endpoints will already have
 # retransmitted them. The newest NEWEST_CELLS_NEVER_DROPPED cells are always kept, because with thousands of
@@ -60,6 +51,10 @@ MIN_SEND_BATCH_INTERVAL_S = 0.002
 # up the remaining bandwidth. journal/pauses.md measures the benefit and the cost.
 RELAY_CATCH_UP_S = 0.002
 
+# A pace that has not been used lets this many seconds' worth of cells go at once.
+PACE_CATCH_UP_S = 0.01
+MAX_UNPACED_NOISE = 5.0  # A circuit up to this noise does not wait for a neighbour's grant.
+
 UPLOAD_LIMIT_WINDOW_S = 1.0  # A user's upload limit holds over every interval of this length.
 
 # After sending this many cells, the uplink yields so that the event loop can read its socket.
@@ -78,33 +73,30 @@ CROWDED_BELOW_FAIR_CELLS_PER_S = 10_000 / 8 / CELL_WIRE_BYTES
 SAVED_UPLINK_RATE_KEY = "uplink rate"
 SAVE_RATE_AFTER_CHANGE_FACTOR = 1.25
 
-_DATA = CellKind.DATA << CELL_KIND_SHIFT
+_DATA_KIND = int(CellKind.DATA)
+_DATA = _DATA_KIND << CELL_KIND_SHIFT
 
 # A cell that waits for its link to open: the kind, body and circuit ID that were passed to `FlowQueue.push`.
 CellAwaitingLink = tuple[CellKind, bytes, int]
 
 
-class CellTransmitter(Protocol):
-    """The interface through which a flow queue sends cells on its link, or holds them until it opens."""
+class CellTransmitter:
+    """What a flow queue needs of its link. This base class behaves like a link that has closed for good."""
 
-    @property
-    def is_open(self) -> bool: ...
+    __slots__ = ("grant", "is_full", "is_open")
 
-    def transmit(self, head: int, body: bytes, now: float) -> None: ...
-
-    def hold_until_open(self, flow_queue: "FlowQueue", cell: CellAwaitingLink | None) -> None: ...
-
-
-class _ClosedLink:
-    """A placeholder for a link that has closed permanently, so that the real link can be freed."""
-
-    is_open = False
+    def __init__(self) -> None:
+        self.is_open = False
+        self.grant = Grant()
+        # A link sets this when it takes no more cells, and calls `Uplink.resume` when it does again or has
+        # closed. Its cells meanwhile stay in their flow queues, under the usual limits.
+        self.is_full = False
 
     def transmit(self, head: int, body: bytes, now: float) -> None:
-        """Does nothing. The uplink never transmits on a link that is not open."""
+        """Sends a cell immediately. The uplink calls this when the cell's turn has come on an open link."""
 
     def hold_until_open(self, flow_queue: "FlowQueue", cell: CellAwaitingLink | None) -> None:
-        """Drops the cell."""
+        """Handles a flow queue that receives a cell, or is woken, while the link is not open."""
 
 
 class FlowQueue:
@@ -115,36 +107,45 @@ class FlowQueue:
     """
 
     __slots__ = (
-        "_average_rate",
         "_cells",
         "_circuit",
-        "_credit",
+        "_grant",
+        "_is_released",
         "_link",
+        "_noise",
+        "_pace",
+        "_pushed_at",
         "_recent",
+        "_reverse",
         "_scheduled",
         "_tag",
+        "_transmitter",
         "_uplink",
-        "activity",
         "head_start",
-        "reverse_activity",
         "source",
         "user",
         "weight",
     )
 
-    def __init__(self, uplink: "Uplink", link: CellTransmitter, circuit_id: int) -> None:
+    def __init__(
+        self, uplink: "Uplink", link: CellTransmitter, circuit_id: int, through: CellTransmitter | None = None
+    ) -> None:
         self.source: Callable[[float], bytes | None] | None = None
         self.weight = 1.0
-        # Additional credit, in cells, that does not depend on how much this flow queue sends.
-        self.head_start = 0
+        self.head_start = 0  # Additional credit, in cells.
         # The user whose cells these are, if that user is our neighbour. Circuits that come from other relays
         # have none, because delays would otherwise show which circuits come from the same relay.
         self.user: Hashable = None
-        # A relay replaces `reverse_activity` with that of the same circuit's other direction.
-        self.activity = self.reverse_activity = Activity()
+        self._noise = NEW_CIRCUIT_NOISE  # As of `_pushed_at`, when the latest data cell was pushed or made.
+        self._pushed_at = math.inf
+        self._reverse: FlowQueue | None = None  # At a relay, the same circuit's other direction.
         self._uplink = uplink
         self._link = link
+        self._transmitter = through or link
         self._circuit = circuit_id
+        self._grant = link.grant
+        self._pace = link.grant.shared_pace  # Otherwise the first cell that a grant limits creates it.
+        self._is_released = False  # Whether it has waited for its pace, and may now send one cell.
         # The cells are kept in a list to save memory. A deque takes 800 bytes when empty, and retains up to 8
         # KB of the blocks that it has used.
         # Each entry holds the time at which the cell was queued, its header and its body.
@@ -153,8 +154,6 @@ class FlowQueue:
         self._scheduled = False
         # A decaying count of the cells sent, which is halved at each update of the rate statistics.
         self._recent = 0.0
-        self._average_rate = 0.0  # The smoothed sending rate, in cells per second.
-        self._credit: float = MIN_CREDIT_CELLS
 
     def push(self, kind: CellKind, body: bytes, now: float, circuit_id: int = 0) -> None:
         """Sends or queues a cell.
@@ -162,15 +161,38 @@ class FlowQueue:
         `circuit_id` is used only with a link's shared flow queue, which has no circuit of its own.
         """
         uplink = self._uplink
-        head = kind << CELL_KIND_SHIFT | self._circuit | circuit_id
+        head = _DATA if kind is DATA_CELL_KIND else kind << CELL_KIND_SHIFT
+        head |= self._circuit | circuit_id
         if not self._link.is_open:
             self._link.hold_until_open(self, (kind, body, circuit_id))
             return
-        self.activity.count_cell(now)
-        if uplink._idle and uplink._free_at <= now:
+        if kind is DATA_CELL_KIND:
+            self._count_noise(now)
+        if uplink._idle and uplink._free_at <= now and not (self._scheduled or self._must_wait(head, now)):
             uplink._send(self, head, body, now)
         else:
             uplink._enqueue(self, head, body, now)
+
+    def _count_noise(self, now: float) -> None:
+        if now >= self._pushed_at:
+            self._noise = noise_after_cell(self._noise, now - self._pushed_at)
+        self._pushed_at = now
+
+    def _pace_cost_s(self, head: int, now: float) -> float:
+        """Returns how much of the neighbour's grant a cell uses, or zero if the cell need not wait for it."""
+        kind = head >> CELL_KIND_SHIFT
+        if kind == _DATA_KIND:
+            spacing = self._grant.spacing(now)
+            return spacing if spacing and self._noise > MAX_UNPACED_NOISE and self.weight <= 1 else 0.0
+        return self._grant.create_spacing if kind == CellKind.CREATE else 0.0
+
+    def _must_wait(self, head: int, now: float) -> bool:
+        if self._link.is_full:
+            return True
+        pace = self._pace
+        if pace is None or self._is_released or (pace.free_at <= now and not pace.waiting):
+            return False
+        return self._pace_cost_s(head, now) > 0
 
     @property
     def queued_cell_count(self) -> int:
@@ -179,7 +201,7 @@ class FlowQueue:
 
     def pair_with(self, reverse: "FlowQueue") -> None:
         """Makes this the other direction of the circuit that `reverse` belongs to."""
-        self.reverse_activity, reverse.reverse_activity = reverse.activity, self.activity
+        self._reverse, reverse._reverse = reverse, self
 
     def wake(self, now: float) -> None:
         if not self._link.is_open:
@@ -189,11 +211,11 @@ class FlowQueue:
 
     def close(self) -> None:
         """Stops requesting cells from `source`. Cells that were already pushed are still sent."""
-        self.source = None
+        self.source = self._reverse = None
 
     def forget_link(self) -> None:
         """Releases a link that has closed permanently. Cells that are pushed afterwards are dropped."""
-        self._link = _ClosedLink()
+        self._link = self._transmitter = CellTransmitter()
 
 
 class Uplink:
@@ -205,21 +227,27 @@ class Uplink:
         self.held_until = -math.inf  # Until this time, another cell would exceed the user's upload limit.
         self.queued = 0  # The number of cells in all flow queues together.
         self.utilisation = 0.0  # The fraction of the shaper's rate that was used recently.
+        self.max_inflow = math.inf  # The rate at which a relay's downlink can supply cells to forward.
         self._host = host
         self._at_relay = at_relay
         self._most_queued: float = MAX_QUEUED_CELLS
         self._heap: list[tuple[float, int, FlowQueue]] = []
-        self._order = itertools.count()
-        self._quiet: QuietQueue[FlowQueue] = QuietQueue()
+        self._order = 0
+        self._parked: dict[CellTransmitter, list[FlowQueue]] = {}  # Those whose turn found their link full.
+        self._busy_noise, self._credit, self._max_delay_s = BUSY_NOISE, MAX_CREDIT_CELLS, MAX_QUEUE_DELAY_S
+        self._quiet = QuietQueue()
         self._quiet_lead = 0.0  # How many more turns quiet cells have had than others, while both waited.
         self._virtual = 0.0
+        self._next_timestamp_at = -math.inf
         self._handshakes: deque[tuple[bytes, Address]] = deque()
         self._idle = True  # Whether nothing is queued, in which case a new cell may bypass the scheduler.
         self._free_at = -math.inf  # The earliest time at which the shaper allows the next cell to be sent.
         self._timer = host.timer(self._serve)
+        self._paced: list[tuple[float, int, Pace]] = []  # A heap of the paces at which flow queues wait.
+        self._pace_timer = host.timer(self._release_paced)
         self._active: list[FlowQueue] = []
         # The recent rates of the active flow queues, in cells per second and in ascending order.
-        self._flow_queue_rates: list[float] = []
+        self.flow_queue_rates: list[float] = []
         # Measured rates near one cell per second are mostly noise. While the uplink stays busy, however,
         # virtual time advances by exactly the number of cells that a backlogged flow queue sends. Virtual
         # time is therefore recorded at each update of the rate statistics, to measure the fair rate.
@@ -266,10 +294,17 @@ class Uplink:
                 self.held_until = departures[0] + UPLOAD_LIMIT_WINDOW_S
                 self._free_at = max(self._free_at, self.held_until)
 
+    def claim_timestamp(self, now: float) -> bool:
+        """Whether a link may add a timestamp beyond its usual ones. All links share one ration of those."""
+        if now < self._next_timestamp_at:
+            return False
+        self._next_timestamp_at = now + 1 / DELAY_SAMPLES_PER_S
+        return True
+
     def fair_rate(self, now: float) -> float:
         """Returns the rate that one more bulk circuit would get by max-min fairness, in cells per second."""
-        left, claimants = self.rate / CELL_WIRE_BYTES, len(self._flow_queue_rates) + 1
-        for rate in self._flow_queue_rates:
+        left, claimants = min(self.rate, self.max_inflow) / CELL_WIRE_BYTES, len(self.flow_queue_rates) + 1
+        for rate in self.flow_queue_rates:
             if rate * claimants >= left:
                 break
             left -= rate
@@ -290,6 +325,12 @@ class Uplink:
         self._handshakes.append((datagram, address))
         self._start(now)
 
+    def resume(self, link: CellTransmitter, now: float) -> None:
+        """Serves the flow queues of a link that is no longer full. They gain no credit by having waited."""
+        link.is_full = False
+        for flow_queue in self._parked.pop(link, ()):
+            self._schedule(flow_queue, now)
+
     def shrink_to_memory_limit(self) -> None:
         """Applies the host's current memory limit (`Host.room`), dropping queued cells if necessary."""
         self._most_queued = MAX_QUEUED_CELLS * self._host.room
@@ -304,7 +345,10 @@ class Uplink:
 
     def _enqueue(self, flow_queue: FlowQueue, head: int, body: bytes, now: float) -> None:
         cells = flow_queue._cells
-        while len(cells) > NEWEST_CELLS_NEVER_DROPPED and cells[0][0] < now - MAX_QUEUE_DELAY_S:
+        while cells:
+            queued_at = cells[0][0]
+            if queued_at >= now - self._max_delay_s or len(cells) <= NEWEST_CELLS_NEVER_DROPPED:
+                break
             cells.pop(0)
             self.queued -= 1
             self._host.drops["stale in queue"] += 1
@@ -312,20 +356,32 @@ class Uplink:
         self.queued += 1
         if not flow_queue._scheduled:
             self._schedule(flow_queue, now)
-        rank = flow_queue.activity.rank(flow_queue.reverse_activity, now)
         # Only data has priority. Thousands of DESTROY cells are sent at once when a neighbour is lost, and
         # CREATE cells and their refusals would crowd out the downloads at an overloaded relay.
-        if rank is not None and head >> CELL_KIND_SHIFT == CellKind.DATA:
-            self._quiet.add(flow_queue, rank, flow_queue.user)
-            self._timer.set_no_later_than(max(now, self._free_at))
+        if flow_queue._noise < self._busy_noise and head >> CELL_KIND_SHIFT == _DATA_KIND:
+            self._add_quiet_turn(flow_queue, now)
         if self.queued > self._most_queued:
             self._shed()
+
+    def _add_quiet_turn(self, flow_queue: FlowQueue, now: float) -> None:
+        noise, reverse = flow_queue._noise, flow_queue._reverse
+        # The noisier direction counts, so a download's acknowledgements do not pass for a quiet circuit.
+        if reverse is not None and now >= reverse._pushed_at:
+            noise = max(noise, faded(reverse._noise, now - reverse._pushed_at))
+        if noise < self._busy_noise:
+            self._quiet.add(flow_queue, noise, flow_queue.user)
+            self._timer.set_no_later_than(max(now, self._free_at))
 
     def _shed(self) -> None:
         # A sixteenth of the limit is dropped at once. Otherwise, during a flood, every arriving cell would
         # require sorting the flow queues.
         excess = int(self._most_queued) // 16
-        for _, _, flow_queue in sorted(self._heap, key=lambda entry: -len(entry[2]._cells)):
+        waiting = [entry[2] for entry in self._heap]
+        for parked in self._parked.values():
+            waiting += parked
+        for entry in self._paced:
+            waiting += entry[2].waiting
+        for flow_queue in sorted(waiting, key=attrgetter("queued_cell_count"), reverse=True):
             dropped = min(excess, (len(flow_queue._cells) + 1) // 2)
             del flow_queue._cells[:dropped]
             self.queued -= dropped
@@ -336,15 +392,19 @@ class Uplink:
         for _, _, flow_queue in self._heap:
             flow_queue._scheduled = bool(flow_queue._cells or flow_queue.source)
         self._heap[:] = [entry for entry in self._heap if entry[2]._scheduled]
-        heapq.heapify(self._heap)
+        heapify(self._heap)
 
     def _schedule(self, flow_queue: FlowQueue, now: float) -> None:
         flow_queue._scheduled = True
-        flow_queue._tag = max(flow_queue._tag, self._virtual - flow_queue._credit - flow_queue.head_start)
-        heapq.heappush(self._heap, (flow_queue._tag, next(self._order), flow_queue))
+        flow_queue._tag = max(flow_queue._tag, self._virtual - self._credit - flow_queue.head_start)
+        self._add_turn(flow_queue)
         self._start(now)
-        if flow_queue._tag < self._virtual - SPARSE_FLOW_CREDIT_CELLS:
+        if flow_queue.head_start:
             self._timer.set_no_later_than(max(now, self._free_at))
+
+    def _add_turn(self, flow_queue: FlowQueue) -> None:
+        self._order += 1
+        heappush(self._heap, (flow_queue._tag, self._order, flow_queue))
 
     def _start(self, now: float) -> None:
         if self._idle:
@@ -353,7 +413,9 @@ class Uplink:
 
     def _serve(self, now: float) -> None:
         heap, quiet = self._heap, self._quiet.turns
-        for _ in range(CELLS_PER_TURN):
+        turns = CELLS_PER_TURN
+        while turns:
+            turns -= 1
             if not heap and not quiet and not self._handshakes:
                 self._idle, self._quiet_lead = True, 0
                 # Nothing is queued, so advance virtual time to give every flow queue its full credit again.
@@ -367,7 +429,7 @@ class Uplink:
                 self._timer.set(max(self._free_at, now + (0 if turn else MIN_SEND_BATCH_INTERVAL_S)))
                 self.estimator.on_shaper_delay(max(self._timer.due - now, turn) + self._host.lag, now)
                 return
-            if quiet and (self._quiet_lead < self._quiet.max_lead or not (heap or self._handshakes)):
+            if quiet and (self._quiet_lead < self._quiet.max_lead() or not (heap or self._handshakes)):
                 self._serve_quiet(now)
                 continue
             if self._handshakes:
@@ -376,21 +438,23 @@ class Uplink:
                 self.count_departure(now)
                 self._quiet_lead = max(0, self._quiet_lead - 1)
                 continue
-            tag, _, flow_queue = heapq.heappop(heap)
+            tag, _, flow_queue = heappop(heap)
             if flow_queue._tag > tag and flow_queue._cells:  # A quiet turn has taken the place of this one.
-                heapq.heappush(heap, (flow_queue._tag, next(self._order), flow_queue))
+                self._add_turn(flow_queue)
             else:
                 self._serve_flow_queue(flow_queue, now)
-        self._timer.set(now + 1e-6)
+        self._timer.set_after_input(now)
 
     def _serve_quiet(self, now: float) -> None:
-        max_lead, flow_queue = self._quiet.max_lead, self._quiet.pop()
+        max_lead = self._quiet.max_lead()
+        flow_queue, lead = self._quiet.pop()
         # A quiet cell also waits in the fair queue, which may have sent it already.
-        if flow_queue._cells and flow_queue._link.is_open:
-            _, head, body = flow_queue._cells.pop(0)
+        cells = flow_queue._cells
+        if cells and flow_queue._link.is_open and not flow_queue._must_wait(cells[0][1], now):
+            _, head, body = cells.pop(0)
             self.queued -= 1
-            if (lead := self._quiet_lead) < max_lead:
-                self._quiet_lead += 1 if lead < MAX_QUIETEST_LEAD_CELLS else 1 / QUIETEST_CELLS_PER_OTHER_CELL
+            if self._quiet_lead < max_lead:
+                self._quiet_lead += lead
             self._send(flow_queue, head, body, now)
             if flow_queue._tag < self._virtual + MAX_QUIET_DEBT_CELLS:
                 flow_queue._tag += 1 / flow_queue.weight
@@ -401,11 +465,18 @@ class Uplink:
             flow_queue._cells.clear()
             flow_queue._scheduled = False
             return
+        if flow_queue._link.is_full:
+            self._parked.setdefault(flow_queue._link, []).append(flow_queue)
+            return
+        if flow_queue._pace is not None and self._joins_pace(flow_queue, flow_queue._pace, now):
+            return
+        flow_queue._is_released = False
         if flow_queue._cells:
             _, head, body = flow_queue._cells.pop(0)
             self.queued -= 1
             self._send(flow_queue, head, body, now)
         elif flow_queue.source and (made := flow_queue.source(now)) is not None:
+            flow_queue._count_noise(now)
             self._send(flow_queue, _DATA | flow_queue._circuit, made, now)
         elif not flow_queue._cells:  # The source may have pushed a cell instead of returning one.
             flow_queue._scheduled = False
@@ -416,31 +487,66 @@ class Uplink:
             self._virtual = flow_queue._tag
         flow_queue._tag += 1 / flow_queue.weight
         if flow_queue._cells or flow_queue.source:
-            heapq.heappush(self._heap, (flow_queue._tag, next(self._order), flow_queue))
+            self._add_turn(flow_queue)
         else:
             flow_queue._scheduled = False
 
+    def _joins_pace(self, flow_queue: FlowQueue, pace: Pace, now: float) -> bool:
+        """Moves a flow queue out of the fair queue, if its next cell must wait for the neighbour's grant."""
+        cells = flow_queue._cells
+        if not (cells or flow_queue.source) or not flow_queue._must_wait(
+            cells[0][1] if cells else _DATA, now
+        ):
+            return False
+        pace.waiting.append(flow_queue)
+        if len(pace.waiting) == 1:
+            self._await_pace(pace, now)
+        return True
+
+    def _await_pace(self, pace: Pace, now: float) -> None:
+        due = max(pace.free_at, now + MIN_SEND_BATCH_INTERVAL_S)
+        self._order += 1
+        heappush(self._paced, (due, self._order, pace))
+        self._pace_timer.set_no_later_than(due)
+
+    def _release_paced(self, now: float) -> None:
+        """Returns to the fair queue as many flow queues as each pace now has room for."""
+        while self._paced and self._paced[0][0] <= now:
+            _, _, pace = heappop(self._paced)
+            free_at = max(pace.free_at, now - PACE_CATCH_UP_S - self._host.turn - self._host.lag)
+            while pace.waiting and free_at <= now:
+                flow_queue = pace.waiting.pop(0)
+                flow_queue._is_released = True
+                self._schedule(flow_queue, now)
+                free_at += flow_queue._grant.spacing(now)
+            if pace.waiting:
+                self._await_pace(pace, now)
+        if self._paced:
+            self._pace_timer.set(self._paced[0][0])
+
     def _send(self, flow_queue: FlowQueue, head: int, body: bytes, now: float) -> None:
-        estimator = self.estimator
-        host = self._host
-        catch_up = host.turn + RELAY_CATCH_UP_S if self._at_relay and host.turn else estimator.burst_s
-        start = now - catch_up - host.lag
-        self._free_at = (self._free_at if self._free_at > start else start) + estimator.spacing
+        turn = self._host.turn if self._at_relay else 0.0
+        catch_up = RELAY_CATCH_UP_S if turn else self.estimator.burst_s
+        lag, spacing = self._host.lag, self.estimator.spacing
+        start = now - (turn + catch_up) - lag
+        self._free_at = (self._free_at if self._free_at > start else start) + spacing
+        if cost_s := flow_queue._pace_cost_s(head, now):
+            pace = flow_queue._pace or Pace()
+            flow_queue._pace = pace
+            pace.free_at = max(pace.free_at, now - PACE_CATCH_UP_S - self._host.turn - lag) + cost_s
         if not flow_queue._recent:
             self._active.append(flow_queue)
             self._stats_timer.set_no_later_than(now + FLOW_STATS_INTERVAL_S)
         flow_queue._recent += 1
-        flow_queue._link.transmit(head, body, now)
+        flow_queue._transmitter.transmit(head, body, now)
 
     def _update_stats(self, now: float) -> None:
         self.estimator.on_tick(now)
         for flow_queue in self._active:
             flow_queue._recent = flow_queue._recent / 2 if flow_queue._recent > MIN_ACTIVE_FLOW_CELLS else 0
         self._active = [flow_queue for flow_queue in self._active if flow_queue._recent]
-        self._flow_queue_rates = sorted(
-            flow_queue._recent / FLOW_STATS_INTERVAL_S for flow_queue in self._active
-        )
-        self.utilisation = min(1.0, sum(self._flow_queue_rates) * self.estimator.spacing)
+        self.flow_queue_rates = sorted([each._recent / FLOW_STATS_INTERVAL_S for each in self._active])
+        self.utilisation = min(1.0, sum(self.flow_queue_rates) * self.estimator.spacing)
         marks = self._backlog_marks
         if self._idle:
             marks.clear()
@@ -451,14 +557,6 @@ class Uplink:
             if whole
             else math.inf
         )
-        fair_rate = self.fair_rate(now) or CROWDED_BELOW_FAIR_CELLS_PER_S
-        for flow_queue in self._active:
-            flow_queue._average_rate += (
-                flow_queue._recent / FLOW_STATS_INTERVAL_S - flow_queue._average_rate
-            ) / FLOW_RATE_AVERAGING_UPDATES
-            used_fraction = min(1, flow_queue._average_rate / fair_rate / flow_queue.weight)
-            deserved = MAX_CREDIT_CELLS - (MAX_CREDIT_CELLS - MIN_CREDIT_CELLS) * used_fraction
-            flow_queue._credit = min(deserved, flow_queue._credit + CREDIT_GROWTH_CELLS)
         if self._active:
             self._stats_timer.set(now + FLOW_STATS_INTERVAL_S)
         self._save_rate()

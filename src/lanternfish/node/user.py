@@ -13,6 +13,8 @@ from lanternfish.directory.client.path_selection import has_saved_guards
 from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.manifest import Manifest, ShareUri
+from lanternfish.node.guard_recovery import GuardRecovery
+from lanternfish.node.tolerance import WaitTolerance
 from lanternfish.onion import CircuitManager, SeedGuards
 from lanternfish.rendezvous import SeederDescriptor
 from lanternfish.rendezvous.client import PreemptiveCircuits
@@ -73,12 +75,13 @@ class UserNode:
         self._listeners: dict[tuple[bool, int], SeederListener] = {}
         self._sides: list[Side] | None = None
         self._seeder = Seeder(host, self.links.uplink)
-        self._downlink = DownlinkAllocator(host, self.links.downlink_queue_delay_s)
+        self._downlink = DownlinkAllocator(host, self.links.downlink_witnesses.reading)
         self._throttle = DownloadRateLimiter()
         self._preemptive_circuits: PreemptiveCircuits | None = None
         self._downloads: list[Download] = []
         self._shares: list[Seeding] = []
         self._seedings: WeakValueDictionary[tuple[ShareUri, int], Seeding] = WeakValueDictionary()
+        host.tolerable_wait_s = WaitTolerance(host, self.links.uplink, self._downlink, now).review
 
     def circuit_manager(self, side: Side) -> CircuitManager:
         """Returns the circuit builder for downloading or for seeding.
@@ -92,7 +95,12 @@ class UserNode:
             )
             self._circuits[side] = CircuitManager(self.host, self.links, paths, self._seed_guards)
             self._seed_guards.is_seeding |= seeding
-            self.directory_client.on_silence.append(paths.on_guards_silent)
+            GuardRecovery(
+                self.host,
+                self._circuits[side],
+                self.directory_client,
+                lambda now: side in self._sides_in_use(now),
+            )
             self._remember_side(side)
         return self._circuits[side]
 
@@ -134,6 +142,7 @@ class UserNode:
         seed: bool = False,
         public: bool = False,
         circuits: int | None = None,
+        background: bool = False,
         files: Collection[int] | None = None,
         task: str | None = None,
         tuning: MultipathParameters = DEFAULT_MULTIPATH_PARAMETERS,
@@ -151,6 +160,7 @@ class UserNode:
             new_seeding=partial(self._seed, public=public) if seed else None,
             throttle=self._throttle,
             files=files,
+            background=background,
         )
         if task:
             download.labels["task"] = task

@@ -5,7 +5,7 @@ from enum import Enum
 from functools import partial
 from typing import Protocol
 
-from lanternfish.crypto import CellDecryptor, CellEncryptor
+from lanternfish.crypto.sealing import CellDecryptor, CellEncryptor
 from lanternfish.directory import Relay
 from lanternfish.host import Host, no_op_callback
 from lanternfish.link import DATA_CELL_KIND, CellKind, Link
@@ -269,9 +269,8 @@ class Circuit:
         return body
 
     def _unwrap(self, body: bytes, now: float) -> None:
-        body = body[: self._size]
         for opener in self._openers:
-            inner = opener.open(body)
+            inner = opener.open(body, 0, self._size)
             if inner is None:
                 # Links authenticate every cell, and the last hop encrypts whatever a peer sends, so one of
                 # the circuit's own relays must have forged this cell. Closing the circuit at once stops that

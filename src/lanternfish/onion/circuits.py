@@ -206,6 +206,7 @@ class CircuitManager:
         if circuit.failed_at == 0:
             if why is CloseReason.GUARD_LOST and len(circuit.path) > 1:
                 self.paths.on_guard_failed(relay, now)
+                self.links.uplink.estimator.on_link_lost(now)
             else:
                 self.paths.on_relay_failed(relay, now)
         elif all(relay.id != guard.id for guard in self.paths.refresh_guards(now)):

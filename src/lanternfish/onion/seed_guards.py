@@ -3,9 +3,11 @@
 A public seeder connects directly to the rendezvous point, which is a relay on the `seed` side. If the reader
 also seeded through that relay, the relay would know both users' addresses, and could link them by timing.
 
-Every download therefore avoids the home's sample of seeding guards, whether or not the home seeds yet. That
-is not enough in a network with no other `seed` relay, or when a new guard is drawn. Both uses of a relay are
-therefore claimed first, and whichever use comes second does without that relay until the first has ended.
+Every download therefore avoids the guards through which the home has ever seeded, because a relay remembers
+an address after the command has ended. Both uses of a relay are also claimed first, and whichever use comes
+second does without that relay until the first has ended. So that seeding need not wait, downloads leave the
+first guard free too, and all of them while the home offers a whole copy. They do use the rest of the sample:
+guards are the fastest relays, and a small network has few others.
 """
 
 import math
@@ -25,6 +27,9 @@ CLAIM_REVIEW_INTERVAL_S = 2.0
 GUARD_CLAIM_LINGER_S = 60.0
 # Where seeding would take the network's only `seed` relay, a download has this long to meet a public seeder.
 DOWNLOAD_HEAD_START_S = 20.0
+
+# The name held by each command that offers a whole copy, which must stay reachable if its guards fail.
+RESERVES_CLAIM = "reserves"
 
 SEEDING_WAITS_MESSAGE = (
     "the network has so few seed relays that a download in this home meets a public seeder at all of yours."
@@ -79,6 +84,7 @@ class SeedGuards:
         self._has_whole_copy = has_whole_copy
         self._close_idle_connections = close_idle_connections
         self._head_start_ends_at = math.inf
+        self._keeps_reserves = False
         self._claims = RelayClaims(host, directory_client.network.testing)
         # The claimed guards, and the time at which each was last chosen, by id and addresses.
         self._guards: dict[Hashable, tuple[Relay, float]] = {}
@@ -111,15 +117,17 @@ class SeedGuards:
         """Chooses a relay at which to meet a public seeder, or returns None if there is none for now."""
         if self.is_seeding:
             self.paths.refresh_guards(now)
-        point = self._draw_unclaimed(downloading, self.paths.sampled_guards(now), now)
+        self._share_need_for_reserves()
+        sample = self.paths.sampled_guards(now)
+        point = self._draw_unclaimed(downloading, self._avoided(), now)
         if point is None or downloading.has_failed_recently(point, now):
             point = self._draw_unclaimed(downloading, [], now)
-        self.download_waits = point is None and bool(self.paths.sampled_guards(now))
+        self.download_waits = point is None and bool(sample)
         return point
 
-    def is_in_sample(self, relay: Relay, now: float) -> bool:
-        """Whether a relay is one of the home's seeding guards, or shares a subnet or family with one."""
-        return self.paths.is_related(relay, self.paths.sampled_guards(now))
+    def is_avoided(self, relay: Relay) -> bool:
+        """Whether downloads avoid a relay as a seeding guard, or as one that is related to such a guard."""
+        return self.paths.is_related(relay, self._avoided())
 
     def is_in_use(self, relay: Relay) -> bool:
         """Whether this command seeds through a relay, or through a related one."""
@@ -128,7 +136,7 @@ class SeedGuards:
     def claim_rendezvous_point(self, circuit: Circuit, collection: Hashable, now: float) -> bool:
         """Keeps the home from seeding through a circuit's last hop until the collection has been fetched.
 
-        Returns False if the home already seeds through that relay.
+        Returns False if the home already seeds through that relay. Otherwise `is_avoided` is now up to date.
         """
         point, transfer = circuit.path[-1], self._transfers.setdefault(collection, _Transfer())
         self._timer.set_no_later_than(now + CLAIM_REVIEW_INTERVAL_S)
@@ -136,8 +144,25 @@ class SeedGuards:
             if not self._claims.claim(point, RelayUse.RENDEZVOUS_POINT):
                 return False
             transfer.points.append(point)
+            self._share_need_for_reserves()
+            # Another command may have used the relay and ended. After the claim, none can begin to.
+            for guard in self.paths.sampled_guards(now):
+                if self.paths.is_related(point, [guard]):
+                    self.paths.reload_guard_use(guard)
         transfer.circuits.append(circuit)
         return True
+
+    def _avoided(self) -> list[Relay]:
+        return [
+            guard
+            for place, guard in enumerate(self.paths.sample)
+            if place == 0 or self._keeps_reserves or not self.paths.is_unused_guard(guard)
+        ]
+
+    def _share_need_for_reserves(self) -> None:
+        others, is_needed = self._host.other_commands, self.is_hidden and self._has_whole_copy()
+        (others.hold if is_needed else others.release)([RESERVES_CLAIM])
+        self._keeps_reserves = is_needed or others.hold_any([RESERVES_CLAIM])
 
     def _draw_unclaimed(self, downloading: PathSelector, avoid: list[Relay], now: float) -> Relay | None:
         if not self._claims.can_be_shown():
@@ -155,12 +180,22 @@ class SeedGuards:
         if _place(guard) not in self._guards:
             if guard in self._refused:
                 return False
-            if self._is_kept_free(guard, now) or not self._claims.claim(guard, RelayUse.SEEDING_GUARD):
+            if self._is_kept_free(guard, now) or not self._take(guard):
                 self._refused.append(guard)
                 return False
             self._head_start_ends_at = math.inf
+            self._share_need_for_reserves()
         self._guards[_place(guard)] = guard, now
         return True
+
+    def _take(self, guard: Relay) -> bool:
+        """Claims a guard and records its use. Only the one that downloads always avoid may go unrecorded."""
+        if not self._claims.claim(guard, RelayUse.SEEDING_GUARD):
+            return False
+        if self.paths.record_guard_use(guard) or guard in self.paths.sample[:1]:
+            return True
+        self._claims.release(guard, RelayUse.SEEDING_GUARD)
+        return False
 
     def _is_kept_free(self, guard: Relay, now: float) -> bool:
         """Whether a guard is the last possible rendezvous point, and is kept for this node's downloads.
@@ -185,6 +220,7 @@ class SeedGuards:
         if any(self.paths.is_related(guard, one.points) for guard in self._refused for one in ended):
             self._close_idle_connections(now)
         self._refused.clear()
+        self._share_need_for_reserves()
         self._claims.can_be_shown()  # This also shows the claims again if their file has been deleted.
         for collection, transfer in list(self._transfers.items()):
             transfer.circuits = [circuit for circuit in transfer.circuits if not circuit.closed]
@@ -193,17 +229,16 @@ class SeedGuards:
                     self._claims.release(point, RelayUse.RENDEZVOUS_POINT)
         in_use_since = now - GUARD_CLAIM_LINGER_S if self.is_seeding and self.is_hidden else math.inf
         unused = [guard for guard, chosen_at in self._guards.values() if chosen_at < in_use_since]
-        if unused and not self._is_meeting_at_sample(now):
+        if unused and not self._is_meeting_at_avoided_guard():
             for guard in unused:
                 if self._links.close_if_unused(guard.address, guard.key, now):
                     self._claims.release(self._guards.pop(_place(guard))[0], RelayUse.SEEDING_GUARD)
         if self._guards or self._transfers:
             self._timer.set(now + CLAIM_REVIEW_INTERVAL_S)
 
-    def _is_meeting_at_sample(self, now: float) -> bool:
-        """Whether a download has had to use the sample, and so could come to use a guard that is released."""
-        sample = self.paths.sampled_guards(now)
-        return any(self._claims.is_claimed(guard, RelayUse.RENDEZVOUS_POINT) for guard in sample)
+    def _is_meeting_at_avoided_guard(self) -> bool:
+        """Whether a download has had to use such a guard, and so could come to use one that is released."""
+        return any(self._claims.is_claimed(guard, RelayUse.RENDEZVOUS_POINT) for guard in self._avoided())
 
 
 def _place(relay: Relay) -> Hashable:

@@ -8,7 +8,7 @@ from typing import Any
 
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory.client import DirectoryClient
-from lanternfish.host import Host
+from lanternfish.host import Host, budget
 from lanternfish.link import CellKind, Link, Links
 from lanternfish.onion import LastHopService
 from lanternfish.onion.handshake import HOPS_AFTER_GUARD, CreatedStatus, HopHandshake, HopVerdict
@@ -26,6 +26,9 @@ from lanternfish.relay.waiting_creates import WaitingCreates
 from lanternfish.wire import Address, Malformed
 
 IDLE_CIRCUIT_SWEEP_INTERVAL_S = 3.0
+# Two ciphers make a hop half as large again, so they are kept only in memory that the table is not using.
+# With more circuits than this, a cipher is created for every cell.
+MAX_CIRCUITS_WITH_CIPHERS = budget.HOPS.max_entries // 3
 
 # A relay that is shutting down closes its circuits gradually over this time, so that each user can replace
 # one circuit while the others still work.
@@ -67,6 +70,10 @@ class CircuitTable:
         self._drained_by = math.inf
         links.protects_relay_links = True
         links.on_unknown_circuit = self._on_unknown_circuit
+
+    @property
+    def has_room_for_ciphers(self) -> bool:
+        return self.circuit_count <= MAX_CIRCUITS_WITH_CIPHERS * self.host.room
 
     @property
     def circuit_count(self) -> int:
@@ -197,8 +204,10 @@ class CircuitTable:
             transit.abandon_extension(HopVerdict.NEXT_UNREACHABLE, now)
 
     def _sweep(self, now: float) -> None:
+        has_room = self.has_room_for_ciphers
         for hop in list(self._admission.hops):
             hop.expire_idle_state(now)
+            hop.keep_ciphers(has_room and hop.heard_at > now - IDLE_CIRCUIT_SWEEP_INTERVAL_S)
         self._admission.forget_idle_sources(now)
         self._sweeper.set(now + IDLE_CIRCUIT_SWEEP_INTERVAL_S)
 

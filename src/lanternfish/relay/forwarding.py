@@ -5,7 +5,6 @@ from lanternfish.onion.handshake import HOPS_AFTER_GUARD, CreatedStatus, HopHand
 from lanternfish.onion.outbound import OutboundCircuit, destroy_cell_copy_count
 from lanternfish.relay.hop import Hop, HopTable
 from lanternfish.relay.next_hops import NextHopHandshake
-from lanternfish.wire import sizes
 
 # The next relay is reported unreachable once it has ignored this many CREATE cells for this long. That allows
 # for a link handshake and a round trip, each with one packet loss.
@@ -72,9 +71,12 @@ class ForwardingHop(Hop):
         self._copies += 1
         # While the link is still opening, only two copies of the CREATE are queued, because more would be
         # useless.
-        if self._extending and (self._next_link.is_open or self._copies <= 2):
+        is_wanted = (
+            not self._next_flow_queue.queued_cell_count if self._next_link.is_open else self._copies <= 2
+        )
+        if self._extending and is_wanted:
             self._next_flow_queue.push(CellKind.CREATE, self._proposed.inner, now)
-        if waited > WAITING_NOTICE_AFTER_S:
+        if waited > WAITING_NOTICE_AFTER_S and not self._flow_queue.queued_cell_count:
             self._flow_queue.push(CellKind.CREATED, CreatedStatus.WAITING.to_bytes(), now)
 
     def _forward(self, inner: bytes, now: float) -> None:
@@ -83,10 +85,7 @@ class ForwardingHop(Hop):
 
     def _backward(self, kind: CellKind, body: bytes, now: float) -> None:
         if kind is DATA_CELL_KIND:
-            if self._sealer is not None:
-                self._flow_queue.push(
-                    kind, self._sealer.seal(body[: self._size - sizes.ONION_LAYER_OVERHEAD]), now
-                )
+            self.send_to_originator(body, now)
         elif kind is CellKind.CREATED:
             self._hear_progress(body, now)
         elif kind is CellKind.DESTROY:

@@ -7,14 +7,14 @@ periodically removes abandoned hops.
 from collections.abc import Hashable
 from typing import Protocol
 
-from lanternfish.crypto import CellDecryptor, CellEncryptor
-from lanternfish.crypto.sealing import CELLS_PER_KEY
+from lanternfish.crypto.sealing import CELLS_PER_KEY, CellDecryptor, CellEncryptor
 from lanternfish.host import Host
 from lanternfish.link import DATA_CELL_KIND, CellKind, Link, Links
 from lanternfish.onion.handshake import HopHandshake, HopVerdict
 from lanternfish.onion.layers import CIRCUIT_KEEPALIVE_S, onion_layer_size
 from lanternfish.onion.outbound import NO_DESTROY_REPLY_ID_BIT, SILENT_CIRCUIT_DESTROY_COPIES
 from lanternfish.relay.closed_hops import ClosedHops
+from lanternfish.wire.sizes import ONION_LAYER_OVERHEAD
 
 # A relay keeps its CREATED answer for this long, which is longer than any originator retransmits its CREATE.
 CREATED_RETENTION_S = 12.0
@@ -32,6 +32,9 @@ class HopTable(Protocol):
     host: Host
     links: Links
     closed_hops: ClosedHops
+
+    @property
+    def has_room_for_ciphers(self) -> bool: ...
 
     def allows_repeat(self, link: Link, now: float, earlier_repeats: int) -> bool: ...
 
@@ -93,7 +96,7 @@ class Hop:
 
     def on_cell(self, kind: CellKind, body: bytes, now: float) -> None:
         if kind is DATA_CELL_KIND:
-            inner = self._opener.open(body[: self._size]) if self._opener is not None else None
+            inner = self._opener.open(body, 0, self._size) if self._opener is not None else None
             if inner is None:
                 self._table.host.drops["layer forged or replayed"] += 1
                 return
@@ -107,6 +110,20 @@ class Hop:
                 self._table.host.drops["CREATE repeated too often"] += 1
         elif kind is CellKind.DESTROY:
             self.destroy(now, tell_previous=False)
+
+    def send_to_originator(self, inner: bytes, now: float) -> None:
+        """Adds this relay's layer to a cell, without any padding that a link has added."""
+        if self._sealer is not None:
+            sealed = self._sealer.seal(inner[: self._size - ONION_LAYER_OVERHEAD])
+            self._flow_queue.push(DATA_CELL_KIND, sealed, now)
+
+    def keep_ciphers(self, keeps: bool) -> None:
+        """Chooses between keeping the layer's two ciphers, and creating one for every cell."""
+        if self._opener and self._sealer:
+            self._opener.keeps_cipher = self._sealer.keeps_cipher = keeps
+            if not keeps:
+                self._opener.release_cipher()
+                self._sealer.release_cipher()
 
     def on_link_lost(self, now: float) -> None:
         self.destroy(now, tell_previous=False)
@@ -147,9 +164,8 @@ class Hop:
         self._proposed = None
         self._free_repeats = FREE_REPEATS_AFTER_ANSWER
         if verdict is HopVerdict.ACCEPTED:
-            # Two ciphers for every circuit would be most of the circuit table's weight.
-            self._opener = CellDecryptor(keys.receive, keeps_cipher=False)
-            self._sealer = CellEncryptor(keys.send, keeps_cipher=False)
+            self._opener, self._sealer = CellDecryptor(keys.receive), CellEncryptor(keys.send)
+            self.keep_ciphers(self._table.has_room_for_ciphers)
         self._flow_queue.push(CellKind.CREATED, self._answer, now)
 
     def _admits_repeat(self, now: float) -> bool:
@@ -163,7 +179,7 @@ class Hop:
         return is_allowed
 
     def _repeat(self, now: float) -> None:
-        if self._answer is not None:
+        if self._answer is not None and not self._flow_queue.queued_cell_count:
             self._flow_queue.push(CellKind.CREATED, self._answer, now)
 
     def _forward(self, inner: bytes, now: float) -> None:

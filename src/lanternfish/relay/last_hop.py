@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from lanternfish.host import no_op_callback
-from lanternfish.link import DATA_CELL_KIND, Link
+from lanternfish.link import Link
 from lanternfish.onion import CircuitEnd, LastHopService
 from lanternfish.onion.handshake import HopHandshake, HopVerdict
 from lanternfish.onion.layers import PING_COMMAND, PONG_COMMAND, encode_cell_plaintext
@@ -38,10 +38,6 @@ class LastHop(Hop):
         self._conclude(HopVerdict.REFUSED if reply is None else HopVerdict.ACCEPTED, 0, reply or b"", now)
         if reply is None or self.end is None:
             self.end = self._opener = self._sealer = None
-
-    def send_to_originator(self, inner: bytes, now: float) -> None:
-        if self._sealer is not None:
-            self._flow_queue.push(DATA_CELL_KIND, self._sealer.seal(inner), now)
 
     def splice(self, other: "LastHop") -> None:
         self.partner, other.partner = other, self

@@ -10,10 +10,15 @@
 #include <netinet/udp.h>
 #include <sys/socket.h>
 
+#ifndef UDP_GRO /* which glibc has named since 2.30 */
+#define UDP_GRO 104
+#endif
+
 enum {
-    AT_ONCE = 64,       /* datagrams in one call */
-    LONGEST = 1408,     /* bytes read of each */
-    MOST_SEGMENTS = 44, /* as in udp.py */
+    READ_AT_ONCE = 16,     /* messages in one call, each of which may hold many datagrams */
+    ROOM = 65536 + 1280,   /* for the longest message; the excess spreads the buffers over the cache */
+    AT_ONCE = 192,         /* datagrams sent in one call */
+    MOST_SEGMENTS = 44,    /* as in udp.py */
     SOURCE_BITS = 10,
 };
 
@@ -39,44 +44,80 @@ static PyObject *spell(const struct sockaddr_in *address) {
     return slot->spelled;
 }
 
-/* receive_and_measure(descriptor, most, longest): the waiting datagrams, each cut to `longest`, with their
- * sources; and the sum of their sizes before they were cut. */
-static PyObject *receive(PyObject *Py_UNUSED(module), PyObject *args) {
-    static char buffers[AT_ONCE][LONGEST];
-    static struct sockaddr_in names[AT_ONCE];
-    static struct iovec parts[AT_ONCE];
-    static struct mmsghdr messages[AT_ONCE];
-    static int used = AT_ONCE; /* messages that the kernel may have changed */
-    int descriptor, most, longest;
-    if (!PyArg_ParseTuple(args, "iii", &descriptor, &most, &longest))
-        return NULL;
-    if (longest < 0 || longest > LONGEST)
-        return PyErr_Format(PyExc_ValueError, "at most %d bytes are read", LONGEST);
+/* The size of each datagram in a message that the kernel has joined, or else the size of the message. */
+static int datagram_size(struct mmsghdr *message) {
+    struct cmsghdr *control = CMSG_FIRSTHDR(&message->msg_hdr);
+    int size = 0;
+    if (control && control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO)
+        memcpy(&size, CMSG_DATA(control), sizeof size);
+    return size > 0 ? size : (int)message->msg_len;
+}
 
+/* Appends the datagrams of one message to `batch`, each cut to `longest`. */
+static int append_datagrams(PyObject *batch, struct mmsghdr *message, int longest) {
+    const char *bytes = message->msg_hdr.msg_iov->iov_base;
+    int left = (int)message->msg_len, size = datagram_size(message), failed;
+    do {
+        size = Py_MIN(size, left);
+        PyObject *datagram = PyBytes_FromStringAndSize(bytes, Py_MIN(size, longest));
+        PyObject *source = datagram ? Py_XNewRef(spell(message->msg_hdr.msg_name)) : NULL;
+        PyObject *pair = source ? PyTuple_Pack(2, datagram, source) : NULL;
+        failed = !pair || PyList_Append(batch, pair) < 0;
+        Py_XDECREF(datagram);
+        Py_XDECREF(source);
+        Py_XDECREF(pair);
+        bytes += size;
+        left -= size;
+    } while (left && !failed);
+    return -failed;
+}
+
+/* receive_and_measure(descriptor, enough, longest): the waiting datagrams, each cut to `longest`, with their
+ * sources; and the sum of their sizes before they were cut. Reading stops once there are `enough`. */
+static PyObject *receive(PyObject *Py_UNUSED(module), PyObject *args) {
+    static char buffers[READ_AT_ONCE][ROOM];
+    static _Alignas(struct cmsghdr) char controls[READ_AT_ONCE][CMSG_SPACE(sizeof(int))];
+    static struct sockaddr_in names[READ_AT_ONCE];
+    static struct iovec parts[READ_AT_ONCE];
+    static struct mmsghdr messages[READ_AT_ONCE];
+    static int used = READ_AT_ONCE; /* messages that the kernel may have changed */
+    static int joined = 1;          /* datagrams in each of those messages, on average */
+    int descriptor, enough, longest;
+    if (!PyArg_ParseTuple(args, "iii", &descriptor, &enough, &longest))
+        return NULL;
+
+    /* A collection could run Python code, and so let another thread use the buffers. */
+    int was_collecting = PyGC_Disable();
     Py_ssize_t total = 0;
     PyObject *batch = PyList_New(0);
-    for (; batch && most > 0; most -= AT_ONCE) {
+    while (batch && PyList_GET_SIZE(batch) < enough) {
         for (int i = 0; i < used; i++) {
-            parts[i] = (struct iovec){buffers[i], LONGEST};
+            parts[i] = (struct iovec){buffers[i], ROOM};
             messages[i].msg_hdr = (struct msghdr){
-                .msg_name = &names[i], .msg_namelen = sizeof names[i], .msg_iov = &parts[i], .msg_iovlen = 1};
+                .msg_name = &names[i],
+                .msg_namelen = sizeof names[i],
+                .msg_iov = &parts[i],
+                .msg_iovlen = 1,
+                .msg_control = controls[i],
+                .msg_controllen = sizeof controls[i],
+            };
         }
+        /* A batch that far exceeded `enough` would no longer fit in the processor's cache. */
+        int before = (int)PyList_GET_SIZE(batch), wanted = Py_MIN((enough - before - 1) / joined + 1, READ_AT_ONCE);
         /* An error means nothing more to read, or word of an earlier datagram that did not arrive. */
-        int count = used = recvmmsg(descriptor, messages, Py_MIN(most, AT_ONCE), MSG_DONTWAIT | MSG_TRUNC, NULL);
-        for (int i = 0; batch && i < count; i++) {
-            total += messages[i].msg_len; /* With MSG_TRUNC this may exceed the buffer, but `longest` does not. */
-            PyObject *datagram = PyBytes_FromStringAndSize(buffers[i], Py_MIN((int)messages[i].msg_len, longest));
-            PyObject *source = datagram ? Py_XNewRef(spell(&names[i])) : NULL;
-            PyObject *pair = source ? PyTuple_Pack(2, datagram, source) : NULL;
-            if (!pair || PyList_Append(batch, pair) < 0)
+        used = recvmmsg(descriptor, messages, wanted, MSG_DONTWAIT, NULL);
+        for (int i = 0; batch && i < used; i++) {
+            total += messages[i].msg_len;
+            if (append_datagrams(batch, &messages[i], longest) < 0)
                 Py_CLEAR(batch);
-            Py_XDECREF(datagram);
-            Py_XDECREF(source);
-            Py_XDECREF(pair);
         }
-        if (count < AT_ONCE)
+        if (batch && used > 0)
+            joined = ((int)PyList_GET_SIZE(batch) - before) / used;
+        if (used < wanted)
             break;
     }
+    if (was_collecting)
+        PyGC_Enable();
     return batch ? Py_BuildValue("Nn", batch, total) : NULL;
 }
 
@@ -101,7 +142,9 @@ static int send_some(int descriptor, PyObject **pairs, int count, int cell_size,
     struct iovec parts[AT_ONCE];
     struct mmsghdr messages[AT_ONCE];
     PyObject *owners[AT_ONCE]; /* of `parts` */
-    char taken[AT_ONCE] = {0};
+    PyObject *pending[AT_ONCE]; /* each pair's address, until the pair is in a message */
+    for (int i = 0; i < count; i++)
+        pending[i] = ADDRESS(pairs[i]);
     union {
         char space[CMSG_SPACE(sizeof(uint16_t))];
         struct cmsghdr header;
@@ -111,9 +154,10 @@ static int send_some(int descriptor, PyObject **pairs, int count, int cell_size,
 
     int message_count = 0, part_count = 0;
     for (int first = 0; first < count; first++) {
-        if (taken[first])
+        PyObject *address = pending[first];
+        if (!address)
             continue;
-        if (!parse(ADDRESS(pairs[first]), &names[message_count])) {
+        if (!parse(address, &names[message_count])) {
             if (PyList_Append(unsent, pairs[first]) < 0)
                 return -1;
             continue;
@@ -121,11 +165,11 @@ static int send_some(int descriptor, PyObject **pairs, int count, int cell_size,
         /* A neighbour's cells go as one message, which the kernel cuts up again. Another size ends the run. */
         int start = part_count;
         for (int i = first; i < count && part_count - start < MOST_SEGMENTS; i++) {
-            if (taken[i] || ADDRESS(pairs[i]) != ADDRESS(pairs[first]))
+            if (pending[i] != address)
                 continue;
             Py_ssize_t size = PyBytes_GET_SIZE(DATAGRAM(pairs[i]));
             if (size == cell_size || i == first) {
-                taken[i] = 1;
+                pending[i] = NULL;
                 owners[part_count] = pairs[i];
                 parts[part_count++] = (struct iovec){PyBytes_AS_STRING(DATAGRAM(pairs[i])), (size_t)size};
             }

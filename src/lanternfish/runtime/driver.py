@@ -8,7 +8,6 @@ it would delay every download.
 import contextlib
 import gc
 import json
-import math
 import os
 import socket
 import sys
@@ -22,26 +21,20 @@ from typing import TypeVar
 
 from lanternfish import system
 from lanternfish.host import UNSYNCED_VALUE_KEY, Event, Host, Node, Timer, no_op_callback
-from lanternfish.runtime.loop_pacer import LoopPacer
 from lanternfish.runtime.other_commands import OtherCommandsInHome
 from lanternfish.runtime.pauses import (
-    LOOP_STEP_RECEIVING,
-    LOOP_STEP_SENDING,
     LOOP_STEP_WRITING_EVENTS,
     LoopPauseLog,
 )
 from lanternfish.runtime.saved_state import SavedState
-from lanternfish.runtime.udp import MAX_RECEIVE_BATCH, UdpSockets
+from lanternfish.runtime.turns import Turns
+from lanternfish.runtime.udp import UdpSockets
 from lanternfish.runtime.workers import LoopCallback, WorkerThreads
-from lanternfish.system.sockets import make_socket_poller, monotonic
+from lanternfish.system.sockets import monotonic
 
 ResultT = TypeVar("ResultT")
 
 SAVE_RETRY_AFTER_S = 30
-
-# An iteration of the event loop that takes longer than this, usually because the process lost its processor,
-# delays its cells by enough to be mistaken for a queue in the modem.
-SLOW_LOOP_ITERATION_S = 0.015
 
 # How long a worker thread may hold the GIL while the event loop is waiting for it. The loop would otherwise
 # wait for Python's default of 5 ms after every system call, and so for every datagram.
@@ -74,9 +67,9 @@ class EventLoopDriver:
         self._posted: deque[LoopCallback] = deque()
         self._wakeup_reader, self._wakeup_writer = socket.socketpair()
         self._wakeup_writer.setblocking(False)
-        self._stop_timer = self.host.timer(self._halt)
+        self._turns = Turns(self.host, udp, self.pauses, self._posted, self._flush_host, monotonic, sleep)
+        self._stop_timer = self.host.timer(self._turns.halt)
         self._gc_timer = self.host.timer(self._collect_garbage)
-        self._halted = False
         # LANTERNFISH_TRACE records the decisions of the controller that journal/multipath.md describes. It
         # gains no speed, and its cost was not measured. It is off because the file grows without limit. Turn
         # it on to find out why a download is slow.
@@ -144,66 +137,8 @@ class EventLoopDriver:
         self._wakeup_writer.close()
 
     def _loop(self, node: Node) -> None:
-        host, udp, timers, posted, receive = self.host, self.udp, self.host.timers, self._posted, node.receive
-        wakeup_fd = self._wakeup_reader.fileno()
-        polled = udp.sockets
-        poll = make_socket_poller([wakeup_fd, *polled])
-        sleep_until = began = monotonic()
-        pacer = LoopPacer(host, began)
-        pauses = self.pauses
-        self._flush_host(began)
-        while not self._halted:
-            now = monotonic()
-            pacer.busy += now - began
-            overslept = 0.0
-            if now < sleep_until:
-                sleep(sleep_until - now)
-                now = monotonic()
-                overslept = now - sleep_until
-                pacer.record_wakeup_lateness(overslept)
-            if udp.sockets is not polled:
-                polled = udp.sockets
-                poll = make_socket_poller([wakeup_fd, *polled])
-            wait = timers.next_deadline() - now
-            wait_ms = math.ceil(1000 * min(wait, 1)) if wait > 0 else 0
-            ready = poll(wait_ms)
-            began = monotonic()
-            overwaited = max(0, began - now - wait_ms / 1000)
-            if wait_ms and not ready:
-                pacer.record_wakeup_lateness(overwaited)
-            pauses.begin_iteration(overslept + overwaited, began)
-            sleep_until = began + pacer.turn
-
-            if began >= pacer.review_at:
-                pacer.update_load_estimate(udp.sent + udp.received, began)
-                # The offset to Unix time is refreshed, because the system clock may have been set or the
-                # machine may have slept.
-                host.unix_offset = time() - monotonic()
-
-            for descriptor, _ in ready:
-                if descriptor == wakeup_fd:
-                    self._wakeup_reader.recv(4096)
-                    continue
-                batch = udp.receive(descriptor)
-                if len(batch) >= MAX_RECEIVE_BATCH:
-                    sleep_until = 0
-                # The clock is read after the socket. In the other order, a pause between the two reads would
-                # make cells seem to arrive before they were sent, which would corrupt the delay estimates.
-                now = monotonic()
-                for datagram, source in batch:
-                    receive(datagram, source, now)
-                pauses.end_step(LOOP_STEP_RECEIVING)
-            for _ in range(len(posted)):
-                callback = posted.popleft()
-                callback(monotonic())
-                pauses.end_step(callback)
-            now = monotonic()
-            timers.fire_due_timers(now, pauses.end_step)
-            self._flush_host(now)
-            now = monotonic()
-            if now - began > SLOW_LOOP_ITERATION_S:
-                host.slow_turns.append((began, now))
-            pauses.end_iteration(now)
+        self._flush_host(self.now())
+        self._turns.run(node.receive, self._wakeup_reader)
 
     def _trace(self, path: str, event: Event) -> None:
         def append() -> None:
@@ -222,11 +157,7 @@ class EventLoopDriver:
                 for listener in self.listeners:
                     listener(event, now)
             self.pauses.end_step(LOOP_STEP_WRITING_EVENTS)
-        if host.outbox:
-            self.udp.may_segment = host.is_reachable
-            self.udp.send(host.outbox, host.drops)
-            host.outbox.clear()
-            self.pauses.end_step(LOOP_STEP_SENDING)
+        self._turns.send_outbox()
         if host.fresh_port_outbox:
             self.udp.send_from_fresh_port(host.fresh_port_outbox, host.drops, now)
             host.fresh_port_outbox.clear()
@@ -267,6 +198,3 @@ class EventLoopDriver:
         # free.
         if gc.get_threshold() == GC_THRESHOLDS and gc.get_count()[2]:
             gc.collect()
-
-    def _halt(self, now: float) -> None:
-        self._halted = True

@@ -3,6 +3,7 @@
 Waking up costs as much processor time as handling several cells, so a node with steady traffic lets a few
 cells accumulate. On an overloaded machine it lets more accumulate. A deliberate sleep is short and regular
 and leaves time for other processes, whereas a delay imposed by the operating system's scheduler is neither.
+A node that tolerates the wait, such as a slow downloader, takes those longer turns on an idle machine too.
 journal/cell-cost.md has the figures.
 """
 
@@ -56,9 +57,10 @@ class LoopPacer:
             ),
             1,
         )
-        self.turn = _turn_length(cells_per_s, shortage)
-        self._host.turn = _turn_length(cells_per_s, 0)
-        self._host.lag = self.turn - self._host.turn + shortage * self._lateness
+        usual, needed, longest = (_turn_length(cells_per_s, each) for each in (0, shortage, 1))
+        rest = min(longest, self._host.tolerable_wait_s(now))
+        self.turn, self._host.turn = max(needed, rest), max(usual, rest)
+        self._host.lag = needed - usual + shortage * self._lateness
         self._host.load += (min(1, self.busy / elapsed) - self._host.load) / 2
         self._reviewed_at, self.review_at, self._moved, self.busy = (
             now,

@@ -21,6 +21,10 @@ from lanternfish.system.sockets import monotonic
 # be at most 50 ms.
 MIN_RECORDED_LOOP_PAUSE_S = 0.01
 
+# Reading the processor's clocks takes three system calls, so they are read only this often. In between, each
+# short iteration is taken to have used the processor throughout.
+CLOCK_READING_INTERVAL_S = 0.04
+
 MAX_PAUSES_KEPT = 10  # When more pauses than this are recorded, the shortest is forgotten.
 PAUSE_RETENTION_S = 24 * 3600
 
@@ -64,7 +68,7 @@ class LoopPauseLog:
         self._host = host
         self._longest: list[LoopPause] = []
         self._counts: Counter[str] = Counter()  # The number of event-loop pauses so far, by cause.
-        self._due_at = self._step_began = monotonic()
+        self._due_at = self._began = self._step_began = self._clocks_read_at = monotonic()
         self._longest_step: object = LOOP_STEP_WAKING
         self._longest_step_time = 0.0
         self._collection_began = 0.0
@@ -72,7 +76,7 @@ class LoopPauseLog:
         self._collector_time = 0.0
         # The processor time of the loop's thread and of the whole process, when the last iteration ended.
         self._loop_cpu_time = self._process_cpu_time = 0.0
-        self._page_faults = 0  # The process's count of major page faults when the last iteration ended.
+        self._page_faults = 0  # The process's count of major page faults when the clocks were read.
 
     def __enter__(self) -> None:
         """Starts timing the garbage collector. This must be called on the event loop's thread."""
@@ -85,7 +89,7 @@ class LoopPauseLog:
     def begin_iteration(self, late: float, now: float) -> None:
         """Begins timing an iteration that started `late` seconds after the loop asked to be woken."""
         self._due_at = now - late
-        self._step_began = now
+        self._began = self._step_began = now
         self._longest_step = LOOP_STEP_WAKING
         self._longest_step_time = late
 
@@ -104,7 +108,13 @@ class LoopPauseLog:
         if now - self._due_at >= MIN_RECORDED_LOOP_PAUSE_S:
             seconds = now - self._due_at
             self._keep(LoopPause(now, seconds, self._cause_of(seconds), _name_of(self._longest_step)))
-        self._read_clocks()
+            self._read_clocks()
+        elif now >= self._clocks_read_at + CLOCK_READING_INTERVAL_S:
+            self._read_clocks()
+        else:
+            self._loop_cpu_time += now - self._began
+            self._process_cpu_time += now - self._began
+        self._collector_time = 0.0
 
     def status(self, now: float) -> dict[str, Any]:
         recent = self._recent(now)
@@ -152,7 +162,7 @@ class LoopPauseLog:
         self._loop_cpu_time = time.thread_time()
         self._process_cpu_time = time.process_time()
         self._page_faults = system.major_page_faults()
-        self._collector_time = 0.0
+        self._clocks_read_at = monotonic()
 
     def _time_collection(self, phase: str, _details: dict[str, int]) -> None:
         if phase == "start":

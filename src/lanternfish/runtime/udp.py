@@ -16,7 +16,12 @@ from collections import Counter
 
 from lanternfish.host import budget
 from lanternfish.runtime.errors import Refused, describe_os_error
-from lanternfish.system.sockets import UDP_SEGMENT, can_segment_udp, enlarge_socket_buffers
+from lanternfish.system.sockets import (
+    UDP_SEGMENT,
+    allow_joined_datagrams,
+    can_segment_udp,
+    enlarge_socket_buffers,
+)
 from lanternfish.wire import Address, sizes
 
 try:
@@ -31,7 +36,8 @@ except ImportError:
 # less.
 SOCKET_BUFFER_BYTES = budget.SOCKET_BUFFER_MEMORY_SHARE.max_entries
 
-# At most this many datagrams, a few milliseconds of work, are read from a socket before timers run.
+# After this many datagrams, a few milliseconds of work, reading stops so that timers can run. Datagrams that
+# the kernel has joined are read together, so a batch of those may be up to 2,048 longer.
 MAX_RECEIVE_BATCH = 192
 
 # The size of IPv6 and UDP headers. IPv4's are smaller, so a count of bytes is not lower than the provider's.
@@ -92,7 +98,7 @@ class UdpSockets:
         self.can_segment = all(map(can_segment_udp, self.sockets.values()))
 
     def receive(self, descriptor: int) -> list[tuple[bytes, Address]]:
-        """Returns up to `MAX_RECEIVE_BATCH` datagrams that are waiting on one socket."""
+        """Returns a batch of the datagrams that are waiting on one socket."""
         batch, size = self._read(self.sockets[descriptor])
         self.received += len(batch)
         self.received_bytes += size + HEADER_BYTES * len(batch)
@@ -194,6 +200,8 @@ class UdpSockets:
         self._index_sockets()
 
     def _index_sockets(self) -> None:
+        if _batches and self._v4:
+            allow_joined_datagrams(self._v4)  # Only the C module can separate them again.
         self.sockets = {sock.fileno(): sock for sock in (self._v4, self._v6, *self._fresh) if sock}
 
     def _send_segmented(self, sock: socket.socket, datagrams: list[bytes], address: Address) -> int:
@@ -229,7 +237,10 @@ def has_route(address: Address) -> bool:
 
 
 def _wire_bytes(datagrams: list[tuple[bytes, Address]]) -> int:
-    return sum([len(datagram) for datagram, _ in datagrams]) + HEADER_BYTES * len(datagrams)
+    total = HEADER_BYTES * len(datagrams)
+    for datagram, _ in datagrams:
+        total += len(datagram)
+    return total
 
 
 def _open(family: socket.AddressFamily, listen: Address | None) -> socket.socket | None:

@@ -29,7 +29,7 @@ TRIAL_DURATION_RANGE_S = (8.0, 20.0)
 
 class _FixedRateDownlink(DownlinkAllocator):
     def __init__(self, host: Host, cells_per_second: float) -> None:
-        super().__init__(host, lambda now: 0.0)
+        super().__init__(host, lambda now: None)
         self._limit = cells_per_second
 
     def max_rate(self, member: DownlinkConnection, now: float) -> float:

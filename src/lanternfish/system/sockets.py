@@ -14,6 +14,7 @@ MAX_UNIX_SOCKET_PATH_BYTES = 100
 
 # Linux's option for splitting a buffer of up to 64 KB into equal datagrams. Python has no name for it.
 UDP_SEGMENT = 103
+UDP_GRO = 104  # Its counterpart for receiving.
 
 # Before Python 3.13, `time.monotonic` on Windows has a resolution of 16 ms, which is too coarse to measure
 # queueing delay.
@@ -37,6 +38,12 @@ def can_segment_udp(sock: socket.socket) -> bool:
             sock.getsockopt(socket.IPPROTO_UDP, UDP_SEGMENT)
             return True
     return False
+
+
+def allow_joined_datagrams(sock: socket.socket) -> None:
+    """Lets Linux 5.0 and later deliver a sender's consecutive datagrams as one, which saves work for each."""
+    with contextlib.suppress(OSError):
+        sock.setsockopt(socket.IPPROTO_UDP, UDP_GRO, True)
 
 
 def enlarge_socket_buffers(sock: socket.socket, size: int) -> None:

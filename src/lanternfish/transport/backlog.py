@@ -22,6 +22,10 @@ from lanternfish.transport.signals import LossMonitor, PathBaseDelay
 # relays keeps that backlog from delaying other circuits.
 TARGET_QUEUE_DELAY_S = 0.2
 TARGET_EXTRA_QUEUED_CELLS = 2
+# A connection that is slower than this keeps more, and drains them gently, so that a run of losses does not
+# empty its queue. Each turn that it missed would lengthen a gap that is already near the promised bound.
+CRAWLING_CELLS_PER_S, CRAWLING_DOUBLINGS, CRAWLING_DRAIN_GAIN = 4.0, 1, 0.75
+MAX_CRAWLING_RTT_S = 8.0  # Beyond this, its backlog is so old that relays would drop it.
 
 # Thresholds of queueing delay, in seconds. Jitter that does not reorder cells looks like a queue, so only a
 # delay above QUEUE_DETECTED_DELAY_S counts as one. Above OVERFULL_QUEUE_DELAY_S, the queue is assumed to be
@@ -88,12 +92,17 @@ class BacklogCongestionController:
     """The default `Controller`, which paces one connection to keep a target backlog at its bottleneck."""
 
     def __init__(self, fair_rate: float, rtt: float) -> None:
-        self.rate = self._first_rate = min(MAX_INITIAL_CELLS_PER_S, max(1.0, fair_rate / 2))
+        self.rate = min(MAX_INITIAL_CELLS_PER_S, max(1.0, fair_rate / 2))
         # The downloader's estimate of the rate. It is reset to zero once the rate has been measured from a
         # standing queue.
         self._hint = fair_rate
         self._rtt = rtt
+        self._drain_gain = QUEUE_DRAIN_PACING_GAIN
         self._max_rate = math.inf
+        # The path's rate as it would be without the receiver's limit. It is resumed as that limit rises.
+        self._unlimited_rate = self.rate
+        # The line estimators answer for the queues in both ends' access lines, which may be other programs'.
+        self._line_wait_s = 0.0
         self._baseline = PathBaseDelay()
         self._losses = LossMonitor()
 
@@ -122,11 +131,13 @@ class BacklogCongestionController:
     def on_app_limited(self) -> None:
         self._pauses.append(self._sent)
 
-    def set_receiver_rate_limit(self, rate: float) -> None:
-        if rate == math.inf and self.rate >= 0.9 * self._max_rate:
-            # The receiver has lifted a limit that held the rate down, so resume from at least the initial
-            # rate.
-            self.rate = max(self.rate, self._first_rate)
+    def set_receiver_rate_limit(self, rate: float, line_wait_s: float) -> None:
+        self._line_wait_s = line_wait_s
+        if rate > self._max_rate and not self._queued_run:
+            self.rate = max(self.rate, self._unlimited_rate)
+        self._unlimited_rate = max(self._unlimited_rate, self.rate)
+        if rate < math.inf:
+            self._losses.stand_down(self._sent)
         self._max_rate = max(MIN_ESTIMATED_CELLS_PER_S, rate)
         self._update_pacing()
 
@@ -139,7 +150,8 @@ class BacklogCongestionController:
     def on_acknowledged(self, samples: Sequence[DeliverySample], rtt: float, now: float) -> None:
         self._rtt = rtt
         for sample in samples:
-            queue = max(0.0, self._baseline.update_queue_delay(sample, now) - sample.reordering_s)
+            excused_s = sample.reordering_s + self._line_wait_s
+            queue = max(0.0, self._baseline.update_queue_delay(sample, now) - excused_s)
             if not self._history or sample.sent >= self._history[-1].sent + MIN_SAMPLE_SPACING_S:
                 self._observe(sample, queue)
         if self._queued_run:
@@ -160,9 +172,7 @@ class BacklogCongestionController:
             self._baseline.wants_drain = False
             # The delay that was attributed to reordering may hide a queue, which must be drained too.
             backlog_s = min(queue, OVERFULL_QUEUE_DELAY_S) + sample.reordering_s
-            self._drain_until = now + (backlog_s + DRAIN_MARGIN_S + 4 / self.rate) / (
-                1 - QUEUE_DRAIN_PACING_GAIN
-            )
+            self._drain_until = now + (backlog_s + DRAIN_MARGIN_S + 4 / self.rate) / (1 - self._drain_gain)
         self._forget_old_samples()
         self._update_pacing()
 
@@ -214,7 +224,7 @@ class BacklogCongestionController:
             self.rate = (
                 self._losses.cells_through_bottleneck(start, end, queue > OVERFULL_QUEUE_DELAY_S) / seconds
             )
-            self._hint = 0.0
+            self._hint, self._unlimited_rate = 0.0, self.rate
 
     def _span(self, seconds: float, cells: float, within: int) -> DeliverySample | None:
         """Returns the latest sample that precedes the newest by at least `seconds` and `cells`.
@@ -245,7 +255,10 @@ class BacklogCongestionController:
             HIGH_PACING_GAIN if self._clean_bursts >= HIGH_GAIN_AFTER_BURSTS else QUEUE_FILL_PACING_GAIN,
             min(MAX_STARTUP_PACING_GAIN, self._hint / rate),
         )
-        cells = TARGET_EXTRA_QUEUED_CELLS << min(self._clean_bursts, MAX_QUEUE_TARGET_DOUBLINGS)
+        crawls = rate < CRAWLING_CELLS_PER_S and self._rtt < MAX_CRAWLING_RTT_S
+        self._drain_gain = CRAWLING_DRAIN_GAIN if crawls else QUEUE_DRAIN_PACING_GAIN
+        doublings = max(self._clean_bursts, CRAWLING_DOUBLINGS * crawls)
+        cells = TARGET_EXTRA_QUEUED_CELLS << min(doublings, MAX_QUEUE_TARGET_DOUBLINGS)
         # A burst with a higher gain reaches the target backlog sooner, so the target is raised to keep the
         # burst long enough to measure.
         self._target = (
@@ -253,7 +266,7 @@ class BacklogCongestionController:
         ) + cells / rate
         self._service = 1 / rate
         self._fast = 1 / max(rate, min(gain * rate, ceiling))
-        self._slow = self._service / QUEUE_DRAIN_PACING_GAIN
+        self._slow = self._service / self._drain_gain
         self.window = (
             2 * rate * (min(self._rtt, MAX_RTT_FOR_WINDOW_S) + TARGET_QUEUE_DELAY_S)
             + CONGESTION_WINDOW_SLACK_CELLS

@@ -36,8 +36,11 @@ class CongestionController(Protocol):
     def on_app_limited(self) -> None:
         """Records that the sender is application-limited, so the next gap says nothing about the path."""
 
-    def set_receiver_rate_limit(self, rate: float) -> None:
-        """Sets the receiver's rate limit in cells per second, which may be infinite."""
+    def set_receiver_rate_limit(self, rate: float, line_wait_s: float) -> None:
+        """Sets the receiver's rate limit in cells per second, which may be infinite.
+
+        `line_wait_s` is the longest that recent cells may have waited in the two ends' own access lines.
+        """
 
     def expect_rate(self, rate: float) -> None:
         """Records that the sender's own uplink can now supply this many cells per second."""

@@ -1,10 +1,9 @@
-"""Keeps the queue in a user's own downlink short, so that downloads do not delay the household's traffic.
+"""Shares a user's own downlink among that user's connections, and with the household's traffic.
 
-The downlink's queue is first in, first out. No connection can measure its own contribution to such a queue,
-and each new connection would add a backlog of its own. Only the downloader sees all the connections together.
-The downloader therefore measures the downlink's capacity while there is a standing queue, and divides a
-slightly lower rate, called the budget, among its connections. When the downlink is not the bottleneck, no
-connection is limited.
+The downlink's queue is first in, first out. No connection can measure its own part of that queue or of the
+losses there, so the downloader answers for both. It takes a budget from the line estimator, and divides the
+budget into allowances. It also tells each sender how long the queue is, so that the sender ignores the queue.
+When the downlink is not the bottleneck, no connection is limited.
 """
 
 import math
@@ -14,41 +13,25 @@ from collections.abc import Callable
 from typing import Protocol
 
 from lanternfish.host import Host
+from lanternfish.link.cell import CELL_WIRE_BYTES
+from lanternfish.link.line import OVERFLOW_LOSS, RANDOM_LOSS, LineEstimator, Reading
+from lanternfish.transport.signals import MAX_RANDOM_LOSS_FRACTION
 
 BUDGET_UPDATE_INTERVAL_S = 0.1  # The seconds between updates of the budget.
+RATE_WINDOW_TICKS = 5  # The arrival rate is measured over this many updates.
 
-# A standing queue is a queueing delay above this many seconds for this many consecutive ticks. A single late
-# iteration of the local event loop therefore does not count as a queue.
-STANDING_QUEUE_DELAY_S = 0.04
-STANDING_QUEUE_TICKS = 4
-RATE_AVERAGING_TICKS = 8  # The recent arrival rate is averaged over this many ticks.
+# A change of the budget shows in the arrivals after a round trip, and at least this many seconds.
+MIN_FEEDBACK_DELAY_S = 0.4
+MAX_RTT_RISE_S = 0.002  # That round trip rises by at most this much in each update, to leave queues out.
+# A slow connection acknowledges seconds apart, so a budget that changes by this factor is announced at once.
+ANNOUNCED_CHANGE_FACTOR = 1.25
 
-# Durations named LOOPS are multiples of the feedback delay: the time that a change in the budget takes to
-# show in the arrival rate. That delay is taken to be FEEDBACK_DELAY_RTTS round trips, and at least
-# MIN_FEEDBACK_DELAY_S seconds.
-FEEDBACK_DELAY_RTTS = 1.3
-MIN_FEEDBACK_DELAY_S = 0.5
-QUEUE_DRAIN_FEEDBACK_DELAYS = 2.5
+# Random loss comes in bursts, so until a budget binds, moderate loss counts only if it averages this much.
+SUSTAINED_LOSS = 0.08
 
-# A queue that persists after it should have drained is caused by another program's download. The budget is
-# then cut by a further BACKOFF_PER_FEEDBACK_DELAY of the measured rate in each feedback delay, down to
-# MIN_BUDGET_FRACTION of that rate.
-BACKOFF_PER_FEEDBACK_DELAY = 0.15
-MIN_BUDGET_FRACTION = 0.5
-
-# When a queue ends after more than this many feedback delays, the competing download has finished, so the
-# budget recovers FAST_RECOVERY_FACTOR times as fast. Recovery is also fast if the downlink delivered less
-# than half its usual rate, because such a dip seldom lasts.
-CROSS_TRAFFIC_FEEDBACK_DELAYS = 5
-FAST_RECOVERY_FACTOR = 3
-USUAL_RATE_DECAY_S = 20.0  # The remembered peak arrival rate decays by a factor of e in this many seconds.
-
-# Once the queue has drained, the budget starts just below the downlink's measured rate, rises slowly past
-# that rate, and then grows ever faster until the limit is removed.
-RESTART_RATE_FRACTION = 0.98
-GROWTH_PER_FEEDBACK_DELAY = 0.02
-DOUBLING_FEEDBACK_DELAYS = 7
-FORGET_BUDGET_FEEDBACK_DELAYS = 6
+# Allowances make up for the cells that are lost before the downlink. That estimate rises by at most this much
+# in each update while the downlink itself drops cells, because more cells would only add to those drops.
+MAX_PATH_LOSS_RISE = 0.0005
 
 # The downlink counts as full when the total arrival rate exceeds this fraction of the budget.
 FULL_BUDGET_FRACTION = 0.6
@@ -60,9 +43,7 @@ MIN_GRANTED_CELLS_PER_S = 4.0
 # The guaranteed minimum rates of all connections add up to at most this many cells per second. Otherwise many
 # connections would overload a slow downlink.
 MIN_DOWNLINK_BUDGET_CELLS_PER_S = 16.0
-CONNECTION_ACTIVE_FOR_S = (
-    3.0  # A connection counts as active for this many seconds after it last received a cell.
-)
+CONNECTION_ACTIVE_FOR_S = 3.0  # A connection counts as active for this long after it last received a cell.
 
 
 class DownlinkConnection(Protocol):
@@ -70,31 +51,35 @@ class DownlinkConnection(Protocol):
 
     rtt: float
     heard_at: float
+    is_background: Callable[[], bool]
 
     @property
     def rate(self) -> float: ...
+
+    @property
+    def loss(self) -> float: ...
+
+    def announce_allowance(self, now: float) -> None: ...
 
 
 class DownlinkAllocator:
     """Divides the capacity of one user's downlink among that user's connections.
 
-    The `delay` callback returns the queueing delay, in seconds, that arriving cells currently meet in the
-    downlink.
+    The `read` callback returns the delay and the loss that the user's links agree on, if there is news.
     """
 
-    def __init__(self, host: Host, delay: Callable[[float], float]) -> None:
+    def __init__(self, host: Host, read: Callable[[float], Reading | None]) -> None:
         self.arrived = 0  # The total of data cells received. Each `Receiver` increments this count.
         self.budget = math.inf  # The limit for all connections together, in cells per second.
-        self._delay = delay
+        self.queue_s = 0.0  # The longest that a recent cell may have waited in the downlink.
+        self._read = read
+        self._line = LineEstimator(math.inf, yields=False)
         self._members: dict[DownlinkConnection, None] = {}
-        self._delays: deque[float] = deque(maxlen=STANDING_QUEUE_TICKS)
-        self._counts: deque[tuple[float, int]] = deque(maxlen=RATE_AVERAGING_TICKS + 1)
-        self._line_rate = self._usual_rate = 0.0
-        self._recovery_speed = 1
-        self._standing_since = math.inf
-        self._stood_at = -math.inf
+        self._counts: deque[tuple[float, int]] = deque(maxlen=RATE_WINDOW_TICKS + 1)
         self._active = 1
-        self._active_rate = 0.0
+        self._active_rate = self._path_loss = self._line_loss = 0.0
+        self._announced = self._least_rtt = math.inf
+        self._overflowed_at = -math.inf
         self._timer = host.timer(self._tick)
 
     @property
@@ -115,61 +100,55 @@ class DownlinkAllocator:
         least = min(MIN_GRANTED_CELLS_PER_S, MIN_DOWNLINK_BUDGET_CELLS_PER_S / self._active)
         return max(
             least,
-            self.budget * (EQUALLY_SHARED_FRACTION / self._active + (1 - EQUALLY_SHARED_FRACTION) * earned),
+            self.budget
+            / (1 - self._path_loss)
+            * (EQUALLY_SHARED_FRACTION / self._active + (1 - EQUALLY_SHARED_FRACTION) * earned),
         )
 
     def _tick(self, now: float) -> None:
         active = [member for member in self._members if now < member.heard_at + CONNECTION_ACTIVE_FOR_S]
         if not active:
-            self._delays.clear()
             self._counts.clear()
-            self._standing_since = math.inf
-            self.budget, self._stood_at = math.inf, -math.inf
+            self._line = LineEstimator(math.inf, yields=False)
+            self.budget, self._least_rtt, self.queue_s = math.inf, math.inf, 0.0
             return
         self._timer.set(now + BUDGET_UPDATE_INTERVAL_S)
-        self._delays.append(self._delay(now))
         self._counts.append((now, self.arrived))
-        since, count = self._counts[0]
-        lately = (self.arrived - count) / max(now - since, RATE_AVERAGING_TICKS * BUDGET_UPDATE_INTERVAL_S)
-        self._usual_rate = max(lately, self._usual_rate * (1 - BUDGET_UPDATE_INTERVAL_S / USUAL_RATE_DECAY_S))
-        standing = len(self._delays) == STANDING_QUEUE_TICKS and min(self._delays) > STANDING_QUEUE_DELAY_S
-        # The downlink's rate can be measured only while some of this node's cells are arriving.
-        standing = standing and self.arrived > self._counts[-STANDING_QUEUE_TICKS][1]
-        if not standing and self.budget == math.inf:
-            return
         self._active, self._active_rate = len(active), sum(member.rate for member in active)
-        loop = max(
-            MIN_FEEDBACK_DELAY_S, FEEDBACK_DELAY_RTTS * statistics.median(member.rtt for member in active)
-        )
-        if standing:
-            self._drain(now, loop)
-        else:
-            self._standing_since = math.inf
-            self._relax(now, loop)
-
-    def _drain(self, now: float, loop: float) -> None:
-        self._standing_since = min(self._standing_since, now)
-        self._stood_at = now
-        stood = now - self._standing_since
-        # The arrival rate equals the downlink's capacity only while there is a standing queue.
-        since, count = self._counts[
-            -min(len(self._counts), STANDING_QUEUE_TICKS + int(stood / BUDGET_UPDATE_INTERVAL_S))
-        ]
-        self._line_rate = (self.arrived - count) / (now - since)
-        transient = stood > CROSS_TRAFFIC_FEEDBACK_DELAYS * loop or self._line_rate < self._usual_rate / 2
-        self._recovery_speed = FAST_RECOVERY_FACTOR if transient else 1
-        cut = self._delays[-1] / (QUEUE_DRAIN_FEEDBACK_DELAYS * loop) + BACKOFF_PER_FEEDBACK_DELAY * max(
-            0.0, stood / loop - QUEUE_DRAIN_FEEDBACK_DELAYS
-        )
-        self.budget = self._line_rate * max(MIN_BUDGET_FRACTION, RESTART_RATE_FRACTION - cut)
-
-    def _relax(self, now: float, loop: float) -> None:
-        loops = self._recovery_speed * (now - self._stood_at) / loop
-        if loops > FORGET_BUDGET_FEEDBACK_DELAYS:
-            self.budget, self._stood_at = math.inf, -math.inf
-        else:
-            self.budget = self._line_rate * (
-                RESTART_RATE_FRACTION
-                + GROWTH_PER_FEEDBACK_DELAY * loops
-                + (loops / DOUBLING_FEEDBACK_DELAYS) ** 4
+        since, count = self._counts[0]
+        # The downlink's rate can be measured only while some of this node's cells are arriving.
+        if self.arrived > count and (reading := self._read(now)):
+            rtt = statistics.median(member.rtt for member in active)
+            self._estimate_path_loss(active, reading.loss, rtt, now)
+            self._least_rtt = min(rtt, self._least_rtt + MAX_RTT_RISE_S)
+            lag_s = max(MIN_FEEDBACK_DELAY_S, self._least_rtt)
+            arriving = (self.arrived - count) * CELL_WIRE_BYTES / (now - since)
+            limited = arriving > self._line.rate / 2
+            if not limited and reading.loss < OVERFLOW_LOSS and self._line_loss < SUSTAINED_LOSS:
+                reading = reading._replace(loss=min(reading.loss, RANDOM_LOSS))
+            reading = reading._replace(
+                at=now - lag_s - reading.queue_s,
+                delivered=arriving * max(1, (1 - RANDOM_LOSS) / (1 - reading.loss)),
             )
+            self._line.yields = all(member.is_background() for member in active)
+            self.budget = self._line.update(reading, limited, now) / CELL_WIRE_BYTES
+            self._announce_large_change(active, now)
+        self.queue_s = self._line.longest_wait_s(now)
+
+    def _estimate_path_loss(
+        self, active: list[DownlinkConnection], line_loss: float, rtt: float, now: float
+    ) -> None:
+        # The downlink's loss is averaged over the same time as the connections' losses, which include it.
+        self._line_loss += (line_loss - self._line_loss) * BUDGET_UPDATE_INTERVAL_S / max(1, 2 * rtt)
+        loss = sum(member.rate * member.loss for member in active) / (self._active_rate or 1)
+        loss = max(0, 1 - (1 - loss) / (1 - max(0, self._line_loss - RANDOM_LOSS / 6)))
+        if max(line_loss / 2, self._line_loss) > RANDOM_LOSS or self.queue_s > rtt:
+            self._overflowed_at = now
+        most = self._path_loss + MAX_PATH_LOSS_RISE if now < self._overflowed_at + 3 * rtt else 1
+        self._path_loss = min(loss, most, MAX_RANDOM_LOSS_FRACTION)
+
+    def _announce_large_change(self, active: list[DownlinkConnection], now: float) -> None:
+        if max(self.budget, self._announced) > ANNOUNCED_CHANGE_FACTOR * min(self.budget, self._announced):
+            self._announced = self.budget
+            for member in active:
+                member.announce_allowance(now)

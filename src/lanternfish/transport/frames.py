@@ -35,7 +35,7 @@ MAX_UPSTREAM_MESSAGE_BYTES = 760  # The size of the largest upstream message, in
 _ACK = struct.Struct(">BQIeBIB")
 _MARK = struct.Struct(">II")
 MESSAGE_BYTES_PER_ACK_FRAME = (
-    FRAME_PLAINTEXT_SIZE - _ACK.size - MAX_ARRIVAL_TIMES_PER_ACK * _MARK.size - 2 - _MIN_BITMAP
+    FRAME_PLAINTEXT_SIZE - _ACK.size - MAX_ARRIVAL_TIMES_PER_ACK * _MARK.size - 3 - _MIN_BITMAP
 )
 
 _MAX_AGE = 2**32 - 1
@@ -87,6 +87,8 @@ class Ack:
     max_rate: float  # The receiver's limit on the sending rate, in cells per second. It may be infinite.
     first_message: int
     messages: tuple[bytes, ...]
+    # The longest that the marked cells may have waited in the receiver's own downlink.
+    downlink_wait_s: float = DURATION_BY_BYTE_CODE_S[0]
 
     def encode(self) -> bytes:
         fixed = _ACK.pack(
@@ -100,9 +102,9 @@ class Ack:
         )
         marks = [_MARK.pack(n, min(_MAX_AGE, round((self.time - at) * 1e6))) for n, at in self.marks]
         front = b"".join([fixed, *marks, *map(length_prefixed, self.messages)])
-        return (front + length_prefixed(self.bitmap[len(front) + 2 - FRAME_PLAINTEXT_SIZE :])).ljust(
-            FRAME_PLAINTEXT_SIZE, b"\0"
-        )
+        bitmap = length_prefixed(self.bitmap[len(front) + 3 - FRAME_PLAINTEXT_SIZE :])
+        wait = _duration_code(self.downlink_wait_s).to_bytes()
+        return (front + bitmap + wait).ljust(FRAME_PLAINTEXT_SIZE, b"\0")
 
     @classmethod
     def parse(cls, plaintext: bytes) -> "Ack":
@@ -121,4 +123,5 @@ class Ack:
             max_rate,
             first,
             messages,
+            DURATION_BY_BYTE_CODE_S[int.from_bytes(reader.read_remaining()[:1])],
         )

@@ -24,7 +24,6 @@ from lanternfish.transport.frames import (
     PONG,
     Ack,
 )
-from lanternfish.transport.signals import MAX_RANDOM_LOSS_FRACTION
 from lanternfish.transport.upstream import MessageBatch, UpstreamSendQueue
 from lanternfish.wire.sizes import CIRCUIT_PAYLOAD_SIZE
 
@@ -50,7 +49,7 @@ MAX_PINGS_WAITING = 8  # When more pings than this are waiting to be sent, the o
 _BITMAP_MASK = (1 << ACK_BITMAP_BITS) - 1
 
 
-class Receiver:
+class _Receiver:
     """The downloader's end of one connection: receives data cells, acknowledges them, and sends messages.
 
     The receiver calls `wake` when it has a cell to send, and the owner then fetches the cell with
@@ -71,12 +70,13 @@ class Receiver:
         self.rtt = rtt
         self.heard_at = now
         self.on_pong: Callable[[int, float], object] = no_op_callback
+        self.is_background: Callable[[], bool] = lambda: False
         self._drops = host.drops
         self._sealer = CellEncryptor(keys.send)
         self._opener = CellDecryptor(keys.receive)
         self._wake = wake
         self._on_message = on_message
-        self._downlink = downlink or DownlinkAllocator(host, lambda now: 0.0)
+        self._downlink = downlink or DownlinkAllocator(host, lambda now: None)
         self._downlink.add_connection(self)
         self._closed = False
 
@@ -90,7 +90,8 @@ class Receiver:
 
         self._end = 0
         self._end_at = now
-        self._bitmap = 0
+        # The bitmap leaves out the newest `_in_sequence` cells, which arrived one after the other.
+        self._bitmap = self._in_sequence = 0
         self._unreported = 0
         self._marks: deque[tuple[int, float]] = deque(maxlen=MAX_ARRIVAL_TIMES_PER_ACK)
         self._meter = _Meter(now)
@@ -134,6 +135,11 @@ class Receiver:
         if self._unreported and self._end_at > self._meter.added_at + self.rtt + 1 / max(self.rate, 1):
             self._timer.set_no_later_than(now)
 
+    def announce_allowance(self, now: float) -> None:
+        """Acknowledges at once and in duplicate, so that the sender learns of a changed allowance."""
+        self._copies = 2
+        self._timer.set_no_later_than(now)
+
     def ping(self, seq: int, now: float) -> None:
         if not self._closed:
             self._pings.append(seq)
@@ -156,7 +162,7 @@ class Receiver:
         kind = plaintext[0] >> 4
         if number > self._newest:
             self._newest = number
-            if plaintext[:FRAME_HEADER_SIZE] != self._header or kind == ANSWER:
+            if not (self._header and plaintext.startswith(self._header)) or kind == ANSWER:
                 self._apply_header(plaintext[:FRAME_HEADER_SIZE], now)
         if kind == DATA:
             self._record(number, now)
@@ -184,17 +190,24 @@ class Receiver:
         self._unreported = unreported = self._unreported + 1
         ahead = number + 1 - self._end
         if ahead > 0:
-            self._bitmap = (self._bitmap << ahead | 1) & _BITMAP_MASK if ahead < ACK_BITMAP_BITS else 1
+            if ahead > 1:
+                self._bitmap = self._complete_bitmap() << min(ahead - 1, ACK_BITMAP_BITS)
+            self._in_sequence += 1
             self._end = number + 1
             self._end_at = now
             if not unreported % self._mark_every:
                 self._marks.append((number, self._clock(now)))
-        elif -ahead < ACK_BITMAP_BITS:
-            self._bitmap |= 1 << -ahead
+        elif (behind := -ahead) < ACK_BITMAP_BITS:
+            self._bitmap = self._complete_bitmap() | 1 << behind
         if unreported >= self._every:
             self._acknowledge(now)
         elif unreported == 1:
             self._timer.set(min(now + self._hold, self._timer.due))
+
+    def _complete_bitmap(self) -> int:
+        self._bitmap = ((self._bitmap + 1 << self._in_sequence) - 1) & _BITMAP_MASK
+        self._in_sequence = 0
+        return self._bitmap
 
     def _clock(self, now: float) -> float:
         return (now - self._started) * self._clock_speed
@@ -223,10 +236,11 @@ class Receiver:
             self._unanswered(now),
             self._clock(now),
             self._end,
-            self._bitmap.to_bytes(ACK_BITMAP_BITS // 8),
+            self._complete_bitmap().to_bytes(ACK_BITMAP_BITS // 8),
             tuple(self._marks),
-            self._downlink.max_rate(self, now) / (1 - min(self.loss, MAX_RANDOM_LOSS_FRACTION)),
+            self._downlink.max_rate(self, now),
             *self._runs.popleft(),
+            self._downlink.queue_s,
         )
         return self._sealer.seal(ack.encode())
 
@@ -253,6 +267,10 @@ class Receiver:
         self._unreported = 0
         self._copies = 1
         self._due = False
+
+
+class Receiver(_Receiver):
+    """A receiver whose methods can be wrapped to observe arrivals, which a compiled class does not allow."""
 
 
 class _Meter:

@@ -37,6 +37,23 @@ class DownstreamMessage:
         self.copies = 0  # The number of copies that are in flight or queued for retransmission.
 
 
+class SentCell:
+    """One transmission of a message."""
+
+    __slots__ = ("message", "number", "ordinal", "sent_at")
+
+    def __init__(self, number: int, ordinal: int, sent_at: float, message: DownstreamMessage) -> None:
+        self.number = number
+        self.ordinal = ordinal  # The cell's place among the data cells, counted from one.
+        self.sent_at = sent_at
+        self.message = message
+
+
+def _has_arrived(bitmap: bytes, age: int) -> bool:
+    """Whether an acknowledgement's bitmap reports the cell that is `age` numbers below its highest."""
+    return 0 <= age < 8 * len(bitmap) and bitmap[len(bitmap) - 1 - (age >> 3)] >> (age & 7) & 1 == 1
+
+
 class InFlightTracker:
     """Tracks one connection's cells in flight, and its lost messages that await retransmission.
 
@@ -49,8 +66,7 @@ class InFlightTracker:
         self.arrived = 0
         self.unacknowledged = 0  # The number of messages that are neither acknowledged nor withdrawn.
         self.lost: deque[DownstreamMessage] = deque()
-        # Each entry holds a cell's number, its ordinal among data cells, its send time and its message.
-        self._cells: deque[tuple[int, int, float, DownstreamMessage]] = deque()
+        self._cells: deque[SentCell] = deque()
         self._skipped: deque[int] = deque()
         # For each cell that was recently declared lost, its number and the seconds by which it was overdue.
         self._watched_losses: deque[tuple[int, float]] = deque(maxlen=MAX_LOSSES_WATCHED_FOR_REORDERING)
@@ -65,7 +81,7 @@ class InFlightTracker:
     def on_cell_sent(self, message: DownstreamMessage, number: int, now: float) -> None:
         message.copies += 1
         self.sent += 1
-        self._cells.append((number, self.sent, now, message))
+        self._cells.append(SentCell(number, self.sent, now, message))
 
     def record_skipped_number(self, number: int) -> None:
         """Records a cell number that is deliberately never sent, to detect optimistic acknowledgements."""
@@ -87,49 +103,50 @@ class InFlightTracker:
         """
         if (lost := self.pop_lost_message()) is not None:
             return lost
-        waiting = (cell[3] for cell in reversed(self._cells) if cell[3].body is not None)
         best = None
-        for message in waiting:
-            if message.copies == 1:
-                return message
-            best = best or message
+        for cell in reversed(self._cells):
+            if cell.message.body is not None:
+                if cell.message.copies == 1:
+                    return cell.message
+                best = best or cell.message
         return best
 
     def count_sent_before(self, time: float) -> int:
         """Returns how many of the cells in flight were sent no later than `time`."""
-        return bisect(self._cells, time, key=lambda cell: cell[2])
+        return bisect(self._cells, time, key=lambda cell: cell.sent_at)
 
     def cancel_messages(self, unwanted: Callable[[bytes], bool]) -> None:
-        for message in [*self.lost, *(cell[3] for cell in self._cells)]:
+        for message in [*self.lost, *(cell.message for cell in self._cells)]:
             if message.body is not None and unwanted(message.body):
                 message.body = None
                 self.unacknowledged -= 1
 
     def apply_ack(self, ack: Ack, rtt: float) -> list[DeliverySample]:
         """Applies an acknowledgement, and returns the new samples for the congestion controller."""
-        top = ack.end - 1
-        depth = 8 * len(ack.bitmap)
-        # The bitmap is converted to a string, because indexing a string is much faster than shifting a large
-        # integer.
-        bits = f"{int.from_bytes(ack.bitmap):0{depth}b}"[::-1]
-        self._check_skipped(top, bits)
-        self._check_late_arrivals(top, bits)
+        top, bitmap = ack.end - 1, ack.bitmap
+        self._check_skipped(top, bitmap)
+        self._check_late_arrivals(top, bitmap)
         cells, marks = self._cells, dict(ack.marks)
         samples, missing = [], []
-        while cells and cells[0][0] <= top:
-            number, ordinal, sent, message = cell = cells.popleft()
-            if top - number >= depth or bits[top - number] == "0":
+        while cells:
+            cell = cells.popleft()
+            if cell.number > top:
+                cells.appendleft(cell)
+                break
+            if not _has_arrived(bitmap, top - cell.number):
                 missing.append(cell)
                 continue
             self.arrived += 1
-            if message.body is not None:
-                message.body = None
+            if cell.message.body is not None:
+                cell.message.body = None
                 self.unacknowledged -= 1
-            if ordinal > self.reported:
-                self.reported = ordinal
-                if number in marks:
+            if cell.ordinal > self.reported:
+                self.reported = cell.ordinal
+                if (arrived_at := marks.get(cell.number)) is not None:
                     samples.append(
-                        DeliverySample(ordinal, self.arrived, sent, marks[number], self._reordering_s)
+                        DeliverySample(
+                            cell.ordinal, self.arrived, cell.sent_at, arrived_at, self._reordering_s
+                        )
                     )
         if samples:
             self._reordering_s *= math.exp((self._sampled_at - samples[-1].sent) / REORDERING_MEMORY_S)
@@ -141,27 +158,25 @@ class InFlightTracker:
             self._declare_lost(missing, overdue, min(REORDERING_WINDOW_S, rtt / 4) + self._reordering_s)
         return samples
 
-    def _check_skipped(self, top: int, bits: str) -> None:
+    def _check_skipped(self, top: int, bitmap: bytes) -> None:
         while self._skipped and self._skipped[0] <= top:
-            age = top - self._skipped.popleft()
-            if age < len(bits) and bits[age] == "1":
+            if _has_arrived(bitmap, top - self._skipped.popleft()):
                 raise Malformed("the receiver acknowledged a cell that was never sent")
 
-    def _check_late_arrivals(self, top: int, bits: str) -> None:
+    def _check_late_arrivals(self, top: int, bitmap: bytes) -> None:
         for loss in list(self._watched_losses):
             number, overdue_s = loss
-            if 0 <= top - number < len(bits) and bits[top - number] == "1":
+            if _has_arrived(bitmap, top - number):
                 self._watched_losses.remove(loss)
                 self._reordering_s = max(self._reordering_s, min(overdue_s, MAX_REORDERING_S))
 
-    def _declare_lost(
-        self, missing: list[tuple[int, int, float, DownstreamMessage]], overdue: float, tolerance_s: float
-    ) -> None:
-        while missing and missing[-1][2] > overdue - tolerance_s:
+    def _declare_lost(self, missing: list[SentCell], overdue: float, tolerance_s: float) -> None:
+        while missing and missing[-1].sent_at > overdue - tolerance_s:
             self._cells.appendleft(missing.pop())
-        for number, _, sent, message in missing:
+        for cell in missing:
+            message = cell.message
             if overdue < math.inf:
-                self._watched_losses.append((number, overdue - sent))
+                self._watched_losses.append((cell.number, overdue - cell.sent_at))
             if message.body is not None and message.copies == 1:
                 self.lost.append(message)
             else:

@@ -113,6 +113,7 @@ class Sender:
         fair_rate: float,
         rtt: float,
         controller: Callable[[float, float], CongestionController] = BacklogCongestionController,
+        uplink_wait_s: Callable[[float], float] = lambda now: 0.0,
     ) -> None:
         self.rtt = rtt
         self._host = host
@@ -122,6 +123,7 @@ class Sender:
         self._supply = supply
         self._on_message = on_message
         self._on_dead = on_dead
+        self._uplink_wait_s = uplink_wait_s
         self._closed = False
 
         self._controller = controller(fair_rate, rtt)
@@ -211,11 +213,13 @@ class Sender:
 
     def _transmit(self, message: DownstreamMessage, head: bytes, now: float) -> bytes:
         sealer = self._sealer
-        if sealer.count >= self._next_skip:
-            self._flight.record_skipped_number(sealer.count)
+        number = sealer.count
+        if number >= self._next_skip:
+            self._flight.record_skipped_number(number)
             sealer.skip_cell_number()
-            self._next_skip = sealer.count + self._host.random.randrange(2 * SKIP_CELL_NUMBER_ONE_IN)
-        self._flight.on_cell_sent(message, sealer.count, now)
+            number += 1
+            self._next_skip = number + self._host.random.randrange(2 * SKIP_CELL_NUMBER_ONE_IN)
+        self._flight.on_cell_sent(message, number, now)
         earliest = now - MAX_PACING_CATCH_UP_S - self._host.lag
         self._next_at = (
             self._next_at if self._next_at > earliest else earliest
@@ -260,6 +264,7 @@ class Sender:
         self._idle_timer.set(now + CONNECTION_DEAD_AFTER_S)
         if plaintext[0] == PING:
             self._pongs.append(plaintext[1:9])
+            self._host.interactive_at = now
             self._wake(now)
             return
         try:
@@ -293,7 +298,7 @@ class Sender:
     def _process_ack(self, ack: Ack, now: float) -> None:
         if ack.end > self._sealer.count:
             raise Malformed("the receiver acknowledged a cell that was never sent")
-        self._controller.set_receiver_rate_limit(ack.max_rate)
+        self._controller.set_receiver_rate_limit(ack.max_rate, ack.downlink_wait_s + self._uplink_wait_s(now))
         flight = self._flight
         reported, arrived = flight.reported, flight.arrived
         samples = flight.apply_ack(ack, self.rtt)

@@ -114,6 +114,11 @@ class LossMonitor:
         """Ignores losses among the connection's first `cells` cells, because their cause is already known."""
         self._valid_from = max(self._valid_from, cells)
 
+    def stand_down(self, cells: int) -> None:
+        """Removes the cap and ignores the losses so far, because the receiver is answering them itself."""
+        self.ignore_losses(cells)
+        self.ceiling, self._suspect, self._warned = math.inf, 0.0, False
+
     def on_delivery_sample(self, sample: DeliverySample, rate: float, rtt: float, sent: int) -> None:
         start = self._start
         if start is None or start.ordinal < self._valid_from:

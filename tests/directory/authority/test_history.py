@@ -13,14 +13,20 @@ def test_a_relay_returns_from_an_outage_at_its_old_weight_without_being_measured
     relay = federation.relay(2 * MBIT, claim=20 * MBIT)
     federation.settled().periods(5)
     weight = listing(relay, federation.a).capacity
+    scanners = [
+        each.node.authority.reachability._scanner for each in (federation.a, federation.b, federation.c)
+    ]
+    measured = [max(map(scanner.rated_capacity, scanner._rated)) for scanner in scanners]
     getattr(relay, fault)()
     federation.sim.run(30)
     assert not listing(relay, federation.a)
-    for authority in federation.a, federation.b, federation.c:
-        authority.node.authority.reachability._scanner._timer._callback = lambda now: None
+    for scanner in scanners:
+        scanner._timer._callback = lambda now: None
     getattr(relay, undo)()
     assert federation.sim.run_until(lambda: listing(relay, federation.a)) < 12
-    assert listing(relay, federation.a).capacity == weight
+    # Two votes are enough for the first list, which then has the lower of their figures.
+    assert listing(relay, federation.a).capacity in sorted(measured)[:2]
+    assert federation.sim.run_until(lambda: listing(relay, federation.a).capacity == weight) < 12
 
 
 @pytest.mark.slow

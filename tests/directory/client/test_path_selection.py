@@ -11,7 +11,7 @@ from lab import MBIT
 from lab.rigs.directory import OfflineDirectoryClient, fake_relay
 from lanternfish.directory import RelayList, Side
 from lanternfish.directory.client import PathSelector
-from lanternfish.directory.client.guards import INITIAL_GUARD_BACKOFF_S, TRY_NEXT_GUARDS_AFTER_S
+from lanternfish.directory.client.guards import INITIAL_GUARD_BACKOFF_S
 from lanternfish.directory.client.weights import PathWeights
 from lanternfish.directory.periods import DAY, HOUR
 
@@ -97,24 +97,29 @@ def test_a_relay_that_has_many_of_our_circuits_is_seldom_drawn_for_another():
     assert drawn[relays[1].id] < drawn[relays[3].id] / 4
 
 
-def test_a_dead_guard_is_stood_in_for_as_soon_as_anybody_else_answers_and_later_returns():
+def test_a_dead_guard_is_stood_in_for_as_soon_as_anybody_else_answers_and_returns_after_a_test():
     _, paths = paths_over(RELAYS)
     dead, *others = guards = paths.refresh_guards(0)
     paths.on_guard_failed(dead, 1)
     assert paths.refresh_guards(1) == others
     paths.on_circuit_opened(others[:1], 1.3)
     assert len(paths.refresh_guards(1.3)) == 3 and dead not in paths.refresh_guards(1.3)
-    assert paths.refresh_guards(2 + INITIAL_GUARD_BACKOFF_S) == guards
+    assert paths.guards.links_to_test(2) == [] and paths.guards.links_to_test(
+        later := 2 + INITIAL_GUARD_BACKOFF_S
+    ) == [dead]
+    assert dead not in paths.refresh_guards(later)
+    paths.guards.on_link_answered(dead.id)
+    assert paths.refresh_guards(later) == guards
 
 
-def test_a_short_outage_of_our_own_brings_in_no_stand_in():
+def test_an_outage_of_our_own_brings_in_no_stand_in():
     _, paths = paths_over(RELAYS)
     guards = paths.refresh_guards(0)
     for guard in guards:
         paths.on_guard_failed(guard, 1)
-    assert paths.refresh_guards(TRY_NEXT_GUARDS_AFTER_S) == guards
-    paths.on_circuit_opened(guards[1:2], TRY_NEXT_GUARDS_AFTER_S)
-    assert paths.refresh_guards(2 * TRY_NEXT_GUARDS_AFTER_S) == guards
+    assert paths.refresh_guards(60) == guards
+    paths.on_circuit_opened(guards[1:2], 60)
+    assert paths.refresh_guards(61) == guards
 
 
 def test_when_all_three_die_at_once_the_stand_ins_get_their_turn():
@@ -122,7 +127,8 @@ def test_when_all_three_die_at_once_the_stand_ins_get_their_turn():
     guards = paths.refresh_guards(0)
     for guard in guards:
         paths.on_guard_failed(guard, 1)
-    assert len(set(paths.refresh_guards(1 + TRY_NEXT_GUARDS_AFTER_S)) - set(guards)) == 3
+    paths.guards.on_any_node_answered(paths.guards.witnesses[0].address, 2)
+    assert len(set(paths.refresh_guards(2)) - set(guards)) == 3
 
 
 def test_a_month_of_broken_links_herds_a_seeder_nowhere():

@@ -39,7 +39,8 @@ def test_lookups_close_their_circuits_once_they_have_found_a_seeder(why, monkeyp
     pool = world.downloader(FILM, down=1e6 if why == "refusals" else 25_000, buffer=0.5).download.fetch.pool
     world.sim.run_until(lambda: pool.connections, 60)
     world.sim.run_until(
-        lambda: not any(reader.relay_id for reader in pool._finder._readers), 2 if why == "refusals" else 90
+        lambda: not any(reader.relay_id for reader in pool.dialler.lookup._readers),
+        2 if why == "refusals" else 90,
     )
 
 
@@ -47,13 +48,13 @@ def test_while_relays_refuse_surplus_invitations_are_withdrawn_and_the_seeder_is
     world = seeded()
     monkeypatch.setattr(Introducer, "send", lambda *_: None)
     pool = world.downloader(FILM).download.fetch.pool
-    world.sim.run_until(lambda: len(pool._invited) > 2)
-    (seeder,) = set(pool._invited.values())
+    world.sim.run_until(lambda: len(pool.dialler.calls) > 2)
+    (seeder,) = {call.peer for call in pool.dialler.calls.values()}
     strain(monkeypatch)
     for _ in range(9):  # The last invitation then times out, which does count as a failure.
         world.sim.run(1)
-        assert (len(pool._invited), seeder.invitations, seeder.failures) == (1, 1, 0)
-    monkeypatch.setattr(pool._finder, "forget_signer", forget := Mock())
+        assert (len(pool.dialler.calls), seeder.invitations, seeder.failures) == (1, 1, 0)
+    monkeypatch.setattr(pool.dialler.lookup, "forget_signer", forget := Mock())
     world.sim.run(150)
     forget.assert_not_called()
     monkeypatch.undo()

@@ -1,59 +1,16 @@
 """How `ConnectionPool.adjust_connections` manages the connections of a download, without a network."""
 
-from random import Random
-from types import SimpleNamespace
-from unittest.mock import MagicMock, Mock
+from unittest.mock import Mock
 
 import pytest
 
-from lanternfish.swarm.download import connection_pool
-from lanternfish.swarm.download.connection_pool import MAX_IDLE_CONNECTIONS, ConnectionPool
 from lanternfish.swarm.download.connection_state import (
     CONNECTION_STATE_TRANSITIONS,
     ConnectionSignal,
     ConnectionState,
 )
-from lanternfish.swarm.download.multipath import MultipathController
-from lanternfish.swarm.download.tuning import MultipathParameters
+from lanternfish.swarm.download.dialler import MAX_IDLE_CONNECTIONS
 from lanternfish.swarm.messages import DownloaderMessage
-
-CHUNKS_LEFT = 20_000
-
-
-class Rig(SimpleNamespace):
-    """A pool, and the mocks around it. Its relays never refuse a circuit, and no spare circuit is ready."""
-
-    def add(self, connection, *path: str, has_work: bool = True):
-        connection.update_rate_estimate = Mock()
-        connection.circuit.path = path or ("guard", "middle", "last")
-        connection.circuit.suspect_hops.return_value = path[1:]
-        if has_work:
-            connection.outstanding = 10
-            connection.had_work_at = 1000
-        self.pool.connections.append(connection)
-        return connection
-
-    def announce_seeder(self) -> None:
-        self.finder.call_args.args[-1](Mock(key=b"untried", public=False), 0)
-
-    def review(self, *times: float) -> None:
-        for now in times:
-            self.pool.adjust_connections(CHUNKS_LEFT, now)
-
-    @property
-    def circuits_wanted(self) -> int:
-        return sum(self.spares.replenish.call_args.args[:2])
-
-
-@pytest.fixture
-def rig(monkeypatch) -> Rig:
-    rig = Rig(host=Mock(random=Random(1), trace=None), finder=Mock(), spares=MagicMock())
-    rig.circuits = Mock(**{"budget.is_backing_off.return_value": False})
-    monkeypatch.setattr(connection_pool, "SeederLookup", rig.finder)
-    uri = Mock(manifest_size=100)
-    owner = Mock(**{"wants_manifest.return_value": False, "first_piece_request.return_value": None})
-    rig.pool = ConnectionPool(rig.host, rig.circuits, Mock(), uri, owner, 0, circuit_pool=rig.spares)
-    return rig
 
 
 def test_every_open_state_ends_when_the_connection_dies_and_nothing_leaves_the_closed_state():
@@ -104,6 +61,21 @@ def test_a_new_connection_is_not_suspect_for_falling_short_of_our_guess(rig, con
     newcomer.rate, newcomer.receiver.loss = 10, 0.6
     rig.review(0)
     assert newcomer.state is ConnectionState.ACTIVE
+
+
+def test_a_connection_is_not_suspect_for_the_losses_of_starting_too_fast(connect):
+    connection = connect(32, new=True)
+    connection.outstanding, connection.had_work_at, connection.receiver.loss = 100, 1000, 0.7
+    for step in range(1, 20):
+        connection.delivered += 8 if step < 5 else 2
+        connection.update_rate_estimate(0.3 * step)
+        assert connection.classify_health(0, 0.3 * step) is ConnectionSignal.HEALTHY
+
+
+def test_nor_for_a_round_trip_of_silence_while_its_last_chunks_are_repaired(connect):
+    connection = connect(20)
+    connection.outstanding, connection.receiver.heard_at = 2, 0
+    assert not connection.has_fallen_silent(1.5) and connection.has_fallen_silent(3)
 
 
 def test_a_suspect_connection_is_closed_once_it_has_been_replaced(rig, connect):
@@ -157,8 +129,7 @@ def test_a_silent_connections_part_of_a_full_uplink_passes_to_its_siblings(rig, 
 
 def test_a_late_invitation_is_replaced_before_it_fails(rig):
     rig.announce_seeder()
-    rig.spares.__len__.return_value = 1
-    rig.spares.take_best_spare.side_effect = lambda _, __, now: Mock(invited_at=now, circuit=Mock(rtt=0.5))
+    rig.have_spares()
     rig.review(0, 1)
     assert rig.spares.take_best_spare.call_count == rig.pool.multipath.size
     rig.review(4)
@@ -185,14 +156,21 @@ def test_connections_far_beyond_the_size_are_closed_if_they_bring_nothing(rig, c
 
 def test_spares_are_kept_unless_the_network_is_crowded(rig, connect):
     def spares(size: int) -> int:
-        rig.pool.multipath = MultipathController(MultipathParameters(initial_size=size), 0)
+        rig.pool.multipath.size = size
         rig.pool.connections.clear()
         for _ in range(size):
             rig.add(connect(50))
-        rig.review(0)
+        rig.pool.dialler.review(True, 0)
         return rig.circuits_wanted
 
     assert spares(6) > 0 == spares(2)
+
+
+@pytest.mark.parametrize("failures", [4, 8])
+def test_circuits_are_kept_ready_for_a_lost_seeders_return_but_not_for_ever(rig, failures):
+    rig.announce_seeder(served_before=True, failures=failures, backoff_until=1000)
+    rig.review(0)
+    assert (rig.circuits_wanted >= rig.pool.multipath.size) == (failures == 4)
 
 
 def test_holdings_are_asked_for_again_when_no_peer_seems_to_have_anything(rig, connect):
@@ -204,6 +182,15 @@ def test_holdings_are_asked_for_again_when_no_peer_seems_to_have_anything(rig, c
     connection.receiver.send.assert_called_once_with(bytes([DownloaderMessage.WATCH]), 20, urgent=False)
 
 
+def test_neither_an_outage_nor_a_full_seeder_is_taken_for_full_relays(rig, connect, peer):
+    rig.pool.multipath.typical_rate = 20
+    assert not rig.pool.finds_relays_full(0)
+    rig.add(connect(20, peer(full=True)))
+    assert not rig.pool.finds_relays_full(0)
+    rig.add(connect(20))
+    assert rig.pool.finds_relays_full(0)
+
+
 def test_copies_are_sent_at_the_end_only_where_relays_have_room(rig):
     rig.pool.multipath.typical_rate = 100
     assert rig.pool.allows_redundant_requests(0)
@@ -211,13 +198,13 @@ def test_copies_are_sent_at_the_end_only_where_relays_have_room(rig):
     assert not rig.pool.allows_redundant_requests(0)
 
 
-@pytest.mark.parametrize("searching", [True, False])
-def test_a_search_does_not_replace_the_one_connection_that_delivers_with_untested_ones(
-    searching, rig, connect
+@pytest.mark.parametrize("on_trial", [True, False])
+def test_trials_do_not_replace_the_one_connection_that_delivers_before_they_are_judged(
+    on_trial, rig, connect
 ):
     real = rig.add(connect(2))
     for _ in range(8):
-        rig.add(connect(100)).delivered = 0
-    rig.pool._stall_recovery.searching = searching
+        other = rig.add(connect(100))
+        other.delivered, other.measured_for, other.is_on_trial = 0, 3, on_trial
     rig.review(0)
-    assert (real in rig.pool.connections) == searching
+    assert (real in rig.pool.connections) == on_trial

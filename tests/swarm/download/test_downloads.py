@@ -155,7 +155,9 @@ def test_a_download_does_not_fetch_far_ahead_of_its_disk(trouble, most_bytes):
     world.sim.run(400)
     fetch = reader.download.fetch
     assert fetch.table.received_chunks * CHUNK_SIZE - reader.verified < most_bytes
-    assert not (fetch.pool._stall_recovery.searching or fetch.pool._stall_recovery.alarmed)
+    assert not (
+        fetch.pool.dialler.progress.stalled_for_s(world.sim.now) or fetch.pool.dialler.progress.alarmed
+    )
     reader.disk.full = False
     if trouble == "slow":
         queue.busy = False

@@ -46,7 +46,9 @@ def test_the_next_download_of_a_collection_takes_over_its_connections():
     _, first = daemon.get(0)
     connections = list(first.connections)
     daemon.sim.run(IDLE_POOL_LIFETIME_S / 2)
-    assert not first._finder.flood_alarm_raised and not first._stall_recovery.searching
+    assert not first.dialler.lookup.flood_alarm_raised and not first.dialler.progress.stalled_for_s(
+        daemon.sim.now
+    )
     _, second = daemon.get(1)
     assert connections and second.connections[: len(connections)] == connections
 
@@ -62,7 +64,7 @@ def test_a_photo_comes_in_little_more_than_a_round_trip_after_the_list_of_files(
         viewer.want_pieces(pieces, daemon.sim.now)
         daemon.sim.run_until(lambda pieces=pieces: all(map(viewer.cached_parcel, pieces)), 3.5)
         daemon.sim.run(20)
-        assert not viewer._fetch.pool._finder.flood_alarm_raised
+        assert not viewer._fetch.pool.dialler.lookup.flood_alarm_raised
 
 
 @pytest.mark.parametrize("why", ["time", "standing down"])

@@ -7,8 +7,8 @@ import pytest
 
 from lab import MBIT
 from lab.world import Original, World
-from lanternfish.swarm.download import peer_ranking
 from lanternfish.swarm.download.multipath import MultipathController, target_connection_count
+from lanternfish.swarm.download.peer_queue import PeerQueue
 from lanternfish.swarm.download.tuning import DEFAULT_MULTIPATH_PARAMETERS
 
 FAR = 1_000_000  # chunks
@@ -18,7 +18,13 @@ INITIAL_SIZE = DEFAULT_MULTIPATH_PARAMETERS.initial_size
 @pytest.fixture
 def rank():
     random = Random(1)
-    return lambda multipath, peers, now: peer_ranking.rank_peers(peers, False, multipath, random, now)
+
+    def best(multipath, peers, now):
+        queue = PeerQueue(multipath, random, on_forgotten=None)
+        queue.peers = dict(enumerate(peers))
+        return queue.best(False, now)
+
+    return best
 
 
 def steer(working, chunks_left=FAR, *, backing_off=False) -> MultipathController:
@@ -34,17 +40,30 @@ def test_the_busier_the_relays_the_fewer_connections(connect):
     assert busy < INITIAL_SIZE < quiet
 
 
+def test_the_number_at_most_doubles_before_new_connections_are_measured(connect):
+    assert INITIAL_SIZE < steer([connect(150) for _ in range(6)], 20_000).size <= 2 * INITIAL_SIZE
+
+
 def test_a_nearly_finished_download_keeps_more_connections(connect):
     working = [connect(50) for _ in range(6)]
     assert steer(working, 12_000).size >= 2 * steer(working, 200_000).size
 
 
-def test_an_old_download_ranks_with_a_shorter_and_younger_one():
+def test_a_long_download_gains_on_shorter_ones_as_it_ages():
     short, long, long_and_old = (
-        target_connection_count(DEFAULT_MULTIPATH_PARAMETERS, 100, chunks_left, age)
+        target_connection_count(DEFAULT_MULTIPATH_PARAMETERS, 300, chunks_left, age)
         for chunks_left, age in ((20_000, 60), (200_000, 60), (200_000, 600))
     )
-    assert long < long_and_old == pytest.approx(short)
+    assert 1.3 * long < long_and_old < short
+
+
+def test_sizes_from_200_mb_to_20_gb_are_ordered_and_none_is_left_with_one_connection():
+    small, middling, large = (
+        target_connection_count(DEFAULT_MULTIPATH_PARAMETERS, 1000, megabytes * 900, 600)
+        for megabytes in (200, 1000, 20_000)
+    )
+    assert DEFAULT_MULTIPATH_PARAMETERS.max_size > small > 2 * middling > 3 * large
+    assert target_connection_count(DEFAULT_MULTIPATH_PARAMETERS, 20, 20_000 * 900, 60) == 2
 
 
 def test_a_restart_does_not_cost_a_download_its_age():
@@ -94,9 +113,10 @@ def test_the_slowest_connection_is_replaced_now_and_then(connect):
     working = [connect(rate) for rate in (60, 30, 70, 60, 70, 60)]
     multipath = steer(working, 2000)
     multipath.update_connection_target(working, 20_000, False, 10)
-    assert multipath.size == len(working)
-    assert multipath.connection_to_drop(working, True, 10) is working[1]
-    assert multipath.connection_to_drop(working, True, 11) is None
+    assert multipath.size == len(working) and multipath.wants_new_path(15)
+    multipath.on_new_path(15)
+    assert not multipath.wants_new_path(16) and multipath.connection_to_drop(working, True, 16) is None
+    assert multipath.connection_to_drop([*working, connect(50, new=True)], True, 17) is working[1]
 
 
 @pytest.mark.parametrize("rate", [20, 60])
@@ -104,7 +124,7 @@ def test_a_public_seeder_is_preferred_until_it_is_full(rank, connect, peer, rate
     public, hidden = peer(public=True), peer()
     working = [connect(rate, public), connect(1.5 * rate, hidden)]
     multipath = steer(working)
-    hidden.invited_at = 0
+    hidden.is_untried = False
     assert all(rank(multipath, [hidden, public], 10)[0] is public for _ in range(50))
     multipath.size = 1
     assert multipath.connection_to_drop(working, True, 10).peer is hidden
@@ -112,12 +132,10 @@ def test_a_public_seeder_is_preferred_until_it_is_full(rank, connect, peer, rate
     assert multipath.connection_to_drop(working, True, 10).peer is public
 
 
-def test_a_hidden_seeder_gets_a_trial_now_and_then_whatever_the_public_one_claims(rank, connect, peer):
+def test_a_hidden_seeder_is_invited_for_comparison_whatever_the_public_one_claims(rank, connect, peer):
     public, hidden = peer(public=True), peer()
     multipath = steer([connect(5, public) for _ in range(3)])
     assert rank(multipath, [public, hidden], 10)[0] is hidden
-    hidden.invited_at = 10
-    assert rank(multipath, [public, hidden], 100)[0] is hidden
 
 
 def test_an_untried_peer_comes_before_a_second_connection_to_a_full_one(rank, connect, peer):
@@ -170,4 +188,4 @@ def test_the_last_connection_to_a_peer_with_unique_pieces_is_kept_although_it_is
     working[1].peer.irreplaceable = True
     multipath = steer(working, 2000)
     multipath.update_connection_target(working, 20_000, False, 10)
-    assert multipath.connection_to_drop(working, True, 10) is working[3]
+    assert multipath.connection_to_drop([*working, connect(60)], True, 10) is working[3]

@@ -97,7 +97,9 @@ def test_a_slow_public_seeder_cannot_hold_a_download(lie, monkeypatch):
     reader = world.downloader(FILM)
     world.sim.run(15)
     assert sent(world, [hidden], 10)[0] > 0.8 * 4
-    assert sum(peer.descriptor.public for peer in reader.download.fetch.pool._peer_list.peers.values()) == 1
+    assert (
+        sum(peer.descriptor.public for peer in reader.download.fetch.pool.dialler.queue.peers.values()) == 1
+    )
 
 
 def test_a_swarm_of_peers_on_thin_lines_is_used_widely():

@@ -1,6 +1,6 @@
 """Slow or hostile peers cannot keep a download away from an honest one."""
 
-from unittest.mock import MagicMock, Mock
+from unittest.mock import Mock
 
 import pytest
 
@@ -9,10 +9,9 @@ from lab.world import Original, User, World
 from lanternfish.node.user import UserNode
 from lanternfish.relay.admission import AdmissionControl, CircuitRefusal
 from lanternfish.rendezvous.service.announcer import Announcer
-from lanternfish.swarm.download import peer_list, peer_turns
+from lanternfish.swarm.download import peer_queue
 from lanternfish.swarm.download.connection import PeerState
-from lanternfish.swarm.download.peer_list import PeerList
-from lanternfish.swarm.download.peer_turns import PeerTurns
+from lanternfish.swarm.download.peer_queue import PeerQueue
 from lanternfish.swarm.upload.connection import UploadConnection
 from lanternfish.swarm.upload.seeding import Seeding
 from tests.swarm.hostile_seeders import Hostile
@@ -20,60 +19,45 @@ from tests.swarm.hostile_seeders import Hostile
 LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
 
 
-def peer(*, complete: bool = True, **state) -> PeerState:
-    return PeerState(Mock(complete=complete), **state)
+@pytest.fixture
+def refused(rig):
+    """A download whose circuits relays refuse, and to which no peer delivers."""
+    rig.circuits.budget.is_backing_off = lambda now: True
+    return rig
 
 
-def turns_given(
-    monkeypatch, peers: list[PeerState], seconds: int, each_second=None
-) -> list[tuple[int, PeerState]]:
-    """Returns when each turn was given, and to whom. Relays refuse circuits, and no peer delivers."""
-    monkeypatch.setattr(peer_turns, "RendezvousCircuit", built := MagicMock())
-    circuits = Mock(**{"build_delay_s.return_value": 0, "budget.is_backing_off.return_value": True})
-    given = []
-    turns = PeerTurns(
-        Mock(), circuits, 0, invite=lambda _, to, now: given.append((now, to)), on_unanswered=None
-    )
-    for second in range(seconds):
-        if each_second:
-            each_second(second)
-        turns.give_turn_if_due(peers, second)
-        if built.called:
-            built.call_args.kwargs["on_ready"](Mock(), second)
-            built.reset_mock()
-    return given
+def test_new_identities_cannot_jump_the_queue(refused):
+    first = [refused.announce_seeder(number, number) for number in range(-20, -13)]
+    made = refused.trials(range(61), lambda now: refused.announce_seeder(now, now))
+    assert [peer for _, peer in made[:7]] == first
 
 
-def test_new_identities_cannot_jump_the_queue(monkeypatch):
-    peers = [peer(waiting_since=number - 20) for number in range(7)]
-    first = list(peers)
-    given = turns_given(monkeypatch, peers, 61, lambda now: peers.insert(0, peer(waiting_since=now)))
-    assert [to for _, to in given[:7]] == first
+@pytest.mark.parametrize(("flowing", "seconds"), [(False, 60), (True, 100)])
+def test_peers_that_keep_announcing_themselves_do_not_keep_a_newcomer_waiting(refused, flowing, seconds):
+    def announce(now):
+        for key in range(8):
+            refused.announce_seeder(key, now)
+        if flowing:
+            refused.pool.dialler.progress.on_verified(now)
+
+    announce(0)
+    newcomer = refused.announce_seeder(now=1)
+    assert newcomer in [peer for _, peer in refused.trials(range(seconds), announce)]
 
 
-def test_peers_that_keep_announcing_themselves_do_not_keep_a_newcomer_waiting(monkeypatch):
-    noisy, newcomer = [peer(last_rate=0) for _ in range(8)], peer(waiting_since=1)
-
-    def announce(_):
-        for each in noisy:
-            each.on_descriptor(Mock(complete=True))
-
-    assert newcomer in [to for _, to in turns_given(monkeypatch, [*noisy, newcomer], 60, announce)]
-
-
-@pytest.mark.parametrize("state", [{"has_served": True}, {"complete": False}, {"failures": 6, "turns": 10}])
-def test_nor_do_they_shut_out_any_other_peer(monkeypatch, state):
-    noisy, other = peer(), peer(**state)
-    given = turns_given(monkeypatch, [noisy, other], 200, lambda _: noisy.on_descriptor(Mock(complete=True)))
-    assert other in [to for _, to in given]
+@pytest.mark.parametrize("state", [{"visits": 10}, {"complete": False}, {"failures": 10}])
+def test_nor_do_they_shut_out_any_other_peer(refused, state):
+    other = refused.announce_seeder(**state)
+    made = refused.trials(range(200), lambda now: refused.announce_seeder("noisy", now))
+    assert other in [peer for _, peer in made]
 
 
 @pytest.mark.parametrize("size", [3, 40, 250])
-def test_a_swarm_of_any_size_gets_no_more_than_a_turn_in_half_a_minute(monkeypatch, size):
-    peers = [peer(complete=False) if number % 2 else peer(has_served=True) for number in range(size)]
-    given = turns_given(monkeypatch, peers, 12_000)
-    assert len(given) <= 12_000 / 30
-    assert {to for _, to in given} == set(peers)
+def test_a_swarm_of_any_size_gets_no_more_than_a_turn_in_half_a_minute(refused, size):
+    peers = [refused.announce_seeder(key, complete=not key % 2, visits=1 - key % 2) for key in range(size)]
+    made = refused.trials(range(12_000))
+    assert len(made) <= 12_000 / 30
+    assert {peer for _, peer in made} == set(peers)
 
 
 @pytest.mark.parametrize("seed", [1, *(pytest.param(seed, marks=pytest.mark.slow) for seed in (2, 3))])
@@ -103,10 +87,10 @@ def test_two_liars_that_share_each_block_are_banned_and_do_not_keep_a_download(h
 
 
 def test_a_full_list_gives_up_banned_peers_first_and_never_one_that_awaits_its_first_turn(monkeypatch):
-    monkeypatch.setattr(peer_list, "MAX_KNOWN_PEERS", 3)
-    peers = PeerList(forgotten := Mock())
+    monkeypatch.setattr(peer_queue, "MAX_KNOWN_PEERS", 3)
+    peers = PeerQueue(Mock(), Mock(), forgotten := Mock())
     _, tried, banned = (peers.add_from_descriptor(Mock(key=key), 0) for key in (b"new", b"tried", b"banned"))
-    tried.invited_at = 1
+    tried.is_untried = False
     banned.ban()
     peers.add_from_descriptor(Mock(key=b"a"), 2)
     assert list(peers.peers) == [b"new", b"tried", b"a"]
@@ -186,7 +170,7 @@ def test_a_seeder_whose_first_connection_was_lost_is_soon_tried_again(seed, host
 def test_peers_that_have_left_do_not_delay_a_newcomers_turn(hostile):
     world, atlas, reader = held_by_slow_seeders(0, hostile, keys=1)
     leavers = hostile.add(world, atlas, Hostile.having(gap_s=15), keys=24)
-    world.sim.run_until(lambda: len(reader.download.fetch.pool._peer_list.peers) == 26, 90, step=1)
+    world.sim.run_until(lambda: len(reader.download.fetch.pool.dialler.queue.peers) == 26, 90, step=1)
     leavers.machine.kill()
     world.sim.run(240)
     honest = world.seeder(atlas)

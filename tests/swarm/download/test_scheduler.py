@@ -1,17 +1,18 @@
 """Which connection is asked for what. Each test fails without one rule: see journal/rules-off.md."""
 
-from itertools import pairwise, takewhile
+from itertools import pairwise
 from random import Random
 
 import pytest
 
 from lanternfish.swarm import bits
 from lanternfish.swarm.download.connection import INITIAL_WINDOW_CHUNKS
+from lanternfish.swarm.download.connection_state import ConnectionSignal
 from lanternfish.swarm.download.picker import PiecePicker
 from lanternfish.swarm.download.request_table import RequestTable
 from lanternfish.swarm.download.scheduler import RequestScheduler
 from lanternfish.swarm.download.throttle import DownloadRateLimiter
-from lanternfish.swarm.messages import CHUNKS_IN_PARCEL
+from lanternfish.swarm.messages import CHUNKS_IN_PARCEL, DownloaderMessage
 from lanternfish.wire.sizes import CHUNK_SIZE
 
 NOW = 100.0
@@ -23,6 +24,33 @@ def wanting(parcels: int, chunks: int = 200) -> tuple[RequestTable, RequestSched
     )
     table.picker.unstarted = bits.lowest_n_bits(parcels)
     return table, RequestScheduler(table)
+
+
+def hurried(connection) -> list[int]:
+    """The first parcel of each HURRY message that a connection has sent."""
+    sent = (call.args[0] for call in connection.receiver.send.call_args_list)
+    return [int.from_bytes(message[1:4]) for message in sent if message[0] == DownloaderMessage.HURRY]
+
+
+def test_a_download_that_verifies_nothing_hurries_its_nearest_parcel_and_then_insures_it(connect, peer):
+    table, scheduler = wanting(100, chunks=50)
+    scheduler.assign([connection := connect(30, peer(parity=True))], NOW)
+    for index in range(40):
+        table.receive(connection, 1, index, b"")
+    scheduler.assign([connection], NOW + 2)
+    assert not hurried(connection)
+    scheduler.assign([connection], NOW + 4)
+    assert hurried(connection) == [1] and connection.asked[1].bit_count() == 10
+    scheduler.assign([connection], NOW + 7.5)
+    assert hurried(connection) == [1, 1] and 12 < connection.asked[1].bit_count() < 20
+
+
+def test_a_draining_connection_gives_back_what_is_not_yet_on_its_way(connect):
+    _, scheduler = wanting(100)
+    scheduler.assign([connection := connect(30)], NOW)
+    connection.apply_signal(ConnectionSignal.SURPLUS, NOW)
+    scheduler.assign([connection], NOW)
+    assert 30 < connection.outstanding < 50
 
 
 def test_a_first_connection_is_asked_for_one_flight_until_it_has_shown_its_pace(connect):
@@ -130,13 +158,12 @@ def test_the_very_last_chunks_are_asked_of_several_connections(connect):
     assert [connection.outstanding for connection in connections] == [4, 4, 4, 0, 0]
 
 
-def test_a_seek_takes_back_what_the_seeder_would_send_first(connect):
+def test_a_seek_goes_before_what_the_seeder_would_send_first(connect):
     table, scheduler = wanting(100)
     scheduler.assign([connection := connect(200)], NOW)
     scheduler.awaited, table.picker.preferred = [90], 1 << 90
     scheduler.assign([connection], NOW)
-    ahead = takewhile(lambda number: number != 90, connection.asked)
-    assert sum(connection.asked[number].bit_count() for number in ahead) <= 200
+    assert hurried(connection) == [90]
 
 
 def test_the_last_chunks_of_an_awaited_parcel_are_asked_of_several_connections(connect):
@@ -199,8 +226,7 @@ def test_a_seek_to_a_parcel_that_is_far_back_in_a_queue_brings_it_to_the_front(c
     last = max(connection.asked)
     scheduler.awaited, table.picker.preferred = [last], 1 << last
     scheduler.assign([connection], NOW)
-    ahead = takewhile(lambda number: number != last, connection.asked)
-    assert sum(connection.asked[number].bit_count() for number in ahead) <= 1000
+    assert hurried(connection) == [last]
     assert connection.asked[last].bit_count() > 200
 
 

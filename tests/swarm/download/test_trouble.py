@@ -125,4 +125,4 @@ def test_a_seeders_uplink_goes_to_the_connections_that_deliver(seed):
 def test_a_download_that_seeds_does_not_invite_itself():
     _, seeder, reader = flowing(1, seeds=True)
     assert reader.download.seeding.findable
-    assert list(reader.download.fetch.pool._peer_list.peers) == [seeder.seedings[0].key]
+    assert list(reader.download.fetch.pool.dialler.queue.peers) == [seeder.seedings[0].key]

@@ -40,6 +40,20 @@ def test_a_downloader_that_asks_for_too_many_parcels_at_once_loses_the_connectio
     assert connection not in reader.download.fetch.pool.connections
 
 
+def test_a_hurried_parcel_overtakes_those_that_were_requested_before_it():
+    world, _ = seeded(MBIT)
+    reader = world.downloader(FILM, circuits=1)
+    world.sim.run_until(lambda: reader.verified)
+    table, [connection] = reader.download.fetch.table, reader.download.fetch.pool.connections
+    for number in 30, 31, 32:
+        table.request_chunks(connection, piece := table.start(number), piece.missing, world.sim.now)
+    connection.hurry([32], world.sim.now)
+    connection.flush_requests(world.sim.now)
+    reader.download.fetch._scheduler.assign = Mock()  # It would take the excess back.
+    world.sim.run_until(lambda: piece.lacking < 100)
+    assert table.open[30].lacking > 200
+
+
 def test_more_connections_buy_no_more_of_the_uplink():
     world, _ = seeded(3 * MBIT)
     modest, greedy = world.downloader(FILM, circuits=2), world.downloader(FILM, circuits=12)

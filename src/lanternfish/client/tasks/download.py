@@ -89,6 +89,7 @@ class DownloadTask(TransferTask):
         # The pieces on disk, as last known. This is used only while the download is not running.
         self._held: Collection[int] = ()
         self._contents_requested = False
+        self._is_outranked = False
         self._copy = SavedCopyWatcher(self.host, self.staging, self._on_copy_checked)
         # A cache for `find_excluded_file`: the exclusion rules' hash and the real paths, and their result.
         self._excluded: tuple[object, str | None] = None, None
@@ -172,7 +173,9 @@ class DownloadTask(TransferTask):
                 destination,
                 host.now,
                 seed=request.seed,
+                public=request.public,
                 circuits=request.circuits,
+                background=request.background or self._is_outranked,
                 files=files,
                 task=self.id,
             )
@@ -467,6 +470,12 @@ class DownloadTask(TransferTask):
     def is_finished(self) -> bool:
         return not self.request.seed and self.goal_reached
 
+    def is_only_seeding(self) -> bool:
+        download, request = self._download, self.request
+        if not (download and download.saved and request.seed) or request.replace or self.transfer.paused:
+            return False
+        return self.is_running and self.goal_reached and not (self.failure or self.find_excluded_file())
+
     @property
     def is_seeding_unsaved_files(self) -> bool:
         return bool(self.request.seed and self._download and not self._download.saved)
@@ -488,11 +497,20 @@ class DownloadTask(TransferTask):
     def _is_choosing(self) -> bool:
         return bool(self._manifest and rounds.is_listing(self.request))
 
+    def precedence(self) -> tuple[int, ...]:
+        """Returns the key by which the user's downloads are ordered."""
+        return self.request.background, self.transfer.rank
+
+    def set_outranked(self, is_outranked: bool) -> None:
+        self._is_outranked = is_outranked
+        if self._download:
+            self._download.background = self.request.background or is_outranked
+
     def is_stalled(self, now: float) -> bool:
         """Returns whether the download is stalled, waiting for a seeder or for its disk."""
         waiting = self.activity_status(now).get("waiting")
         is_trickling = self._download and self._download.is_trickling
-        return waiting is not None and waiting["stage"] != "checking" and not is_trickling
+        return waiting is not None and waiting["stage"] not in ("checking", "turn") and not is_trickling
 
     def is_update_of(self, other: "DownloadTask") -> bool:
         """Returns whether this download is an unfinished update of the folder in which `other` is saved."""

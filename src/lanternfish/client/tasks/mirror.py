@@ -326,7 +326,7 @@ class CatalogueMirror:
                 # refused.
                 largest = self._items[uri].bytes if self._curator else math.inf
                 fetching = await AwaitableDownload.open_destination_and_start(
-                    self._user, uri, claim, self.job_queue, seed=True, public=self.public
+                    self._user, uri, claim, self.job_queue, seed=True, public=self.public, background=True
                 )
                 seeding.enter_context(fetching)
                 if held:

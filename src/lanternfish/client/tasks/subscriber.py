@@ -313,7 +313,13 @@ class CatalogueSubscriber:
                 if uri.manifest_size > MAX_EDITION_MANIFEST_BYTES:
                     raise Malformed("the edition lists more than one file")
                 with await AwaitableDownload.open_destination_and_start(
-                    self._user, uri, claim, self._job_queue, seed=self._seed, public=self._public
+                    self._user,
+                    uri,
+                    claim,
+                    self._job_queue,
+                    seed=self._seed,
+                    public=self._public,
+                    background=self._seed,  # Only a mirror seeds editions, and nobody waits for its updates.
                 ) as fetching:
                     self._fetching[pointer.version] = fetching
                     try:

@@ -118,6 +118,8 @@ class DirectoryClient:
         self.on_unusable_document: list[Callable[[bytes], None]] = []
         # Callbacks for a round in which nobody answered. They receive the keys of the guards that were asked.
         self.on_silence: list[Callable[[list[bytes], float], None]] = []
+        # Each of these returns a message while it knows that the guards, and not the line, are silent.
+        self.silence_explanations: list[Callable[[], str | None]] = []
         self._guards_asked: list[bytes] = []
         self._history_sources: set[AddressAndKey] = set()  # The next request to each asks for every handover.
         self.periods = timings_for_network(network)
@@ -174,7 +176,8 @@ class DirectoryClient:
     @property
     def unanswered_for_s(self) -> float:
         """The seconds for which the client has been requesting a consensus without receiving any cell."""
-        return 0 if self._busy_rounds or self._silence.is_broken else self._silence.duration_s
+        is_explained = self._busy_rounds or any(explain() for explain in self.silence_explanations)
+        return 0 if is_explained or self._silence.is_broken else self._silence.duration_s
 
     @property
     def is_kept_waiting(self) -> bool:

@@ -1,8 +1,8 @@
 """The guard sample: a few entry relays that a user chooses once and then keeps, as in Tor.
 
-Circuit and link failures never change the sample. A guard is replaced when its lifetime ends, when it has
-been missing from the consensus for a long time, or when the total capacity of the candidates has doubled
-since it was chosen. Replacements are rate-limited.
+Circuit and link failures never remove a guard. A guard is replaced when its lifetime ends, when it has been
+missing from the consensus for a long time, or when the total capacity of the candidates has doubled since it
+was chosen. Replacements are rate-limited. When every guard is dead, a spare may be added at the end.
 
 Time is taken from the consensus, so that whoever can set the user's clock cannot make it draw new guards.
 """
@@ -11,6 +11,7 @@ import struct
 from collections.abc import Callable
 
 from lanternfish.directory.client.tenure import DrawRateLimiter, ListTime, RelayListingHistory
+from lanternfish.directory.client.unused_guards import UnusedGuards
 from lanternfish.directory.periods import DAY, DirectoryTimings
 from lanternfish.directory.relays import RELAY_ID_SIZE, Relay
 from lanternfish.host import Host
@@ -27,7 +28,10 @@ MIN_GUARD_LIFETIME_FRACTION = 1 / 3
 # Delisted guards are remembered because they may return. Beyond this many guards in all, the oldest delisted
 # guard is forgotten.
 MAX_REMEMBERED_GUARDS = 24
+# A user with this many adopted spares, dead or alive, adopts no other until the term of one has ended.
+MAX_ADOPTED_SPARES = 2
 
+_TERM = struct.Struct(f">{RELAY_ID_SIZE}sQ")
 _TENURE = struct.Struct(f">{RELAY_ID_SIZE}sQQ")
 
 # A function that draws a random relay, given the relays to avoid.
@@ -46,7 +50,8 @@ def _has_expired(end: int, listed_time: float, local_time: float) -> bool:
 class GuardSample:
     """A user's guards for downloading or for seeding, in order of preference, saved across restarts."""
 
-    def __init__(self, host: Host, name: str, periods: DirectoryTimings) -> None:
+    def __init__(self, host: Host, name: str, periods: DirectoryTimings, *, seeds: bool = False) -> None:
+        """With `seeds`, the sample keeps a record of the guards that have not been used yet."""
         # The sampled guards that are in the current consensus, in order of preference.
         self.members: list[Relay] = []
         self._host = host
@@ -56,7 +61,35 @@ class GuardSample:
         # The Unix time at which each guard's lifetime ends, by relay id.
         self._expiry_times: dict[bytes, int] = {}
         self._tenures: dict[bytes, RelayListingHistory] = {}
+        self._unused = UnusedGuards(host, f"unused-{name}") if seeds else None
+        self._drawn: list[bytes] = []  # The rows of the guards that have been drawn since the last save.
         self._restore()
+
+    @property
+    def may_adopt(self) -> bool:
+        return sum(id in self for id in self._adopted()) < MAX_ADOPTED_SPARES
+
+    def adopt(self, spare: Relay, unix: float) -> None:
+        """Adds a spare guard at the next update, unless another command has just adopted one."""
+        self._save_adopted(
+            {id: end for id, end in self._adopted().items() if id in self} | {spare.id: self._term_end(unix)}
+        )
+
+    def learn_of_adoptions(self) -> None:
+        """Loads the spares that the home's other commands have adopted, for the next update."""
+        self._save_adopted(self._adopted())
+
+    def is_unused(self, guard: Relay) -> bool:
+        """Whether the home had never seeded through a guard, when the record was last read."""
+        return self._unused is not None and self._row(guard.id) in self._unused
+
+    def reload_use(self, guard: Relay) -> None:
+        if self._unused and self.is_unused(guard):
+            self._unused.reload()
+
+    def record_use(self, guard: Relay) -> bool:
+        """Records that the home is about to seed through a relay. Returns False if that cannot be saved."""
+        return self._unused is None or guard.id not in self or self._unused.remove(self._row(guard.id))
 
     def __contains__(self, relay_id: object) -> bool:
         """Whether the relay is in the guard sample, even if it is currently missing from the consensus."""
@@ -87,6 +120,10 @@ class GuardSample:
             for id, end in self._expiry_times.items()
             if not _has_expired(end, unix, local)
         }
+        adopted = self._adopted()
+        for id, end in adopted.items():
+            if unix < end < latest + MAX_GUARD_LIFETIME_S + DAY:
+                self._expiry_times.setdefault(id, end)
         self._tenures = {id: self._tenures.get(id) or RelayListingHistory(pool) for id in self._expiry_times}
         for id, tenure in self._tenures.items():
             tenure.record_listing(listed(id) is not None, pool, unix)
@@ -106,11 +143,13 @@ class GuardSample:
             present.append(new)
             self._admit(new, pool, latest)
 
-        for id in [id for id in self._expiry_times if not listed(id)][
+        for id in [id for id in self._expiry_times if not listed(id) and id not in adopted][
             : max(0, len(self._expiry_times) - MAX_REMEMBERED_GUARDS)
         ]:
             del self._expiry_times[id], self._tenures[id]
-        self.members = present[:GUARD_SAMPLE_SIZE]
+        self.members = [
+            each for place, each in enumerate(present) if place < GUARD_SAMPLE_SIZE or each.id in adopted
+        ]
 
     def _admit(self, relay: Relay, pool: int, unix: float, in_place_of: Relay | None = None) -> None:
         self._budget.spend()
@@ -119,10 +158,24 @@ class GuardSample:
                 relay.id if id == in_place_of.id else id: end for id, end in self._expiry_times.items()
             }
             del self._tenures[in_place_of.id]
-        self._expiry_times[relay.id] = int(
-            unix + MAX_GUARD_LIFETIME_S * self._host.random.uniform(MIN_GUARD_LIFETIME_FRACTION, 1)
-        )
+        self._expiry_times[relay.id] = self._term_end(unix)
         self._tenures[relay.id] = RelayListingHistory(pool)
+        if relay is not in_place_of and all(relay.id != member.id for member in self.members):
+            self._drawn.append(self._row(relay.id))
+
+    def _term_end(self, unix: float) -> int:
+        return int(unix + MAX_GUARD_LIFETIME_S * self._host.random.uniform(MIN_GUARD_LIFETIME_FRACTION, 1))
+
+    def _row(self, id: bytes) -> bytes:
+        return _TERM.pack(id, self._expiry_times[id])
+
+    def _adopted(self) -> dict[bytes, int]:
+        """Returns the end of each adopted spare's term, by relay id."""
+        return dict(_TERM.iter_unpack(self._host.load_saved_value(f"adopted-{self._name}") or b""))
+
+    def _save_adopted(self, adopted: dict[bytes, int]) -> None:
+        rows = b"".join(_TERM.pack(id, end) for id, end in adopted.items())
+        self._host.save_shared_value(f"adopted-{self._name}", rows)
 
     def _restore(self) -> None:
         self._expiry_times, self._tenures = {}, {}
@@ -141,7 +194,10 @@ class GuardSample:
 
     def _save(self) -> bool:
         """Saves any change. Returns False if another command has saved a different sample meanwhile."""
-        members = b"".join(id + end.to_bytes(8) for id, end in self._expiry_times.items())
+        drawn, self._drawn = self._drawn, []
+        if drawn and self._unused:
+            self._unused.add(drawn)
+        members = b"".join(map(self._row, self._expiry_times))
         changed = members != (self._host.load_saved_value(self._name) or b"")[8:]
         record = self._budget.paid_until.to_bytes(8) + members
         if changed and not self._host.save_shared_value(self._name, record):

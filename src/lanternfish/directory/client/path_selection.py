@@ -15,7 +15,7 @@ from typing import Any
 from lanternfish.directory.addresses import is_ipv6, provider_subnet
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.client.guard_sample import GuardSample
-from lanternfish.directory.client.guards import PRIMARY_GUARD_COUNT, Guards
+from lanternfish.directory.client.guards import PRIMARY_GUARD_COUNT, GuardFault, Guards
 from lanternfish.directory.client.lanes import MAX_SECRET_DELAY_S, Lane, Lanes
 from lanternfish.directory.client.outbound_middles import OutboundMiddles
 from lanternfish.directory.client.path_bias import WARN_BELOW_SUCCESS_RATIO, PathBias
@@ -59,7 +59,7 @@ class PathSelector:
         self._random = host.random
         self._directory_client = directory_client
         self._load_guards()
-        self._guards = Guards()
+        self.guards = Guards()
         self._penalties = RelayPenalties()
         self._path_bias = PathBias()
         self._warned_at = -math.inf
@@ -70,10 +70,24 @@ class PathSelector:
         self._outbound_middles = OutboundMiddles(self._listed)
         self._review_at = -math.inf
         self._time = ListTime()
+        self._tested_middles: dict[
+            bytes, Relay
+        ] = {}  # The middle of a spare that is being adopted, by its id.
         # Asked before any guard is used. The next guard in the sample stands in for one that is refused.
         self.claim_guard: Callable[[Relay, float], bool] = lambda guard, now: True
         self.are_all_guards_refused = False
-        directory_client.on_answer.append(self._guards.on_any_node_answered)
+        # Returns a message for the user while every guard is dead although the user's own line works.
+        self.wait_reason: Callable[[], str | None] = lambda: None
+        directory_client.on_answer.append(self.guards.on_any_node_answered)
+
+    @property
+    def sample(self) -> list[Relay]:
+        """Every listed guard, whether it is in use or in reserve, as of the last review."""
+        return self._as_dialled(self._guard_sample.members)
+
+    @property
+    def may_adopt_spare(self) -> bool:
+        return self._guard_sample.may_adopt
 
     def reachable_relay_by_id(self, relay_id: bytes) -> Relay | None:
         return (
@@ -84,17 +98,56 @@ class PathSelector:
         self._review(now)
         barred: list[bytes] = []
         while True:
-            guards = self._guards.in_use(now, barred)
+            guards = self.guards.in_use(now, barred)
             if not (refused := [guard.id for guard in guards if not self.claim_guard(guard, now)]):
                 self.are_all_guards_refused = bool(barred) and not guards
                 return guards
             barred += refused
 
     def sampled_guards(self, now: float) -> list[Relay]:
-        """Returns every listed guard of the sample, whether it is in use or in reserve."""
         self._review(now)
-        members = self._guard_sample.members
-        return [_by_ipv6(relay) for relay in members] if self._ipv6_only else members
+        return self.sample
+
+    def is_unused_guard(self, guard: Relay) -> bool:
+        return self._guard_sample.is_unused(guard)
+
+    def reload_guard_use(self, guard: Relay) -> None:
+        self._guard_sample.reload_use(guard)
+
+    def record_guard_use(self, guard: Relay) -> bool:
+        return self._guard_sample.record_use(guard)
+
+    def spare_guards(self, now: float) -> list[Relay]:
+        """Returns the relays that may be asked when every guard is dead. They are kept as guards are."""
+        self._guard_sample.learn_of_adoptions()
+        self._review_at = now
+        self._review(now)
+        candidates, pool = self._guard_candidates()
+        taken = [relay for relay in self._listed.relays if relay.id in self._guard_sample]
+        # In a small network, the guards may be all the candidates that there are.
+        if not self._ipv6_only and all(relay in taken for relay in candidates.relays):
+            candidates = self._weights.others[self.side]
+        self._spares.update_from_consensus(
+            lambda id: None if id in self._guard_sample else self._as_guard(id),
+            lambda spares: self._draw_guard(candidates, taken + spares),
+            pool,
+            self._time,
+            now,
+        )
+        return self._as_dialled(self._spares.members)
+
+    def path_from_spare(self, spare: Relay, failed_middles: list[Relay], now: float) -> Path | None:
+        """Returns a path on which to test a spare. For a seeder, its first two hops would be the lane."""
+        middle = self._draw_lane_middle(spare, [*self._lane_middles.values(), *failed_middles])
+        last = middle and self._draw(None, [spare, middle], now)
+        return (spare, middle, last) if middle and last else None
+
+    def adopt_spare(self, tested: Path, now: float) -> None:
+        self._guard_sample.adopt(tested[0], self._time.unix_time(now))
+        self._review_at = now
+        self._tested_middles[tested[0].id] = tested[1]
+        self._review(now)
+        self._tested_middles.clear()
 
     def choose_path(
         self,
@@ -160,16 +213,22 @@ class PathSelector:
         """Returns each guard in use together with its lane. For a downloader the list is empty."""
         return [(guard, lane) for guard in self.refresh_guards(now) if (lane := self._lane(guard))]
 
+    def failed_lanes_to_test(self, now: float) -> list[tuple[Relay, Lane]]:
+        due = (guard for guard in self.guards.lanes_to_test(now) if self.claim_guard(guard, now))
+        return [(guard, lane) for guard in due if (lane := self._lane(guard))]
+
     def secret_delay_s(self, path: Sequence[Relay]) -> float | None:
         """Returns the secret delay to add to the round trip of a new circuit on this path, or None.
 
         A lane has one lasting delay. A circuit through an outbound-only middle gets a delay of its own. Only
         a few dozen such relays can follow each guard, so exact round trips would identify the guard.
         """
-        if len(path) > 1 and path[1].outbound_only:
-            return self._random.uniform(0, MAX_SECRET_DELAY_S)
-        lane = self._lane(path[0]) if len(path) > 1 else None
-        return lane.delay if lane else None
+        if len(path) == 1:
+            return None
+        if lane := self._lane(path[0]):
+            return lane.delay
+        is_from_spare = self._lanes is not None
+        return self._random.uniform(0, MAX_SECRET_DELAY_S) if is_from_spare or path[1].outbound_only else None
 
     def with_outbound_middle(self, path: Path, now: float) -> Path:
         """Returns the path, possibly with an outbound-only relay substituted as its middle hop.
@@ -213,25 +272,22 @@ class PathSelector:
     def on_guard_failed(self, relay: Relay, now: float) -> None:
         """Records that the user's link to a guard failed."""
         self.on_relay_failed(relay, now)
-        self._guards.on_guard_failed(relay, now)
+        self.guards.on_guard_failed(relay, now)
         if lane := self._lane(relay):
             lane.suspect = True
-        # Any answer to the consensus request will show that the user's own connection works, and that the
-        # guard is at fault.
+        # A newer consensus may have replaced the guard, and a request that nobody answers reveals an outage.
         self._directory_client.refresh_soon(now)
 
     def on_guards_silent(self, keys: list[bytes], now: float) -> None:
         """Records that no guard answered a request for the consensus, so that the reserves get their turn."""
         for guard in self._guard_sample.members:
             if guard.key in keys:
-                self._guards.on_guard_failed(guard, now)
+                self.guards.on_guard_failed(guard, now)
 
-    def on_lane_failed(self, guard: Relay, now: float) -> None:
-        """Takes a lane out of use after the seeder's own test found its middle relay dead or flooded.
-
-        A spare lane replaces it.
-        """
-        self._guards.back_off(guard.id, now)
+    def on_lane_failed(self, guard: Relay, now: float, fault: GuardFault = GuardFault.MIDDLE_DEAD) -> None:
+        """Takes a lane out of use after the seeder's own test found its middle relay dead or flooded."""
+        self.guards.take_out_of_use(guard.id, fault, now)
+        self.guards.on_any_node_answered(guard.address, now)
 
     def on_circuit_opened(self, path: Sequence[Relay], now: float) -> None:
         if len(path) > 1 and (lane := self._lane(path[0])):
@@ -242,7 +298,7 @@ class PathSelector:
             path = path[:2]
         for relay in path:
             self._avoided_until.pop(relay.id, None)
-            self._guards.on_any_node_answered(relay.address, now)
+        self.guards.on_circuit_opened(path[0], now)
         self._path_bias.record_build_outcome(path[0].id, True, now)
 
     def on_rate_measured(self, path: Sequence[Relay], rate: float, now: float) -> None:
@@ -290,7 +346,7 @@ class PathSelector:
             self._host.report("warning", message=message)
 
     def status(self, now: float) -> dict[str, Any]:
-        return {"side": self.side.value, "entries": len(self._guards.in_use(now))}
+        return {"side": self.side.value, "entries": len(self.guards.in_use(now))}
 
     def _load_guards(self) -> None:
         """Loads the saved guards for the IP version in use.
@@ -300,7 +356,8 @@ class PathSelector:
         self._ipv6_only = not self._host.has_ipv4
         name = self.side.value + "-ipv6" * self._ipv6_only
         periods = self._directory_client.periods
-        self._guard_sample = GuardSample(self._host, f"entries-{name}", periods)
+        self._guard_sample = GuardSample(self._host, f"entries-{name}", periods, seeds=self.side is Side.SEED)
+        self._spares = GuardSample(self._host, f"spares-{name}", periods)
         self._lanes = Lanes(self._host, f"lanes-{name}", periods) if self.side is Side.SEED else None
         # The middle relay of each lane whose two relays are both listed, by guard id.
         self._lane_middles: dict[bytes, Relay] = {}
@@ -309,7 +366,7 @@ class PathSelector:
         # The node has switched between IPv4 and IPv6 since the guards were loaded.
         if self._ipv6_only == self._host.has_ipv4:
             self._load_guards()
-            self._guards.set_sampled_guards([])
+            self.guards.set_sampled_guards([])
             self._avoided_until.clear()
             self._review_at = now
         listed = self._directory_client.current
@@ -317,19 +374,11 @@ class PathSelector:
             return
         if (listed.relays, listed.outbound) != (self._listed.relays, self._listed.outbound):
             self._weights = _weigh(listed)
-            self._outbound_middles = OutboundMiddles(listed)
+            if self.side is Side.DOWNLOAD:
+                self._outbound_middles = OutboundMiddles(listed)
         self._time.note_consensus(listed.serial, listed.went_back, now)
         self._listed, self._review_at = listed, now + GUARD_REVIEW_INTERVAL_S
-        candidates = self._weights.guards[self.side]
-        if self._ipv6_only:
-            candidates = WeightedRelayPool(
-                [relay for relay in listed.relays if self._as_guard(relay.id)], lambda relay: relay.capacity
-            )
-        sample = self._guard_sample
-        # Guard replacement depends on the total capacity of all relays on this side, whatever their flags.
-        # The capacity of the guard candidates alone would be easy to manipulate, because a few relays can
-        # decide whether the stable flag is required.
-        pool = (candidates if self._ipv6_only else self._weights.others[self.side]).capacity
+        sample, (candidates, pool) = self._guard_sample, self._guard_candidates()
         sample.update_from_consensus(
             self._as_guard, partial(self._draw_guard, candidates), pool, self._time, now
         )
@@ -345,9 +394,23 @@ class PathSelector:
                 self._time.unix_time(now),
             )
             members = [guard for guard in members if guard.id in self._lane_middles] or members
-        self._guards.set_sampled_guards(
-            [_by_ipv6(relay) for relay in members] if self._ipv6_only else members
+        self.guards.set_sampled_guards(self._as_dialled(members))
+
+    def _guard_candidates(self) -> tuple[WeightedRelayPool, int]:
+        """Returns the relays from which guards are drawn, and the capacity on which replacement depends.
+
+        That is the capacity of all relays on this side, whatever their flags. The candidates' own would be
+        easy to manipulate, because a few relays can decide whether the stable flag is required.
+        """
+        if not self._ipv6_only:
+            return self._weights.guards[self.side], self._weights.others[self.side].capacity
+        candidates = WeightedRelayPool(
+            [relay for relay in self._listed.relays if self._as_guard(relay.id)], lambda relay: relay.capacity
         )
+        return candidates, candidates.capacity
+
+    def _as_dialled(self, guards: list[Relay]) -> list[Relay]:
+        return [_by_ipv6(relay) for relay in guards] if self._ipv6_only else guards
 
     def _lane(self, guard: Relay) -> Lane | None:
         return self._lanes.by_guard[guard.id] if self._lanes and guard.id in self._lane_middles else None
@@ -373,6 +436,8 @@ class PathSelector:
 
         Lanes that share a relay become congested and fail together, so they share one only in a tiny network.
         """
+        if guard.id in self._tested_middles:
+            return self._tested_middles[guard.id]
         first_guards = self._guard_sample.members[:PRIMARY_GUARD_COUNT]
         for pool, avoided in (
             (self._weights.middles, [guard, *first_guards, *other_middles]),

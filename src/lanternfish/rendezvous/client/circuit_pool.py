@@ -14,9 +14,10 @@ from lanternfish.rendezvous.descriptors import SeederDescriptor
 
 MAX_CONCURRENT_BUILDS = 12
 
-# An unused spare circuit is closed after this long, because keeping it alive any longer would cost the relays
-# as much as building a replacement.
-MAX_SPARE_CIRCUIT_IDLE_S = 20.0
+# A spare circuit is replaced after this long, so that its path reflects recent failures. Its pings cost the
+# relays less than a replacement does. One that is not wanted any more is closed sooner.
+MAX_SPARE_CIRCUIT_IDLE_S = 90.0
+MAX_SURPLUS_CIRCUIT_IDLE_S = 20.0
 
 # The pause after a failed build, which avoids a tight retry loop when the network is down.
 BUILD_FAILURE_BACKOFF_S = 0.25
@@ -58,7 +59,8 @@ class CircuitPool:
     ) -> None:
         """Closes expired spares, and builds more until there are enough for public and hidden seeders."""
         for rendezvous, since in list(self._ready_since.items()):
-            if now > since + max_idle_time:
+            is_surplus = len(self._ready_since) > for_public + for_hidden
+            if now > since + (MAX_SURPLUS_CIRCUIT_IDLE_S if is_surplus else max_idle_time):
                 self._discard(rendezvous, now)
         counted = [
             side

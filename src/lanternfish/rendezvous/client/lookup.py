@@ -156,7 +156,7 @@ class DescriptorLookup(Generic[DescriptorT]):
     @property
     def wait_reason(self) -> str:
         """The likely reason that no seeder is available, as a phrase to show to the user."""
-        if cause := self._directory_client.wait_reason:
+        if cause := self._directory_client.wait_reason or self._circuits.paths.wait_reason():
             return cause
         if not self.answered:
             return "none of the relays that list this collection's seeders has answered yet"

@@ -79,17 +79,14 @@ class RendezvousCircuit:
             path = circuits.paths.choose_path(
                 now, last=last, last_side=last_side, busy=circuits.circuits_per_relay
             )
-        # True if the last hop happens to be one of the home's seeding guards, though others were available.
-        self._ends_at_own_guard = bool(
-            path
-            and own_guards
-            and not last
-            and path[-1].side is Side.SEED
-            and own_guards.is_in_sample(path[-1], now)
-        )
+        # True if the last hop is one of the home's seeding guards, because no other relay was available.
+        self._is_last_resort = bool(own_guards and last and own_guards.is_avoided(last))
         if path is None:
             self._deadline.set(now + NO_PATH_BACKOFF_S)
             return
+        if own_guards and path[-1].side is Side.SEED:
+            # Drawing the sample only at the invitation could fail that, and the seeder would be blamed.
+            own_guards.paths.sampled_guards(now)
         path = circuits.paths.with_outbound_middle(path, now)
         request = bytes([ServiceRequest.WAIT]) + self._cookie
         self._circuit = circuits.build(
@@ -127,10 +124,7 @@ class RendezvousCircuit:
         """
         if self._circuit is None or not descriptor.public:
             return self._circuit is not None
-        point, own_guards = self.circuit.path[-1], self._circuits.seed_guards
-        if point.side is not Side.SEED or self._ends_at_own_guard:
-            return False
-        return not (own_guards and own_guards.is_in_use(point))
+        return self.circuit.path[-1].side is Side.SEED and not self._ends_at_own_guard()
 
     def passes_through(self, relay: Relay) -> bool:
         return self._circuit is not None and relay in self._circuit.path
@@ -155,7 +149,11 @@ class RendezvousCircuit:
         assert self._invited is None and len(hello) <= MAX_HELLO_BYTES
         self.circuit.spare = False
         own_guards = self._circuits.seed_guards
-        if descriptor.public and own_guards and not own_guards.claim_rendezvous_point(self.circuit, uri, now):
+        if (
+            descriptor.public
+            and own_guards
+            and (not own_guards.claim_rendezvous_point(self.circuit, uri, now) or self._ends_at_own_guard())
+        ):
             self.cause = "the rendezvous point has become one of your entry relays"
             self._deadline.set(now)
             return
@@ -199,6 +197,10 @@ class RendezvousCircuit:
         self._stop(now)
         if self._circuit is not None:
             self.circuit.close(now)
+
+    def _ends_at_own_guard(self) -> bool:
+        point, own = self.circuit.path[-1], self._circuits.seed_guards
+        return bool(own and (own.is_in_use(point) or (own.is_avoided(point) and not self._is_last_resort)))
 
     def _on_circuit_open(self, _reply: bytes, now: float) -> None:
         self._on_ready(self, now)

@@ -26,7 +26,8 @@ RETRY_BUDGET_SLACK_S = 0.05
 RENDEZVOUS_JOIN_TIMEOUT_S = 8.0
 # After this many retransmissions, the seeder leaves the connection to its own idle timeout.
 MAX_GREETING_RETRANSMITS = 6
-INITIAL_GREETING_RETRANSMIT_S = 0.5
+# The rendezvous point has sent two copies already, and the downloader's answer takes up to about a second.
+INITIAL_GREETING_RETRANSMIT_S = 1.0
 GREETING_BACKOFF_FACTOR = 1.5
 
 

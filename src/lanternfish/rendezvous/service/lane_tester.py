@@ -5,10 +5,14 @@ like the middle's fault, so such a failure only marks the lane as suspect. A lan
 after a test fails, because the seeder chooses a test's last hop itself.
 """
 
+from collections.abc import Callable, Sequence
 from functools import partial
 
+from lanternfish.directory import Relay
+from lanternfish.directory.client.guards import GuardFault
 from lanternfish.host import Host, no_op_callback
 from lanternfish.onion import Circuit, CircuitManager, CloseReason
+from lanternfish.onion.circuits import LAST_HOP_INDEX
 from lanternfish.rendezvous.messages import ServiceRequest
 from lanternfish.wire.reader import length_prefixed
 
@@ -23,8 +27,36 @@ MIN_LANE_TEST_INTERVAL_S = 3.0
 LANE_TEST_REQUEST = bytes([ServiceRequest.TALLY]) + length_prefixed(b"")
 
 
+def build_test_circuit(
+    circuits: CircuitManager,
+    path: Sequence[Relay],
+    now: float,
+    done: Callable[[GuardFault | None, float], object],
+) -> Circuit:
+    """Tests the first two hops of a path. `done` receives their fault, or None if both work."""
+
+    def on_open(_reply: bytes, now: float) -> None:
+        circuit.close(now)
+        done(None, now)
+
+    def on_close(why: CloseReason, now: float) -> None:
+        if why is CloseReason.GUARD_LOST:
+            done(GuardFault.SILENT, now)
+        elif why is CloseReason.REFUSED or circuit.failed_at == LAST_HOP_INDEX:
+            done(None, now)
+        elif why in (CloseReason.UNREACHABLE, CloseReason.NOT_LISTED):
+            done(GuardFault.MIDDLE_DEAD, now)
+        else:
+            done(GuardFault.BUSY, now)
+
+    circuit = circuits.build(
+        path, LANE_TEST_REQUEST, now, on_open=on_open, on_cell=no_op_callback, on_close=on_close
+    )
+    return circuit
+
+
 class LaneTester:
-    """Tests idle and suspect lanes periodically, for as long as the seeder offers any collection."""
+    """Tests idle, suspect and failed lanes periodically, for as long as the seeder offers any collection."""
 
     def __init__(self, host: Host, circuits: CircuitManager) -> None:
         self._circuits = circuits
@@ -43,27 +75,23 @@ class LaneTester:
     def _test_due_lanes(self, now: float) -> None:
         self._timer.set(now + LANE_CHECK_INTERVAL_S)
         paths = self._circuits.paths
-        for guard, lane in paths.lanes_in_use(now):
-            due = lane.suspect or now > lane.opened_at + IDLE_LANE_TEST_AFTER_S
+        due = [
+            (guard, lane)
+            for guard, lane in paths.lanes_in_use(now)
+            if (lane.suspect or now > lane.opened_at + IDLE_LANE_TEST_AFTER_S)
+            and not self._circuits.build_delay_s(now)
+        ]
+        # Failed lanes have their own backoff. They do not wait for the retry budget, which they exhaust.
+        for guard, lane in due + paths.failed_lanes_to_test(now):
             too_soon = guard.id in self._tests or now < lane.tested_at + MIN_LANE_TEST_INTERVAL_S
-            if not due or too_soon or self._circuits.build_delay_s(now):
-                continue
-            if path := paths.path_from_guard(guard, now):
+            if not too_soon and (path := paths.path_from_guard(guard, now)):
                 lane.tested_at = now
-                self._tests[guard.id] = self._circuits.build(
-                    path,
-                    LANE_TEST_REQUEST,
-                    now,
-                    on_open=partial(self._passed, guard.id),
-                    on_cell=no_op_callback,
-                    on_close=partial(self._failed, guard.id, lane.suspect),
-                )
+                done = partial(self._on_result, guard, lane.suspect)
+                self._tests[guard.id] = build_test_circuit(self._circuits, path, now, done)
 
-    def _passed(self, guard_id: bytes, _reply: bytes, now: float) -> None:
-        self._tests.pop(guard_id).close(now)
-
-    def _failed(self, guard_id: bytes, was_suspect: bool, why: CloseReason, now: float) -> None:
-        circuit = self._tests.pop(guard_id)
+    def _on_result(self, guard: Relay, was_suspect: bool, fault: GuardFault | None, now: float) -> None:
         # A failure at the guard is handled separately, because our own network connection may be down.
-        if was_suspect and circuit.failed_at in (1, None) and why is not CloseReason.REFUSED:
-            self._circuits.paths.on_lane_failed(circuit.path[0], now)
+        if self._tests.pop(guard.id).failed_at != 0 and fault and was_suspect:
+            self._circuits.paths.on_lane_failed(guard, now, fault)
+        elif fault is None:
+            self._circuits.paths.guards.on_circuit_opened(guard, now)

@@ -264,7 +264,12 @@ class OfferedCollection:
             circuits = self._listener._circuits
             if circuits.seed_guards and circuits.paths.are_all_guards_refused:
                 return circuits.seed_guards.seeding_wait_reason
-            return f"no circuit can be built through the {len(directory_client.current.relays)} listed relays"
+            if directory_client.unanswered_for_s:
+                return None  # Nobody has answered lately, so a better cause will be known in seconds.
+            count = len(directory_client.current.relays)
+            return (
+                circuits.paths.wait_reason() or f"no circuit can be built through the {count} listed relays"
+            )
         return None if self._published.is_stored else "too few relays have stored the announcement"
 
     def answer_introduction(self, introduction: bytes, now: float) -> None:

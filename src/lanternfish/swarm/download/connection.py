@@ -66,11 +66,15 @@ CIRCUIT_PING_AFTER_S = 25.0
 # so never looks silent.
 DEGRADED_LOSS_FRACTION = 0.5
 DEGRADED_USUAL_RATE_FRACTION = 0.4
+# A connection has no usual rate until it has been measured for this long. On full relays, a new one starts
+# too fast and loses most of its first cells, and so would its replacement.
+STARTUP_OVERSHOOT_S = 4.0
 USUAL_RATE_DECAY_S = 8.0  # A connection's remembered peak rate decays by a factor of e in this time.
 # A connection becomes suspect or dead when its silence reaches these multiples of the longest pause that loss
 # could explain. The first is low because a false suspicion only opens one extra connection for a while.
 SUSPECT_SILENCE_RATIO = 0.4
 DEAD_SILENCE_RATIO = 2.0
+SOUND_CONNECTIONS_PER_EXCUSED_ONE = 6
 
 # A connection that received a cell this recently may be used to invite its seeder to open another connection.
 RESPONSIVE_WITHIN_S = 0.7
@@ -85,9 +89,8 @@ ACK_FAIR_QUEUE_WEIGHT = 16
 # second limit applies while the download has no connections at all.
 MAX_PEER_BACKOFF_S = 60.0
 MAX_BACKOFF_WITHOUT_CONNECTIONS_S = 2.0
-# Further failures of a peer are not counted, because its backoff has already reached the maximum.
-MAX_COUNTED_FAILURES = 6
-MAX_COUNTED_TURNS = 10  # The same holds for its patience.
+# Further failures and visits of a peer are not counted, because its waits have already reached their limits.
+MAX_COUNTED_DISAPPOINTMENTS = 10
 # A peer counts as alive if one of its connections has been silent for less than this multiple of the longest
 # pause that loss could explain.
 ALIVE_SILENCE_RATIO = 1.0
@@ -115,34 +118,40 @@ class PeerState:
     taken: int = 0  # The bitset of parcels that the peer is sending to other downloaders who will seed them.
     connections: list["DownloadConnection"] = field(default_factory=list)
     invitations: int = 0
-    invited_at: float = -math.inf
-    rests_until: float = -math.inf  # The peer gets no turn before this time.
-    waiting_since: float = 0  # When the peer was found, invited or last left: its place in line for a turn.
+    is_untried: bool = True
+    waiting_since: float = 0  # When the peer was found, invited or last left: its place in line for a trial.
     # The number of pending invitations to this peer that are too overdue to be relied on.
     late_invitations: int = 0
     failures: int = 0  # The number of failed invitations since the peer last answered.
     backoff_until: float = 0
-    tried_at: float = -math.inf
     # The last time that the peer turned out to have no piece that the download needs.
     idle_at: float = -math.inf
     # The rate of the peer's most recently closed connection, or zero if that connection delivered nothing.
     last_rate: float | None = None
-    has_served: bool = False
-    turns: int = 0  # The turns that the peer has had since it first served, or its descriptor changed.
+    served_before: bool = False  # Whether a connection that has since closed delivered anything.
+    visits: int = 0  # How often the peer's last connection has closed, since its descriptor changed.
     banned: bool = False
+    is_queued: bool = False  # Whether the download is waiting for its turn at this peer.
+    turn_due_at: float = -math.inf  # If the download leaves the line, the peer gets no trial before then.
     irreplaceable: bool = False  # Whether the peer has needed pieces that the rest of the swarm lacks.
     # Until this time, the peer's own uplink is assumed to be the bottleneck of its connections.
     full_until: float = 0
     holdings_messages: TokenBucket = field(default_factory=lambda: TokenBucket(HOLDINGS_MESSAGE_BURST))
 
     @property
+    def has_served(self) -> bool:
+        return self.served_before or any(connection.delivered for connection in self.connections)
+
+    @property
     def connections_counted_on(self) -> int:
-        """The number of connections to this peer that are healthy or are expected to open soon."""
-        sound = sum(
-            connection.state in (ConnectionState.ACTIVE, ConnectionState.IDLE)
-            for connection in self.connections
-        )
-        return sound + self.invitations - self.late_invitations
+        """The number of connections to this peer that are healthy or are expected to open soon.
+
+        One suspect among many still counts, because it will probably recover, and the others take its share.
+        """
+        states = [connection.state for connection in self.connections]
+        sound = states.count(ConnectionState.ACTIVE) + states.count(ConnectionState.IDLE)
+        excused = min(states.count(ConnectionState.SUSPECT), sound // SOUND_CONNECTIONS_PER_EXCUSED_ONE)
+        return sound + excused + self.invitations - self.late_invitations
 
     def is_uplink_full(self, now: float) -> bool:
         return now < self.full_until
@@ -162,24 +171,14 @@ class PeerState:
     def on_descriptor(self, descriptor: SeederDescriptor) -> None:
         if descriptor != self.descriptor:
             self.descriptor, self.backoff_until = descriptor, 0
-            self.turns = 0
+            self.visits = 0
             # A peer that has served data and publishes a new descriptor has evidently come back online.
             if self.has_served:
                 self.failures = 0
 
-    def on_stall_trial(self, now: float) -> None:
-        """Records that a stalled download is trying this peer."""
-        self.tried_at = now
-
-    def on_turn(self, now: float) -> None:
-        self.waiting_since, self.turns = now, min(self.turns + 1, MAX_COUNTED_TURNS)
-
-    def put_back(self, waiting_since: float) -> None:
-        self.waiting_since = waiting_since
-
     def on_invited(self, now: float) -> None:
         self.invitations += 1
-        self.invited_at = self.waiting_since = now
+        self.is_untried, self.waiting_since = False, now
 
     def set_overdue_invitations(self, invitations: int) -> None:
         """Records how many invitations are overdue.
@@ -195,7 +194,7 @@ class PeerState:
         # connection, the path failed and not the peer.
         alive = any(connection.silence_ratio(now) < ALIVE_SILENCE_RATIO for connection in self.connections)
         if now >= self.backoff_until and not alive:
-            self.failures = min(self.failures + 1, MAX_COUNTED_FAILURES)
+            self.failures = min(self.failures + 1, MAX_COUNTED_DISAPPOINTMENTS)
             self.backoff_until = now + self._backoff
 
     def on_invitation_withdrawn(self) -> None:
@@ -216,10 +215,11 @@ class PeerState:
         served = connection.delivered and now <= connection.had_work_at + CONNECTION_IDLE_AFTER_S
         self.last_rate = connection.rate_when_heard if served else 0
         self.waiting_since = now
-        if connection.delivered and not self.has_served:
-            self.has_served, self.turns = True, 0
+        if connection.delivered and not self.served_before:
+            self.served_before, self.visits = True, 0
         if not self.connections:
             self.has = self.taken = 0
+            self.visits = min(self.visits + 1, MAX_COUNTED_DISAPPOINTMENTS)
         elif connection.watching:
             self.connections[0].subscribe_to_holdings(now)
 
@@ -242,6 +242,15 @@ class PeerState:
 
     def clamp_holdings(self, at_least: int, at_most: int) -> None:
         self.has, self.taken = (self.has | at_least) & at_most, self.taken & at_most
+
+    def on_queued(self, until: float) -> None:
+        self.is_queued, self.turn_due_at = True, until
+
+    def on_called(self) -> None:
+        self.turn_due_at = -math.inf
+
+    def on_wait_ended(self) -> None:
+        self.is_queued = False
 
     def set_irreplaceable(self, has_unique_pieces: bool) -> None:
         self.irreplaceable = has_unique_pieces
@@ -279,7 +288,8 @@ class DownloadConnection:
         self.peer = peer
         self.circuit = established.circuit
         self.opened_at = now
-        self.probation_until = now  # Until this time, the connection is not compared with the others.
+        self.is_on_trial = False
+        self.kept_until = now
         hello = messages.DownloaderHello.decode(established.hello)
         self.watching = hello.watch
         self.share = hello.share
@@ -315,6 +325,7 @@ class DownloadConnection:
         self._expected_since = now
         self._wants: list[tuple[int, int]] = []
         self._cancels: list[tuple[int, int]] = []
+        self._hurried: list[int] = []
         self.receiver = Receiver(
             host,
             established.keys,
@@ -359,7 +370,16 @@ class DownloadConnection:
 
     @property
     def takes_requests(self) -> bool:
-        return self.state is not ConnectionState.DRAINING
+        return self.state is not ConnectionState.DRAINING and not self.peer.is_queued
+
+    @property
+    def _is_deaf(self) -> bool:
+        return self.receiver.unconfirmed_upstream_bytes > MAX_UNCONFIRMED_UPSTREAM_BYTES
+
+    @property
+    def _suspect_silence(self) -> float:
+        """With so few chunks outstanding that all may have been lost, a round trip of silence is normal."""
+        return SUSPECT_SILENCE_RATIO if self.outstanding > CHUNKS_PER_ACK else 1
 
     def classify_health(self, min_rate: float, now: float) -> ConnectionSignal:
         """Classifies the connection's health.
@@ -367,15 +387,14 @@ class DownloadConnection:
         A connection with outstanding requests is degraded if it is slower than `min_rate`.
         """
         silence = self.silence_ratio(now)
-        is_deaf = self.receiver.unconfirmed_upstream_bytes > MAX_UNCONFIRMED_UPSTREAM_BYTES
-        if silence > DEAD_SILENCE_RATIO or now > self._drain_deadline or is_deaf:
+        if silence > DEAD_SILENCE_RATIO or now > self._drain_deadline or self._is_deaf:
             return ConnectionSignal.DEAD
         choked = (
             self.receiver.loss > DEGRADED_LOSS_FRACTION
             and self.rate < DEGRADED_USUAL_RATE_FRACTION * self.usual_rate
         )
-        crawling = self.has_measured_rate and self.rate < min_rate and now >= self.probation_until
-        if self.outstanding and (silence > SUSPECT_SILENCE_RATIO or choked or crawling):
+        crawling = self.has_measured_rate and self.rate < min_rate and not self.is_on_probation(now)
+        if self.outstanding and (silence > self._suspect_silence or choked or crawling):
             return ConnectionSignal.DEGRADED
         drained = not self.takes_requests and not self.outstanding
         return (
@@ -398,7 +417,11 @@ class DownloadConnection:
         The other peers' rates are then no reason to drop it, since what they send may never be verified.
         """
         self.had_work_at = now
-        self.probation_until = max(self.probation_until, now + CONNECTION_IDLE_AFTER_S)
+        self.kept_until = now + CONNECTION_IDLE_AFTER_S
+
+    def is_on_probation(self, now: float) -> bool:
+        """Whether the connection is extra to the download's target, and is not compared with the others."""
+        return self.is_on_trial or now < self.kept_until
 
     def halve_rate_estimate(self) -> None:
         self.rate = max(MIN_CHUNKS_PER_S, self.rate / 2)
@@ -422,7 +445,7 @@ class DownloadConnection:
     def has_fallen_silent(self, now: float) -> bool:
         """Whether the connection is still active, although it is silent for long enough to be suspect."""
         is_busy = self.state is ConnectionState.ACTIVE and self.outstanding > 0
-        return is_busy and self.silence_ratio(now) > SUSPECT_SILENCE_RATIO
+        return is_busy and self.silence_ratio(now) > self._suspect_silence
 
     def can_carry_invitation(self, now: float) -> bool:
         return now < self.receiver.heard_at + RESPONSIVE_WITHIN_S and self.takes_requests
@@ -452,7 +475,7 @@ class DownloadConnection:
         )
         weight = 1 - math.exp(-elapsed / memory)
         self.rate = max(MIN_CHUNKS_PER_S, self.rate + weight * (arrived / elapsed - self.rate))
-        if self.has_measured_rate:
+        if self.measured_for > STARTUP_OVERSHOOT_S:
             self.usual_rate = max(self.rate, self.usual_rate * math.exp(-elapsed / USUAL_RATE_DECAY_S))
         if arrived:
             self.rate_when_heard = self.rate
@@ -490,9 +513,15 @@ class DownloadConnection:
         if chunks := self.remove_outstanding(number, chunks):
             self._cancels.append((number, chunks))
 
+    def hurry(self, numbers: list[int], now: float) -> None:
+        """Asks the seeder to send what is outstanding of these parcels first, in this order."""
+        self._hurried = [number for number in numbers if number in self.asked]
+        for number in self._hurried:
+            self.due_at[number] = min(self.due_at[number], now + self.receiver.rtt / 2)
+
     def flush_requests(self, now: float) -> None:
-        """Sends the requests and cancellations that `request_chunks` and `cancel` have queued."""
-        if not (self._cancels or self._wants):
+        """Sends the messages that `request_chunks`, `cancel` and `hurry` have queued."""
+        if not (self._cancels or self._wants or self._hurried) or self._is_deaf:
             return
         cancels: dict[int, int] = {}
         for number, chunks in self._cancels:
@@ -503,7 +532,10 @@ class DownloadConnection:
             self.receiver.send(message, now)
         for message in messages.encode_chunk_range_messages(DownloaderMessage.WANT, wants):
             self.receiver.send(message, now, urgent=self.urgent or self._expected_since >= now)
-        self.urgent = False
+        if self._hurried:
+            numbers = b"".join(number.to_bytes(3) for number in self._hurried)
+            self.send_message(DownloaderMessage.HURRY, now, numbers, urgent=True)
+        self.urgent, self._hurried = False, []
 
     def subscribe_to_holdings(self, now: float) -> None:
         """Subscribes to the peer's list of pieces and its changes.

@@ -1,22 +1,18 @@
-"""The connections of one download. This module opens them, and is the only module that closes them.
+"""The open connections of one download. This module judges them, and is the only one that closes them.
 
-`multipath` decides how many connections there should be, and `peer_ranking` decides to which peers.
-`connection_state` defines their states.
+`multipath` decides how many there should be, `dialler` opens them, and `connection_state` has their states.
 """
 
-import math
-from collections import Counter
 from collections.abc import Callable
-from functools import partial
 from typing import Protocol
 
 from lanternfish.crypto import derive_key
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.host import Host
 from lanternfish.manifest import ShareUri
-from lanternfish.onion import Circuit, CircuitManager
-from lanternfish.rendezvous import Connection, SeederDescriptor
-from lanternfish.rendezvous.client import CircuitPool, IntroductionBatcher, RendezvousCircuit, SeederLookup
+from lanternfish.onion import CircuitManager
+from lanternfish.rendezvous import Connection
+from lanternfish.rendezvous.client import CircuitPool
 from lanternfish.swarm import messages
 from lanternfish.swarm.download.connection import (
     MAX_BACKOFF_WITHOUT_CONNECTIONS_S,
@@ -24,28 +20,24 @@ from lanternfish.swarm.download.connection import (
     PeerState,
 )
 from lanternfish.swarm.download.connection_state import ConnectionSignal, ConnectionState
-from lanternfish.swarm.download.fixed_size import FixedSizePlaces
+from lanternfish.swarm.download.dialler import MAX_IDLE_CONNECTIONS, Call, Dialler
 from lanternfish.swarm.download.multipath import MultipathController
-from lanternfish.swarm.download.peer_list import PeerList
-from lanternfish.swarm.download.peer_ranking import rank_peers
-from lanternfish.swarm.download.peer_turns import MIN_TURN_FAIR_RATE, PROBATION_S, PeerTurns
-from lanternfish.swarm.download.stall_recovery import PEER_TRIAL_TIMEOUT_S, StallRecovery
+from lanternfish.swarm.download.progress import TRIED_IN_VAIN_AFTER_S
 from lanternfish.swarm.download.trace import DownloadTraceWriter
 from lanternfish.swarm.download.tuning import DEFAULT_MULTIPATH_PARAMETERS, MultipathParameters
-from lanternfish.swarm.messages import DownloaderHello, DownloaderMessage, FirstPieceShare, SeederMessage
+from lanternfish.swarm.download.turn_taking import TurnTaking
+from lanternfish.swarm.messages import DownloaderHello, FirstPieceShare, SeederMessage
 from lanternfish.swarm.wait import WaitReason
 from lanternfish.transport import DownlinkAllocator
 from lanternfish.wire import Malformed, Reader
 
-MAX_PENDING_INVITATIONS = 16
-
-# Up to this many idle connections may be kept in addition to the pool's size, because they cost almost
-# nothing.
-MAX_IDLE_CONNECTIONS = 8
-
-# After this many failed invitations, a peer's descriptor is presumed outdated, and any other descriptor of
-# that peer is accepted.
-FAILURES_BEFORE_DESCRIPTOR_REFRESH = 4
+# A trial's connection is not compared with the others until its rate has been measured for the first time,
+# or the second has passed.
+PROBATION_MEASURED_S, MAX_PROBATION_S = 3.5, 10.0
+# It may start at this rate, in cells per second, however slow the connected peers are.
+MIN_TRIAL_FAIR_RATE = 64
+# With a fixed number of connections, it keeps its place if it reaches this fraction of an absent peer's rate.
+MIN_RATE_FRACTION_TO_STAY = 0.5
 
 # While every connection is idle, peers are asked for their lists of pieces again at this interval. HAVE and
 # LACK messages can be reordered, which could otherwise leave the download believing for ever that a peer
@@ -81,7 +73,7 @@ class ConnectionPoolOwner(Protocol):
 
 
 class ConnectionPool:
-    """Finds one collection's seeders, and keeps as many connections as `MultipathController` asks for."""
+    """Keeps as many connections to one collection's seeders as `MultipathController` asks for."""
 
     def __init__(
         self,
@@ -99,12 +91,11 @@ class ConnectionPool:
         """If `size` is given, the pool keeps exactly that many connections."""
         self.connections: list[DownloadConnection] = []
         self.multipath = MultipathController(tuning, now, size)
+        self.turns = TurnTaking(now)
         self.seeds = False  # Whether the downloader will seed the pieces that this pool fetches.
         # Called when the owner has finished with the pool. Code that replaces this callback must eventually
         # close the pool.
         self.on_released: Callable[[float], None] = self.close
-        self._places = FixedSizePlaces() if size else None
-        self._searched_at = -math.inf  # When the last search during a stall ended, or infinity during one.
         self._host = host
         self._tuning = tuning
         self._trace = DownloadTraceWriter(host, now)
@@ -114,38 +105,38 @@ class ConnectionPool:
         self._uri = uri
         self._owner = owner
         self._secret = host.random.randbytes(32)
-        self._invited: dict[RendezvousCircuit, PeerState] = {}
-        self._invited_for_turn: set[RendezvousCircuit] = set()  # These are in `_invited` too.
         self._refresh_holdings_at = now
-        self._invite_soon = host.timer(self._invite)
-        self._circuit_pool = CircuitPool(host, circuits) if circuit_pool is None else circuit_pool
-        self._circuit_pool.on_ready = self._invite
-        self._circuit_pool.on_failed = self._on_unanswered
-        self._stall_recovery = StallRecovery(
-            host, circuits, now, invite=self._send_invitation, on_unanswered=self._on_unanswered
+        self.dialler = Dialler(
+            host,
+            circuits,
+            directory_client,
+            uri,
+            now,
+            spares=CircuitPool(host, circuits) if circuit_pool is None else circuit_pool,
+            multipath=self.multipath,
+            connections=self.connections,
+            hello_for=self._hello_for,
+            on_answered=self._on_answered,
         )
-        self._turns = PeerTurns(
-            host, circuits, now, invite=self._invite_for_turn, on_unanswered=self._on_unanswered
-        )
-        self._finder = SeederLookup(host, circuits, directory_client, uri, now, self._on_descriptor)
-        # Only the first introductions reuse the lookup circuits. Later ones use new middle relays, so that
-        # colluding seeders cannot recognise the download.
-        self._introducers = IntroductionBatcher(
-            host, circuits, lambda: [] if self.connections else self._finder.circuit_paths()
-        )
-        self._peer_list = PeerList(self._finder.forget_signer)
 
     @property
     def peers(self) -> list[PeerState]:
-        return [peer for peer in self._peer_list.peers.values() if peer.connections]
+        return [peer for peer in self.dialler.queue.peers.values() if peer.connections]
 
     def ignore_own_key(self, key: bytes) -> None:
         """Stops the pool from connecting to this node's own seeder, whose descriptor lookups also return."""
-        self._peer_list.own_key = key
+        self.dialler.queue.own_key = key
 
     def allows_redundant_requests(self, now: float) -> bool:
         """Whether to send redundant requests, which save a round trip but waste bandwidth on busy relays."""
-        return self.multipath.relays_have_room and not self._circuits.budget.is_backing_off(now)
+        return self.multipath.relays_have_room and not self._is_backing_off(now)
+
+    def finds_relays_full(self, now: float) -> bool:
+        """Whether the relays are known to be the limit, and not a seeder's uplink or an outage just past."""
+        is_evident = any(c.has_measured_rate and not c.peer.is_uplink_full(now) for c in self.connections)
+        return (is_evident and not self.multipath.relays_have_room) or self._circuits.budget.is_backing_off(
+            now
+        )
 
     def wait_reason(self, now: float) -> WaitReason:
         """Returns the most likely reason why no data is arriving, for display to the user."""
@@ -156,50 +147,50 @@ class ConnectionPool:
             return WaitReason("relay list", cause, self._directory_client.next_request_in_s(now))
         if self._directory_client.is_ipv4_silent and (cause := self._directory_client.wait_reason):
             return WaitReason("busy", cause)
+        if cause := self._circuits.paths.wait_reason():
+            return WaitReason("busy", cause)
+        if in_line := self.turns.wait_reason(now):
+            return in_line
         if self._circuits.budget.is_backing_off(now):
             cause = "relays are busy or do not answer, so new circuits are tried more slowly for now"
             return WaitReason("busy", cause, self._circuits.build_delay_s(now))
-        if not self._peer_list.peers:
-            return WaitReason("lookup", self._finder.wait_reason, self._finder.poll_interval_s)
+        if not self.dialler.queue.peers:
+            return WaitReason("lookup", self.dialler.lookup.wait_reason, self.dialler.lookup.poll_interval_s)
         if not self.connections:
-            own_guards, known = self._circuits.seed_guards, self._peer_list.peers.values()
+            own_guards, known = self._circuits.seed_guards, self.dialler.queue.peers.values()
             if own_guards and own_guards.download_waits and any(peer.descriptor.public for peer in known):
                 return WaitReason(
                     "meeting", own_guards.download_wait_reason, MAX_BACKOFF_WITHOUT_CONNECTIONS_S
                 )
-            cause = f"none of {len(self._peer_list.peers)} known seeders has answered yet"
+            cause = f"none of {len(self.dialler.queue.peers)} known seeders has answered yet"
             return WaitReason("meeting", cause, MAX_BACKOFF_WITHOUT_CONNECTIONS_S)
         cause = "no seeder that we can reach is sending the missing pieces"
-        return WaitReason("transfer", cause, self._finder.poll_interval_s)
+        return WaitReason("transfer", cause, self.dialler.lookup.poll_interval_s)
+
+    def take_turns(self, can_wait: bool, now: float) -> None:
+        """`can_wait` says that the owner has much to fetch, and that no limit of the user's slows it."""
+        if self._downlink is not None and self._downlink.is_bottleneck:
+            self.turns.take_own_turn(now)
+        if self._circuits.budget.is_backing_off(now):
+            self.turns.on_refused(now)
+        self.turns.review(self.connections, can_wait and not self.multipath.fixed, now)
+        self.multipath.takes_turns = self.turns.is_overloaded
 
     def adjust_connections(self, chunks_left: int, now: float) -> None:
         self._observe(now)
-        for connection in self._places.end_probations(self.connections, now) if self._places else ():
-            self.drop_connection(connection, now)
-        backing_off = self._circuits.budget.is_backing_off(now)
+        self._end_trials(now)
+        backing_off = self._is_backing_off(now)
         self.multipath.update_connection_target(self._established(now), chunks_left, backing_off, now)
         self._trace.log_controller_state(self.multipath, self.connections, chunks_left, backing_off, now)
         for connection in self._surplus(now):
             self._signal(connection, ConnectionSignal.SURPLUS, now)
-        if backing_off:
-            self._withdraw_surplus_invitations(now)
-        late = self._late_invitations(now)
-        for peer in self._peer_list.peers.values():
-            peer.set_overdue_invitations(late.count(peer))
         self._refresh_holdings(now)
-        self._stall_recovery.check_for_stall(self._peer_list.peers.values(), self.connections, now)
-        if self._stall_recovery.searching:
-            self._searched_at = math.inf
-        else:
-            self._searched_at = min(self._searched_at, now)
-        self._finder.flood_alarm_raised = self._stall_recovery.alarmed
-        self._invite(now)
-        if chunks_left and self._allows_turn(now):
-            self._turns.give_turn_if_due(self._peer_list.peers.values(), now)
+        self.dialler.lookup.wants_more_seeders = self._all_idle()
+        self.dialler.review(chunks_left > 0, now)
 
     def on_verified(self) -> None:
         """Records that the chunks received lately were real progress."""
-        self._stall_recovery.on_verified()
+        self.dialler.progress.on_verified(self._host.now)
 
     def maintain_while_idle(self, now: float) -> None:
         """Replaces `adjust_connections` while no pieces are wanted, and only closes dead connections."""
@@ -207,12 +198,10 @@ class ConnectionPool:
             # The idle time is reset, so that no connection counts as idle when pieces are wanted again.
             connection.had_work_at = now
             self._signal(connection, connection.classify_health(0, now), now)
-        self._stall_recovery.reset_while_idle(now)
-        self._finder.flood_alarm_raised = False
-        self._finder.wants_more_seeders = False
+        self.dialler.rest(now)
 
     def change_owner(self, owner: ConnectionPoolOwner, now: float) -> None:
-        self._owner = owner
+        self._owner, self.multipath.background = owner, False
         self.maintain_while_idle(now)
 
     def drop_connection(self, connection: DownloadConnection, now: float) -> None:
@@ -226,33 +215,13 @@ class ConnectionPool:
                 self.drop_connection(connection, now)
 
     def close(self, now: float) -> None:
-        self._invite_soon.cancel()
-        self._finder.close(now)
-        self._circuit_pool.close(now)
-        self._stall_recovery.close(now)
-        self._turns.close(now)
-        for rendezvous in self._invited:
-            rendezvous.close(now)
+        self.dialler.close(now)
         for connection in self.connections:
             connection.close(now)
-        self.connections, self._invited = [], {}
+        self.connections.clear()
 
-    def _on_descriptor(self, descriptor: SeederDescriptor, now: float) -> None:
-        """Adds a peer that a lookup found.
-
-        Invitations wait until the lookup's whole answer has been handled.
-        """
-        if not self.connections:
-            self._invite_soon.set(now)
-        peer = self._peer_list.add_from_descriptor(descriptor, now)
-        for rendezvous in [rendezvous for rendezvous, invited in self._invited.items() if invited is peer]:
-            rendezvous.update_descriptor(descriptor, now)
-
-    def _allows_turn(self, now: float) -> bool:
-        """Whether a turn may begin. In a pool of a fixed size, it must wait until the last one has ended."""
-        sent_after = now - self._tuning.invitation_late_after_s
-        is_inviting = any(each.invited_at > sent_after for each in self._invited_for_turn)
-        return not self._places or (self._places.allows_turn(now) and not is_inviting)
+    def _is_backing_off(self, now: float) -> bool:
+        return self.turns.is_overloaded or self._circuits.budget.is_backing_off(now)
 
     def _in_state(self, state: ConnectionState) -> list[DownloadConnection]:
         return [connection for connection in self.connections if connection.state is state]
@@ -260,7 +229,7 @@ class ConnectionPool:
     def _established(self, now: float) -> list[DownloadConnection]:
         """Returns the connections that count towards the pool's size."""
         active = self._in_state(ConnectionState.ACTIVE)
-        return [each for each in active if now >= each.probation_until]
+        return [each for each in active if not each.is_on_probation(now)]
 
     def _observe(self, now: float) -> None:
         """Measures every connection, and updates each connection's state according to its health."""
@@ -273,21 +242,37 @@ class ConnectionPool:
         for connection in list(self.connections):
             self._signal(connection, connection.classify_health(min_rate, now), now)
 
+    def _end_trials(self, now: float) -> None:
+        for trial in [each for each in self.connections if each.is_on_trial and now >= each.kept_until]:
+            is_judged = trial.measured_for > PROBATION_MEASURED_S or trial.state is ConnectionState.IDLE
+            if is_judged or now >= trial.opened_at + MAX_PROBATION_S:
+                trial.is_on_trial = False
+                # With a fixed number there is no surplus to close, so a slow peer must give its place back.
+                if self.multipath.fixed and self._is_outclassed(trial, now):
+                    self.drop_connection(trial, now)
+
+    def _is_outclassed(self, trial: DownloadConnection, now: float) -> bool:
+        others = (peer for peer in self.dialler.queue.invitable(False, now) if peer is not trial.peer)
+        best = max((peer.last_rate or 0 for peer in others if not peer.failures), default=0)
+        return trial.rate * (trial.state is ConnectionState.ACTIVE) < MIN_RATE_FRACTION_TO_STAY * best
+
     def _surplus(self, now: float) -> list[DownloadConnection]:
         """Returns the connections that the download should close or drain."""
         active, idle = self._established(now), self._in_state(ConnectionState.IDLE)
-        surplus = []
+        idle = [each for each in idle if not each.peer.is_queued]
+        surplus = self.turns.surplus()
         if len(active) >= max(1, self.multipath.size - 1):
             # Suspect connections are closed once enough active connections have replaced them.
             surplus += self._in_state(ConnectionState.SUSPECT)
-        if worst := self.multipath.connection_to_drop(active, bool(self._candidates(now)), now):
+        invitable = self.dialler.queue.invitable(False, now)
+        if worst := self.multipath.connection_to_drop(active, bool(invitable), now):
             surplus.append(worst)
-        best = max(self.connections, key=lambda connection: connection.delivered, default=None)
-        if self._stall_recovery.searching and best and best.delivered:
-            # The peers that a search tries count as active, with guessed rates, before they send anything.
-            surplus = [connection for connection in surplus if connection is not best]
         longest_idle = min(idle, key=lambda connection: connection.had_work_at, default=None)
-        if longest_idle and self._should_evict_idle(longest_idle, now):
+        if (
+            longest_idle
+            and self._has_idled_too_long(longest_idle, now)
+            and any(not p.connections for p in invitable)
+        ):
             longest_idle.peer.on_evicted_as_idle(now)
             surplus.append(longest_idle)
         # A stalled download opens far more connections than its target size. The excess connections that have
@@ -296,14 +281,12 @@ class ConnectionPool:
         useless = [
             connection
             for connection in self.connections
-            if not connection.delivered and now > connection.opened_at + PEER_TRIAL_TIMEOUT_S
+            if not connection.delivered and now > connection.opened_at + TRIED_IN_VAIN_AFTER_S
         ]
         return surplus + useless[: max(0, excess)]
 
-    def _should_evict_idle(self, idle: DownloadConnection, now: float) -> bool:
-        if self.multipath.fixed or idle.asked or now <= idle.had_work_at + self._tuning.max_idle_time_s:
-            return False
-        return any(not peer.connections for peer in self._peer_list.invitable_peers(False, now))
+    def _has_idled_too_long(self, idle: DownloadConnection, now: float) -> bool:
+        return not idle.asked and now > idle.had_work_at + self._tuning.max_idle_time_s
 
     def _signal(self, connection: DownloadConnection, signal: ConnectionSignal, now: float) -> None:
         if not connection.apply_signal(signal, now):
@@ -315,7 +298,7 @@ class ConnectionPool:
             # Invitations that went over this connection would otherwise be repeated only after seconds.
             while connection.carried_invitations:
                 connection.carried_invitations.pop().resend_via_intro_points(now)
-        if connection.state is ConnectionState.IDLE:
+        if connection.state is ConnectionState.IDLE and not connection.peer.is_queued:
             connection.peer.on_no_wanted_pieces(now)
         if connection.state is ConnectionState.CLOSED:
             self._remove(connection, now)
@@ -325,27 +308,6 @@ class ConnectionPool:
         self.connections.remove(connection)
         connection.peer.on_disconnected(connection, now)
         self._owner.on_lost(connection, now)
-
-    def _withdraw_surplus_invitations(self, now: float) -> None:
-        """Cancels surplus invitations.
-
-        While relays are refusing circuits, surplus invitations would compete with the necessary ones.
-        """
-        for rendezvous, peer in reversed(list(self._invited.items())):
-            is_needed = rendezvous.is_invitation_delivered or rendezvous in self._invited_for_turn
-            if self._vacancies(now) < 0 and not is_needed:
-                rendezvous.close(now)
-                del self._invited[rendezvous]
-                peer.on_invitation_withdrawn()
-
-    def _late_invitations(self, now: float) -> list[PeerState]:
-        """Returns the peer of each overdue invitation. Such an invitation may still succeed."""
-        sent_before = now - self._tuning.invitation_late_after_s
-        return [
-            peer
-            for rendezvous, peer in self._invited.items()
-            if rendezvous.invited_at < sent_before and rendezvous not in self._invited_for_turn
-        ]
 
     def _penalise_path(self, bad: DownloadConnection, now: float) -> None:
         """Lowers the weights of a degraded connection's relays, unless a healthy connection uses them."""
@@ -366,7 +328,7 @@ class ConnectionPool:
             # shows trouble, which is stronger evidence.
             if relay is guard:
                 self._circuits.paths.penalise_relay(relay, now)
-                self._circuit_pool.close_spares_through(relay, now)
+                self.dialler.spares.close_spares_through(relay, now)
 
     def _refresh_holdings(self, now: float) -> None:
         if not self._all_idle():
@@ -378,136 +340,30 @@ class ConnectionPool:
                     connection.subscribe_to_holdings(now)
 
     def _all_idle(self) -> bool:
-        return all(connection.state is ConnectionState.IDLE for connection in self.connections)
-
-    def _vacancies(self, now: float) -> int:
-        """Returns how many more invitations to send.
-
-        Only active connections and invitations that are not overdue count towards the pool's size.
-        """
-        size = self.multipath.size
-        active = self._in_state(ConnectionState.ACTIVE)
-        extra = 0 if self._places else sum(now < each.probation_until for each in active)
-        vacancies = size + extra + len(self._invited_for_turn) - len(self.connections) - len(self._invited)
-        if self.multipath.fixed or self._circuits.budget.is_backing_off(now):
-            return vacancies
-        states = Counter(connection.state for connection in self.connections)
-        leaving = (
-            len(self._late_invitations(now))
-            + states[ConnectionState.SUSPECT]
-            + states[ConnectionState.DRAINING]
+        return all(
+            each.state is ConnectionState.IDLE and not each.peer.is_queued for each in self.connections
         )
-        return vacancies + min(states[ConnectionState.IDLE], MAX_IDLE_CONNECTIONS) + min(leaving, size)
 
-    def _in_use(self) -> list[Circuit]:
-        lasting = [connection.circuit for connection in self.connections if connection.takes_requests]
-        return lasting + [rendezvous.circuit for rendezvous in self._invited]
-
-    def _candidates(self, now: float) -> list[PeerState]:
-        stranded = not self.connections and not self._circuits.budget.is_backing_off(now)
-        ranked = rank_peers(self._peer_list.peers.values(), stranded, self.multipath, self._host.random, now)
-        owed_to = self._places.owed_to if self._places else None
-        return sorted(ranked, key=lambda peer: peer is not owed_to)
-
-    def _invite(self, now: float) -> None:
-        if self._directory_client.current is None:
-            return
-        spares = self._circuit_pool
-        while self._vacancies(now) > 0 and len(self._invited) < MAX_PENDING_INVITATIONS and len(spares):
-            reachable = (
-                peer for peer in self._candidates(now) if spares.spares_suitable_for(peer.descriptor, now)
-            )
-            peer = next(reachable, None)
-            if not (peer and (rendezvous := spares.take_best_spare(peer.descriptor, self._in_use(), now))):
-                break
-            self._send_invitation(rendezvous, peer, now)
-        self._replenish_circuit_pool(now)
-
-    def _replenish_circuit_pool(self, now: float) -> None:
-        known = [peer for peer in self._peer_list.peers.values() if not peer.banned]
-        vacancies = max(0, self._vacancies(now))
-        wanted = min(self.multipath.size // self._tuning.connections_per_spare, self._tuning.max_spares)
-        if self._candidates(now) or not (known or self._circuits.budget.is_backing_off(now)):
-            wanted += min(vacancies, MAX_PENDING_INVITATIONS)
-        # A public seeder needs a rendezvous point on the seed side. Such a rendezvous point also suits a
-        # hidden seeder.
-        public = any(peer.descriptor.public for peer in known)
-        for_public = wanted * public if known else wanted // 2
-        for_hidden, own_guards = wanted - for_public, self._circuits.seed_guards
-        if own_guards and own_guards.download_waits and any(not peer.descriptor.public for peer in known):
-            # There is no such rendezvous point for now. One attempt is enough to notice when there is.
-            for_public, for_hidden = min(1, for_public), wanted
-        self._circuit_pool.replenish(for_public, for_hidden, now)
-        self._finder.wants_more_seeders = self._all_idle()
-        self._finder.congested = self.multipath.is_congested
-
-    def _invite_for_turn(self, rendezvous: RendezvousCircuit, peer: PeerState, now: float) -> None:
-        self._invited_for_turn.add(rendezvous)
-        self._send_invitation(rendezvous, peer, now)
-
-    def _send_invitation(self, rendezvous: RendezvousCircuit, peer: PeerState, now: float) -> None:
-        least_rate = MIN_TURN_FAIR_RATE * (rendezvous in self._invited_for_turn)
-        hello = DownloaderHello(
+    def _hello_for(self, call: Call, rtt: float, now: float) -> bytes:
+        peer, least_rate = call.peer, MIN_TRIAL_FAIR_RATE * call.is_trial
+        # The seeder sends at the hinted rate until it hears back, and full relays would drop the excess.
+        headroom = 1 if self.finds_relays_full(now) else 2
+        return DownloaderHello(
             token=derive_key(self._secret, peer.descriptor.key, messages.DOWNLOAD_TOKEN_SIZE),
-            fair_rate=messages.round_up_rate(max(least_rate, 2 * self.multipath.typical_rate)),
-            rtt=rendezvous.circuit.rtt,
+            fair_rate=messages.round_up_rate(max(least_rate, headroom * self.multipath.typical_rate)),
+            rtt=rtt,
             watch=not peer.connections and not peer.invitations,
             wants_manifest=self._owner.wants_manifest() and not self._is_enclosed(peer),
             seeds=self.seeds,
             share=self._owner.first_piece_request(peer, now),
-        )
-        # Sending the invitation over an open connection avoids building a circuit to one of the peer's
-        # introduction points.
-        carriers = [each for each in peer.connections if each.can_carry_invitation(now) and not peer.failures]
-        carrier = max(
-            carriers, key=lambda each: (each.state is not ConnectionState.SUSPECT, each.rate), default=None
-        )
-        via = partial(self._introduce, carrier) if carrier else None
-        peer.on_invited(now)
-        if self._places and peer is self._places.owed_to:
-            self._places.owed_to = None
-        self._stall_recovery.record_peer_trial(peer, now)
-        self._invited[rendezvous] = peer
-        on_open = partial(self._on_open, rendezvous)
-        rendezvous.invite(
-            peer.descriptor,
-            self._uri,
-            hello.encode(),
-            now,
-            via=via,
-            introducers=self._introducers,
-            clock_error_s=self._finder.clock_error_for_s(peer.descriptor.key, now),
-            on_open=on_open,
-        )
-        if via and any(connection.state is ConnectionState.SUSPECT for connection in peer.connections):
-            rendezvous.resend_via_intro_points(now)
-        elif carrier:
-            pending = [each for each in carrier.carried_invitations if each.is_invitation_pending]
-            carrier.carried_invitations = [*pending, rendezvous]
+        ).encode()
 
     def _is_enclosed(self, peer: PeerState) -> bool:
         """Whether the peer's greeting will contain the manifest without being asked for it."""
         return peer.descriptor.complete and self._uri.manifest_size < messages.GREETING_SIZE
 
-    def _introduce(self, connection: DownloadConnection, introduction: bytes, now: float) -> None:
-        if connection in self.connections:
-            connection.send_message(DownloaderMessage.INTRODUCE, now, introduction, urgent=True)
-
-    def _on_unanswered(self, rendezvous: RendezvousCircuit, now: float) -> None:
-        self._invited_for_turn.discard(rendezvous)
-        if peer := self._invited.pop(rendezvous, None):
-            peer.on_invitation_timeout(now)
-            # The descriptor is kept if busy relays refused the introduction, because waiting will help and
-            # another lookup will not.
-            was_refused = self._circuits.budget.is_backing_off(now) and not rendezvous.is_invitation_delivered
-            if peer.failures >= FAILURES_BEFORE_DESCRIPTOR_REFRESH and not was_refused:
-                self._finder.forget_signer(peer.descriptor.key)
-
-    def _on_open(self, rendezvous: RendezvousCircuit, established: Connection, now: float) -> None:
-        peer = self._invited.pop(rendezvous)
-        is_turn = rendezvous in self._invited_for_turn
-        self._invited_for_turn.discard(rendezvous)
-        peer.on_invitation_answered(now)
+    def _on_answered(self, call: Call, established: Connection, now: float) -> None:
+        peer = call.peer
         try:
             has = messages.read_seeder_greeting(established.greeting)
         except Malformed:
@@ -523,13 +379,13 @@ class ConnectionPool:
             on_message=self._on_message,
             on_close=self.drop_connection,
             downlink=self._downlink,
-            slow_start=is_turn or not self.multipath.has_measured,
+            slow_start=call.is_trial or not self.multipath.has_measured,
         )
-        connection.probation_until += PROBATION_S * is_turn
+        connection.is_on_trial = call.is_trial
+        connection.receiver.is_background = lambda: self.multipath.background
         # A stalled download tries many peers at once, which must not cut each other off.
-        places = None if rendezvous.invited_at <= self._searched_at else self._places
-        if places and (leaver := places.make_way(connection, self.connections, self.multipath.size, now)):
-            self.drop_connection(leaver, now)
+        if self.multipath.fixed and len(self.connections) >= self.multipath.size and not call.during_stall:
+            self.drop_connection(min(self.connections, key=lambda c: (c.is_on_probation(now), c.rate)), now)
         peer.on_connected(connection, has, now)
         self.connections.append(connection)
         self._trace.log_connection_opened(connection, now)
@@ -544,6 +400,9 @@ class ConnectionPool:
         if not connection.peer.admit_holdings_message(now):
             self._host.drops["too much news"] += 1
             self.drop_connection(connection, now)
+            return
+        if message[0] == SeederMessage.WAIT:
+            self.turns.on_answer(connection.peer, messages.read_wait(message), now)
             return
         try:
             parcels = messages.read_bitset(Reader(message[1:]))

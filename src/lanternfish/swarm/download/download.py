@@ -26,6 +26,7 @@ PROGRESS_CHECK_INTERVAL_S = 1.0
 STALL_REPORT_DELAY_S = 4.0
 # The user is also told once data has been arriving for this long without completing anything.
 TRICKLE_REPORT_DELAY_S = 30.0
+FOREGROUND_AFTER_PLAYBACK_S = 30.0
 
 SeedingFactory = Callable[[PieceStore, int, float, Callable[[int, float], None]], Seeding]
 
@@ -52,8 +53,10 @@ class Download:
         new_seeding: SeedingFactory | None,
         throttle: DownloadRateLimiter,
         files: Collection[int] | None,
+        background: bool = False,
     ) -> None:
         self.uri = uri
+        self.background = background  # Whether nobody is waiting for it. The owner may change this.
         # Extra fields for every event, which distinguish two downloads of the same collection on one node.
         self.labels: dict[str, str] = {}
         self.manifest: Manifest | None = None
@@ -72,6 +75,7 @@ class Download:
         self._new_seeding = new_seeding
         self._throttle = throttle
         self._files = files
+        self._awaited_until = 0.0
         self._wanted = PieceSet()
         # The number of changed files that the store has set aside and that the user has already been told
         # about.
@@ -106,8 +110,13 @@ class Download:
         self._files, self._moved_at = files, now
         self._disk_queue.run(partial(self._open, self.manifest), self._on_open)
 
+    def gives_way(self, now: float) -> bool:
+        """Whether the download is in the background, and no player has waited for it lately."""
+        return self.background and now >= self._awaited_until
+
     def prioritise_pieces(self, pieces: Iterable[int], now: float) -> None:
         """Fetches the given pieces before any others, in order."""
+        self._awaited_until = now + FOREGROUND_AFTER_PLAYBACK_S
         if self.fetch:
             self.fetch.prioritise_pieces(pieces)
 
@@ -190,6 +199,7 @@ class Download:
     def _new_fetch(self, now: float) -> PieceFetcher:
         fetch = self._make_fetch(now)
         fetch.table.waits_for_disk = lambda: self._piece_writer is not None and self._piece_writer.is_behind()
+        fetch.pool.multipath.background = self.gives_way(now)
         return fetch
 
     def _open(self, manifest: Manifest) -> tuple[PieceStore, PieceSet, PieceSet]:
@@ -329,6 +339,8 @@ class Download:
     def _check_progress(self, now: float) -> None:
         """Updates the download's rate, and reports why it is waiting whenever the reason changes."""
         self._timer.set(now + PROGRESS_CHECK_INTERVAL_S)
+        if self.fetch:
+            self.fetch.pool.multipath.background = self.gives_way(now)
         chunks = self.fetch.table.received_chunks if self.fetch else 0
         self._rate += ((chunks - self._chunks_seen) * CHUNK_SIZE / PROGRESS_CHECK_INTERVAL_S - self._rate) / 2
         if chunks != self._chunks_seen:

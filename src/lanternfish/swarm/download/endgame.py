@@ -13,6 +13,7 @@ from lanternfish.swarm.download.request_table import RequestTable
 
 # Redundant chunks are requested to cover the expected losses plus this many standard deviations.
 LOSS_MARGIN_SIGMAS = 3
+THRIFTY_LOSS_MARGIN_SIGMAS = 1  # This applies before the end, when no player is waiting.
 MIN_ASSUMED_LOSS, MAX_ASSUMED_LOSS = 0.17, 0.5
 # A connection in slow start is asked for at most this many chunks of one parcel, which leaves some for
 # connections that are about to open.
@@ -70,12 +71,41 @@ def prioritise_playback(
             table.start(number)
         if piece := table.open.get(number):
             _request_redundant_chunks(table, connections, piece, now)
-            for connection in (
-                connections if piece.lacking > PARCEL_MAJORITY_FRACTION * len(piece.chunks) else []
-            ):
+            for connection in connections:
                 if connection.due_at.get(number, 0) > now + connection.receiver.rtt:
-                    _cancel_other_parcels(table, connection, awaited)
-                    connection.due_at[number] = now + connection.receiver.rtt
+                    connection.hurry(awaited, now)
+
+
+def complete_within(
+    table: RequestTable,
+    connections: list[DownloadConnection],
+    piece: PartialPiece,
+    seconds: float,
+    with_parity: bool,
+    now: float,
+) -> None:
+    """Requests what a parcel needs beyond the chunks that these connections can deliver in time."""
+    needed = _chunks_needed(piece, connections, THRIFTY_LOSS_MARGIN_SIGMAS)
+    total_rate = sum(each.rate for each in connections)
+    seconds = max(seconds, needed / total_rate)
+    coming = (min(each.asked.get(piece.number, 0).bit_count(), each.rate * seconds) for each in connections)
+    shortfall = needed - sum(coming)
+    for connection in connections:
+        count = max(0, math.ceil(shortfall * connection.rate / total_rate))
+        chunks = bits.keep_lowest_bits(piece.free, count)
+        if with_parity and connection.has_parity:
+            chunks |= bits.keep_highest_bits(piece.unasked_parity, count - chunks.bit_count())
+        if chunks:
+            table.request_chunks(connection, piece, chunks, now)
+        connection.hurry([piece.number], now)
+        shortfall, total_rate = shortfall - chunks.bit_count(), total_rate - connection.rate
+
+
+def _chunks_needed(piece: PartialPiece, connections: list[DownloadConnection], sigmas: float) -> int:
+    """Returns how many chunks to request, so that enough will probably arrive without retransmission."""
+    loss = sum(each.receiver.loss / len(connections) for each in connections)
+    loss = min(max(MIN_ASSUMED_LOSS, loss), MAX_ASSUMED_LOSS)
+    return math.ceil((piece.lacking + sigmas * math.sqrt(piece.lacking * loss)) / (1 - loss))
 
 
 def _request_redundant_chunks(
@@ -89,10 +119,7 @@ def _request_redundant_chunks(
         for each in holders
         if now < each.due_at.get(number, now) + REQUEST_OVERDUE_RTTS * each.circuit.rtt
     ]
-    loss = min(
-        max(MIN_ASSUMED_LOSS, sum(each.receiver.loss / len(holders) for each in holders)), MAX_ASSUMED_LOSS
-    )
-    needed = math.ceil((piece.lacking + LOSS_MARGIN_SIGMAS * math.sqrt(piece.lacking * loss)) / (1 - loss))
+    needed = _chunks_needed(piece, holders, LOSS_MARGIN_SIGMAS)
     asked = {each: each.asked.get(number, 0).bit_count() for each in holders}
     takers = [
         each for each in holders if each.is_past_slow_start or asked[each] < MAX_SLOW_START_CHUNKS_PER_PARCEL
@@ -148,15 +175,3 @@ def _steal_work(
         ):
             table.request_chunks(connection, partial_piece, chunks, now)
             slowest.cancel(number, chunks)
-
-
-def _cancel_other_parcels(table: RequestTable, connection: DownloadConnection, awaited: list[int]) -> None:
-    """Cancels a connection's unsent requests for parcels that the player is not waiting for.
-
-    This is necessary because a seeder serves requests in order.
-    """
-    in_flight = int(connection.rate * connection.receiver.rtt / 2)
-    for number, chunks in [each for each in connection.asked.items() if each[0] not in awaited]:
-        if unsent := chunks ^ bits.keep_lowest_bits(chunks, max(0, in_flight)):
-            table.cancel_chunk_requests(connection, number, unsent)
-        in_flight -= chunks.bit_count()

@@ -37,6 +37,7 @@ CONNECTION_REVIEW_INTERVAL_S = 0.3
 
 # A manifest of up to this size is requested in every connection's handshake, which saves a round trip.
 SMALL_MANIFEST_BYTES = 16 * CHUNK_SIZE
+SMALL_REMAINDER_PARCELS = 2
 
 
 class PieceFetcher:
@@ -69,7 +70,7 @@ class PieceFetcher:
         self._turns: ManifestSourceRotation | None = None
         self._prefix = HashedPrefix()  # What precedes `_manifest_parts` in that peer's copy.
         self._closed = False
-        self._review_at = now
+        self._review_at = host.interactive_at = now
         self.table = RequestTable(PiecePicker(host.random, seeding), throttle, self._size_of)
         self._scheduler = RequestScheduler(self.table)
         self._first_piece = FirstPiecePrefetch(self.table)
@@ -141,6 +142,7 @@ class PieceFetcher:
         # The handshake's first message has no forward secrecy, so it must not name a piece that reveals the
         # user's interests.
         is_whole = self.wants_every_piece and self.wants_manifest() and not self._scheduler.endgame_disabled
+        is_sparing = is_sparing or self.pool.turns.was_refused_lately(now)
         if not (is_able and is_whole) or is_sparing or self.pool.connections:
             return None
         # Downloaders who will seed start with a random piece, so that they have different pieces to exchange.
@@ -205,9 +207,22 @@ class PieceFetcher:
                 self.pool.maintain_while_idle(now)
             else:
                 self.pool.adjust_connections(self.table.parcels_left * MAX_PARCEL_BYTES // CHUNK_SIZE, now)
+        self._wait_in_line(now)
         self._give_turns(now)
         self._scheduler.relays_have_room = self.pool.allows_redundant_requests(now)
+        self._scheduler.expects_growth = not self.pool.finds_relays_full(now)
         self._scheduler.assign(self.pool.connections, now)
+
+    def _wait_in_line(self, now: float) -> None:
+        """Manifests, small remainders, players and downloads that the user limits never wait for a turn."""
+        table = self.table
+        preferred = table.picker.preferred
+        is_awaited = preferred and preferred & (table.picker.unstarted | bits.bitset_of(table.open))
+        is_large = self._manifest is not None and table.parcels_left > SMALL_REMAINDER_PARCELS
+        self.pool.take_turns(is_large and not (is_awaited or table.throttle.rate), now)
+        for connection in self.pool.connections:
+            if connection.peer.is_queued and connection.outstanding:
+                table.cancel_parcel_requests(connection, FULL_BITSET)
 
     def _on_whole(self, partial_piece: PartialPiece) -> None:
         if self._manifest_parts is not None:

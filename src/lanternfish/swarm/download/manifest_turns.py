@@ -13,7 +13,7 @@ from lanternfish.manifest.share_uri import MAX_MANIFEST_BYTES
 from lanternfish.swarm.download.connection import PeerState
 from lanternfish.swarm.download.manifest_prefix import HashedPrefix
 from lanternfish.swarm.download.partial_piece import PartialPiece
-from lanternfish.swarm.download.peer_list import MAX_KNOWN_PEERS
+from lanternfish.swarm.download.peer_queue import MAX_KNOWN_PEERS
 from lanternfish.swarm.messages import CHUNKS_IN_PARCEL
 from lanternfish.wire.sizes import CHUNK_SIZE
 

@@ -4,12 +4,11 @@ Relays share their uplinks equally among circuits, so on saturated relays a down
 proportional to its number of connections. The controller has two rules:
 
 1. **Size.** The number of connections rises with the download's rate, so all downloads open fewer on a busy
-   network. The number also rises with the download's priority, which is its age divided by its remaining
-   work, as in "highest response ratio next" scheduling. Short and old downloads therefore go first, although
-   no relay or seeder is told any download's size or age.
-2. **Resampling.** Every few seconds the connection that is worth least is replaced over a new random path
-   (Key, Massoulié and Towsley, "Path selection and multipath congestion control", 2007). Circuits thus stay
-   where relays have room, and drift away from where they have none.
+   network. It also rises as the remaining work falls, so that short downloads go first, and slowly with
+   age, so that long ones do not starve. No relay or seeder is told any download's size or age.
+2. **Resampling.** Every few seconds one more connection is opened over a new random path, and then the one
+   that is worth least is closed (Key, Massoulié and Towsley, "Path selection and multipath congestion
+   control", 2007). Circuits thus stay where relays have room, and drift away from where they have none.
 
 The controller sees the rates of our own connections, whether relays refuse our circuits, and whether a seeder
 says that its uplink is full. No relay reports its load, because such a report would show a stranger what
@@ -37,21 +36,19 @@ RESUMED_CHUNKS_PER_S = 50.0
 
 # The number of connections changes only when its smoothed target differs from it by more than this.
 CONNECTION_COUNT_HYSTERESIS = 0.75
+# A download uses this many connections in its turn. With one, the places gather on the slowest paths.
+TURN_CONNECTIONS = 2
 # The total rate that a download assumes until it has measured a connection.
 INITIAL_CHUNKS_PER_S = 1200.0
 
 
 def target_connection_count(tuning: MultipathParameters, rate: float, chunks_left: int, age: float) -> float:
     """Returns the number of connections for a download of this total rate, remaining work and age."""
-    priority = (
-        max(age, MIN_EFFECTIVE_DOWNLOAD_AGE_S)
-        / max(chunks_left, tuning.min_remaining_chunks)
-        * REFERENCE_REMAINING_CHUNKS
-        / REFERENCE_DOWNLOAD_AGE_S
-    )
-    size = tuning.reference_size * math.pow(priority, tuning.priority_exponent)
+    shortness = REFERENCE_REMAINING_CHUNKS / max(chunks_left, tuning.min_remaining_chunks)
+    size = tuning.reference_size * math.pow(shortness, tuning.remaining_exponent)
+    size *= math.pow(max(age, MIN_EFFECTIVE_DOWNLOAD_AGE_S) / REFERENCE_DOWNLOAD_AGE_S, tuning.age_exponent)
     size *= math.pow(rate / REFERENCE_CHUNKS_PER_S, tuning.rate_exponent)
-    size = max(size, rate / tuning.max_connection_rate)
+    size = max(size, tuning.min_size, rate / tuning.max_connection_rate)
     return min(size, rate / tuning.min_connection_rate)
 
 
@@ -67,8 +64,10 @@ class MultipathController:
         self.size = fixed_size or tuning.initial_size  # The number of connections that should be active.
         self.typical_rate = INITIAL_CHUNKS_PER_S / self.size  # Chunks per second on one connection.
         self.has_measured = False
+        self.background = False  # Whether nobody is waiting, so that the download gives way on full relays.
         # Whether the download is so slow that lookups and other control traffic would take much of its rate.
         self.is_congested = False
+        self.takes_turns = False  # Whether relays are so full that the download has to wait for its turns.
         self._smoothed_size = float(self.size)
         self._started_at = self._updated_at = self._resampled_at = now
         self._nearly_done = False
@@ -106,13 +105,21 @@ class MultipathController:
         # to a new circuit's first cells.
         remembered = self.typical_rate * math.exp(-elapsed / tuning.typical_rate_decay_s)
         self.typical_rate = max(fmean(rates), remembered if self.has_measured else 0)
-        self.has_measured |= 2 * sum(map(self._has_had_trial, active)) >= len(active)
-        self._nearly_done = chunks_left < max(
-            tuning.min_time_left_s * fmean(rates) * len(active),
-            tuning.min_chunks_per_connection * (len(active) + 1),
+        proven = sum(map(self._has_had_trial, active))
+        self.has_measured |= 2 * proven >= len(active)
+        repaid = chunks_left / (
+            tuning.min_chunks_per_connection
+            if self.relays_have_room
+            else tuning.min_chunks_per_connection_when_full
         )
+        time_left_s = chunks_left / (fmean(rates) * len(active))
+        self._nearly_done = time_left_s < tuning.min_time_left_s or repaid < len(active) + 1
         if not self.fixed:
-            wanted = self._wanted_size(active, chunks_left, now)
+            # The number at most doubles before the new connections have shown what they add.
+            most = max(self.size, min(repaid, 2 * proven))
+            wanted = min(self._wanted_size(active, chunks_left, now), most)
+            if self.takes_turns and chunks_left > tuning.min_chunks_per_connection * TURN_CONNECTIONS:
+                wanted = self._smoothed_size = self.size = TURN_CONNECTIONS
             if self._nearly_done or backing_off or not self.has_measured:
                 wanted = min(wanted, self.size)
             self._smoothed_size += (wanted - self._smoothed_size) * -math.expm1(
@@ -121,15 +128,26 @@ class MultipathController:
             if abs(self._smoothed_size - self.size) > CONNECTION_COUNT_HYSTERESIS:
                 self.size = round(self._smoothed_size)
 
+    def wants_new_path(self, now: float) -> bool:
+        """Whether it is time to resample, with one connection more than the target."""
+        if self._nearly_done or not self.has_measured:
+            return False
+        tuning = self.tuning
+        interval = max(tuning.resample_interval_s, tuning.resample_chunks / (self.typical_rate * self.size))
+        return now >= self._resampled_at + min(interval, tuning.max_resample_interval_s)
+
+    def on_new_path(self, now: float) -> None:
+        """Postpones resampling, because an invitation for any reason samples a path."""
+        self._resampled_at = now
+
     def connection_to_drop(
         self, active: Sequence[DownloadConnection], has_candidates: bool, now: float
     ) -> DownloadConnection | None:
-        """Returns the least valuable active connection, if there are too many or it is time to resample.
+        """Returns the least valuable active connection, if there are too many.
 
         `has_candidates` says whether there is a peer to which a replacement connection could be opened.
         """
-        resample = has_candidates and not (self.fixed or self._nearly_done) and now >= self._resample_due()
-        if len(active) + resample <= self.size:
+        if len(active) <= self.size:
             if self.fixed:
                 return None
             # The total is within its target, but a saturated peer may have too many connections.
@@ -139,7 +157,6 @@ class MultipathController:
         judged = [each for each in active if self._has_had_trial(each) and not each.is_irreplaceable]
         if len(judged) <= len(active) / 2:
             return None
-        self._resampled_at = now
         return min(
             judged, key=lambda connection: connection.rate * self.peer_value_factor(connection.peer, now)
         )
@@ -171,6 +188,9 @@ class MultipathController:
         full_peers = sum(peer.is_uplink_full(now) for peer in peers)
         self.is_congested = rate < tuning.congested_download_rate and not full_peers
         wanted = target_connection_count(tuning, rate, chunks_left, self.age_s(now))
+        if self.background:  # It grows only while each connection is fast, and shrinks sooner than it grows.
+            room = fmean(connection.rate for connection in active) / tuning.uncongested_connection_rate
+            wanted = min(wanted, self.size * min(room, room**3))
         wanted = max(wanted, 1 + tuning.size_per_full_peer * full_peers)
         return min(wanted, tuning.max_size, 1 + sum(self._useful_connections(peer, now) for peer in peers))
 
@@ -183,11 +203,6 @@ class MultipathController:
         )
         rate = sum(connection.rate for connection in peer.connections)
         return max(enough, math.ceil(rate / tuning.max_connection_rate))
-
-    def _resample_due(self) -> float:
-        tuning = self.tuning
-        interval = max(tuning.resample_interval_s, tuning.resample_chunks / (self.typical_rate * self.size))
-        return self._resampled_at + min(interval, tuning.max_resample_interval_s)
 
     def _has_had_trial(self, connection: DownloadConnection) -> bool:
         return connection.measured_for > self.tuning.trial_time_s

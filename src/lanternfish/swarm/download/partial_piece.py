@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from lanternfish.host import evict_oldest_entries
 from lanternfish.swarm import bits
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
-from lanternfish.swarm.download.peer_list import MAX_KNOWN_PEERS
+from lanternfish.swarm.download.peer_queue import MAX_KNOWN_PEERS
 from lanternfish.swarm.messages import CHUNKS_IN_PARCEL, PARITY_CHUNKS_BITSET, chunk_count
 from lanternfish.wire import parity
 from lanternfish.wire.sizes import CHUNK_SIZE

@@ -5,6 +5,7 @@ reports the problem, and retries.
 """
 
 import math
+from collections import deque
 from functools import partial
 from pathlib import Path
 from typing import Protocol
@@ -18,11 +19,12 @@ from lanternfish.swarm.disk_queue import DiskQueue
 # syncing one.
 PIECE_COMMIT_INTERVAL_S = 0.25
 
-# One commit writes at most this many pieces. On a slow disk, committing the whole backlog at once would show
-# no progress for seconds.
-MAX_PIECES_PER_COMMIT = 24
-# No new piece is requested while this many wait for a commit, which is how a slow disk slows the download.
-MAX_PIECES_AWAITING_COMMIT = 32
+# A commit takes at most as many pieces as were committed in the last BATCH_WINDOW_S, or MIN_BATCH_PIECES if
+# that is more. A slow disk thus shows progress and ties up little memory, and a fast one seldom syncs.
+MIN_BATCH_PIECES = 24
+BATCH_WINDOW_S = 1.0
+# No new piece is requested while a batch and this many more wait, which is how a slow disk slows a download.
+MAX_PIECES_BEYOND_BATCH = 8
 
 # Between commits, stored pieces are read back and verified in batches of this size.
 AUDIT_BATCH_PIECES = 64
@@ -79,6 +81,7 @@ class PieceWriter:
         # which bounds their number.
         self._checked: dict[int, bytes] = {}
         self._committing = 0  # The number of pieces in the commit that is running.
+        self._commit_times: deque[float] = deque()  # When each recent piece became durable.
         self._suspected: list[int] = []
         self._audited = False
         # The time at which the last audit of stored pieces expires. It is infinite while an audit is running.
@@ -97,7 +100,8 @@ class PieceWriter:
 
     def is_behind(self) -> bool:
         """Whether further pieces would only pile up in memory, because the disk is failing or slow."""
-        return bool(self._disk_queue.trouble) or len(self._checked) >= MAX_PIECES_AWAITING_COMMIT
+        surplus = len(self._checked) - self._batch_pieces
+        return bool(self._disk_queue.trouble) or surplus >= MAX_PIECES_BEYOND_BATCH
 
     def has_all_it_can_take(self) -> bool:
         """Whether the download waits for its disk alone, so that the seeders are not asked for anything."""
@@ -123,12 +127,10 @@ class PieceWriter:
             return
         unreadable = self._store.unreadable.items()
         self.unreadable_file = next((path for piece, path in unreadable if piece in self._lacking), None)
-        urgent = len(self._checked) >= min(len(self._lacking), MAX_PIECES_PER_COMMIT)
+        urgent = len(self._checked) >= min(len(self._lacking), self._batch_pieces)
         commit_at = now if urgent else self._committed_at + PIECE_COMMIT_INTERVAL_S
         if self._checked and now >= commit_at:
-            parcels = {
-                piece: self._checked.pop(piece) for piece in list(self._checked)[:MAX_PIECES_PER_COMMIT]
-            }
+            parcels = {piece: self._checked.pop(piece) for piece in list(self._checked)[: self._batch_pieces]}
             self._committed_at, self._committing = now, len(parcels)
             self._disk_queue.run(
                 partial(self._store.write_pieces, parcels), partial(self._on_committed, list(parcels))
@@ -159,6 +161,10 @@ class PieceWriter:
         self._timer.cancel()
 
     @property
+    def _batch_pieces(self) -> int:
+        return max(MIN_BATCH_PIECES, len(self._commit_times))
+
+    @property
     def _reading_time(self) -> float:
         return (len(self._wanted) - len(self._lacking)) / SLOW_DISK_PIECES_PER_S
 
@@ -176,6 +182,9 @@ class PieceWriter:
     def _on_committed(self, pieces: list[int], _: None, now: float) -> None:
         self._fetched += len(pieces)
         self._committing = 0
+        self._commit_times.extend([now] * len(pieces))
+        while self._commit_times[0] < now - BATCH_WINDOW_S:
+            self._commit_times.popleft()
         # Once the final audit has begun, newly committed pieces must be audited too.
         self._audited &= now > self._fresh_until
         self._lacking.difference_update(pieces)

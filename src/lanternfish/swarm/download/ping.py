@@ -80,6 +80,7 @@ class Pinger:
 
     def _probe(self, now: float) -> None:
         self._probe_timer.set(now + self._interval)
+        self._host.interactive_at = now
         for connection in self._pool.connections[:1]:
             if (
                 self._losses >= BROKEN_AFTER_LOST_PINGS

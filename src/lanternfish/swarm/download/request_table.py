@@ -109,10 +109,13 @@ class RequestTable:
         partial_piece.lacking -= 1
         if partial_piece.free:
             partial_piece.free &= ~bit
-        for other in partial_piece.connections:
-            other.cancel(number, bit if partial_piece.lacking else FULL_BITSET)
         if partial_piece.lacking:
+            for other in partial_piece.connections:
+                if other is not connection:
+                    other.cancel(number, bit)
             return None
+        for other in partial_piece.connections:
+            other.cancel(number, FULL_BITSET)
         del self.open[number]
         self.with_unrequested_chunks.pop(number, None)
         partial_piece.connections = []

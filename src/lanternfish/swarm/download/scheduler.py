@@ -10,6 +10,7 @@ import math
 from lanternfish.swarm import bits
 from lanternfish.swarm.download import endgame
 from lanternfish.swarm.download.connection import CHUNKS_PER_ACK, DownloadConnection
+from lanternfish.swarm.download.connection_state import ConnectionState
 from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.download.request_table import RequestTable
 from lanternfish.wire.sizes import CHUNK_SIZE
@@ -45,6 +46,8 @@ EARLY_ACK_MISSING_CHUNKS = 24
 # A parcel is overdue this long after its first request, and all parcels are overdue once none has been
 # verified for this long. A connection with nothing else to do then requests it too.
 PARCEL_OVERDUE_S = 8.0
+# Once none has been verified for this long, one is hurried, with the aim of completing it in as long again.
+HURRY_S = 3.0
 
 
 class RequestScheduler:
@@ -52,11 +55,13 @@ class RequestScheduler:
 
     def __init__(self, table: RequestTable) -> None:
         self.relays_have_room = True  # Whether relays have enough spare capacity for many redundant requests.
+        self.expects_growth = True  # Whether a new connection's rate may grow beyond that of the others.
         self.endgame_disabled = False  # If set, no redundant requests are made for the last parcels.
         self.awaited: list[int] = []  # The parcels that a media player is waiting for, in order.
         self.verified_at = math.inf  # When a parcel was last verified, or work was last resumed.
         self._table = table
         self._assigned_at = math.inf
+        self._hurried_at = -math.inf
 
     def assign(self, connections: list[DownloadConnection], now: float) -> None:
         """Adds or cancels requests, so that every connection has its target number outstanding."""
@@ -92,6 +97,9 @@ class RequestScheduler:
             if partial_piece.failed_verification:
                 self._rotate_failed_parcel(partial_piece, connections, now)
         endgame.prioritise_playback(table, connections, self.awaited, now)
+        is_sparing = self.endgame_disabled or table.throttle.rate is not None
+        if table.open and now > max(self.verified_at, self._hurried_at) + HURRY_S and not is_sparing:
+            self._hurry_nearest_parcel(connections, now)
         allowance = table.throttle.available_bytes(now) / CHUNK_SIZE
         total_rate = sum(connection.rate for connection in connections)
         for connection in connections:
@@ -133,20 +141,40 @@ class RequestScheduler:
                 # The connection's rate estimate is halved, so that a peer that withholds a few chunks is not
                 # given the same chunks again.
                 connection.halve_rate_estimate()
-        depth = _pipeline_depth(connection, now)
-        if (
-            connection.outstanding
-            > _pipeline_depth(connection, now, MAX_BACKLOG_PIPELINES) + connection.rate * REQUEST_BATCH_TIME_S
-        ):
+        depth = self._pipeline_depth(connection, now)
+        most = (
+            self._pipeline_depth(connection, now, MAX_BACKLOG_PIPELINES)
+            + connection.rate * REQUEST_BATCH_TIME_S
+        )
+        if not connection.takes_requests:  # It keeps what will have been sent before a cancellation arrives.
+            depth = most = (
+                QUEUED_PIPELINE_RTTS * connection.receiver.rtt * connection.rate + CHUNKS_PER_ACK / 2
+            )
+        if connection.outstanding > most:
             for number, chunks in reversed(list(connection.asked.items())):
                 if (excess := int(connection.outstanding - depth)) > 0:
                     self._table.cancel_chunk_requests(
                         connection, number, bits.keep_highest_bits(chunks, excess)
                     )
 
+    def _hurry_nearest_parcel(self, connections: list[DownloadConnection], now: float) -> None:
+        """Moves the parcel that lacks least to the front of the seeders' queues, and covers its losses.
+
+        On full relays, a parcel otherwise spends ten seconds or more in those queues and in rounds of repair.
+        """
+        piece = min(self._table.open.values(), key=lambda each: each.lacking)
+        able = [each for each in connections if each.takes_requests and each.peer.has >> piece.number & 1]
+        able = [each for each in able if each.delivered and each.state is not ConnectionState.SUSPECT]
+        if piece.failed_verification or piece.lacking > 2 * HURRY_S * sum(each.rate for each in able):
+            return
+        self._hurried_at = now
+        # Parity chunks cost the relays something, so they are the second step.
+        with_parity = now > self.verified_at + 2 * HURRY_S
+        endgame.complete_within(self._table, able, piece, HURRY_S, with_parity, now)
+
     def _top_up(self, connection: DownloadConnection, most: float, now: float) -> None:
         """Fills a connection's pipeline. `most` is the limit that slow start and the user's rate impose."""
-        table, depth = self._table, min(_pipeline_depth(connection, now), most)
+        table, depth = self._table, min(self._pipeline_depth(connection, now), most)
         while (
             connection.outstanding <= most - 1
             and connection.outstanding < depth
@@ -210,7 +238,7 @@ class RequestScheduler:
         """
         if connection.outstanding or not connection.takes_requests:
             return
-        depth = min(_pipeline_depth(connection, now), most)
+        depth = min(self._pipeline_depth(connection, now), most)
         for number, piece in self._table.open.items():
             if (room := int(depth - connection.outstanding)) <= 0:
                 return
@@ -231,15 +259,14 @@ class RequestScheduler:
                 connection.receiver.acknowledge_early(now)
                 return
 
+    def _pipeline_depth(self, connection: DownloadConnection, now: float, slack: float = 1) -> float:
+        """Returns the number of chunks that a connection should have outstanding.
 
-def _pipeline_depth(connection: DownloadConnection, now: float, slack: float = 1) -> float:
-    """Returns the number of chunks that a connection should have outstanding.
-
-    `slack` multiplies only the part that is proportional to the rate. On a crowded network, the fixed part
-    alone already takes ten seconds to deliver.
-    """
-    young = now < connection.opened_at + STARTUP_RTTS * connection.circuit.rtt
-    in_transit = connection.rate * connection.request_pipeline_s - CHUNKS_PER_ACK
-    longest = max(MAX_PIPELINE_TIME_S, QUEUED_PIPELINE_RTTS * connection.receiver.rtt)
-    in_transit = min(in_transit, connection.rate * longest)
-    return in_transit * slack * (STARTUP_DEPTH_FACTOR if young else 1) + CHUNKS_PER_ACK
+        `slack` multiplies only the part that is proportional to the rate. On a crowded network, the fixed
+        part alone already takes ten seconds to deliver.
+        """
+        young = self.expects_growth and now < connection.opened_at + STARTUP_RTTS * connection.circuit.rtt
+        in_transit = connection.rate * connection.request_pipeline_s - CHUNKS_PER_ACK
+        longest = max(MAX_PIPELINE_TIME_S, QUEUED_PIPELINE_RTTS * connection.receiver.rtt)
+        in_transit = min(in_transit, connection.rate * longest)
+        return in_transit * slack * (STARTUP_DEPTH_FACTOR if young else 1) + CHUNKS_PER_ACK

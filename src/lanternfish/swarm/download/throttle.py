@@ -26,4 +26,5 @@ class DownloadRateLimiter:
         return self._bucket.available_tokens(self.rate, now)
 
     def spend(self, size: int) -> None:
-        self._bucket.spend(size if self.rate else 0)
+        if self.rate:
+            self._bucket.spend(size)

@@ -14,18 +14,20 @@ class MultipathParameters:
     # These values set the number of connections that a download keeps. See
     # `multipath.target_connection_count`.
     initial_size: int = 6
-    max_size: int = 24
+    min_size: int = 2  # A single connection would stop with any of its relays.
+    max_size: int = 32
     # The number of connections for a download with the reference rate, remaining work and age.
-    reference_size: float = 7.5
-    rate_exponent: float = 0.8
-    priority_exponent: float = 0.45
+    reference_size: float = 10
+    rate_exponent: float = 0.875
+    remaining_exponent: float = 0.55
+    age_exponent: float = 0.15
     # A download's priority stops rising once fewer than this many chunks remain.
-    min_remaining_chunks: int = 5000
+    min_remaining_chunks: int = 6500
     # A download opens no more connections if each would be slower than this, because acknowledgements and
     # keepalives would then cost too much.
-    min_connection_rate: float = 4
+    min_connection_rate: float = 8
     # Connections that are faster than this show that relays have spare capacity, so the download opens more.
-    max_connection_rate: float = 160
+    max_connection_rate: float = 400
     size_smoothing_s: float = 3  # The time constant with which the number of connections follows its target.
     # The time constant with which the estimate of a typical connection's rate decays when rates fall.
     typical_rate_decay_s: float = 6
@@ -34,10 +36,12 @@ class MultipathParameters:
     # connection, remain. The new connection would not repay the cost of building its circuit.
     min_time_left_s: float = 8
     min_chunks_per_connection: int = 400
+    # On full relays that cost is taken from other downloads, and the new connection only shifts their shares.
+    min_chunks_per_connection_when_full: int = 1200
 
     # The slowest connection is replaced once this many seconds have passed and this many chunks have arrived.
     # Building a connection costs the relays as much as forwarding about 60 chunks.
-    resample_interval_s: float = 10
+    resample_interval_s: float = 13
     resample_chunks: int = 1800
     max_resample_interval_s: float = 120
     trial_time_s: float = 2.5  # A new connection's rate is measured for this long before it may be replaced.
@@ -56,9 +60,6 @@ class MultipathParameters:
     # seeder, and 3.8 for each byte from a public one. The preference exceeds that ratio because hidden
     # seeders congest the seed-side relays first.
     public_preference: float = 2.5
-    # Any peer can claim to be public and never saturated, so once in this interval the choice of a peer
-    # ignores the preference for public seeders.
-    hidden_trial_interval_s: float = 60
     complete_preference: float = 1.5  # How strongly a download prefers a peer that announces every piece.
     # A peer that had no piece that we need lowers the rank of other incomplete peers for this long.
     idle_peer_memory_s: float = 60

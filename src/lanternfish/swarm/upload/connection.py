@@ -53,7 +53,9 @@ class UploadConnection:
         now: float,
         *,
         on_introduction: Callable[[bytes, float], None],
+        on_queue: Callable[["UploadConnection", float], None],
         on_close: Callable[["UploadConnection", float], None],
+        uplink_wait_s: Callable[[float], float],
     ) -> None:
         hello = DownloaderHello.decode(established.hello)
         self.token = hello.token
@@ -61,18 +63,21 @@ class UploadConnection:
         self.sent_chunks = 0
         self.is_failing = False  # Whether acknowledgements were overdue at the seeder's last review.
         self.asked_at = self._opened_at = self._counted_at = now
-        self._served_at = now  # When a chunk was last taken for sending.
+        self.served_at = now  # When a chunk was last taken for sending.
         self._counted = 0  # The value of `sent_chunks` when the rate was last reported.
         self._host = host
         self._piece_reader = piece_reader
         self._on_introduction = on_introduction
         self._introductions = TokenBucket(INTRODUCTION_BURST_PER_CONNECTION)
+        self._on_queue = on_queue
+        self._wait_message: bytes | None = None
         self._on_close = on_close
         # The bitset of requested chunks that are not yet queued for sending, by parcel, oldest request first.
         self._wanted: dict[int, int] = {}
         self._ready: deque[bytes] = deque()
         # The bitset of chunks cancelled since the send queue was last purged, by parcel.
         self._cancelled: dict[int, int] = {}
+        self._hurried: list[int] = []
         self._purge_timer = host.timer(self._purge)
         self._read_ahead_chunks = MIN_READ_AHEAD_CHUNKS
         self._loading = False
@@ -96,6 +101,7 @@ class UploadConnection:
             on_dead=self.close,
             fair_rate=hello.fair_rate,
             rtt=min(hello.rtt, 3) + self.circuit.rtt,
+            uplink_wait_s=uplink_wait_s,
         )
         self.circuit.source = self._poll
         established.set_callbacks(self._sender.receive, self.close)
@@ -113,7 +119,7 @@ class UploadConnection:
     @property
     def idle_since(self) -> float:
         """Requests for nothing, and chunks that were requested long ago, do not keep a connection busy."""
-        return min(self.asked_at, self._served_at)
+        return min(self.asked_at, self.served_at)
 
     @property
     def unacknowledged_chunks(self) -> int:
@@ -155,6 +161,10 @@ class UploadConnection:
             self._full_message_due = self._announcement_due = True
             self._said_full_at = now
 
+    def send_wait(self, seconds: int, now: float) -> None:
+        self._wait_message, self._announcement_due = messages.encode_wait(seconds), True
+        self._sender.notify_data_ready(now)
+
     def announce_holdings_changes(self, now: float) -> None:
         wait = BUSY_HAVE_INTERVAL_S if self.has_pending_requests else IDLE_HAVE_INTERVAL_S
         changed = self._advertised != self._piece_reader.held or self._newly_taken()
@@ -187,12 +197,17 @@ class UploadConnection:
                     self._want(messages.read_chunk_ranges(reader))
                 case DownloaderMessage.CANCEL:
                     self._cancel(messages.read_chunk_ranges(reader), now)
+                case DownloaderMessage.HURRY:
+                    self._hurried = [reader.uint(3) for _ in range(len(message) // 3)]
+                    self._purge_timer.set_no_later_than(now)
                 case DownloaderMessage.WATCH if not self._watched:
                     self._watched = self._announcement_due = True
                 case DownloaderMessage.WATCH if not self._announcement_due:
                     # A repeated WATCH makes the seeder announce all its pieces again, because messages on
                     # other connections may have contradicted this one.
                     self._advertised &= ~self._piece_reader.held
+                case DownloaderMessage.QUEUE:
+                    self._on_queue(self, now)
                 case DownloaderMessage.INTRODUCE:
                     if self._introductions.try_take(MAX_INTRODUCTIONS_PER_CONNECTION_PER_S, now):
                         self._on_introduction(reader.read_remaining(), now)
@@ -224,9 +239,9 @@ class UploadConnection:
         self._purge_timer.set_no_later_than(now)
 
     def _purge(self, now: float) -> None:
-        """Removes cancelled chunks from the send queues.
+        """Removes cancelled chunks from the send queues, and moves hurried parcels to the front.
 
-        This scans everything in flight, so it runs once for all the cancellations in a cell.
+        This scans everything in flight, so it runs once for all the messages in a cell.
         """
         cancelled, self._cancelled = self._cancelled, {}
 
@@ -236,7 +251,18 @@ class UploadConnection:
 
         self._ready = deque(message for message in self._ready if not unwanted(message))
         self._sender.cancel_messages(unwanted)
+        if self._hurried:
+            self._move_hurried_to_front()
+            self._sender.notify_data_ready(now)
         self._refill(now)
+
+    def _move_hurried_to_front(self) -> None:
+        wanted = {number + offset: 0 for number in self._hurried for offset in (0, PARITY_PARCEL_OFFSET)}
+        queued = [(int.from_bytes(message[1:4]), 1 << message[4]) for message in self._ready]
+        for number, chunks in [*queued, *self._wanted.items()]:
+            wanted[number] = wanted.get(number, 0) | chunks
+        self._wanted = {number: chunks for number, chunks in wanted.items() if chunks}
+        self._ready, self._hurried = deque(), []
 
     def _remove_request(self, number: int, chunks: int) -> None:
         if left := self._wanted.get(number, 0) & ~chunks:
@@ -295,10 +321,13 @@ class UploadConnection:
         if not self._ready:
             return None
         self.sent_chunks += 1
-        self._served_at = now
+        self.served_at = now
         return self._ready.popleft()
 
     def _next_announcement(self, now: float) -> bytes | None:
+        if wait := self._wait_message:
+            self._wait_message = None
+            return wait
         held = self._piece_reader.held
         for kind, changed in (
             (SeederMessage.LACK, self._advertised & ~held),

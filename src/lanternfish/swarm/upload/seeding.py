@@ -4,6 +4,7 @@ import math
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import asdict
+from functools import partial
 from typing import Any
 
 from lanternfish.host import Host, TokenBucket
@@ -16,6 +17,7 @@ from lanternfish.swarm import messages
 from lanternfish.swarm.messages import DownloaderHello
 from lanternfish.swarm.upload.connection import UploadConnection
 from lanternfish.swarm.upload.piece_reader import ParcelCache, PieceReader
+from lanternfish.swarm.upload.waiting_line import WaitingLine
 from lanternfish.swarm.wait import WaitReason
 from lanternfish.wire import Malformed
 from lanternfish.wire.sizes import CHUNK_SIZE
@@ -76,7 +78,9 @@ class Seeder:
         self.host = host
         self.cache = ParcelCache()
         self._uplink = uplink
+        self.uplink_wait_s = uplink.estimator.line.longest_wait_s
         self._connections: dict[UploadConnection, Seeding] = {}  # Oldest first, each with its collection.
+        self.line = WaitingLine(host, self._connections, lambda: self._is_uplink_full)
         self._replacements_for_busiest, self._replacements_for_others = TokenBucket(1), TokenBucket(1)
         self._uplink_check_at = 0.0
         self._is_uplink_full = False
@@ -337,7 +341,11 @@ class Seeding:
             self._piece_reader,
             now,
             on_introduction=self._on_introduction,
+            on_queue=partial(
+                self._seeder.line.on_asked, self.manifest.uri, messages.chunk_count(self.manifest.total_bytes)
+            ),
             on_close=self._on_close,
+            uplink_wait_s=self._seeder.uplink_wait_s,
         )
         if all(other.token != connection.token for other in self._connections):
             # The cache is cleared for each new downloader, so that everything it receives is read from disk

@@ -44,6 +44,8 @@ export function CollectionPage({ here, node }) {
   return html`
     <${Description} title=${title} listed=${listed}>
       ${link && !isWhole && html`<button class="primary" onClick=${download.begin(null)}>${t("collection.download")}</button>`}
+      ${link && !isWhole && !transfer && html`
+        <button title=${t("status.backgroundHint")} onClick=${download.begin(null, null, { background: true })}>${t("collection.later")}</button>`}
       ${(link ?? transfer?.link) && html`<${CopyButton} text=${link ?? transfer.link} />`}
       ${listed?.news && html`<span class="pill" data-tone="warm">${t(`news.${listed.news}`)}</span>`}
       ${count !== undefined && html`<small>${filesAndSize(count, bytes)}</small>`}
@@ -91,22 +93,22 @@ function useDownload(link, name, transfer, node) {
   const [clash, setClash] = useState(null);
   const { result: earlier, isStale } = useQuery(link && !transfer && "earlier_edition", { link });
   const isNamesake = (one) => one.name === name && one.path === node.folder && one.link !== link;
-  const get = (terms) => call("get", { link, to: node.folder, seed: node.seed, ...terms });
-  const update = (files, { folder, name }) => get({ files, to: folder, replace: name });
-  async function beginAnew(files) {
+  const get = (terms) => call("get", { link, to: node.folder, seed: node.seed, public: node.seed && node.public, ...terms });
+  const update = (terms, { folder, name }) => get({ ...terms, to: folder, replace: name });
+  async function beginAnew(terms) {
     const earlier = await call("earlier_edition", { link });
-    if (earlier) return earlier.saved ? setClash({ files, earlier }) : update(files, earlier);
+    if (earlier) return earlier.saved ? setClash({ terms, earlier }) : update(terms, earlier);
     const namesakes = name ? (await call("list", { search: name, kind: "get" })).transfers.filter(isNamesake) : [];
-    return namesakes.every((one) => one.newer_edition?.link === link) ? get({ files }) : setClash({ files });
+    return namesakes.every((one) => one.newer_edition?.link === link) ? get(terms) : setClash({ terms });
   }
-  const begin = (files, then) =>
+  const begin = (files, then, terms) =>
     act(async () => {
       if (transfer && isFolderMissing(transfer)) {
         await get({ files, to: transfer.path });
       } else if (transfer) {
         await call("choose", { id: transfer.id, files });
       } else {
-        await beginAnew(files);
+        await beginAnew({ files, ...terms });
       }
       then?.();
     });
@@ -114,13 +116,13 @@ function useDownload(link, name, transfer, node) {
   const question = clash?.earlier
     ? html`
       <${Dialog} title=${t("clash.title", { name: clash.earlier.name })} action=${t("clash.update")} onClose=${close}
-        onSubmit=${() => update(clash.files, clash.earlier)}>
+        onSubmit=${() => update(clash.terms, clash.earlier)}>
         <p>${t("clash.lead")}</p>
-        <button type="button" onClick=${() => setClash({ files: clash.files })}>${t("clash.elsewhere")}</button>
+        <button type="button" onClick=${() => setClash({ terms: clash.terms })}>${t("clash.elsewhere")}</button>
       <//>`
     : clash && html`
       <${FolderPicker} title=${t("clash.pick", { name })} start=${node.folder} onClose=${close}
-        onChoose=${(to) => get({ files: clash.files, to })} />`;
+        onChoose=${(to) => get({ ...clash.terms, to })} />`;
   const note = earlier && !isStale && html`<${Notice}>${t(earlier.saved ? "clash.note" : "clash.unfinished", { name: earlier.name })}<//>`;
   return { begin, prompts: html`${note}${errorMessage}${question}` };
 }

@@ -55,6 +55,8 @@ export function SettingsPage({ node }) {
         ${isFixed("folder") && html`<small>${t("settings.fixed")}</small>`}
         ${option("seed")}
         <small>${t("settings.seedCaution")}</small>
+        ${option("public")}
+        <small>${t("settings.publicCaution")}</small>
       </section>
       <section class="panel stack">
         <h2>${t("settings.limits")}</h2>

@@ -18,13 +18,14 @@ const STATUS_COLOURS = { downloading: "warm", stalled: "warm", saved: "good", se
 export const isCatalogue = ({ kind }) => kind === "publish" || kind === "mirror";
 // Whether a download's folder is missing, in which case the page offers to download it again.
 export const isFolderMissing = ({ waiting }) => waiting?.stage === "disk";
+const isUnfinished = ({ kind, saved }) => kind === "get" && !saved;
 const hasFailedCheck = ({ fixity }) => fixity?.state === "damaged" || fixity?.state === "failed";
 const lacksSeeders = ({ kind, waiting }) => kind === "get" && ["lookup", "meeting", "transfer"].includes(waiting?.stage);
 const isStalled = ({ state, waiting }) =>
   state === "downloading" && waiting !== null && (has(`wait.${waiting.stage}`) || waiting.stage === "blocked");
 
 function State({ transfer, ...attributes }) {
-  const state = isStalled(transfer) ? "stalled" : transfer.state;
+  const state = isStalled(transfer) ? "stalled" : transfer.waiting?.stage === "turn" ? "waiting" : transfer.state;
   const variant = transfer.part ? "Part" : transfer.public ? "Public" : "";
   const key = has(`state.${state}${variant}`) ? state + variant : state;
   return html`<span class="pill" data-tone=${STATUS_COLOURS[state]} ...${attributes}>${t(`state.${key}`)}</span>`;
@@ -81,9 +82,12 @@ function lastCheck({ state, time, checking, part }) {
 export function TransfersPage({ here: { search = "", atRisk = false, shown = ROWS_PER_PAGE }, node }) {
   const { result } = useQuery("list", { search, at_risk: atRisk, limit: shown });
   useQuery("count_seeders", {}, SEEDER_COUNT_POLLING);
+  const { act, errorMessage } = useAction();
   if (!result) return null;
   const { transfers, matches, total } = result;
   const { used_bytes, limit_bytes } = node.month;
+  const canReorder = transfers.filter(isUnfinished).length > 1 || transfers.length < total;
+  const move = ({ id }, place) => html`<button onClick=${act(() => call("prioritise", { id, place }))}>${t(`place.${place}`)}</button>`;
   const row = (transfer) => html`
     <li key=${transfer.id} class="stack tight">
       <div class="actions">
@@ -93,10 +97,11 @@ export function TransfersPage({ here: { search = "", atRisk = false, shown = ROW
         ${transfer.at_risk && html`
           <span class="pill" data-tone="bad">${hasFailedCheck(transfer) ? lastCheck(transfer.fixity) : seeders(transfer.seeders)}</span>`}
         ${transfer.newer_edition && html`<span class="pill" data-tone="warm">${t("transfers.newer")}</span>`}
+        ${canReorder && isUnfinished(transfer) && [move(transfer, "first"), move(transfer, "last")]}
         <${State} transfer=${transfer} />
       </div>
       <${Progress} transfer=${transfer} />
-      <small>${joinWithDots(transfer.kind !== "get" && t(`kind.${transfer.kind}`), figures(transfer))}</small>
+      <small>${joinWithDots(transfer.kind !== "get" && t(`kind.${transfer.kind}`), isUnfinished(transfer) && transfer.background && t("status.background"), figures(transfer))}</small>
     </li>`;
   return html`
     <h1>${t("tabs.transfers")}</h1>
@@ -108,6 +113,7 @@ export function TransfersPage({ here: { search = "", atRisk = false, shown = ROW
         <${Check} label=${t("transfers.atRisk")} checked=${atRisk} onChange=${() => updateRoute({ atRisk: !atRisk, shown: ROWS_PER_PAGE })} />
       </div>`}
     ${transfers.length < total && html`<small role="status">${t("transfers.listed", { shown: transfers.length, count: total })}</small>`}
+    ${errorMessage}
     <ul id="transfers" class="lines">${transfers.map(row)}</ul>
     ${transfers.length < matches && html`<button class="centred" onClick=${() => updateRoute({ shown: shown + ROWS_PER_PAGE })}>${t("common.more")}</button>`}
     <${DefinitionList} facts=${[
@@ -143,6 +149,13 @@ export function Status({ transfer, children }) {
       </div>
       <${Progress} transfer=${transfer} />
       ${kind !== "publish" && !isFolderMissing(transfer) && html`<small>${t(saved || kind === "share" ? "status.kept" : "status.saving", { path: saved ?? path })}</small>`}
+      ${isUnfinished(transfer) && html`
+        <div class="actions">
+          <div class="grow" title=${t("status.backgroundHint")}>
+            <${Check} label=${t("status.background")} checked=${transfer.background}
+              onChange=${act(({ target }) => call("prioritise", { id, background: target.checked }))} />
+          </div>
+        </div>`}
       ${why && html`<${Notice} bad=${error}><p id="why" title=${waiting?.cause}>${why}</p><//>`}
       ${transfer.newer_edition ? html`<${NewerEdition} transfer=${transfer} />` : lacksSeeders(transfer) && html`<${CheckForEditions} />`}
       ${errorMessage}

@@ -1,0 +1,70 @@
+cimport cython
+
+from lanternfish.host.timers cimport Timer
+from lanternfish.link.pace cimport Grant, Pace
+from lanternfish.link.quiet cimport QuietQueue, faded, noise_after_cell
+
+cdef long long CELL_KIND_SHIFT, _DATA, _DATA_KIND
+cdef object DATA_CELL_KIND, heappop, heappush
+
+cdef class Uplink
+
+cdef class CellTransmitter:
+    cdef public bint is_open, is_full
+    cdef readonly Grant grant
+    cpdef transmit(self, long long head, bytes body, double now)
+
+cdef class FlowQueue:
+    cdef public object source, user
+    cdef public double head_start, weight, _noise, _pushed_at, _recent, _tag
+    cdef readonly list _cells
+    cdef readonly long long _circuit
+    cdef readonly bint _is_released, _scheduled
+    cdef readonly Grant _grant
+    cdef readonly Pace _pace
+    cdef readonly CellTransmitter _link, _transmitter
+    cdef public FlowQueue _reverse
+    cdef readonly Uplink _uplink
+    @cython.locals(head=cython.longlong)
+    cpdef push(self, kind, bytes body, double now, long long circuit_id=*)
+    cdef _count_noise(self, double now)
+    @cython.locals(kind=cython.longlong, spacing=double)
+    cdef double _pace_cost_s(self, long long head, double now) except? -1
+    cdef bint _must_wait(self, long long head, double now) except -1
+    cpdef wake(self, double now)
+
+cdef class Uplink:
+    cdef public object flow_queue_rates, max_inflow, utilisation
+    cdef public object _backlog_marks, _backlog_pace, _parked, _saved_rate
+    cdef public object estimator, _departures, _handshakes, _host
+    cdef public long long queued, sent_cells, _order
+    cdef public double held_until, _free_at, _most_queued, _quiet_lead, _virtual
+    cdef double _busy_noise, _credit, _max_delay_s, _next_timestamp_at
+    cdef public bint _at_relay, _idle
+    cdef readonly list _active, _heap, _paced
+    cdef readonly QuietQueue _quiet
+    cdef readonly Timer _pace_timer, _stats_timer, _timer
+    cdef bint claim_timestamp(self, double now) except -1
+    cpdef count_departure(self, double now)
+    @cython.locals(queued_at=double)
+    cpdef _enqueue(self, FlowQueue flow_queue, long long head, bytes body, double now)
+    @cython.locals(noise=double)
+    cpdef _add_quiet_turn(self, FlowQueue flow_queue, double now)
+    @cython.locals(flow_queue=FlowQueue)
+    cdef _shed(self)
+    cpdef _schedule(self, FlowQueue flow_queue, double now)
+    cdef _add_turn(self, FlowQueue flow_queue)
+    cpdef _start(self, double now)
+    @cython.locals(tag=double, flow_queue=FlowQueue, turns=Py_ssize_t)
+    cpdef _serve(self, double now)
+    @cython.locals(flow_queue=FlowQueue, lead=double)
+    cdef _serve_quiet(self, double now)
+    cdef _serve_flow_queue(self, FlowQueue flow_queue, double now)
+    cdef bint _joins_pace(self, FlowQueue flow_queue, Pace pace, double now) except -1
+    cdef _await_pace(self, Pace pace, double now)
+    @cython.locals(flow_queue=FlowQueue, free_at=double, pace=Pace)
+    cpdef _release_paced(self, double now)
+    @cython.locals(catch_up=double, cost_s=double, pace=Pace, lag=double, spacing=double, start=double, turn=double)
+    cpdef _send(self, FlowQueue flow_queue, long long head, bytes body, double now)
+    @cython.locals(flow_queue=FlowQueue)
+    cpdef _update_stats(self, double now)

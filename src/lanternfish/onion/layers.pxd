@@ -1,0 +1,1 @@
+cpdef bytes encode_cell_plaintext(command, payload)

@@ -1,0 +1,1 @@
+cdef object DATA_CELL_KIND

@@ -1,0 +1,1 @@
+cdef object PING_COMMAND

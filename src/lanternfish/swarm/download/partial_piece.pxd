@@ -1,0 +1,6 @@
+cdef class PartialPiece:
+    cdef public list chunks, connections, parity, senders, suspects
+    cdef public object free, missing, refetched, unasked_parity
+    cdef public object holder, number, requested_at, size, turn_s, turns
+    cdef public bint failed_verification
+    cdef public long long lacking

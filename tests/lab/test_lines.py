@@ -1,0 +1,67 @@
+"""Every role keeps its speed, and its manners, on an access line that is shared or that changes."""
+
+import math
+from dataclasses import replace
+
+import pytest
+
+from lab.lines.scenes import play
+from lab.rigs.connections import Home
+from lab.weather import WORST
+
+MBIT = 4
+
+
+def played(who, troubles):
+    return play(f"{who},{troubles},mbit={MBIT},seconds=60")
+
+
+@pytest.mark.parametrize("who", ["downlink", "user"])
+@pytest.mark.parametrize("tcp", ["cubic", "bbr"])
+def test_a_person_gets_a_fair_part_beside_bulk_tcp(who, tcp):
+    outcome = played(who, tcp)
+    assert outcome.ratio < 1.4
+    assert outcome.other_mbit > MBIT / 3
+
+
+@pytest.mark.parametrize("who", ["downlink,background=1", "relay"])
+def test_work_that_nobody_waits_for_yields_but_keeps_a_minimum_and_comes_back(who):
+    outcome = played(who, "cubic:20:45")
+    during = outcome.mbit_by_second[33:45]
+    assert MBIT / 12 < sum(during) / len(during) < MBIT / 4
+    assert outcome.back_s < 5
+
+
+def test_a_video_on_a_line_with_room_costs_a_download_nothing():
+    outcome = play("downlink,video:0.2,mbit=12,far=4,seconds=60")
+    assert outcome.ratio < 1.15
+    assert outcome.other_mbit > 0.95 * 0.2 * 12
+
+
+@pytest.mark.parametrize("who", ["downlink", "user", "relay"])
+def test_longer_paths_are_not_taken_for_a_queue(who):
+    assert played(who, "longer").ratio < 1.15
+
+
+MISSES_SHORT_QUEUE = pytest.mark.xfail(strict=True, reason="journal/bugs/relay_misses_a_short_buffer.md")
+
+
+@pytest.mark.parametrize("who", ["downlink", "user", pytest.param("relay", marks=MISSES_SHORT_QUEUE)])
+def test_a_call_survives_behind_a_short_buffer(who):
+    outcome = played(who, "call:0.4,buffer=20")
+    assert outcome.other_loss < 0.05
+    assert outcome.dropped < 0.1
+
+
+@pytest.mark.parametrize("who", ["downlink", "user"])
+def test_a_policer_is_not_flooded(who):
+    outcome = played(who, "policer")
+    assert outcome.ratio < 1.15
+    assert outcome.dropped < 0.13  # Relays then send 7.5 bytes for each byte, instead of 6.5.
+
+
+def test_bursts_of_random_loss_do_not_ration_a_downlink_with_room():
+    home = Home(4, rate=12e6, buffer=0.25, far=2e6, weather=replace(WORST, jitter=0.02))
+    for _ in range(30):
+        home.rig.run(1)
+        assert home.downlink.budget == math.inf
