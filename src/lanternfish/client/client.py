@@ -50,7 +50,7 @@ LIBRARY_POLL_INTERVAL_S = 1
 
 # `reconcile_tasks` examines every transfer, so changes are batched before it runs. The batching delay is this
 # long for each hundred transfers.
-RECONCILE_DELAY_PER_100_TRANSFERS_S = 0.005
+RECONCILE_DELAY_PER_100_TRANSFERS_S = 0.01
 
 WAITING_FOR_NETWORK = WaitingEvent("network", "no invitation has been accepted yet", None)
 WAITING_FOR_CONFIRMATION = WaitingEvent(
@@ -421,7 +421,10 @@ class Client:
             return
         self._start_node_if_allowed(now)
         self.seeds.reconcile_seeds({} if self._suspension else self.choices.links_to_serve, now)
-        ready = [task for task in self.transfers.values() if not (task.failure or task.is_finished)]
+        transfers = [*self.transfers.values()]
+        if not (self._suspension or self.repairing):
+            transfers = [task for task in transfers if not task.is_only_seeding()]
+        ready = [task for task in transfers if not (task.failure or task.is_finished)]
         ready = [task for task in ready if not self._reason_not_to_run(task, now)]
         downloads = [task for task in ready if isinstance(task, DownloadTask)]
         # An unfinished download is stopped when a newer edition is to replace it. Otherwise it would keep the
@@ -453,7 +456,7 @@ class Client:
             self._wait_stages,
             dict.fromkeys(being_replaced, "update") | dict.fromkeys(queued, "queue"),
         )
-        for task in *self.transfers.values(), *self.one_shot_tasks.values():
+        for task in *transfers, *self.one_shot_tasks.values():
             if task in wanted and not task.is_running:
                 task.start()
             elif task.is_running and task not in wanted:
@@ -465,7 +468,7 @@ class Client:
                 if earlier_stages.get(task) != wait.stage:
                     task.emit_event(wait)
         if self._user:
-            self._choose_sides(bool(fetching), now)
+            self._choose_sides(transfers, bool(fetching), now)
         self.news.notify()
 
     def wait_reason(self, task: Task, now: float) -> WaitingEvent | None:
@@ -582,7 +585,7 @@ class Client:
             return WaitingEvent(reason.stage, reason.cause, retry_s)
         return None
 
-    def _choose_sides(self, downloading: bool, now: float) -> None:
+    def _choose_sides(self, transfers: list[TransferTask], downloading: bool, now: float) -> None:
         """Chooses whether the node keeps links to guards for downloading, for seeding, or for both.
 
         A guard can identify a seeder among its users by timing their links. A user that only seeds must
@@ -594,8 +597,8 @@ class Client:
         standing_by = now < self._circuits_ready_until and not self._suspension
         self.user_node.keep_circuits_ready(standing_by, now)
         active = [transfer for transfer in self.choices.transfers.values() if not transfer.paused]
-        seeds = [requests.seeder_visibility_of(transfer.request) for transfer in active]
-        tasks = *self.transfers.values(), *self.one_shot_tasks.values()
+        seeds = {requests.seeder_visibility_of(transfer.request) for transfer in active}
+        tasks = *transfers, *self.one_shot_tasks.values()
         fetches = standing_by or any(task.is_running and task.needs_download_guards for task in tasks)
         sides = [Side.DOWNLOAD] * fetches + [Side.SEED] * any(seeds)
         public = "public" in seeds and "hidden" not in seeds

@@ -261,6 +261,10 @@ class TransferTask(Task):
     def is_finished(self) -> bool:
         return False
 
+    def is_only_seeding(self) -> bool:
+        """Whether it is a saved, verified download that is seeding, with no reason of its own to stop."""
+        return False
+
     @property
     def resume_data(self) -> ResumeData:
         return self.client.library.resume_data.get(self.id) or ResumeData()

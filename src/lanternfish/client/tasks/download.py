@@ -467,6 +467,12 @@ class DownloadTask(TransferTask):
     def is_finished(self) -> bool:
         return not self.request.seed and self.goal_reached
 
+    def is_only_seeding(self) -> bool:
+        download, request = self._download, self.request
+        if not (download and download.saved and request.seed) or request.replace or self.transfer.paused:
+            return False
+        return self.is_running and self.goal_reached and not (self.failure or self.find_excluded_file())
+
     @property
     def is_seeding_unsaved_files(self) -> bool:
         return bool(self.request.seed and self._download and not self._download.saved)
