@@ -3,7 +3,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: demo playground test check budget long-test slow-test many-test tiers dist dist-test fuzz mutations coverage lint pins clean
+.PHONY: demo playground test check budget long-test slow-test tiers dist dist-test fuzz mutations coverage lint pins clean
 
 ## Download through a small network on this machine, and lose a relay on the way.
 demo: .venv/installed
@@ -28,7 +28,7 @@ budget: .venv/installed-dev
 
 ## The tests that `make test` leaves out for their processor time.
 long-test: .venv/installed-dev
-	$(BIN)/pytest -q -n auto --dist worksteal -m "long and not slow"
+	$(BIN)/pytest -q -n auto --maxprocesses 14 --dist worksteal -m "long and not slow"
 
 ## Times both of those sets, and divides them anew. Run it on a quiet machine.
 tiers: .venv/installed-dev
@@ -36,12 +36,8 @@ tiers: .venv/installed-dev
 
 ## The tests that start real processes, or run for long.
 slow-test: .venv/installed-dev
-	$(BIN)/pytest -q -n auto --maxprocesses 24 --dist worksteal -m slow --ignore $(MANY) --durations 10
-
-## A daemon with 2,000 collections. It takes ten minutes on one core, so CI starts it first, and with priority.
-MANY := tests/cli/test_many_collections.py
-many-test: .venv/installed-dev
-	nice -n -10 $(BIN)/pytest -q $(MANY) --durations 1
+	$(BIN)/pytest -q -n auto --maxprocesses 16 -m "slow and longest" --durations 10
+	$(BIN)/pytest -q -n auto --maxprocesses 20 --dist worksteal -m "slow and not longest" --durations 10
 
 ## Builds the source archive, the wheel, the Windows installer and bundle, and their checksums. Needs NSIS.
 ## NETWORK=FILE builds a network file into the installer and the bundle. WINDOWS_PYTHON=ZIP replaces the embeddable

@@ -3,6 +3,8 @@
 To look for new failures with other examples, run `pytest --hypothesis-profile=explore`.
 """
 
+import gc
+
 from hypothesis import HealthCheck, settings
 
 pytest_plugins = ["tests.tiers"]
@@ -10,3 +12,9 @@ pytest_plugins = ["tests.tiers"]
 settings.register_profile("explore", deadline=None, suppress_health_check=[HealthCheck.too_slow])
 settings.register_profile("repeatable", settings.get_profile("explore"), derandomize=True, database=None)
 settings.load_profile("repeatable")
+
+
+def pytest_collection_finish():
+    """With Python's defaults, the collector takes up to a fifth of a large simulation's time."""
+    gc.freeze()
+    gc.set_threshold(10_000, 10, 10)

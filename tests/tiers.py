@@ -2,6 +2,9 @@
 
 `make test` runs each file's quickest tests until they add up to `FILE_ALLOWANCE_S`, and every test that is
 quicker than `QUICK_S`. A new test is in that tier until `make tiers` has timed it.
+
+The slow tests that `longest.txt` names get the marker `longest`. Each takes minutes on one core, and several
+times as long on a crowded machine, so `make slow-test` runs them with nothing else beside them.
 """
 
 from collections import Counter
@@ -11,6 +14,7 @@ from pathlib import Path
 import pytest
 
 LONG_TESTS = Path(__file__).with_name("long.txt")
+LONGEST_TESTS = Path(__file__).with_name("longest.txt")
 FILE_ALLOWANCE_S = 4.0
 QUICK_S = 0.3
 
@@ -36,12 +40,18 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     )
 
 
+def pytest_configure(config: pytest.Config) -> None:
+    config.addinivalue_line("markers", "longest: a slow test that needs a core to itself")
+
+
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    long = set(LONG_TESTS.read_text(encoding="utf-8").splitlines())
+    long, longest = ({*path.read_text(encoding="utf-8").splitlines()} for path in (LONG_TESTS, LONGEST_TESTS))
     for item in items:
         if function_of(item.nodeid) in long:
             item.add_marker(pytest.mark.long)
+        if item.nodeid in longest:
+            item.add_marker(pytest.mark.longest)
 
 
 def pytest_terminal_summary(terminalreporter: pytest.TerminalReporter, config: pytest.Config) -> None:

@@ -2,6 +2,7 @@
 
 import gc
 import inspect
+import mmap
 import os
 import platform
 import re
@@ -277,7 +278,9 @@ def test_a_relay_that_outgrows_its_budget_sheds_idle_links_and_cells(monkeypatch
 @pytest.mark.skipif(sys.platform != "linux", reason="elsewhere only the peak is known")
 def test_the_scales_notice_growth():
     before = memory_usage.resident_memory_bytes()
-    ballast = b"x" * 64 * MIB
+    ballast = mmap.mmap(-1, 64 * MIB)  # The allocator might reuse memory that is resident already.
+    for _ in range(64):
+        ballast.write(bytes(MIB))
     assert memory_usage.resident_memory_bytes() - before > len(ballast) / 2
 
 
