@@ -3,6 +3,8 @@
 To look for new failures with other examples, run `pytest --hypothesis-profile=explore`.
 """
 
+import gc
+
 from hypothesis import HealthCheck, settings
 
 from lanternfish.compiled import COMPILED
@@ -17,3 +19,9 @@ settings.load_profile("repeatable")
 def pytest_terminal_summary(terminalreporter):
     if COMPILED.why_unused:
         terminalreporter.line(f"Lanternfish ran uncompiled, as {COMPILED.why_unused}. See `make compiled`.")
+
+
+def pytest_collection_finish():
+    """With Python's defaults, the collector takes up to a fifth of a large simulation's time."""
+    gc.freeze()
+    gc.set_threshold(10_000, 10, 10)

@@ -1,6 +1,7 @@
 """The memory budget adds up, entries weigh no more than it says, and a relay that outgrows it sheds load."""
 
 import gc
+import mmap
 import os
 import platform
 import re
@@ -266,7 +267,9 @@ def test_a_relay_that_outgrows_its_budget_sheds_idle_links_and_cells(monkeypatch
 @pytest.mark.skipif(sys.platform != "linux", reason="elsewhere only the peak is known")
 def test_the_scales_notice_growth():
     before = memory_usage.resident_memory_bytes()
-    ballast = b"x" * 64 * MIB
+    ballast = mmap.mmap(-1, 64 * MIB)  # The allocator might reuse memory that is resident already.
+    for _ in range(64):
+        ballast.write(bytes(MIB))
     assert memory_usage.resident_memory_bytes() - before > len(ballast) / 2
 
 
