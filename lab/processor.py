@@ -1,4 +1,4 @@
-"""Simulated machines whose work takes processor time, so that they can be overloaded.
+"""Simulated machines whose work takes processor time, so that they can be overloaded, or that rest.
 
     with metered():
         relay = sim.machine("relay", kind=Computer)
@@ -119,4 +119,43 @@ class CpuLimitedMachine(Machine):
         if host.outbox:
             self._simulator._send(self, host.outbox, self._free_at)
             host.outbox.clear()
+        super()._end_turn()
+
+
+class PacedMachine(Machine):
+    """A simulated machine that rests between turns for as long as a real event loop does.
+
+    Datagrams and timers wait for the next turn, which adds some milliseconds to everything that is timed.
+    """
+
+    def start(self, make: Callable[[Host, float], N]) -> N:
+        node = super().start(make)
+        self._socket: list[tuple[bytes, Address, Address]] = []
+        self._pacer = LoopPacer(self.host, self._simulator.now)
+        self._moved = 0
+        self._rests_until = self._resume_at = 0.0
+        return node
+
+    def _deliver(self, packet: tuple[bytes, Address, Address]) -> None:
+        if self.node is not None and len(self._socket) < SOCKET_BUFFER:
+            self._socket.append(packet)
+            self._end_turn()
+
+    def _end_turn(self, _: None = None) -> None:
+        now, host, pacer = self._simulator.now, self.host, self._pacer
+        if self.node is None or self.paused:
+            return
+        if now < self._rests_until:
+            if self._resume_at != self._rests_until:
+                self._resume_at = self._rests_until
+                self._simulator._schedule(self._resume_at, self._end_turn, None)
+            return
+        if now >= pacer.review_at:
+            pacer.update_load_estimate(self._moved, now)
+        batch, self._socket = self._socket, []
+        for datagram, source, _destination in batch:
+            self.node.receive(datagram, source, now)
+        host.timers.fire_due_timers(now)
+        self._moved += len(batch) + len(host.outbox)
+        self._rests_until = now if host.timers.has_work_left else now + pacer.turn
         super()._end_turn()

@@ -47,6 +47,7 @@ class Simulator:
         self.taps: list[Tap] = []
         self.listeners: list[Callable[[Machine, Event], object]] = []
         self._chance = Random(f"{seed} routes")
+        self.kind = Machine  # The class of the machines that are added from now on.
         self._at_address: dict[Address, Machine] = {}
         self._addresses = ((f"10.{n % 250 + 1}.{n // 250}.1", PORT) for n in itertools.count())
         if public:
@@ -66,10 +67,10 @@ class Simulator:
         nat: bool = False,
         kind: "type[Machine] | None" = None,
     ) -> "Machine":
-        """Adds a machine. Its work takes no time, unless `kind` is the class from `lab.processor`."""
+        """Adds a machine. Its work takes no time, unless `kind` is a class from `lab.processor`."""
         if name in self.machines:
             raise ValueError(f"there is a machine called {name} already")
-        self.machines[name] = (kind or Machine)(self, name, Fifo(up, buffer), Fifo(down, buffer), nat)
+        self.machines[name] = (kind or self.kind)(self, name, Fifo(up, buffer), Fifo(down, buffer), nat)
         return self.machines[name]
 
     def route(self, sender: "Machine", receiver: "Machine") -> Route:

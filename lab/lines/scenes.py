@@ -14,15 +14,16 @@ import math
 import runpy
 import statistics
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass, replace
 from typing import Any
 
-from lab.internet import MBIT
+from lab.internet import MBIT, Weather
 from lab.lines.modems import rate_at
 from lab.lines.troubles import TroubledLine
+from lab.processor import PacedMachine
 from lab.rigs import connections, link
 from lab.simulator import Machine, Simulator
-from lab.weather import ROUGH
+from lab.weather import ROUGH, WORST
 from lab.workload import IDEAL
 from lab.world import Original, World
 
@@ -41,6 +42,16 @@ class Settings:
     far: float = 30  # The rate of the line at the download's other end, in Mbit/s.
     background: float = 0  # 1 makes it a background download.
     seconds: float = 80  # About how long the ideal transfers for. A run is cut off after twice the ideal.
+    worst: float = 0  # 1 gives every link the longest round trip, the most jitter, and loss in bursts.
+    turns: float = 0  # 1 makes every machine rest between turns, as real processes do.
+
+    @property
+    def weather(self) -> Weather:
+        return replace(WORST, jitter=0.02) if self.worst else ROUGH
+
+    @property
+    def kind(self) -> type[Machine]:
+        return PacedMachine if self.turns else Machine
 
 
 @dataclass(frozen=True)
@@ -142,7 +153,8 @@ def _download(who: str, troubles: list[str], settings: Settings, seed: int) -> O
     megabits = sum(min(settings.far, plan.fair_mbit(SETUP_TIME + t)) for t in range(int(settings.seconds)))
     original = Original.make("film", [int(megabits * MBIT * PAYLOAD_SHARE)])
 
-    world = World(seed, ROUGH, relays=0)
+    world = World(seed, settings.weather, relays=0)
+    world.sim.kind = settings.kind
     for _ in range(12):
         world.relay(up=30 * MBIT)
     is_reader = who == "reader"
@@ -181,7 +193,8 @@ class _Party:
 
 def _saturate(who: str, troubles: list[str], settings: Settings, seed: int) -> Outcome:
     rigs: Any = link
-    rig = rigs.LinkTestbed(seed, rtt=ROUGH.rtt, loss=ROUGH.loss, jitter=ROUGH.jitter)
+    rig = rigs.LinkTestbed(seed, **asdict(settings.weather))
+    rig.kind = settings.kind
     line = {"up": settings.mbit * MBIT, "buffer": settings.buffer / 1000}
     node = rig.relay(settings.mbit, **line) if who == "relay" else rig.user(**line)
     for other in rigs.neighbours(rig, node, 8 if who == "relay" else 6):
@@ -191,7 +204,6 @@ def _saturate(who: str, troubles: list[str], settings: Settings, seed: int) -> O
 
 def _receive(who: str, troubles: list[str], settings: Settings, seed: int) -> Outcome:
     rigs: Any = connections
-    home = rigs.Home(
-        seed, settings.mbit * MBIT, settings.buffer / 1000, settings.far * MBIT, settings.background
-    )
+    line = settings.mbit * MBIT, settings.buffer / 1000
+    home = rigs.Home(seed, *line, settings.far * MBIT, settings.background, settings.weather, settings.kind)
     return _Watch(home.rig, home.user, "down", troubles).saturated(settings.seconds, settings.far)

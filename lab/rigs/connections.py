@@ -22,9 +22,9 @@ RATE_HINT_CELLS_PER_S = 200
 class Home:
     """A user whose oldest connection is regularly replaced. The guards together send at most `far`."""
 
-    def __init__(self, seed, rate, buffer, far, background=False, weather=ROUGH):
+    def __init__(self, seed, rate, buffer, far, background=False, weather=ROUGH, kind=None):
         self.rig = LinkTestbed(seed, **asdict(weather))
-        self.user = self.rig.user(down=rate, buffer=buffer)
+        self.user = self.rig.user(down=rate, buffer=buffer, kind=kind)
         self.guards = deque(neighbours(self.rig, self.user, GUARDS, ceiling=far / MBIT / GUARDS))
         self.downlink = DownlinkAllocator(self.user.host, self.user.node.links.downlink_witnesses.reading)
         self.background = bool(background)

@@ -65,3 +65,7 @@ def test_bursts_of_random_loss_do_not_ration_a_downlink_with_room():
     for _ in range(30):
         home.rig.run(1)
         assert home.downlink.budget == math.inf
+
+
+def test_a_seeder_that_rests_between_turns_finds_its_line_in_seconds():
+    assert min(play("user,mbit=20,seconds=6,turns=1").mbit_by_second[3:]) > 15

@@ -427,7 +427,8 @@ class Uplink:
                 # size of the batches.
                 turn = self._host.turn if self._at_relay else 0
                 self._timer.set(max(self._free_at, now + (0 if turn else MIN_SEND_BATCH_INTERVAL_S)))
-                self.estimator.on_shaper_delay(max(self._timer.due - now, turn) + self._host.lag, now)
+                waits_s = max(self._timer.due - now, self._host.turn) + self._host.lag
+                self.estimator.on_shaper_delay(waits_s, now)
                 return
             if quiet and (self._quiet_lead < self._quiet.max_lead() or not (heap or self._handshakes)):
                 self._serve_quiet(now)
