@@ -130,7 +130,7 @@ def test_the_catalogues_are_listed_while_a_slow_index_is_built(tmp_path):
     assert not daemon.call("catalogues")[0]["indexing"]
     follow(daemon.client.library.database, bytes([2]) * 32, "talks")
     daemon.machine.job_seconds, began = 100, daemon.sim.now
-    listed = daemon.run(daemon.api._catalogues.describe_subscriptions())
+    listed = daemon.run(daemon.api.catalogues.describe_subscriptions())
     assert daemon.sim.now - began < REQUEST_TIMEOUT_S
     assert [(one["title"], one["updating"], one["indexing"]) for one in listed] == [
         ("maps", True, True),
@@ -169,7 +169,7 @@ def test_counts_of_seeders_do_not_add_up_without_limit(tmp_path, monkeypatch):
     for one in daemon.call("catalogues"):
         daemon.call("count_seeders", catalogue=one["link"])
         daemon.sim.run_until(lambda: not daemon.call("catalogues")[0]["counting"], 600, step=1)
-    assert len(daemon.api._catalogues.seeders) == len(daemon.api._catalogues._counted_at) == 6
+    assert len(daemon.api.catalogues.seeders) == len(daemon.api.catalogues._counted_at) == 6
 
 
 def test_a_search_does_not_wait_for_unchanged_catalogues_to_be_indexed_again(tmp_path, monkeypatch):
@@ -212,7 +212,7 @@ def test_an_index_that_has_been_updated_answers_like_a_new_one(tmp_path, seed):
             )
             SubscriptionTable(database).store_if_newer(pointer, Catalogue(str(version), "", items))
             links += new
-        updated, fresh = daemon.api._catalogues, catalogues.CatalogueService(daemon.client)
+        updated, fresh = daemon.api.catalogues, catalogues.CatalogueService(daemon.client)
         assert answers(updated) == answers(fresh)
         assert updated._index.size <= 2 * fresh._index.size
 
@@ -222,10 +222,10 @@ def test_an_index_without_room_for_two_editions_is_built_afresh(tmp_path):
         follow(Database(Home(tmp_path / "home")), bytes([n]) * 32, title, collections=200 - 100 * n)
     daemon = SimulatedDaemon(World(1, relays=3), tmp_path)
     daemon.call("search")
-    (full := daemon.api._catalogues._index).database.execute("PRAGMA max_page_count = 1")
+    (full := daemon.api.catalogues._index).database.execute("PRAGMA max_page_count = 1")
     follow(daemon.client.library.database, bytes([1]) * 32, "films", version=6, collections=300)
     assert [daemon.call("search", words=word)["matches"] for word in ("", "talks", "films")] == [500, 0, 300]
-    assert daemon.api._catalogues._index is not full
+    assert daemon.api.catalogues._index is not full
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the index ends with its daemon")

@@ -189,7 +189,7 @@ class Api:
         self._host = host = client.host
         library = client.library
         self._views = TransferStatusViews(client, meter, now)
-        self._catalogues = catalogues = CatalogueService(client)
+        self.catalogues = catalogues = CatalogueService(client)
         self._checks = FixityScheduler(client)
         self._setup = setup = SetupService(client, catalogues, folder, folder_is_fixed)
         self._methods: dict[str, tuple[type[Request], Callable[[Any], Awaitable[Any]]]] = {}
@@ -278,7 +278,7 @@ class Api:
         kind, handler = self._methods[method]
         try:
             return await handler(
-                await self._host.await_blocking_job("decoding", partial(_decoded, kind, params))
+                await self._host.await_blocking_job("decoding", partial(decode_request, kind, params))
             )
         except OSError as error:
             raise Refused(f"The request failed: {describe_os_error(error)}.") from None
@@ -286,7 +286,7 @@ class Api:
     async def open_stream(self, method: str, params: dict[str, Any]) -> EventStream:
         """Starts an API method that replies with a stream of events. The caller must close the stream."""
         client = self._client
-        match request := _decoded(_STREAMS_BY_METHOD[method], params):
+        match request := decode_request(_STREAMS_BY_METHOD[method], params):
             case FollowTransfer():
                 return EventStream(client, self._find(request.id), self._host.now, request.round)
             case requests.CheckFixityNow():
@@ -450,21 +450,21 @@ class Api:
         )
 
     def _title(self, task: TransferTask) -> str | None:
-        return self._catalogues.title_of(task.link or "") or task.resume_data.name
+        return self.catalogues.title_of(task.link or "") or task.resume_data.name
 
     def _risk_status(self, task: TransferTask) -> dict[str, Any]:
         """Returns a transfer's fixity status and seeder count, and whether either puts it at risk.
 
         A catalogue gets the worst values among its collections.
         """
-        fixity, known = self._checks.describe_worst_result(task), self._catalogues.complete_seeders
+        fixity, known = self._checks.describe_worst_result(task), self.catalogues.complete_seeders
         seeders = min((known[link] for link in task.seeded_links if link in known), default=None)
         damaged = fixity is not None and fixity["state"] in ("damaged", "failed")
         scarce = seeders is not None and seeders < TARGET_SEEDER_COUNT
         return {"fixity": fixity, "seeders": seeders, "at_risk": damaged or scarce}
 
 
-def _decoded(kind: type[Request], params: dict[str, Any]) -> Any:
+def decode_request(kind: type[Request], params: dict[str, Any]) -> Any:
     try:
         return msgspec.convert(params, kind)
     except (msgspec.ValidationError, UnicodeError) as error:
