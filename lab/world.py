@@ -10,6 +10,7 @@ world.sim.run_until(lambda: reader.saved_at)
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from itertools import cycle
 from pathlib import Path
 from typing import Any
 
@@ -44,9 +45,18 @@ class Original:
         files = {
             originals.file_path(n): b"".join(originals.content(name, n, size)) for n, size in enumerate(sizes)
         }
+        return cls.of(name, files)
+
+    @classmethod
+    def of(cls, name: str, files: dict[str, bytes]) -> "Original":
         disk = MemoryDisk()
         disk.put(SHARED / name, files)
         return cls(name, files, SharedPath.open(SHARED / name, None, disk=disk).manifest.uri)
+
+    def packable(self, *bits_per_byte: int) -> "Original":
+        """Returns a copy whose files, in turn, keep only so many bits of each byte."""
+        masks = cycle(bytes(value % 2**kept for value in range(256)) for kept in bits_per_byte)
+        return self.of(self.name, {path: data.translate(next(masks)) for path, data in self.files.items()})
 
 
 class User:

@@ -15,10 +15,11 @@ from lanternfish.manifest.share_uri import MAX_MANIFEST_BYTES
 from lanternfish.swarm import bits
 from lanternfish.wire import Malformed, Reader
 from lanternfish.wire.parity import PARITY_CHUNKS_PER_PARCEL
-from lanternfish.wire.sizes import CHUNK_SIZE, MAX_PARCEL_BYTES
+from lanternfish.wire.sizes import CHUNK_SIZE, MAX_PARCEL_BYTES, PACKING_LABEL_SIZE
 
 CHUNKS_IN_PARCEL = MAX_PARCEL_BYTES // CHUNK_SIZE
 PARITY_PARCEL_OFFSET = 1 << 23
+PLAIN_ONLY_FLAG = 1 << 22  # In a WANT, this bit of a parcel's number forbids the seeder to pack the parcel.
 # The bitset of all of a parcel's parity chunks. In a downloader's bitsets, the parity chunks follow the data
 # chunks.
 PARITY_CHUNKS_BITSET = bits.lowest_n_bits(PARITY_CHUNKS_PER_PARCEL) << CHUNKS_IN_PARCEL
@@ -52,6 +53,7 @@ class SeederMessage(IntEnum):
     """The types of message that a seeder sends to a downloader. They may be delivered in any order."""
 
     CHUNK = 1
+    PACKED = 8  # A chunk of a packed parcel.
     HAVE = 2
     LACK = 3
     # The seeder is sending these parcels to other downloaders who seed, so the swarm will soon have them.
@@ -67,12 +69,20 @@ def chunk_count(size: int) -> int:
     return -(-size // CHUNK_SIZE)
 
 
-def encode_chunk_messages(number: int, parcel: bytes, chunks: int) -> list[bytes]:
-    prefix = bytes([SeederMessage.CHUNK]) + number.to_bytes(3)
+def encode_chunk_messages(
+    number: int, parcel: bytes, chunks: int, kind: SeederMessage = SeederMessage.CHUNK
+) -> list[bytes]:
+    prefix = bytes([kind]) + number.to_bytes(3)
     return [
         prefix + i.to_bytes() + parcel[i * CHUNK_SIZE : (i + 1) * CHUNK_SIZE]
         for i in bits.set_bit_indexes(chunks)
     ]
+
+
+def read_packed_chunk(message: bytes) -> tuple[int, int, bytes, bytes]:
+    """Returns the parcel's number, the chunk's index, its bytes and its label. A message fills its cell."""
+    chunk_at = 5 + PACKING_LABEL_SIZE
+    return int.from_bytes(message[1:4]), message[4], message[chunk_at:], message[5:chunk_at]
 
 
 def split_data_and_parity(number: int, chunks: int) -> list[tuple[int, int]]:

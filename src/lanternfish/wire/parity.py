@@ -17,12 +17,13 @@ except ImportError:
 PARITY_CHUNKS_PER_PARCEL = 256
 
 
-def compute_parity_chunks(parcel: bytes) -> list[bytes]:
+def padded_chunks(parcel: bytes, chunk_size: int) -> list[bytes]:
+    return [parcel[at : at + chunk_size].ljust(chunk_size, b"\0") for at in range(0, len(parcel), chunk_size)]
+
+
+def compute_parity_chunks(parcel: bytes, chunk_size: int = CHUNK_SIZE) -> list[bytes]:
     """Returns the parcel's parity chunks."""
-    chunks = [
-        parcel[at : at + CHUNK_SIZE].ljust(CHUNK_SIZE, b"\0") for at in range(0, len(parcel), CHUNK_SIZE)
-    ]
-    return list(reed_solomon_leopard.encode(chunks, PARITY_CHUNKS_PER_PARCEL))
+    return list(reed_solomon_leopard.encode(padded_chunks(parcel, chunk_size), PARITY_CHUNKS_PER_PARCEL))
 
 
 def recover_missing_chunks(chunks: list[bytes], parity: dict[int, bytes]) -> list[bytes]:
@@ -30,6 +31,7 @@ def recover_missing_chunks(chunks: list[bytes], parity: dict[int, bytes]) -> lis
 
     The code detects no errors: if any input chunk is corrupt, the reconstructed chunks may be corrupt too.
     """
-    known = {index: chunk.ljust(CHUNK_SIZE, b"\0") for index, chunk in enumerate(chunks) if chunk}
+    chunk_size = max(map(len, parity.values()), default=CHUNK_SIZE)
+    known = {index: chunk.ljust(chunk_size, b"\0") for index, chunk in enumerate(chunks) if chunk}
     known |= reed_solomon_leopard.decode(len(chunks), PARITY_CHUNKS_PER_PARCEL, known, parity)
     return [known[index] for index in range(len(chunks))]

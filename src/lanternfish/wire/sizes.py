@@ -30,3 +30,7 @@ CHUNK_SIZE = TRANSPORT_MESSAGE_SIZE - 5
 # A parcel (a piece with its hashes) has at most 256 chunks, because a chunk's index within the parcel is one
 # byte.
 MAX_PARCEL_BYTES = 256 * CHUNK_SIZE
+
+# A chunk of a packed parcel begins with the packing's label: its count of chunks (1 byte), and a short hash.
+PACKING_LABEL_SIZE = 6
+PACKED_CHUNK_SIZE = CHUNK_SIZE - PACKING_LABEL_SIZE

@@ -313,6 +313,7 @@ class DownloadConnection:
         # relays' load.
         self.rate_when_heard = self.rate
         self._expected_since = now
+        self._plain_only: set[int] = set()  # Those parcels in `_wants` that the seeder must not pack.
         self._wants: list[tuple[int, int]] = []
         self._cancels: list[tuple[int, int]] = []
         self.receiver = Receiver(
@@ -457,7 +458,9 @@ class DownloadConnection:
         if arrived:
             self.rate_when_heard = self.rate
 
-    def request_chunks(self, number: int, chunks: int, now: float) -> None:
+    def request_chunks(self, number: int, chunks: int, now: float, plain_only: bool = False) -> None:
+        if plain_only:
+            self._plain_only.add(number)
         first_flight_done = self._slow_start and self.is_past_slow_start
         if not self.outstanding or first_flight_done:
             self._expected_since = now + min(self.receiver.rtt, MAX_MEASUREMENT_DELAY_S)
@@ -497,8 +500,14 @@ class DownloadConnection:
         cancels: dict[int, int] = {}
         for number, chunks in self._cancels:
             cancels[number] = cancels.get(number, 0) | chunks
-        wants = [(number, chunks & self.asked.get(number, 0)) for number, chunks in self._wants]
-        self._cancels, self._wants = [], []
+        wants = [
+            (
+                number | messages.PLAIN_ONLY_FLAG * (number in self._plain_only),
+                chunks & self.asked.get(number, 0),
+            )
+            for number, chunks in self._wants
+        ]
+        self._cancels, self._wants, self._plain_only = [], [], set()
         for message in messages.encode_chunk_range_messages(DownloaderMessage.CANCEL, cancels.items()):
             self.receiver.send(message, now)
         for message in messages.encode_chunk_range_messages(DownloaderMessage.WANT, wants):

@@ -33,6 +33,7 @@ from lanternfish.swarm.download.stall_recovery import PEER_TRIAL_TIMEOUT_S, Stal
 from lanternfish.swarm.download.trace import DownloadTraceWriter
 from lanternfish.swarm.download.tuning import DEFAULT_MULTIPATH_PARAMETERS, MultipathParameters
 from lanternfish.swarm.messages import DownloaderHello, DownloaderMessage, FirstPieceShare, SeederMessage
+from lanternfish.swarm.packed_parcel import PLAIN
 from lanternfish.swarm.wait import WaitReason
 from lanternfish.transport import DownlinkAllocator
 from lanternfish.wire import Malformed, Reader
@@ -71,7 +72,7 @@ class ConnectionPoolOwner(Protocol):
         """
 
     def on_chunk(
-        self, connection: DownloadConnection, number: int, index: int, chunk: bytes, now: float
+        self, connection: DownloadConnection, number: int, index: int, chunk: bytes, label: bytes, now: float
     ) -> None: ...
 
     def on_holdings(self, connection: DownloadConnection, now: float) -> None:
@@ -539,7 +540,10 @@ class ConnectionPool:
     def _on_message(self, connection: DownloadConnection, message: bytes, now: float) -> None:
         if message[0] == _CHUNK:
             number = message[1] << 16 | message[2] << 8 | message[3]
-            self._owner.on_chunk(connection, number, message[4], message[5:], now)
+            self._owner.on_chunk(connection, number, message[4], message[5:], PLAIN, now)
+            return
+        if message[0] == SeederMessage.PACKED:
+            self._owner.on_chunk(connection, *messages.read_packed_chunk(message), now)
             return
         if not connection.peer.admit_holdings_message(now):
             self._host.drops["too much news"] += 1

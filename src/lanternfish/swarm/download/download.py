@@ -92,7 +92,7 @@ class Download:
         # nearly always necessary.
         self.fetch: PieceFetcher | None = self._new_fetch(now)
         self._rate = 0.0
-        self._chunks_seen = 0
+        self._chunks_seen = 0.0
         self._moved_at = now
         self._waited_for_disk_at = 0.0
         self._trickling_since: float | None = None  # When the first chunk since the last piece arrived.
@@ -329,7 +329,7 @@ class Download:
     def _check_progress(self, now: float) -> None:
         """Updates the download's rate, and reports why it is waiting whenever the reason changes."""
         self._timer.set(now + PROGRESS_CHECK_INTERVAL_S)
-        chunks = self.fetch.table.received_chunks if self.fetch else 0
+        chunks = self.fetch.table.received_chunks + self.fetch.table.spared_chunks if self.fetch else 0
         self._rate += ((chunks - self._chunks_seen) * CHUNK_SIZE / PROGRESS_CHECK_INTERVAL_S - self._rate) / 2
         if chunks != self._chunks_seen:
             self._chunks_seen, self._moved_at = chunks, now

@@ -29,7 +29,7 @@ from lanternfish.swarm.messages import (
     chunk_count,
     manifest_parcel_count,
 )
-from lanternfish.wire import parity
+from lanternfish.wire import Malformed, parity
 from lanternfish.wire.sizes import CHUNK_SIZE, MAX_PARCEL_BYTES
 
 REQUEST_ASSIGNMENT_INTERVAL_S = 0.1
@@ -37,6 +37,9 @@ CONNECTION_REVIEW_INTERVAL_S = 0.3
 
 # A manifest of up to this size is requested in every connection's handshake, which saves a round trip.
 SMALL_MANIFEST_BYTES = 16 * CHUNK_SIZE
+
+# A parcel, its wrong ranges, and the peers that it proves to have spoiled an earlier packing.
+_Verdict = tuple[bytes, list[range], list[PeerState]]
 
 
 class PieceFetcher:
@@ -73,6 +76,7 @@ class PieceFetcher:
         self.table = RequestTable(PiecePicker(host.random, seeding), throttle, self._size_of)
         self._scheduler = RequestScheduler(self.table)
         self._first_piece = FirstPiecePrefetch(self.table)
+        self.table.first_piece_parcel, self.table.may_be_packed = self._parts, self._may_be_packed
         # If the whole collection is wanted, a piece may be requested before the manifest has arrived.
         self.wants_every_piece = False
         self.pool = new_pool(self, now)
@@ -157,14 +161,14 @@ class PieceFetcher:
             self._on_manifest(enclosure, now)
 
     def on_chunk(
-        self, connection: DownloadConnection, number: int, index: int, chunk: bytes, now: float
+        self, connection: DownloadConnection, number: int, index: int, chunk: bytes, label: bytes, now: float
     ) -> None:
         if connection in self._first_piece.waiting and number % PARITY_PARCEL_OFFSET >= self._parts:
-            self._first_piece.buffer_chunk(connection, (number, index, chunk))
+            self._first_piece.buffer_chunk(connection, (number, index, chunk, label))
             return
         if number >= PARITY_PARCEL_OFFSET:
             number, index = number - PARITY_PARCEL_OFFSET, index + CHUNKS_IN_PARCEL
-        if whole := self.table.receive(connection, number, index, chunk):
+        if whole := self.table.receive(connection, number, index, chunk, label):
             self._on_whole(whole)
 
     def on_holdings(self, connection: DownloadConnection, now: float) -> None:
@@ -185,6 +189,10 @@ class PieceFetcher:
             return min(MAX_PARCEL_BYTES, self._uri.manifest_size - number * MAX_PARCEL_BYTES)
         size = self._manifest.piece_hashes_size if number in self._heads else self._manifest.parcel_size
         return size(number - self._parts)
+
+    def _may_be_packed(self, number: int) -> bool:
+        """What a player waits for is not packed, because its rate would then follow its content."""
+        return number not in self._heads and not self.table.picker.preferred >> number & 1
 
     def _tick(self, now: float) -> None:
         self._timer.set(now + REQUEST_ASSIGNMENT_INTERVAL_S)
@@ -222,24 +230,36 @@ class PieceFetcher:
             check = partial(self._check, self._manifest, partial_piece)
             self._host.run("check", check, partial(self._on_checked, partial_piece))
 
-    def _check(self, manifest: Manifest | None, partial_piece: PartialPiece) -> tuple[bytes, list[range]]:
-        parcel = partial_piece.assemble_parcel()
+    def _check(self, manifest: Manifest | None, partial_piece: PartialPiece) -> _Verdict:
+        try:
+            parcel = partial_piece.assemble_parcel()
+        except Malformed:
+            return b"", [range(partial_piece.size)], []
         if manifest is None:
             is_right = hashlib.sha256(parcel).digest() == self._prefix.hashes[partial_piece.number]
-            return parcel, [] if is_right else [range(len(parcel))]
+            return parcel, [] if is_right else [range(len(parcel))], []
         verify = verify_piece_hashes if partial_piece.number in self._heads else verify_piece
-        return parcel, verify(manifest, partial_piece.number - self._parts, parcel)
+        wrong, evidence = (
+            verify(manifest, partial_piece.number - self._parts, parcel),
+            partial_piece.wrong_packing,
+        )
+        return parcel, wrong, evidence.liars(parcel) if evidence and not wrong else []
 
-    def _on_checked(self, partial_piece: PartialPiece, result: tuple[bytes, list[range]], now: float) -> None:
+    def _on_checked(self, partial_piece: PartialPiece, result: _Verdict, now: float) -> None:
         if self._closed:
             return
-        parcel, wrong = result
-        if wrong:
+        parcel, wrong, liars = result
+        if wrong and partial_piece.label:
+            self._host.drops["wrong packing"] += 1
+            liars = partial_piece.blame_packing()
+            self.table.keeps_peers_apart |= not liars
+            self.table.fall_back_to_plain(partial_piece)
+        elif wrong:
             self._host.drops["wrong block"] += len(wrong)
             liars = partial_piece.discard_corrupt_ranges(wrong)
             self.table.reopen(partial_piece)
         else:
-            liars = partial_piece.peers_with_corrupt_chunks()
+            liars += partial_piece.peers_with_corrupt_chunks()
             self._on_verified(now)
             if on_head := self._heads.pop(partial_piece.number, None):
                 self.table.free_completed_parcels()

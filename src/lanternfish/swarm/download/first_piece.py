@@ -16,8 +16,8 @@ from lanternfish.swarm.messages import (
     manifest_parcel_count,
 )
 
-# A received chunk: the parcel's number, the chunk's index within the parcel, and the chunk's bytes.
-ReceivedChunk = tuple[int, int, bytes]
+# A received chunk: the parcel's number, the chunk's index within the parcel, its bytes and its label.
+ReceivedChunk = tuple[int, int, bytes, bytes]
 
 
 class FirstPiecePrefetch:
@@ -56,6 +56,7 @@ class FirstPiecePrefetch:
             number - manifest_parcel_count(manifest.uri)
         )
         if partial_piece and not partial_piece.failed_verification and not is_head:
+            partial_piece.accept_either_form()  # A handshake cannot forbid packing.
             useful = chunks & (partial_piece.missing | partial_piece.unasked_parity)
             if useful:
                 table.request_chunks(connection, partial_piece, useful, now)

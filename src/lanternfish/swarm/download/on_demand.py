@@ -50,6 +50,8 @@ class OnDemandFetcher:
             on_piece=self._on_piece,
         )
         self._fetch.disable_endgame()
+        # Pieces are fetched at the reader's pace, so packed ones would show the guard how each compresses.
+        self._fetch.table.may_be_packed = lambda number: False
         if manifest is None:
             self._fetch.want_manifest()
 

@@ -7,8 +7,10 @@ from lanternfish.host import evict_oldest_entries
 from lanternfish.swarm import bits
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 from lanternfish.swarm.download.peer_list import MAX_KNOWN_PEERS
+from lanternfish.swarm.download.unpacking import WrongPacking
 from lanternfish.swarm.messages import CHUNKS_IN_PARCEL, PARITY_CHUNKS_BITSET, chunk_count
-from lanternfish.wire import parity
+from lanternfish.swarm.packed_parcel import PLAIN
+from lanternfish.wire import packing, parity
 from lanternfish.wire.sizes import CHUNK_SIZE
 
 # Up to this many chunks from failed verifications are kept as evidence, to identify the peer that sent bad
@@ -30,6 +32,8 @@ class PartialPiece:
         "failed_verification",
         "free",
         "holder",
+        "is_plain_only",
+        "label",
         "lacking",
         "missing",
         "number",
@@ -42,23 +46,16 @@ class PartialPiece:
         "turn_s",
         "turns",
         "unasked_parity",
+        "wrong_packing",
     )
 
     def __init__(self, number: int, size: int) -> None:
-        count = chunk_count(size)
         self.number = number
         self.size = size
-        self.chunks = [b""] * count
-        # The peer that sent each chunk. The senders of parity chunks are appended at the end.
-        self.senders: list[PeerState | None] = [None] * count
-        self.missing = bits.lowest_n_bits(count)
-        # The number of further chunks, either data or parity, that are needed to complete the parcel.
-        self.lacking = count
-        # The parity chunks received, each as its index, its sender and its bytes.
-        self.parity: list[tuple[int, PeerState, bytes]] = []
+        self.expect(PLAIN, chunk_count(size))
         self.unasked_parity = PARITY_CHUNKS_BITSET
-        # The bitset of chunks that are missing and not currently requested from any peer.
-        self.free = self.missing
+        self.is_plain_only = False  # Whether every outstanding and future request forbids packing.
+        self.wrong_packing: WrongPacking | None = None
         # The connections on which any chunk of this parcel has been requested.
         self.connections: list[DownloadConnection] = []
         self.failed_verification = False  # Whether an earlier copy of this parcel failed its hash check.
@@ -72,13 +69,32 @@ class PartialPiece:
         self.turns: dict[PeerState, int] = {}
         self.suspects: list[tuple[int, PeerState, bytes]] = []
 
+    def expect(self, label: bytes | None, count: int) -> None:
+        """Discards all chunks, and expects `count` of them with this label."""
+        # While the label is None, the first chunk to arrive sets it, and the count is a guess.
+        self.label = label
+        self.chunks = [b""] * count
+        # The peer that sent each chunk. The senders of parity chunks are appended at the end.
+        self.senders: list[PeerState | None] = [None] * count
+        self.missing = bits.lowest_n_bits(count)
+        # The number of further chunks, either data or parity, that are needed to complete the parcel.
+        self.lacking = count
+        # The parity chunks received, each as its index, its sender and its bytes.
+        self.parity: list[tuple[int, PeerState, bytes]] = []
+        # The bitset of chunks that are missing and not currently requested from any peer.
+        self.free = self.missing
+
     @property
     def is_unstarted(self) -> bool:
         """Whether no chunk of this parcel has arrived, and none is currently requested."""
         asked = any(self.number in connection.asked for connection in self.connections)
-        return not (asked or self.failed_verification or self.parity) and self.free == bits.lowest_n_bits(
-            len(self.chunks)
-        )
+        has_history = self.failed_verification or self.wrong_packing or self.parity
+        return not (asked or has_history) and self.free == bits.lowest_n_bits(len(self.chunks))
+
+    def accept_either_form(self) -> None:
+        self.is_plain_only = False
+        if not self.connections and self.lacking == len(self.chunks):
+            self.label = None
 
     def next_in_line(self, peers: list[PeerState]) -> PeerState | None:
         """Returns the one of these peers that has waited longest. Newcomers join the end of the queue."""
@@ -116,15 +132,25 @@ class PartialPiece:
         self.free, self.lacking = self.missing, self.missing.bit_count()
 
     def assemble_parcel(self) -> bytes:
-        """Returns the parcel's unverified bytes.
+        """Returns the parcel's unverified bytes, or raises `Malformed` if they cannot be unpacked.
 
-        This may decode parity chunks, so call it on a worker thread.
+        This may decode parity chunks and unpack, so call it on a worker thread.
         """
-        self.chunks[-1] = self.chunks[-1][: self.size - (len(self.chunks) - 1) * CHUNK_SIZE]
+        if not self.label:
+            self.chunks[-1] = self.chunks[-1][: self.size - (len(self.chunks) - 1) * CHUNK_SIZE]
         spares = {index - CHUNKS_IN_PARCEL: chunk for index, _, chunk in self.parity}
-        return b"".join(parity.recover_missing_chunks(self.chunks, spares) if spares else self.chunks)[
-            : self.size
-        ]
+        joined = b"".join(parity.recover_missing_chunks(self.chunks, spares) if spares else self.chunks)
+        return packing.unpack(joined, self.size) if self.label else joined[: self.size]
+
+    def blame_packing(self) -> list[PeerState]:
+        """Returns the sender of a wrong packing. If there were several, keeps their chunks as evidence."""
+        assert self.label
+        sent = [(i, sender, chunk) for i, chunk in enumerate(self.chunks) if (sender := self.senders[i])]
+        sent += self.parity
+        if len({sender for _, sender, _ in sent}) == 1:
+            return [sent[0][1]]
+        self.wrong_packing = WrongPacking(self.label, sent)
+        return []
 
     def discard_corrupt_ranges(self, wrong: list[range]) -> list[PeerState]:
         """Discards the chunks that overlap the `wrong` byte ranges, and returns the peers certainly at fault.

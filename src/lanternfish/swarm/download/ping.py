@@ -58,7 +58,7 @@ class Pinger:
         pass
 
     def on_chunk(
-        self, connection: DownloadConnection, number: int, index: int, chunk: bytes, now: float
+        self, connection: DownloadConnection, number: int, index: int, chunk: bytes, label: bytes, now: float
     ) -> None:
         pass
 

@@ -12,7 +12,9 @@ from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.download.picker import PiecePicker
 from lanternfish.swarm.download.throttle import DownloadRateLimiter
-from lanternfish.swarm.messages import CHUNKS_IN_PARCEL, FULL_BITSET
+from lanternfish.swarm.download.unpacking import SizeForecast
+from lanternfish.swarm.messages import CHUNKS_IN_PARCEL, FULL_BITSET, PARITY_CHUNKS_BITSET, chunk_count
+from lanternfish.swarm.packed_parcel import PLAIN
 from lanternfish.wire.sizes import CHUNK_SIZE
 
 # At most this many parcels are in memory, counted from their first request until they are on disk. At the
@@ -45,6 +47,12 @@ class RequestTable:
         self.received_chunks = 0
         self.wasted_chunks = 0
         self.waits_for_disk: Callable[[], bool] = lambda: False  # While it does, no new parcel is started.
+        self.spared_chunks = 0.0  # How many more chunks would have been received without packing.
+        self.first_piece_parcel = 0  # The parcels before this one hold the manifest, which nobody packs.
+        self.may_be_packed: Callable[[int], bool] = lambda number: True
+        # Once chunks from two peers have failed to combine, peers are asked for different parcels.
+        self.keeps_peers_apart = False
+        self._forecast = SizeForecast()
         self._size_of = size_of
         self._in_memory = 0
         self._unfinished: dict[PeerState, _UnfinishedCopy] = {}
@@ -61,14 +69,27 @@ class RequestTable:
         self.picker.unstarted ^= 1 << number
         self._in_memory += 1
         self.reopen(partial_piece := PartialPiece(number, self._size_of(number)))
+        if number >= self.first_piece_parcel:
+            if self.may_be_packed(number):
+                partial_piece.expect(None, self._forecast.expected_chunks(number, partial_piece.lacking))
+            else:
+                partial_piece.is_plain_only = True
         return partial_piece
+
+    def is_left_to_another(self, piece: PartialPiece, peer: PeerState) -> bool:
+        """Whether another peer is sending a parcel, in a form that this peer may not share."""
+        return (
+            self.keeps_peers_apart
+            and not piece.is_plain_only
+            and any(other.peer is not peer and piece.number in other.asked for other in piece.connections)
+        )
 
     def request_chunks(
         self, connection: DownloadConnection, partial_piece: PartialPiece, chunks: int, now: float
     ) -> None:
         if partial_piece.failed_verification:
             self.hand_over(partial_piece, connection.peer)
-        connection.request_chunks(partial_piece.number, chunks, now)
+        connection.request_chunks(partial_piece.number, chunks, now, partial_piece.is_plain_only)
         partial_piece.requested_at = min(partial_piece.requested_at, now)
         if connection not in partial_piece.connections:
             partial_piece.connections.append(connection)
@@ -78,7 +99,7 @@ class RequestTable:
             self.with_unrequested_chunks.pop(partial_piece.number, None)
 
     def receive(
-        self, connection: DownloadConnection, number: int, index: int, chunk: bytes
+        self, connection: DownloadConnection, number: int, index: int, chunk: bytes, label: bytes = PLAIN
     ) -> PartialPiece | None:
         """Stores a received chunk. Returns its parcel if that is now complete, or recoverable from parity.
 
@@ -87,8 +108,15 @@ class RequestTable:
         bit = 1 << index
         if (asked_at := connection.asked_at.get(number, 0)) > connection.served_up_to:
             connection.served_up_to = asked_at
-        asked = connection.remove_outstanding(number, bit)
         partial_piece = self.open.get(number)
+        if (
+            partial_piece is not None
+            and (label or partial_piece.label != label)
+            and not self._agree_on_form(connection, partial_piece, label)
+        ):
+            self.wasted_chunks += 1
+            return None
+        asked = connection.remove_outstanding(number, bit)
         if partial_piece is None or not (asked or partial_piece.missing & bit):
             self.wasted_chunks += 1
             return None
@@ -99,6 +127,8 @@ class RequestTable:
         self.throttle.spend(CHUNK_SIZE)
         connection.delivered += 1
         self.received_chunks += 1
+        if label:
+            self.spared_chunks += partial_piece.size / CHUNK_SIZE / label[0] - 1
         if index < CHUNKS_IN_PARCEL:
             partial_piece.chunks[index] = chunk
             partial_piece.senders[index] = connection.peer
@@ -124,6 +154,16 @@ class RequestTable:
 
     def reopen(self, partial_piece: PartialPiece) -> None:
         self.open[partial_piece.number] = self.with_unrequested_chunks[partial_piece.number] = partial_piece
+
+    def fall_back_to_plain(self, piece: PartialPiece) -> None:
+        """Requests a parcel anew in the one form that every peer sends alike. Plain chunks are kept."""
+        for connection in piece.connections:
+            connection.cancel(piece.number, FULL_BITSET)
+        if piece.label != PLAIN:
+            piece.expect(PLAIN, chunk_count(piece.size))
+            piece.unasked_parity = PARITY_CHUNKS_BITSET
+        piece.is_plain_only, piece.free = True, piece.missing
+        self.reopen(piece)
 
     def hand_over(self, partial_piece: PartialPiece, peer: PeerState) -> None:
         """Makes one peer the only source of a parcel that failed verification."""
@@ -182,6 +222,36 @@ class RequestTable:
             if partial_piece.lacking:
                 self._in_memory += 1
                 self.reopen(partial_piece)
+
+    def _agree_on_form(self, connection: DownloadConnection, piece: PartialPiece, label: bytes) -> bool:
+        """Returns whether a chunk with this label can be used. The first one decides the parcel's form."""
+        plain_count = chunk_count(piece.size)
+        count = label[0] if label else plain_count
+        if piece.label is None and not label and count == len(piece.chunks):
+            self._forecast.record(piece.number, 1)
+            piece.label = PLAIN
+        elif connection not in piece.connections or piece.is_plain_only:
+            return False
+        elif piece.label is None and (not label or 0 < count < plain_count):
+            self._forecast.record(piece.number, count / plain_count)
+            piece.expect(label, count)
+            self._fit_requests(piece, connection)
+        elif piece.label != label:
+            self.keeps_peers_apart |= any(other.peer is not connection.peer for other in piece.connections)
+            self.fall_back_to_plain(piece)
+        return piece.label == label
+
+    def _fit_requests(self, piece: PartialPiece, informant: DownloadConnection) -> None:
+        """Corrects the requests that were made while the number of a parcel's chunks was a guess."""
+        beyond = ~(piece.missing | PARITY_CHUNKS_BITSET)
+        informant.remove_outstanding(piece.number, beyond)  # Its seeder has dropped these by itself.
+        for connection in piece.connections:
+            connection.cancel(piece.number, beyond)
+            piece.free &= ~connection.asked.get(piece.number, 0)
+        if piece.free:
+            self.with_unrequested_chunks[piece.number] = piece
+        else:
+            self.with_unrequested_chunks.pop(piece.number, None)
 
     def _set_aside_holders_chunks(self, piece: PartialPiece) -> None:
         """Keeps the holder's work for its next turn, unless it is closer to finishing another parcel."""

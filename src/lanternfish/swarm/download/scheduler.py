@@ -176,6 +176,7 @@ class RequestScheduler:
             if has >> number & 1
             and partial_piece.free & ~connection.asked.get(number, 0)
             and partial_piece.holder in (None, connection.peer)
+            and not table.is_left_to_another(partial_piece, connection.peer)
         ]
         if preferred := picker.preferred & has:
             if urgent := [partial_piece for partial_piece in begun if preferred >> partial_piece.number & 1]:

@@ -6,10 +6,11 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-from lanternfish.host import Host, TokenBucket
+from lanternfish.host import Host, TokenBucket, evict_oldest_entries
 from lanternfish.rendezvous import Connection
 from lanternfish.swarm import bits, messages
 from lanternfish.swarm.messages import PARITY_PARCEL_OFFSET, DownloaderHello, DownloaderMessage, SeederMessage
+from lanternfish.swarm.packed_parcel import LabelledChunks
 from lanternfish.swarm.upload.piece_reader import PieceReader
 from lanternfish.transport import Sender
 from lanternfish.wire import Malformed, Reader, parity
@@ -41,6 +42,8 @@ MAX_INTRODUCTIONS_PER_CONNECTION_PER_S, INTRODUCTION_BURST_PER_CONNECTION = 1.0,
 MAX_UNUSED_TURNS_FRACTION = 0.1
 FULL_MESSAGE_INTERVAL_S = 6.0
 
+_CHUNK_MESSAGES = frozenset({SeederMessage.CHUNK.value, SeederMessage.PACKED.value})
+
 
 class UploadConnection:
     """Serves one downloader's requests on one connection."""
@@ -70,6 +73,7 @@ class UploadConnection:
         self._on_close = on_close
         # The bitset of requested chunks that are not yet queued for sending, by parcel, oldest request first.
         self._wanted: dict[int, int] = {}
+        self._plain_only: dict[int, None] = {}  # The parcels whose latest request forbids packing.
         self._ready: deque[bytes] = deque()
         # The bitset of chunks cancelled since the send queue was last purged, by parcel.
         self._cancelled: dict[int, int] = {}
@@ -206,7 +210,12 @@ class UploadConnection:
             self._sender.notify_data_ready(now)
 
     def _want(self, spans: list[tuple[int, int]]) -> None:
-        for number, chunks in spans:
+        for flagged, chunks in spans:
+            number = flagged & ~messages.PLAIN_ONLY_FLAG
+            self._plain_only.pop(number, None)
+            if flagged != number:
+                self._plain_only[number] = None
+                evict_oldest_entries(self._plain_only, MAX_WANTED_PARCELS)
             parcel = number % PARITY_PARCEL_OFFSET if parity.AVAILABLE else number
             if (
                 parcel >= self._piece_reader.everything.bit_length()
@@ -232,7 +241,7 @@ class UploadConnection:
 
         def unwanted(message: bytes) -> bool:
             chunks = cancelled.get(int.from_bytes(message[1:4]), 0)
-            return message[0] == SeederMessage.CHUNK and bool(chunks >> message[4] & 1)
+            return message[0] in _CHUNK_MESSAGES and bool(chunks >> message[4] & 1)
 
         self._ready = deque(message for message in self._ready if not unwanted(message))
         self._sender.cancel_messages(unwanted)
@@ -253,32 +262,45 @@ class UploadConnection:
                 # The downloader believes that the seeder has this parcel, so the seeder must send LACK.
                 self._advertised |= 1 << number % PARITY_PARCEL_OFFSET
                 self._announcement_due = True
-            elif (parcel := self._piece_reader.cached_parcel(number)) is not None:
-                self._queue_chunks(number, parcel)
             else:
-                self._loading = True
-                self._piece_reader.load(number, partial(self._loaded, number))
+                self._serve(number, now)
+
+    def _serve(self, number: int, now: float) -> None:
+        # Packing may take as long as the chunks that are read ahead last.
+        patience_s = 0 if number in self._plain_only else self._read_ahead_chunks / max(self._sender.rate, 1)
+        parcel = self._piece_reader.prepare(number, patience_s, partial(self._loaded, number), now)
+        if parcel is None:
+            self._loading = True
+        else:
+            self._queue_chunks(number, parcel)
 
     def _loaded(self, number: int, parcel: bytes | None, now: float) -> None:
         self._loading = False
         if not self._closed:
             if parcel is not None:
-                self._queue_chunks(number, parcel)
+                self._serve(number, now)
             self._refill(now)
             self._sender.notify_data_ready(now)
 
     def _queue_chunks(self, number: int, parcel: bytes) -> None:
-        real = bits.lowest_n_bits(messages.chunk_count(len(parcel)))
+        wanted, real = self._wanted.get(number, 0), bits.lowest_n_bits(messages.chunk_count(len(parcel)))
         # A slow connection queues only a few chunks at a time. Otherwise hundreds of slow connections would
         # each hold a whole parcel in memory.
-        chunks = bits.keep_lowest_bits(self._wanted.get(number, 0) & real, 4 * self._read_ahead_chunks)
+        chunks = bits.keep_lowest_bits(wanted & real, 4 * self._read_ahead_chunks)
         self._remove_request(number, chunks | ~real)
         # A parcel is marked as taken when its chunks are queued, and not when it is requested, because a new
         # connection cancels most of its first requests.
         if self._seeds:
             self._piece_reader.taken |= 1 << number % PARITY_PARCEL_OFFSET
             self._knows_taken |= 1 << number % PARITY_PARCEL_OFFSET
-        self._ready.extend(messages.encode_chunk_messages(number, parcel, chunks))
+        if not isinstance(parcel, LabelledChunks):
+            self._ready.extend(messages.encode_chunk_messages(number, parcel, chunks))
+        elif chunks:
+            self._ready.extend(messages.encode_chunk_messages(number, parcel, chunks, SeederMessage.PACKED))
+        elif wanted:
+            # The request lies wholly beyond the packing's end. The label alone tells the downloader so.
+            [empty] = messages.encode_chunk_messages(number, parcel, wanted & -wanted, SeederMessage.PACKED)
+            self._ready.append(empty + parcel.label)
 
     def _poll(self, now: float) -> bytes | None:
         payload = self._sender.next_payload(now)

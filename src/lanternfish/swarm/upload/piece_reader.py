@@ -1,5 +1,6 @@
 """Tracks which parcels of one collection a seeder can serve, and reads them on a worker thread."""
 
+import os
 from collections import OrderedDict
 from collections.abc import Callable
 from functools import partial
@@ -8,7 +9,9 @@ from lanternfish.host import Host
 from lanternfish.store import DamagedPiecesError, PieceSource
 from lanternfish.swarm import bits
 from lanternfish.swarm.messages import PARITY_PARCEL_OFFSET, manifest_parcel_count
-from lanternfish.wire import parity
+from lanternfish.swarm.packed_parcel import pack_parcel
+from lanternfish.swarm.upload.packer import Packer, ParcelKey
+from lanternfish.wire import packing, parity
 from lanternfish.wire.sizes import MAX_PARCEL_BYTES
 
 # One least-recently-used cache of this many parcels serves all of a node's collections. It helps because slow
@@ -23,8 +26,20 @@ UNREADABLE_PIECE_RETRY_S = 30.0
 # by this long. Meanwhile one piece is reread at each retry interval, and starts a round if it verifies.
 RECHECK_DELAY_PER_PIECE_S = 1.0
 
-ParcelCache = OrderedDict[tuple[bytes, int], bytes]
+# LANTERNFISH_PACKING=off makes a seeder send every piece as it is. That gains nothing, and is for benchmarks
+# that measure what packing gains (journal/packing.md).
+IS_PACKING_ON = os.environ.get("LANTERNFISH_PACKING") != "off"
+_NOT_LOOKED_AT, _PACKABLE, _NOT_PACKABLE = range(3)
+
 OnParcelLoaded = Callable[[bytes | None, float], None]
+
+
+class ParcelCache(OrderedDict[ParcelKey, bytes]):
+    """The parcels that a node has read most recently, and the packer that holds their packings."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.packer = Packer()
 
 
 class PieceReader:
@@ -55,6 +70,7 @@ class PieceReader:
         # The callbacks that are waiting for each parcel to be read. Each connection waits for at most one
         # parcel.
         self._waiting: dict[int, list[OnParcelLoaded]] = {}
+        self._packability = bytearray(self.everything.bit_length())  # By parcel.
         self._unreadable = 0
         self._retry = host.timer(self._offer_unreadable)
         self.recovered = 0  # The number of pieces that were found damaged and later passed verification.
@@ -94,6 +110,31 @@ class PieceReader:
             self._cache.move_to_end((self._hash, number))
         return parcel
 
+    def prepare(self, number: int, patience_s: float, then: OnParcelLoaded, now: float) -> bytes | None:
+        """Returns a parcel or its parity in the form in which it is to be sent, if that is at hand.
+
+        Otherwise it starts the next step towards it. When that calls `then`, ask again. The caller can wait
+        `patience_s` for a packing, and zero forbids one.
+        """
+        packer, data = self._cache.packer, number % PARITY_PARCEL_OFFSET
+        may_pack = patience_s > 0 and self._packability[data] == _PACKABLE
+        packs = may_pack and packer.admit((self._hash, data), patience_s, now)
+        # Even a cached packing is only sent after a recent read, which shows that the disk has the piece.
+        if (parcel := self.cached_parcel(data if packs else number)) is None:
+            self.load(data if packs else number, then)
+        elif not packs:
+            return parcel
+        elif (packed := packer.cached((self._hash, data))) is None:
+            on_packed = partial(self._packed, data, then)
+            packer.run(self._host, (self._hash, data), partial(pack_parcel, parcel), on_packed, now)
+        elif wanted := packer.cached((self._hash, number)):
+            return wanted
+        else:
+            packer.run(
+                self._host, (self._hash, number), packed.parity, partial(self._packed, data, then), now
+            )
+        return None
+
     def load(self, number: int, then: OnParcelLoaded) -> None:
         """Reads a parcel from disk into the cache. `then` receives None if the parcel cannot be served."""
         if number not in self._waiting:
@@ -112,7 +153,10 @@ class PieceReader:
         if number >= PARITY_PARCEL_OFFSET:
             return b"".join(parity.compute_parity_chunks(self._read(number - PARITY_PARCEL_OFFSET)))
         if number >= self.parts:
-            return self._source.read_piece(number - self.parts)
+            parcel = self._source.read_piece(number - self.parts)
+            if IS_PACKING_ON and self._packability[number] == _NOT_LOOKED_AT:
+                self._packability[number] = _PACKABLE if packing.looks_packable(parcel) else _NOT_PACKABLE
+            return parcel
         return self._source.manifest.encoded[number * MAX_PARCEL_BYTES : (number + 1) * MAX_PARCEL_BYTES]
 
     def _loaded(self, number: int, parcel: bytes, now: float) -> None:
@@ -121,6 +165,11 @@ class PieceReader:
             self._cache.popitem(last=False)
         for then in self._waiting.pop(number):
             then(parcel, now)
+
+    def _packed(self, number: int, then: OnParcelLoaded, packed: bytes | None, now: float) -> None:
+        if packed is None:
+            self._packability[number] = _NOT_PACKABLE
+        then(packed, now)
 
     def _failed(self, asked: int, error: Exception, now: float) -> None:
         number = asked % PARITY_PARCEL_OFFSET
