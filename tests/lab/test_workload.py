@@ -8,7 +8,7 @@ from lab.population import population
 from lab.workload import Cast, Workload
 
 WORKLOADS = Path(__file__).parents[2] / "yardstick" / "workloads"
-ONLY_FOR_THE_JUDGE = {WORKLOADS / "no-udp.json", WORKLOADS / "real-content.json"}
+ONLY_FOR_THE_JUDGE = {WORKLOADS / f"{name}.json" for name in ("no-udp", "real-content", "single-tiff")}
 
 
 @pytest.mark.parametrize(
