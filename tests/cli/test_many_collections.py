@@ -87,7 +87,7 @@ def test_collections_that_are_only_seeded_hold_no_descriptors(archivist, reader)
 
 
 def test_a_daemon_that_ran_out_of_descriptors_carries_on(archivist, reader):
-    files = {"coast": bytes(range(256)) * 8000}
+    files = {"coast": os.urandom(256 * 8000)}
     link = archivist.offer("maps", files)
     daemon = start_daemon(reader, "--download-limit", "2Mbit")
     call(reader, "get", link=link, to=str(reader.folder), seed=True)

@@ -4,6 +4,7 @@ import errno
 import os
 import shutil
 from pathlib import Path
+from random import Random
 
 import pytest
 
@@ -96,7 +97,9 @@ def test_an_update_that_an_earlier_release_stored_replaces_only_this_homes_editi
 
 @pytest.mark.parametrize("fault", ["old home", "full disk"])
 def test_progress_does_not_fall_with_a_home_that_is_behind(world, owner, reader, tmp_path, fault):
-    shared = owner.do("share", path=str(put(owner.folder / "maps", {"sheet": bytes(6_000_000)})), public=True)
+    shared = owner.do(
+        "share", path=str(put(owner.folder / "maps", {"sheet": Random(0).randbytes(6_000_000)})), public=True
+    )
     reader.call("configure", download_limit=200_000)
     id = reader.call("get", link=shared["link"], to=str(reader.folder / "room"))["id"]
     copy_home(reader, tmp_path / "backup")
@@ -381,7 +384,9 @@ def test_a_deleted_file_is_shown_from_the_network_and_is_not_ticked(reader, get,
 
 
 def test_a_received_file_is_not_ticked_until_it_is_in_its_folder(world, owner, reader):
-    path = put(owner.folder / "maps", {"a": bytes(300_000), "b": bytes(6_000_000)})
+    path = put(
+        owner.folder / "maps", {"a": Random(1).randbytes(300_000), "b": Random(0).randbytes(6_000_000)}
+    )
     reader.call("configure", download_limit=200_000)
     link = owner.do("share", path=str(path), public=True)["link"]
     task = reader.client.transfers[reader.call("get", link=link, to=str(reader.folder / "room"))["id"]]

@@ -4,6 +4,7 @@ import errno
 import io
 import shutil
 from datetime import datetime
+from random import Random
 
 import pytest
 
@@ -182,7 +183,8 @@ def test_a_partial_copy_does_not_count_itself(world, owner, reader, get):
 
 
 def test_a_seeder_that_restarts_does_not_count_itself_twice(world, owner, reader, get):
-    put(owner.folder / "holdings" / "voices", {"large": bytes(3_000_000)})  # Seeding begins with a part.
+    large = Random(0).randbytes(3_000_000)  # Seeding begins with a part.
+    put(owner.folder / "holdings" / "voices", {"large": large})
     get |= {"link": share(owner, owner.folder / "holdings" / "voices")["link"]}
     id = reader.do("get", seed=True, **get)["id"]
     owner.kill()

@@ -34,7 +34,8 @@ from lanternfish.rendezvous.proof_of_work import ProofOfWork, ProofOfWorkQuote
 from lanternfish.rendezvous.topic import ENCRYPTED_DESCRIPTOR_SIZE, Topic
 from lanternfish.swarm import bits, messages
 from lanternfish.transport.frames import Ack
-from lanternfish.wire import Malformed, Reader, sizes
+from lanternfish.wire import Malformed, Reader, packing, sizes
+from lanternfish.wire.filters import Filter
 from tests.fuzz.script import Script
 
 KEY = PrivateKey(b"k" * 32)
@@ -188,6 +189,17 @@ archive_formats = _formats(
     (partial(SignedEditionPointer.decode, PUBLISHER), SignedEditionPointer.sign(b"p" * 32, 1, URI).encode()),
     (_invitation, invitation.Invitation.create("us", NETWORK, {PUBLISHER: "title"})._encoded),
 )
+
+
+def packings(script: Script) -> None:
+    """Any bytes survive any filter, and a spoiled packing yields the parcel's size or is refused."""
+    lags = tuple(script.number(3, script.byte()) or 1 for _ in range(script.byte() % (packing.MAX_LAGS + 1)))
+    chosen = Filter(1 + script.byte() % packing.MAX_PLANES, lags, script.flag())
+    parcel = script.take(1) + script.blob() * script.pick((1, 2, 70, 400))
+    genuine = packing.pack(parcel) if script.byte() > 200 else packing.pack_with(chosen, 1, parcel)
+    assert packing.unpack(genuine, len(parcel)) == parcel
+    with suppress(Malformed):
+        assert len(packing.unpack(script.spoil(genuine), len(parcel))) == len(parcel)
 
 
 def link_formats(script: Script) -> None:

@@ -36,8 +36,9 @@ from lanternfish.rendezvous.topic import Topic, topic_day_number
 from lanternfish.store import DownloadDestination, SharedPath
 from lanternfish.swarm import messages
 from lanternfish.swarm.messages import DownloaderHello, DownloaderMessage, FirstPieceShare, SeederMessage
+from lanternfish.swarm.packed_parcel import pack_parcel
 from lanternfish.transport import Receiver, Sender, frames
-from lanternfish.wire import Malformed, Reader, sizes
+from lanternfish.wire import Malformed, Reader, parity, sizes
 from lanternfish.wire.reader import length_prefixed
 from tests.fuzz.script import PAUSES, Loop, Script
 from tests.fuzz.services import changed, cheap_work
@@ -45,7 +46,7 @@ from tests.fuzz.services import changed, cheap_work
 START = 1_800_000_000
 RELAYS = [fake_relay(number) for number in range(10)]
 LIST = consensus_of(RELAYS, START).encode_document()
-ORIGINAL = Original.make("talk", [270_000, 20_000, 0, 900])
+ORIGINAL = Original.make("talk", [270_000, 20_000, 0, 900]).packable(1, 4)
 URI = ORIGINAL.uri
 DAY = topic_day_number(URI, START)
 TOPIC = Topic.for_day(URI, DAY)
@@ -60,6 +61,9 @@ def _shared_path() -> SharedPath:
 
 SOURCE = _shared_path()
 PARCELS = [SOURCE.manifest.encoded, *map(SOURCE.read_piece, range(SOURCE.manifest.piece_count))]
+PACKINGS = [(number, packed) for number, parcel in enumerate(PARCELS) if (packed := pack_parcel(parcel))]
+if parity.AVAILABLE:
+    PACKINGS += [(number + messages.PARITY_PARCEL_OFFSET, packed.parity()) for number, packed in PACKINGS]
 
 
 class Foe:
@@ -273,16 +277,16 @@ class Stage:
 
 
 def _staged(target):
-    def run(script: Script) -> None:
+    def run(script: Script, **options: bool) -> None:
         stage = Stage(script)
         with cheap_work(), changed(circuits, Circuit=partial(Puppet, stage)):
-            target(script, stage)
+            target(script, stage, **options)
 
     return run
 
 
 @_staged
-def downloader(script: Script, stage: Stage) -> None:
+def downloader(script: Script, stage: Stage, with_packing: bool = False) -> None:
     loop, disk = stage.loop, MemoryDisk()
     download = stage.node.start_download(
         URI,
@@ -353,6 +357,17 @@ def downloader(script: Script, stage: Stage) -> None:
                 puppet.deliver(END_TO_END_DATA_COMMAND, puppet.foe.data(chunk, honest=True), loop.now)
             loop.run(0.11)
 
+    def serve_packed() -> None:
+        if puppet := stage.connection():
+            number, packed = script.pick(PACKINGS)
+            label, (start, step) = script.spoil(packed.label), script.pick(((0, 1), (0, 2), (1, 2), (3, 99)))
+            every = (1 << messages.chunk_count(len(packed))) - 1
+            chunks = messages.encode_chunk_messages(number, packed, every, SeederMessage.PACKED)
+            chunks = [chunk.replace(packed.label, label, 1)[: len(chunk)] for chunk in chunks[start::step]]
+            for chunk in script.spoil(chunks[0], len(chunks[0])), *chunks[1:]:
+                puppet.deliver(END_TO_END_DATA_COMMAND, puppet.foe.data(chunk, honest=True), loop.now)
+            loop.run(0.11)
+
     def report() -> None:
         stage.open(
             ServiceRequest.INTRODUCE, script.spoil(bytes([script.byte() % 3]) + stage.price().encode())
@@ -361,12 +376,12 @@ def downloader(script: Script, stage: Stage) -> None:
     loop.run()
     announce()
     greet()
-    stage.play(announce, greet, say, say, serve, serve, serve, report)
+    stage.play(announce, greet, say, say, serve, serve, serve, report, *[serve_packed] * 5 * with_packing)
     assert not download.saved or disk.contents(download.saved) == ORIGINAL.files, "wrong bytes were saved"
 
 
 @_staged
-def seeder(script: Script, stage: Stage) -> None:
+def seeder(script: Script, stage: Stage, with_packing: bool = False) -> None:
     loop = stage.loop
     offer = stage.node.start_seeding(SOURCE, 0, public=script.flag())._offer
     latest: list[Initiator] = []
@@ -402,7 +417,8 @@ def seeder(script: Script, stage: Stage) -> None:
 
     def message() -> bytes:
         kind = script.pick([DownloaderMessage.WANT, *DownloaderMessage])
-        span = script.number(3, 1).to_bytes(3) + bytes([script.number(1), script.byte()])
+        flags = script.byte() % 4 * messages.PLAIN_ONLY_FLAG if with_packing else 0  # The other is parity's.
+        span = (script.number(3, 1) | flags).to_bytes(3) + bytes([script.number(1), script.byte()])
         return script.spoil(
             bytes([kind]) + (introduction() if kind is DownloaderMessage.INTRODUCE else span), 250
         )

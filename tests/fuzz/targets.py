@@ -2,6 +2,7 @@
 
 import base64
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from tests.fuzz import decoders, neighbours, peers, services
@@ -15,6 +16,7 @@ TARGETS: dict[str, Callable[[Script], None]] = {
     "link-formats": decoders.link_formats,
     "manifest": decoders.manifest,
     "onion-formats": decoders.onion_formats,
+    "packings": decoders.packings,
     "rendezvous-formats": decoders.rendezvous_formats,
     "replay-window": decoders.replay_window,
     "swarm-formats": decoders.swarm_formats,
@@ -24,6 +26,8 @@ TARGETS: dict[str, Callable[[Script], None]] = {
     "directory": neighbours.authority,
     "downloader": peers.downloader,
     "link": neighbours.link,
+    "packed-downloader": partial(peers.downloader, with_packing=True),
+    "packing-seeder": partial(peers.seeder, with_packing=True),
     "relay": neighbours.relay,
     "ring": services.ring,
     "seeder": peers.seeder,

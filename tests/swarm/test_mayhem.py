@@ -14,6 +14,9 @@ import pytest
 
 from lab import MBIT, Machine, Weather
 from lab.world import SHARED, Original, User, World
+from lanternfish.swarm.download import ConnectionPool
+from tests.swarm.hostile_packers import HONEST_PACKERS, LYING_PACKERS, WASTEFUL_PACKERS
+from tests.swarm.hostile_seeders import HostileSeeders, hostile_seeders
 
 FAULTS_END = 40.0
 MAX_FAULT = 30.0
@@ -35,6 +38,7 @@ class Mayhem:
         self.world = world = World(seed, replace(weather, **reordering), relays=random.randint(10, 16))
         small = [random.randint(0, 40_000) for _ in range(random.randint(0, 20))]
         self.original = Original.make("box", [random.randint(1, 3_000_000), *small])
+        self.add_packers()
         for _ in range(random.randint(1, 2)):
             world.seeder(self.original, public=random.random() < 0.3, up=random.uniform(0.7, 2) * MBIT)
         rotten = world.seeder(self.original, up=MBIT) if random.random() < 0.3 else None
@@ -47,6 +51,9 @@ class Mayhem:
         self.hurt: set[Machine] = set()
         for _ in range(random.randint(3, 14)):
             world.sim.after(random.uniform(0, FAULTS_END), self.strike)
+
+    def add_packers(self) -> None:
+        """Random bytes are never packed."""
 
     def strike(self) -> None:
         world, random = self.world, self.random
@@ -90,6 +97,35 @@ class Mayhem:
         user.saved_at = None
 
 
+class PackingMayhem(Mayhem):
+    """The files shrink by different amounts, and some seeders pack them differently, wrongly or in vain."""
+
+    def __init__(self, seed: int, seeders: HostileSeeders) -> None:
+        self.seeders = seeders
+        super().__init__(seed)
+
+    def add_packers(self) -> None:
+        random, world = self.random, self.world
+        self.original = self.original.packable(random.randint(2, 6), *random.choices(range(9), k=4))
+        self.seeders.add(world, self.original, random.choice(HONEST_PACKERS))
+        kinds = random.choice(LYING_PACKERS), random.choice(WASTEFUL_PACKERS)
+        hostile = [self.seeders.add(world, self.original, kind) for kind in kinds]
+        self.hostile_keys = {user.seedings[0].key for user in hostile}
+        for machine in world.users:  # Slow seeders make the downloads last into the faults.
+            machine.up.rate = random.uniform(0.3, 1) * MBIT
+
+
+@pytest.mark.parametrize("seed", SEEDS if "MAYHEM_SEEDS" in os.environ else SEEDS[:4])
+def test_every_download_finishes_and_is_right_among_hostile_packers(seed, monkeypatch):
+    banned, ban = set(), ConnectionPool.ban
+    monkeypatch.setattr(
+        ConnectionPool, "ban", lambda pool, peer, now: (banned.add(peer.descriptor.key), ban(pool, peer, now))
+    )
+    with hostile_seeders() as seeders:
+        finish_downloads(mayhem := PackingMayhem(seed, seeders))
+    assert banned <= mayhem.hostile_keys
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 def test_every_download_finishes_and_is_right(seed):
     check_downloads(Mayhem(seed))
@@ -101,10 +137,14 @@ def test_every_download_finishes_and_is_right_on_links_that_reorder(seed):
 
 
 def check_downloads(mayhem: Mayhem) -> None:
+    finish_downloads(mayhem)
+    assert not any(reader.machine.host.drops["lying seeder"] for reader in mayhem.readers)
+
+
+def finish_downloads(mayhem: Mayhem) -> None:
     sim = mayhem.world.sim
     sim.run(FAULTS_END + MAX_FAULT)
     sim.run_until(lambda: all(reader.saved_at for reader in mayhem.readers), TIME_TO_FINISH, step=0.5)
     for reader in mayhem.readers:
         reader.check(whole=True)
         assert not reader.machine.reported("failed")
-        assert not reader.machine.host.drops["lying seeder"]
