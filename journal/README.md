@@ -96,6 +96,7 @@ If you read only a few entries, read these five:
 | [Editions](editions.md) | How does an update fetch only what has changed, and safely replace the old edition? |
 | [Deleting files](deleting.md) | What proof is needed before a file is deleted or replaced, and when must a repair ask first? |
 | [Cheaper bytes](cheaper-bytes.md) | Which reduces the relays' work most: mirrors, shorter paths or caches? |
+| [Packing](packing.md) | How are pieces compressed between the two ends, when seeders may compress differently? |
 | [Mirrors](mirrors.md) | What should a mirror with a small disk hold, and how can it learn the demand? |
 
 ## The application
