@@ -96,7 +96,7 @@ class Download:
         # nearly always necessary.
         self.fetch: PieceFetcher | None = self._new_fetch(now)
         self._rate = 0.0
-        self._chunks_seen = 0
+        self._chunks_seen = 0.0
         self._moved_at = now
         self._waited_for_disk_at = 0.0
         self._trickling_since: float | None = None  # When the first chunk since the last piece arrived.
@@ -341,7 +341,7 @@ class Download:
         self._timer.set(now + PROGRESS_CHECK_INTERVAL_S)
         if self.fetch:
             self.fetch.pool.multipath.background = self.gives_way(now)
-        chunks = self.fetch.table.received_chunks if self.fetch else 0
+        chunks = self.fetch.table.received_chunks + self.fetch.table.spared_chunks if self.fetch else 0
         self._rate += ((chunks - self._chunks_seen) * CHUNK_SIZE / PROGRESS_CHECK_INTERVAL_S - self._rate) / 2
         if chunks != self._chunks_seen:
             self._chunks_seen, self._moved_at = chunks, now

@@ -10,4 +10,4 @@ cdef class RequestTable:
     cdef public long long received_chunks
 
     @cython.locals(partial_piece=PartialPiece)
-    cpdef receive(self, connection, number, index, chunk)
+    cpdef receive(self, connection, number, index, chunk, label=*)
