@@ -74,6 +74,7 @@ class EmulatedUdp(UdpSockets):
     """Replaces the driver's sockets. The driver must run the wrapper that `attach` returns for its node."""
 
     datagram_bytes = sizes.CELL_SIZE + STAMP.size
+    allows_streams = False
 
     def __init__(self, address: Address, member: Member, weather: Weather, seed: int) -> None:
         super().__init__(address)

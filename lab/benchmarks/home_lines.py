@@ -72,10 +72,7 @@ def play(internet: Internet, older: list[str] | None) -> None:
     report(reader="no IPv4", saved_s=download(internet.line("no IPv4"), link))
     if older:
         report(reader="older release", saved_s=download(internet.line("cone", older), link))
-    blocked = internet.line("no UDP")
-    blocked.start("get", link, "--to", "out")
-    told = wait_for(lambda: any(wait["stage"] == "blocked" for wait in blocked.said("waiting")), 60)
-    report(reader="no UDP", told_s=round(told, 1))
+    report(reader="no UDP", saved_s=download(internet.line("no UDP"), link))
 
     with ThreadPoolExecutor(len(everyone)) as threads:
         carrying = {kind: threads.submit(seconds_to_carry_cells, relay) for kind, relay in hidden.items()}

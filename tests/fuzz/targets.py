@@ -5,7 +5,7 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-from tests.fuzz import decoders, neighbours, peers, services
+from tests.fuzz import decoders, neighbours, peers, services, streams
 from tests.fuzz.script import Script
 
 CORPUS = Path(__file__).with_name("corpus")
@@ -31,6 +31,7 @@ TARGETS: dict[str, Callable[[Script], None]] = {
     "relay": neighbours.relay,
     "ring": services.ring,
     "seeder": peers.seeder,
+    "stream": streams.stream,
     "transport": peers.transport,
 }
 

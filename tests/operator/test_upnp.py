@@ -85,6 +85,13 @@ def test_the_port_is_leased_follows_a_new_address_and_is_given_back(router):
     assert router.mappings == {}
 
 
+def test_the_tcp_port_is_leased_and_given_back_too(router):
+    mapping = PortMapping(("0.0.0.0", 7400), allow_private=True, tcp=True, router=router.url)
+    assert set(router.mappings) == {("UDP", "7400"), ("TCP", "7400")}
+    mapping.close()
+    assert router.mappings == {}
+
+
 def test_a_router_that_grants_only_permanent_leases_maps_the_port_until_it_is_given_back(router):
     router.has_timed_leases = False
     mapping = PortMapping(("0.0.0.0", 7400), allow_private=True, router=router.url)

@@ -253,6 +253,7 @@ def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:
         timer = process.host.timer(look, began)
         process.run(user)
         buffers = check_udp_buffer_sizes(process.driver.udp)
+        tcp_failure = process.driver.streams and process.driver.streams.status()["failure"]
     if process.signalled:
         raise error_for_early_stop("Stopped before the network had been checked.")
     if not answered and not circuits and not kept_waiting:
@@ -272,9 +273,17 @@ def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:
             "Check that you are online, that no firewall blocks outgoing UDP, and that the file is current."
         )
         yield DiagnosticResult("UDP", "problem", found, advice)
+        if tcp_failure:
+            advice = "If this network has a web proxy, set LANTERNFISH_PROXY=http://HOST:PORT."
+            yield DiagnosticResult("TCP", "problem", f"does not get through either: {tcp_failure}", advice)
         return
-    yield DiagnosticResult("UDP", "ok", "the network answers")
-    yield buffers
+    if user.tcp_fallback.is_udp_blocked:
+        advice = "You can download. To share, use a network that passes UDP packets of 1,280 bytes."
+        yield DiagnosticResult("UDP", "warning", "does not get through", advice)
+        yield DiagnosticResult("TCP", "ok", "the network answers, so downloads use TCP")
+    else:
+        yield DiagnosticResult("UDP", "ok", "the network answers")
+        yield buffers
     if (relays := user.directory_client.current) is None:
         yield DiagnosticResult(
             "relay list",

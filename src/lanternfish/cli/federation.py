@@ -18,6 +18,7 @@ from lanternfish.cli.options import (
 )
 from lanternfish.cli.output import print_json, print_notice, print_result
 from lanternfish.cli.process import NodeProcess
+from lanternfish.cli.tcp import listen_on_tcp, tcp_options
 from lanternfish.directory import Network, public_key_text
 from lanternfish.directory.keys import SAVED_SINCE_KEYGEN_KEY
 from lanternfish.directory.versions import ReleaseVersion, UpgradeAdvice
@@ -50,7 +51,7 @@ def keygen(common: CommonOptions) -> None:
 
 @directory.command()
 @configurable_option(
-    "--listen", type=ADDRESS_PARAM_TYPE, required=True, help="The address and UDP port to listen on."
+    "--listen", type=ADDRESS_PARAM_TYPE, required=True, help="The address and port to listen on."
 )
 @configurable_option(
     "--listen6", type=ADDRESS_PARAM_TYPE, help="A second one, in IPv6, if the network file gives two."
@@ -75,6 +76,7 @@ def keygen(common: CommonOptions) -> None:
     default="0.0.0",
     help="Vote that older releases stop using the network.",
 )
+@tcp_options
 @common
 @waits_for_room
 def run(
@@ -84,6 +86,8 @@ def run(
     bandwidth: float,
     recommend: ReleaseVersion,
     require: ReleaseVersion,
+    tcp: bool,
+    tcp_listen: Address | None,
 ) -> None:
     """Check relays, and sign the list of them with the other directories."""
     from lanternfish.node.authority import AuthorityNode
@@ -98,7 +102,9 @@ def run(
         raise Refused("This home's directory key is not in the network file. Add it with `network create`.")
     with NodeProcess(common, "directory", "directory", listen, listen6) as process:
         advice, now = UpgradeAdvice(recommend, require), process.driver.now()
-        process.run(AuthorityNode(process.host, process.require_network, secret, now, bandwidth, advice))
+        node = AuthorityNode(process.host, process.require_network, secret, now, bandwidth, advice)
+        listen_on_tcp(process.driver, node.links, (listen, listen6), tcp, tcp_listen)
+        process.run(node)
 
 
 @click.group()

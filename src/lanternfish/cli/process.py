@@ -149,5 +149,6 @@ class NodeProcess(contextlib.ExitStack):
             "load": round(self.host.load, 3),
             "pauses": self.driver.pauses.status(now),
             "datagrams": {"sent": self.driver.udp.sent, "received": self.driver.udp.received},
+            "tcp": self.driver.streams and self.driver.streams.status(),
             "drops": dict(self.host.drops),
         }

@@ -16,9 +16,11 @@ from lanternfish.cli.options import (
 )
 from lanternfish.cli.output import print_notice
 from lanternfish.cli.process import NodeProcess
+from lanternfish.cli.tcp import listen_on_tcp, tcp_options
 from lanternfish.directory import Side
 from lanternfish.directory.addresses import is_public_address
 from lanternfish.runtime import Refused
+from lanternfish.system import resident_memory_bytes
 from lanternfish.wire import Address
 
 
@@ -36,7 +38,7 @@ def _parse_family_phrase(text: str) -> str:
     "--listen",
     type=ADDRESS_PARAM_TYPE,
     required=True,
-    help="An address and a UDP port, such as 0.0.0.0:7400.",
+    help="An address and a port, such as 0.0.0.0:7400.",
 )
 @configurable_option(
     "--listen6", type=ADDRESS_PARAM_TYPE, help="A public IPv6 address as well, for users who have no IPv4."
@@ -70,6 +72,7 @@ def _parse_family_phrase(text: str) -> str:
 @configurable_option(
     "--metrics-port", type=click.IntRange(1, 65535), help="Serve Prometheus metrics on 127.0.0.1."
 )
+@tcp_options
 @common
 @waits_for_room
 def relay(
@@ -83,6 +86,8 @@ def relay(
     upnp: bool,
     monthly_quota: int | None,
     metrics_port: int | None,
+    tcp: bool,
+    tcp_listen: Address | None,
 ) -> None:
     """Carry other people's encrypted cells. A relay never contacts the open internet for anyone."""
     from lanternfish.node.relay import RelayNode
@@ -111,7 +116,9 @@ def relay(
         if upnp:
             # Only a first start is refused. After a power cut, a relay is often up before its router.
             has_run = (common.home.path / KEY_FILE).exists()
-            mapping = PortMapping(listen, allow_private=process.require_network.testing, may_wait=has_run)
+            mapping = PortMapping(
+                listen, allow_private=process.require_network.testing, may_wait=has_run, tcp=tcp
+            )
             process.callback(mapping.close)
         address, now = (mapping and mapping.address) or announce or listen, driver.now()
         identity = load_relay_identity(common.home)
@@ -126,9 +133,10 @@ def relay(
             family,
             listen6,
         )
+        streams = listen_on_tcp(driver, node.links, (listen, listen6), tcp, tcp_listen)
         volunteer = ManagedRelay(driver, common.home, node, monthly_quota)
         process.callback(volunteer.close)
-        monitor_memory(node, now)
+        monitor_memory(node, now, lambda: resident_memory_bytes() + streams.socket_memory_bytes)
         if mapping:
             volunteer.keep_port_mapped(mapping, now)
         if not common.json:

@@ -9,6 +9,7 @@ from typing import Any, NoReturn, Protocol, TypeVar
 
 from lanternfish.host.coroutines import Task, TaskDoneCallback, suspend_task_until
 from lanternfish.host.other_commands import OtherCommands
+from lanternfish.host.streams import HostStreams
 from lanternfish.host.timers import Timer, TimerQueue
 from lanternfish.wire import Address
 
@@ -73,6 +74,7 @@ class Host:
         # These datagrams are sent from a fresh UDP port, to which no peer has been sending. Replies that
         # arrive promptly are delivered to the node as usual.
         self.fresh_port_outbox: list[tuple[bytes, Address]] = []
+        self.streams = HostStreams()
         self.jobs: list[BlockingJob] = []
         self.events: list[Event] = []
         self.unsaved: dict[str, bytes] = {}

@@ -16,6 +16,7 @@ from lanternfish.link import handshake, probe
 from lanternfish.link.cell import CELL_WIRE_BYTES, SESSION_INDEX_SIZE
 from lanternfish.link.session import Session
 from lanternfish.link.sources import SharedRation, Source, UnprovenRation, household_of, netblock_of
+from lanternfish.link.streams import StreamAddress
 from lanternfish.link.uplink import Uplink
 from lanternfish.wire import Address, Malformed
 
@@ -230,8 +231,9 @@ class LinkAcceptor:
         self._uplink.send_handshake(handshake.pad_to_cell_size(start, self._host.random), address, now)
 
     def _cookie(self, address: Address, period: int) -> bytes:
+        label = b"stream" if type(address) is StreamAddress else b"address"
         return handshake.keyed_blake2s(
-            self._cookie_key, b"address", f"{period} {address[0]} {address[1]}".encode()
+            self._cookie_key, label, f"{period} {address[0]} {address[1]}".encode()
         )
 
     def _token(self, index: bytes, now: float) -> bytes:

@@ -75,6 +75,7 @@ class IncomingLink(SealedLink):
                 body[: handshake.RESET_TOKEN_SIZE], self._challenge[1]
             ):
                 self.address, self._challenge = self._challenge[0], None
+                self._uplink.resume(self, now)  # It may have been waiting for a stream that it has left.
         elif kind == CellKind.REKEY:
             message = self._rekey_reader.read(body)
             if message and now - self._rekeyed_at >= MIN_REKEY_INTERVAL_S:

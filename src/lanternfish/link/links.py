@@ -95,9 +95,14 @@ class Links:
         self.is_busy: Callable[[], bool] = lambda: False
         # A callback that receives each outgoing link as it opens, with the neighbour's public key.
         self.on_opened: Callable[[Link, bytes, float], None] = no_op_callback
+        # A callback for each round of HELLOs or liveness pings, with the address that should answer.
+        self.on_answer_owed: Callable[[Address, float], None] = no_op_callback
+        # A callback for each RESET that concerns no link, with the session index that it names.
+        self.on_stray_reset: Callable[[bytes, float], None] = no_op_callback
         # Whether a link that this node opened has a relay's vote, although its address is not listed.
         self.trusts_dialled: Callable[[Address], bool] = lambda address: True
         self.is_user = identity is None
+        self.public_key = identity.public if identity else b""
         self.behind_nat = self.is_user
         # The links that outbound-only relays keep open to this node, by the relay's public key.
         self.standing: dict[bytes, Link] = {}
@@ -140,6 +145,8 @@ class Links:
         elif token := handshake.read_link_reset(datagram):
             if forgotten := self.by_token.get(token):
                 forgotten.on_reset_received(now)
+            else:
+                self.on_stray_reset(datagram[:SESSION_INDEX_SIZE], now)
         elif self._acceptor:
             self._acceptor.receive(datagram, source, now)
         else:
@@ -212,6 +219,9 @@ class Links:
     def has_heard_anybody_since(self, then: float) -> bool:
         """Like `has_received_since`, but incoming links count too."""
         return self.has_received_since(then) or any(link.heard_at > then for link in self._incoming)
+
+    def open_outgoing_addresses(self) -> list[Address]:
+        return [link.address for link in self._outgoing.values() if link.is_open]
 
     def ping_any_neighbour(self, now: float) -> None:
         """Pings a random open outgoing link, if there is one."""

@@ -218,6 +218,7 @@ class OutgoingLink(SealedLink):
             copies = 0
         elif self._hello_round > HELLO_ROUNDS_WITHOUT_RATE_LIMIT:
             copies = sum(self._outgoing_table.may_retry_hello(now) for _ in range(copies))
+        self._outgoing_table.on_answer_owed(self.address, now)
         self._send_hello(copies, now)
         self._timer.set(now + wait)
 

@@ -22,6 +22,7 @@ cdef class SealedLink(Link):
     cdef readonly Session _session
     cdef ReportBatch _reports
     cdef tuple _reporter
+    cdef dict _streams
     cdef double _reporter_until
     cdef readonly long long _heard, _heard_at_false_alarm, _round, _their_report, _unanswered
     cdef readonly double _housekeeping_at, _ping_timeout, _pinged_at, _sent_at, _stamped_at
@@ -32,5 +33,5 @@ cdef class SealedLink(Link):
     cpdef bytes _seal(self, long long head, bytes body)
     @cython.locals(age=double)
     cdef long long _do_housekeeping(self, long long head, double now) except -1
-    @cython.locals(stamped=bint)
+    @cython.locals(stamped=bint, lag_s=double)
     cdef _read_report(self, long long report, long long head, double now)

@@ -87,6 +87,7 @@ class LinkTable(LinkDispatcher, Protocol):
     main_address_of: Callable[[Address | bytes], Address | bytes]
     by_index: dict[bytes, tuple["SealedLink", Session]]
     testing: bool
+    on_answer_owed: Callable[[Address, float], None]
 
     def remove(self, link: "SealedLink") -> None: ...
 
@@ -115,6 +116,7 @@ class SealedLink(Link):
         "_session",
         "_sessions",
         "_stamped_at",
+        "_streams",
         "_suspected_dead_at",
         "_table",
         "_their_report",
@@ -129,6 +131,7 @@ class SealedLink(Link):
         self.netblock = netblock_of(address, table.testing)
         self._table = table
         self._reports = table.report_batch
+        self._streams = self._host.streams.open
         self._session: Session | None = None  # While the link is open, the keys for outgoing cells.
         # The sessions whose cells are accepted: the current one, and at most one other during a rekey.
         self._sessions: list[Session] = []
@@ -194,6 +197,8 @@ class SealedLink(Link):
         if now >= self._housekeeping_at or head < _CREATED:
             head |= self._do_housekeeping(head, now)
         self._host.outbox.append((self._seal(head, body), self.address))
+        if self._streams and self.address in self._streams:
+            self._streams[self.address].on_cell(self, now)
 
     def ping(self, now: float) -> None:
         """Sends a ping to obtain a delay report, unless one was sent very recently."""
@@ -287,7 +292,10 @@ class SealedLink(Link):
     def _read_report(self, report: int, head: int, now: float) -> None:
         self._their_report = report
         stamped = head >= TIMESTAMP_FLAG
-        echo = self.meter.read(report, stamped, now)
+        lag_s = self._host.streams.lag_s if self._streams or self.outgoing else 0.0
+        echo = self.meter.read(report, stamped, now - lag_s)
+        if lag_s and not self.outgoing:
+            return  # TCP hides both queues and losses, so such a reader is no witness of this node's line.
         if stamped:
             assert self._session is not None
             level, number = head >> LOSS_SHIFT & LOSS_MASK, self._session.opener.number
@@ -309,6 +317,7 @@ class SealedLink(Link):
             self._host.drops["link went silent"] += 1
             self._end(now)
             return
+        self._table.on_answer_owed(self.address, now)
         for _ in range(self._ping_rounds[self._round]):
             self._control.push(CellKind.PING, b"", now)
         self._round += 1

@@ -14,6 +14,7 @@ from lanternfish.directory.client import DirectoryClient
 from lanternfish.directory.client.guards import STRANDED_RETEST_INTERVAL_S, GuardFault
 from lanternfish.host import ConditionVariable, Host
 from lanternfish.link import Link, Links
+from lanternfish.node.tcp_fallback import SHARING_NEEDS_UDP, TcpFallback
 from lanternfish.onion import CircuitManager
 from lanternfish.onion.circuit import GUARD_SILENCE_TIMEOUT_S
 from lanternfish.rendezvous.service.lane_tester import build_test_circuit
@@ -36,6 +37,10 @@ SEEKING_SPARE_MESSAGE = f"{GUARDS_DEAD_MESSAGE}. They and a few spare ones are b
 NO_SPARE_LEFT_MESSAGE = (
     f"{GUARDS_DEAD_MESSAGE}, and the spare ones are used up. Trying more would let an attacker steer you to"
     " its own relay, so Lanternfish waits until one returns or the directories replace it"
+)
+NO_GUARD_BY_TCP_MESSAGE = (
+    "this network blocks UDP, and none of your entry relays can be reached over TCP. Trying others would let"
+    " the network steer you to its own relay, so try another network"
 )
 
 
@@ -78,20 +83,32 @@ class GuardRecovery:
         circuits: CircuitManager,
         directory_client: DirectoryClient,
         is_side_in_use: Callable[[float], bool],
+        fallback: TcpFallback,
     ) -> None:
         self._host = host
         self._circuits = circuits
         self._paths = circuits.paths
         self._guards = circuits.paths.guards
         self._is_side_in_use = is_side_in_use
+        self._fallback = fallback
+        self._guards.is_excused = fallback.excuses
         self._dead_since = self._search_at = math.inf
         self._search_interval_s = SPARE_SEARCH_AFTER_S
         self._failure = ConditionVariable(host)
         self._guards.on_failure = self._failure.notify
-        self._paths.wait_reason = self._wait_reason
+        self._paths.wait_reason = lambda: self._block_reason() or self._wait_reason()
         directory_client.on_silence.append(self._paths.on_guards_silent)
         directory_client.silence_explanations.append(self._wait_reason)
         host.spawn(self._run())
+
+    def _block_reason(self) -> str | None:
+        """Says why no circuit can be built, if a block of UDP is the cause."""
+        if not self._fallback.is_udp_blocked:
+            return None
+        if self._paths.side is Side.SEED:
+            return SHARING_NEEDS_UDP
+        is_trying = any(self._fallback.excuses(guard, self._host.now) for guard in self._paths.sample)
+        return NO_GUARD_BY_TCP_MESSAGE if self._guards.are_all_dead() and not is_trying else None
 
     def _wait_reason(self) -> str | None:
         """Says why no circuit can be built, if every guard is dead although the user's own line works."""
@@ -162,7 +179,9 @@ class GuardRecovery:
         """Asks the spares in their fixed order, until one is adopted or none may be."""
         host, guards = self._host, self._guards
         for spare in self._paths.spare_guards(host.now):
-            if not guards.are_all_dead(tested_since=self._dead_since):
+            if self._fallback.excuses(spare, host.now) or not guards.are_all_dead(
+                tested_since=self._dead_since
+            ):
                 break
             if await self._test_links(partial(list, [spare])):
                 is_over = not self._paths.may_adopt_spare or await self._adopt(spare)

@@ -14,6 +14,7 @@ from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.node.guard_recovery import GuardRecovery
+from lanternfish.node.tcp_fallback import TcpFallback
 from lanternfish.node.tolerance import WaitTolerance
 from lanternfish.onion import CircuitManager, SeedGuards
 from lanternfish.rendezvous import SeederDescriptor
@@ -62,6 +63,7 @@ class UserNode:
         self.receive = self.links.receive
         self._circuits: dict[Side, CircuitManager] = {}
         self.directory_client = DirectoryClient(host, self.links, network, now, caches=self._guards)
+        self.tcp_fallback = TcpFallback(host, self.links, self.directory_client, self._circuits_in_use)
         self._idle_pools = IdleConnectionPools(host)
         self._seed_guards = SeedGuards(
             host,
@@ -100,6 +102,7 @@ class UserNode:
                 self._circuits[side],
                 self.directory_client,
                 lambda now: side in self._sides_in_use(now),
+                self.tcp_fallback,
             )
             self._remember_side(side)
         return self._circuits[side]
@@ -203,6 +206,7 @@ class UserNode:
     def status(self, now: float) -> dict[str, Any]:
         return {
             "role": "user",
+            "transport": self.tcp_fallback.transport,
             "relay_list": self.directory_client.status(now),
             "links": self.links.status(now),
             "circuits_ready": len(self._preemptive_circuits or ()),
@@ -246,6 +250,9 @@ class UserNode:
             for side, circuits in self._circuits.items()
             if circuits.circuits_per_relay or now < circuits.paths.used_at + SIDE_IN_USE_S
         ]
+
+    def _circuits_in_use(self, side: Side, now: float) -> CircuitManager | None:
+        return self._circuits.get(side) if side in self._sides_in_use(now) else None
 
     def _guards(self, now: float) -> list[Relay] | None:
         """Returns the guards to ask for the consensus, or None if the node should contact nobody."""

@@ -19,6 +19,7 @@ LEASE_RENEWAL_INTERVAL_S = 600
 MAPPING_RETRY_INTERVAL_S = 60  # The router is asked this often while the port is not mapped.
 
 _ONLY_PERMANENT_LEASES_ERROR = "OnlyPermanentLeasesSupported"  # As miniupnpc words UPnP's error 725.
+_NAME = "Lanternfish relay"
 _MANUAL_FORWARDING_ADVICE = (
     "Forward the UDP port in the router's settings, and give its public address with --announce."
 )
@@ -26,10 +27,16 @@ _NO_ADDRESS_MESSAGE = f"No router here answers UPnP with a public address. {_MAN
 
 
 class PortMapping:
-    """A UPnP mapping of a relay's UDP port on the local router."""
+    """A UPnP mapping of a relay's UDP port on the local router, and with `tcp` of its TCP port too."""
 
     def __init__(
-        self, listen: Address, *, allow_private: bool, may_wait: bool = False, router: str | None = None
+        self,
+        listen: Address,
+        *,
+        allow_private: bool,
+        may_wait: bool = False,
+        tcp: bool = False,
+        router: str | None = None,
     ) -> None:
         """`router` is the URL of the router's UPnP description. By default the router is discovered.
 
@@ -45,6 +52,7 @@ class PortMapping:
         self._router = router
         self._new_client = miniupnpc.UPnP
         self._upnp: Any = None  # The client of the router that last answered.
+        self._tcp, self._is_tcp_mapped = tcp, False
         self._is_mapped = False  # Otherwise the port may be another machine's.
         self.address: Address | None = None
         try:
@@ -78,7 +86,7 @@ class PortMapping:
 
     def _map_port(self) -> Address:
         outside = self._ask_for_public_address()
-        self._is_mapped = False
+        self._is_mapped = self._is_tcp_mapped = False
         try:
             self._add_mapping(PORT_MAPPING_LEASE_S)
         except Exception as error:
@@ -91,17 +99,24 @@ class PortMapping:
     def _add_mapping(self, lease_s: int) -> None:
         inside = self._inside or self._upnp.lanaddr
         try:
-            self._upnp.addportmapping(self._port, "UDP", inside, self._port, "Lanternfish relay", "", lease_s)
+            self._upnp.addportmapping(self._port, "UDP", inside, self._port, _NAME, "", lease_s)
         except Exception as error:
             if lease_s == PERMANENT_LEASE or str(error) != _ONLY_PERMANENT_LEASES_ERROR:
                 raise
             self._add_mapping(PERMANENT_LEASE)
+        else:
+            with contextlib.suppress(Exception):  # Without TCP, the relay still serves nearly everybody.
+                if self._tcp:
+                    self._upnp.addportmapping(self._port, "TCP", inside, self._port, _NAME, "", lease_s)
+                    self._is_tcp_mapped = True
 
     def close(self) -> None:
         # A failure to delete the mapping is ignored, because nothing listens on the port any more.
         with contextlib.suppress(Exception):
             if self._is_mapped:
                 self._upnp.deleteportmapping(self._port, "UDP")
+            if self._is_tcp_mapped:
+                self._upnp.deleteportmapping(self._port, "TCP")
 
     def _ask_for_public_address(self) -> str:
         """A router whose line is down may answer with nothing, with zeros, or with a private address."""

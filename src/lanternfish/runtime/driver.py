@@ -17,7 +17,7 @@ from functools import partial
 from queue import SimpleQueue
 from random import SystemRandom
 from time import sleep, time
-from typing import TypeVar
+from typing import TYPE_CHECKING, TypeVar
 
 from lanternfish import system
 from lanternfish.host import UNSYNCED_VALUE_KEY, Event, Host, Node, Timer, no_op_callback
@@ -31,6 +31,10 @@ from lanternfish.runtime.turns import Turns
 from lanternfish.runtime.udp import UdpSockets
 from lanternfish.runtime.workers import LoopCallback, WorkerThreads
 from lanternfish.system.sockets import monotonic
+
+if TYPE_CHECKING:
+    from lanternfish.node.tcp_fallback import TcpFallback
+    from lanternfish.runtime.streams.carrier import StreamCarrier
 
 ResultT = TypeVar("ResultT")
 
@@ -70,6 +74,9 @@ class EventLoopDriver:
         self._turns = Turns(self.host, udp, self.pauses, self._posted, self._flush_host, monotonic, sleep)
         self._stop_timer = self.host.timer(self._turns.halt)
         self._gc_timer = self.host.timer(self._collect_garbage)
+        if udp.allows_streams:
+            self.host.streams.start_dialler = self._start_dialler
+            self.host.streams.count_arrivals = lambda: udp.received
         # LANTERNFISH_TRACE records the decisions of the controller that journal/multipath.md describes. It
         # gains no speed, and its cost was not measured. It is off because the file grows without limit. Turn
         # it on to find out why a download is slow.
@@ -79,6 +86,15 @@ class EventLoopDriver:
     @staticmethod
     def now() -> float:
         return monotonic()
+
+    @property
+    def streams(self) -> "StreamCarrier | None":
+        """The node's TCP sockets. A user has none until UDP has failed."""
+        return self._turns.streams
+
+    @streams.setter
+    def streams(self, streams: "StreamCarrier") -> None:
+        self._turns.streams = streams
 
     def call_soon_threadsafe(self, callback: LoopCallback) -> None:
         """Schedules `callback(now)` on the event loop. This is safe from any thread or signal handler."""
@@ -132,9 +148,16 @@ class EventLoopDriver:
         for task in [*self.host.unstarted_tasks]:
             task.cancel(self.host.now)
         self.udp.close()
+        if self.streams:
+            self.streams.close()
         self._other_commands.close()
         self._wakeup_reader.close()
         self._wakeup_writer.close()
+
+    def _start_dialler(self, fallback: "TcpFallback") -> None:
+        from lanternfish.runtime.streams.dialler import StreamDialler
+
+        self.streams = self.streams or StreamDialler(self.host, self.udp, fallback)
 
     def _loop(self, node: Node) -> None:
         self._flush_host(self.now())

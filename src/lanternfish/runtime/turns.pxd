@@ -11,6 +11,7 @@ cdef class Turns:
     cdef object _clock, _end_step, _flush_host, _host, _posted, _sleep, _udp
     cdef LoopPauseLog _pauses
     cdef bint _halted
+    cdef public object streams
     @cython.locals(timers=TimerQueue, began=double, now=double, overslept=double, overwaited=double,
                    sleep_until=double, wait=double, wait_ms=cython.int)
     cpdef run(self, receive, wakeup)

@@ -9,6 +9,7 @@ from collections import deque
 from collections.abc import Callable
 from math import ceil
 from time import time
+from typing import TYPE_CHECKING
 
 from lanternfish.host import Host
 from lanternfish.runtime.loop_pacer import LoopPacer
@@ -17,6 +18,9 @@ from lanternfish.runtime.udp import MAX_RECEIVE_BATCH, UdpSockets
 from lanternfish.runtime.workers import LoopCallback
 from lanternfish.system.sockets import make_socket_poller
 from lanternfish.wire import Address
+
+if TYPE_CHECKING:
+    from lanternfish.runtime.streams.carrier import StreamCarrier
 
 # An iteration of the event loop that takes longer than this, usually because the process lost its processor,
 # delays its cells by enough to be mistaken for a queue in the modem.
@@ -39,6 +43,7 @@ class Turns:
         self._host, self._udp, self._pauses, self._posted = host, udp, pauses, posted
         self._flush_host, self._clock, self._sleep = flush_host, clock, sleep
         self._end_step, self._halted = pauses.end_step, False
+        self.streams: StreamCarrier | None = None
 
     def halt(self, now: float) -> None:
         self._halted = True
@@ -58,9 +63,10 @@ class Turns:
                 now = clock()
                 overslept = now - sleep_until
                 pacer.record_wakeup_lateness(overslept)
-            if udp.sockets is not polled:
+            streams = self.streams
+            if udp.sockets is not polled or (streams is not None and streams.has_changed):
                 polled = udp.sockets
-                poll = make_socket_poller([wakeup_fd, *polled])
+                poll = make_socket_poller([wakeup_fd, *polled, *(streams.descriptors() if streams else ())])
             wait = timers.next_deadline() - now
             wait_ms = ceil(1000 * min(wait, 1.0)) if wait > 0 else 0
             ready = poll(wait_ms)
@@ -77,18 +83,24 @@ class Turns:
                 # machine may have slept.
                 host.unix_offset = time() - clock()
 
+            ready_streams = []
             for descriptor, _ in ready:
                 if descriptor == wakeup_fd:
                     wakeup.recv(4096)
+                elif descriptor not in polled:
+                    ready_streams.append(descriptor)
                 elif self._receive_batch(descriptor, receive) >= MAX_RECEIVE_BATCH:
                     sleep_until = 0.0
+            if ready_streams and streams and not streams.receive(ready_streams, receive):
+                sleep_until = 0.0
             self._finish_turn(began)
 
     def send_outbox(self) -> None:
         host = self._host
         if outbox := host.outbox:
             self._udp.may_segment = host.is_reachable
-            self._udp.send(outbox, host.drops)
+            streams = self.streams
+            self._udp.send(outbox if streams is None else streams.send(outbox, self._clock()), host.drops)
             outbox.clear()
             self._pauses.end_step(LOOP_STEP_SENDING)
 

@@ -67,6 +67,7 @@ class UdpSockets:
     """A node's UDP sockets. The `sockets` dictionary is replaced whenever a socket opens or closes."""
 
     datagram_bytes = sizes.CELL_SIZE  # The lab's emulated sockets add a few bytes of their own to each cell.
+    allows_streams = True  # TCP would bypass the lab's emulated lines, and their faults.
 
     def __init__(self, listen: Address | None = None, listen6: Address | None = None) -> None:
         """Opens an IPv4 and an IPv6 socket. The operating system picks the port where no address is given."""
@@ -252,10 +253,13 @@ def _open(family: socket.AddressFamily, listen: Address | None) -> socket.socket
     try:
         return _bound(family, listen)
     except OSError as error:
-        advice = _ADVICE.get(error.errno or 0, "Check the address.")
-        raise Refused(
-            f"Cannot listen on {listen[0]} port {listen[1]}: {describe_os_error(error)}. {advice}"
-        ) from None
+        raise Refused(describe_bind_error(listen, error)) from None
+
+
+def describe_bind_error(address: Address, error: OSError, port_kind: str = "port") -> str:
+    cause = describe_os_error(error).partition(" (while")[0]  # `create_server` repeats the address.
+    advice = _ADVICE.get(error.errno or 0, "Check the address.")
+    return f"Cannot listen on {address[0]} {port_kind} {address[1]}: {cause}. {advice}"
 
 
 def _bound(family: socket.AddressFamily, address: Address) -> socket.socket:

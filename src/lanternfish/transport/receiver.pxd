@@ -2,17 +2,17 @@ cimport cython
 
 
 cdef class _Receiver:
-    cdef public object _opener, _on_message, _downlink, _marks, _timer
+    cdef public object _opener, _on_message, _downlink, _marks, _streams, _timer
     cdef public bytes _header
     cdef public bint _closed, _due
     cdef public long long _newest, _every, _mark_every, _end, _in_sequence, _unreported
-    cdef public double heard_at, _started, _clock_speed, _hold, _end_at
+    cdef public double heard_at, _started, _clock_speed, _hold, _end_at, _end_lag_s
 
     @cython.locals(plaintext=bytes, number=cython.longlong)
     cpdef receive(self, payload, now)
 
     # A shift by a C integer would overflow, so `behind` stays an object.
-    @cython.locals(ahead=cython.longlong, behind=object, unreported=cython.longlong)
+    @cython.locals(ahead=cython.longlong, behind=object, lag_s=double, unreported=cython.longlong)
     cpdef _record(self, long long number, double now)
 
     cdef double _clock(self, double now)

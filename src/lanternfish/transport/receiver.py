@@ -72,6 +72,7 @@ class _Receiver:
         self.on_pong: Callable[[int, float], object] = no_op_callback
         self.is_background: Callable[[], bool] = lambda: False
         self._drops = host.drops
+        self._streams = host.streams
         self._sealer = CellEncryptor(keys.send)
         self._opener = CellDecryptor(keys.receive)
         self._wake = wake
@@ -90,6 +91,8 @@ class _Receiver:
 
         self._end = 0
         self._end_at = now
+        # How long TCP held up that cell. Reported times leave it out, or the sender would see a queue.
+        self._end_lag_s = 0.0
         # The bitmap leaves out the newest `_in_sequence` cells, which arrived one after the other.
         self._bitmap = self._in_sequence = 0
         self._unreported = 0
@@ -194,6 +197,8 @@ class _Receiver:
                 self._bitmap = self._complete_bitmap() << min(ahead - 1, ACK_BITMAP_BITS)
             self._in_sequence += 1
             self._end = number + 1
+            lag_s = self._streams.lag_s
+            self._end_lag_s = lag_s and min(lag_s, self._end_lag_s + now - self._end_at)
             self._end_at = now
             if not unreported % self._mark_every:
                 self._marks.append((number, self._clock(now)))
@@ -210,7 +215,7 @@ class _Receiver:
         return self._bitmap
 
     def _clock(self, now: float) -> float:
-        return (now - self._started) * self._clock_speed
+        return (now - self._end_lag_s - self._started) * self._clock_speed
 
     def _acknowledge(self, now: float) -> None:
         if not self._due:

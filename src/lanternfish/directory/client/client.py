@@ -66,8 +66,9 @@ SUSPECT_BLOCK_AFTER_S = 5.0  # A newcomer, who has never had an answer, is given
 ASSUME_OFFLINE_WITH_IPV6_AFTER_S, SUSPECT_BLOCK_WITH_IPV6_AFTER_S = 16.5, 9.0
 
 UDP_BLOCKED_ADVICE = (
-    "this network probably blocks UDP, which Lanternfish needs, or this machine is offline. Waiting will not"
-    " lift a block, so try another network; `lanternfish doctor` also checks the network file and connection"
+    "this network probably blocks UDP, or this machine is offline. Sharing needs UDP, and downloads need"
+    " either that or TCP. Waiting will not lift a block, so try another network; `lanternfish doctor` also"
+    " checks the network file and connection"
 )
 IPV4_SILENT_MESSAGE = "nothing answers over IPv4, which this network may be blocking, so IPv6 is tried next"
 NO_RELAY_ANSWERS_MESSAGE = (
@@ -196,6 +197,13 @@ class DirectoryClient:
     def is_ipv4_silent(self) -> bool:
         """Whether the node would count as offline, if it did not still have IPv6 to try."""
         return self.unanswered_for_s >= ASSUME_OFFLINE_AFTER_S and not self.is_offline
+
+    @property
+    def ipv6_trial_s(self) -> float:
+        """How long a silence lasts before IPv6 has been tried too, or zero if it will not be."""
+        if not self._may_turn_to_ipv6:
+            return 0
+        return ASSUME_OFFLINE_WITH_IPV6_AFTER_S if self.current else SUSPECT_BLOCK_WITH_IPV6_AFTER_S
 
     @property
     def _may_turn_to_ipv6(self) -> bool:

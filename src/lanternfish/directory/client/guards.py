@@ -35,6 +35,8 @@ class Guards:
 
     def __init__(self) -> None:
         self.on_failure: Callable[[], object] = no_op_callback
+        # Whether a guard's silence may be due to a block of UDP. It then keeps its place, as a suspect.
+        self.is_excused: Callable[[Relay, float], bool] = lambda relay, now: False
         self.answered_at = -math.inf  # The time at which the user's own connection was last seen to work.
         self._members: list[Relay] = []
         self._suspects: dict[bytes, None] = {}  # The ids of the guards whose failures are unconfirmed.
@@ -127,8 +129,10 @@ class Guards:
     def on_line_works(self, now: float) -> None:
         """Records evidence that the user's own connection works, which confirms the suspects' failures."""
         self.answered_at = now
-        suspects, self._suspects = self._suspects, {}
-        for id in suspects:
+        for id in list(self._suspects):
+            if any(relay.id == id and self.is_excused(relay, now) for relay in self._members):
+                continue
+            del self._suspects[id]
             self.take_out_of_use(id, GuardFault.SILENT, now)
 
     def on_any_node_answered(self, address: Address, now: float) -> None:

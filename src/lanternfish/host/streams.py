@@ -1,0 +1,19 @@
+"""What a node and its driver share about streams: the TCP connections that carry cells where UDP cannot."""
+
+from collections.abc import Callable
+from typing import Any
+
+from lanternfish.wire import Address
+
+
+class HostStreams:
+    """A node's open streams. In the simulator, and wherever UDP works, there are none."""
+
+    def __init__(self) -> None:
+        # The `link.streams.Stream` for each address. The driver sends that address's datagrams over it.
+        self.open: dict[Address, Any] = {}
+        # How long TCP held up the datagram that is being delivered. It is zero for UDP, and only then.
+        self.lag_s = 0.0
+        # A driver that can open streams sets these. The first takes the node's `TcpFallback`.
+        self.start_dialler: Callable[[Any], object] | None = None
+        self.count_arrivals: Callable[[], int] = lambda: 0

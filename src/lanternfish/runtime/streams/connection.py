@@ -1,0 +1,96 @@
+"""One TCP socket with its framing, which never blocks and holds little that it has not sent."""
+
+import math
+import socket
+from typing import Protocol
+
+from lanternfish.link.cell import CELL_WIRE_BYTES
+from lanternfish.link.streams import MAX_BATCH_CELLS, Stream
+from lanternfish.system.tcp import TcpUsage, measure_usage
+from lanternfish.wire import Address, Malformed
+from lanternfish.wire.sizes import CELL_SIZE
+
+# Links stop at one batch. Handshakes do not wait in the fair queue, so those beyond this limit are dropped.
+MAX_UNWRITTEN_CELLS = MAX_BATCH_CELLS + 8
+# Where the kernel keeps no count, headers and retransmissions are taken to add this fraction.
+ASSUMED_OVERHEAD_FRACTION = 0.08
+
+
+class Codec(Protocol):
+    """The methods of `framing.Framing`, which is costly to import."""
+
+    @property
+    def is_open(self) -> bool: ...
+
+    def send(self, cells: list[bytes], now: float) -> bytes: ...
+
+    def take_output(self) -> bytes: ...
+
+    def receive(self, data: bytes, now: float) -> list[tuple[bytes, float]]: ...
+
+    def close(self) -> None: ...
+
+
+class Connection:
+    """Carries the datagrams of one address. Its methods raise OSError or `Malformed` when it has failed."""
+
+    def __init__(
+        self, sock: socket.socket, codec: Codec, address: Address, stream: Stream, now: float
+    ) -> None:
+        self.sock, self.codec, self.address, self.stream = sock, codec, address, stream
+        self.began_at = self.read_at = self.sent_at = now
+        self.stalled_at = math.inf  # Since when the socket has been refusing bytes.
+        self.retry_at = now
+        self.was_open = False
+        self.is_over_memory = False
+        self.usage = TcpUsage(0, 0, 0)
+        self._unwritten = b""
+        self._written_bytes = self._read_bytes = self._charged_bytes = 0
+
+    def read(self, size: int, now: float) -> list[tuple[bytes, float]]:
+        self.read_at = now
+        try:
+            data = self.sock.recv(size)
+        except BlockingIOError:
+            return []
+        if not data:
+            raise Malformed("the connection was closed")
+        self._read_bytes += len(data)
+        return self.codec.receive(data, now)
+
+    def queue(self, datagrams: list[bytes], now: float) -> int:
+        """Takes datagrams for the next `write`, and returns how many it had to drop."""
+        room = max(0, MAX_UNWRITTEN_CELLS - len(self._unwritten) // CELL_SIZE)
+        cells = [datagram for datagram in datagrams if len(datagram) == CELL_SIZE][:room]
+        self._unwritten += self.codec.send(cells, now)
+        self._charged_bytes += CELL_WIRE_BYTES * len(cells)  # The uplink has counted so much already.
+        self.sent_at = now
+        return len(datagrams) - len(cells)
+
+    def write(self, now: float) -> bool:
+        """Gives the socket what it will take, and stops or resumes the links. Returns whether it took all."""
+        self._unwritten += self.codec.take_output()
+        if self._unwritten and not self.is_over_memory:
+            try:
+                written = self.sock.send(self._unwritten)
+            except BlockingIOError:
+                written = 0
+            self._written_bytes += written
+            self._unwritten = self._unwritten[written:]
+        if self._unwritten:
+            self.stalled_at = min(self.stalled_at, now)
+            self.stream.block()
+        else:
+            self.stalled_at = math.inf
+            self.stream.unblock(now)
+        return not self._unwritten
+
+    def measure(self, now: float) -> None:
+        """Updates `usage`, and charges the uplink for what was sent beyond the cells."""
+        factor = 1 + ASSUMED_OVERHEAD_FRACTION
+        self.usage = measure_usage(self.sock) or TcpUsage(
+            round(factor * self._written_bytes), round(factor * self._read_bytes), 0
+        )
+        if self.usage.sent_bytes > self._charged_bytes:
+            self.stream.charge(self.usage.sent_bytes - self._charged_bytes, now)
+            self._charged_bytes = self.usage.sent_bytes

@@ -1,0 +1,102 @@
+"""The options and counters of TCP sockets that differ between operating systems."""
+
+import contextlib
+import os
+import socket
+import struct
+import sys
+from collections.abc import Iterator
+from typing import NamedTuple
+
+# At 190 ms and 3% loss, BBR carries forty times as much as CUBIC (journal/readers-without-udp.md).
+CONGESTION_CONTROL = b"bbr"
+# A socket takes no more while this much is unsent, so that the backlog stays in the fair queue.
+MAX_UNSENT_BYTES = 16 * 1024
+# Where the kernel does not say how much a socket holds, its whole send buffer is limited instead.
+UNMEASURED_SEND_BUFFER_BYTES = 128 * 1024
+
+_SEGMENT_HEADER_BYTES = {socket.AF_INET: 52, socket.AF_INET6: 72}  # IP and TCP, with timestamps.
+# Linux's `tcp_info`, as far as `bytes_sent`: `bytes_received`, `segs_out` and `segs_in` come before that.
+_TCP_INFO = struct.Struct("=128xQII56xQ")
+# Linux's SO_MEMINFO: the memory of the receive queue, and of the send queue.
+_SO_MEMINFO, _MEMORY_INFO = 55, struct.Struct("=I16xI")
+
+
+class TcpUsage(NamedTuple):
+    """A connection's traffic so far, with headers and retransmissions, and the kernel's memory for it."""
+
+    sent_bytes: int
+    received_bytes: int
+    memory_bytes: int
+
+
+def tune_for_cells(sock: socket.socket) -> None:
+    sock.setblocking(False)
+    options: list[tuple[int, int | bytes]] = [(socket.TCP_NODELAY, True)]
+    if hasattr(socket, "TCP_NOTSENT_LOWAT"):
+        options.append((socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES))
+    if sys.platform == "linux":
+        options.append((socket.TCP_CONGESTION, CONGESTION_CONTROL))
+    for option, value in options:
+        with contextlib.suppress(OSError):
+            sock.setsockopt(socket.IPPROTO_TCP, option, value)
+    if measure_usage(sock) is None:
+        with contextlib.suppress(OSError):
+            sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, UNMEASURED_SEND_BUFFER_BYTES)
+
+
+def congestion_control_of(sock: socket.socket) -> str | None:
+    with contextlib.suppress(OSError):
+        if sys.platform == "linux":
+            return sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).rstrip(b"\0").decode()
+    return None
+
+
+def measure_usage(sock: socket.socket) -> TcpUsage | None:
+    """Asks the kernel, which answers only on Linux 4.19 and later."""
+    with contextlib.suppress(OSError, struct.error):
+        if sys.platform == "linux":
+            info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+            received, segments_out, segments_in, sent = _TCP_INFO.unpack(info)
+            memory = _MEMORY_INFO.unpack(sock.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _MEMORY_INFO.size))
+            header = _SEGMENT_HEADER_BYTES[sock.family]
+            return TcpUsage(sent + header * segments_out, received + header * segments_in, sum(memory))
+    return None
+
+
+def is_connected(sock: socket.socket) -> bool:
+    """Whether a connection that was begun without blocking is now made. Raises OSError if it has failed."""
+    if code := sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+        raise OSError(code, os.strerror(code))
+    try:
+        sock.getpeername()
+        sock.send(b"")  # Windows names the peer before it has answered.
+    except ConnectionError:
+        raise
+    except OSError:
+        return False
+    return True
+
+
+def abort(sock: socket.socket) -> None:
+    """Closes a connection so that the kernel keeps nothing of it, not even what the peer has yet to read."""
+    with contextlib.suppress(OSError):
+        linger = struct.pack("HH" if sys.platform == "win32" else "ii", True, 0)
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
+    sock.close()
+
+
+@contextlib.contextmanager
+def as_private_file(content: bytes) -> Iterator[str]:
+    """Yields a path with the given content, since TLS loads keys only from files. Linux needs no disk."""
+    if sys.platform == "linux":
+        with open(os.memfd_create("key"), "wb", buffering=0) as file:
+            file.write(content)
+            yield f"/proc/self/fd/{file.fileno()}"
+    else:
+        import tempfile
+
+        with tempfile.TemporaryDirectory() as folder:
+            with open(path := os.path.join(folder, "key"), "wb") as file:
+                file.write(content)
+            yield path

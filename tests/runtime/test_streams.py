@@ -1,0 +1,274 @@
+"""Streams on real sockets: a listener with only the link layer behind it, turned by hand."""
+
+import contextlib
+import gc
+import socket
+import sys
+from random import Random
+
+import pytest
+
+from lab import MBIT
+from lab.rigs.link import LinkCircuitEnd, Neighbour
+from lanternfish.crypto import PrivateKey
+from lanternfish.host import Host
+from lanternfish.link import CellKind
+from lanternfish.link.streams import StreamAddress
+from lanternfish.runtime import Refused, UdpSockets
+from lanternfish.runtime.streams import carrier, dialler, listener
+from lanternfish.runtime.streams.framing import Framing, LagMeter
+from lanternfish.runtime.streams.proxy import PROXY_VARIABLE, find_proxy
+from lanternfish.system.sockets import make_socket_poller
+from lanternfish.wire import Malformed
+from lanternfish.wire.sizes import CELL_SIZE
+from tests.fuzz.streams import ADDRESS, server_context
+
+IDENTITY = PrivateKey.generate(Random(1))
+STEP_S = 0.005
+on_linux = pytest.mark.skipif(sys.platform != "linux", reason="needs all of 127/8, or the kernel's counters")
+
+
+class AlwaysTcp:
+    """Stands in for the choices of a reader that has no UDP."""
+
+    wants_streams = True
+
+    def __init__(self, uplink):
+        self.uplink = uplink
+        self.on_stream_opened = self.on_dial_ended = lambda address, now: None
+
+    def key_to_dial(self, address, now):
+        return IDENTITY.public
+
+
+class Bench(contextlib.ExitStack):
+    """A relay and its readers, in virtual time. Whatever they leave for UDP is lost."""
+
+    def __init__(self):
+        super().__init__()
+        self.now, self._nodes = 0.0, []
+        self.udp = self.enter_context(contextlib.closing(UdpSockets()))
+        self.relay = Neighbour(Host(Random(2)), IDENTITY, 10 * MBIT)
+        self.listener = listener.StreamListener(
+            self.relay.host, self.udp, self.relay.links.uplink, IDENTITY.public
+        )
+        self.listener.listen(("127.0.0.1", 0))
+        self.address = "127.0.0.1", self.listener.status()["ports"][0]
+        self._add(self.relay, self.listener)
+
+    def _add(self, node, streams):
+        node.streams, node.is_reading = self.enter_context(contextlib.closing(streams)), True
+        self._nodes.append(node)
+
+    def dial(self, address):
+        node = Neighbour(Host(Random(len(self._nodes) + 2)), None, None)
+        udp = self.enter_context(contextlib.closing(UdpSockets()))
+        self._add(node, dialler.StreamDialler(node.host, udp, AlwaysTcp(node.links.uplink)))
+        node.end = LinkCircuitEnd(node.links.connect(address, IDENTITY.public, self.now), acknowledges=True)
+        node.end.flow_queue.push(CellKind.CREATE, b"", self.now)
+        return node
+
+    def reader(self, address=None):
+        node = self.dial(address or self.address)
+        self.run(0.6)
+        node.far_end = self.relay.sinks[node.end.id]
+        return node
+
+    def stranger(self, ip, data=b""):
+        sock = self.enter_context(socket.create_connection(self.address, source_address=(ip, 0)))
+        sock.sendall(data)
+        self.run(2 * STEP_S)
+
+    def run(self, seconds, each_step=lambda: None):
+        for _ in range(round(seconds / STEP_S)):
+            self.now += STEP_S
+            each_step()
+            for node in self._nodes:
+                host, streams = node.host, node.streams
+                if node.is_reading and (descriptors := streams.descriptors()):
+                    streams.receive([ready for ready, _ in make_socket_poller(descriptors)(0)], node.receive)
+                host.timers.fire_due_timers(self.now)
+                streams.send(host.outbox, self.now)
+                host.outbox.clear()
+                while host.jobs:
+                    job = host.jobs.pop()
+                    job.done(job.work(), self.now)
+
+    def feed(self, seconds, *readers):
+        """Has the relay send each reader 400 cells a second. The readers stay in touch."""
+
+        def push():
+            for reader in readers:
+                reader.end.link.ping(self.now)
+                for _ in range(2):
+                    reader.far_end.flow_queue.push(CellKind.DATA, round(self.now * 1e6).to_bytes(8), self.now)
+
+        self.run(seconds, push)
+
+
+@pytest.fixture
+def bench(monkeypatch):
+    monkeypatch.setenv(PROXY_VARIABLE, "none")
+    with Bench() as bench:
+        monkeypatch.setattr(carrier, "monotonic", lambda: bench.now)
+        yield bench
+
+
+def opened_pair():
+    client, server = Framing.dial(ADDRESS, b"key"), Framing.accept(server_context(), b"key")
+    while not client.is_open:
+        server.receive(client.take_output(), 0)
+        client.receive(server.take_output(), 0)
+    return client, server
+
+
+def test_a_reader_that_stops_reading_delays_nobody_and_its_cells_stay_in_the_fair_queue(bench):
+    slow, other = bench.reader(), bench.reader()
+    slow.is_reading = False
+    bench.feed(2.4, slow, other)
+    assert slow.far_end.flow_queue.queued_cell_count > 300 and not bench.relay.host.drops["stream full"]
+    delays = [at - pushed / 1e6 for at, pushed in other.end.cells if pushed]  # Not acknowledgements.
+    assert len(delays) > 900 and max(delays) < 0.05
+    slow.is_reading = True
+    bench.run(12)
+    assert not bench.relay.links.uplink.queued
+
+
+def test_a_stalled_stream_is_closed_and_leaves_nothing_queued(bench):
+    slow = bench.reader()
+    slow.is_reading = False
+    bench.feed(2, slow)
+    bench.run(carrier.MAX_STALL_S + 1)
+    assert not (bench.listener.status()["streams"] or bench.relay.links.uplink.queued)
+
+
+@on_linux
+def test_the_uplink_and_the_quota_count_what_tcp_adds(bench):
+    reader = bench.reader()
+    bench.feed(1, reader)
+    bench.run(0.5)
+    assert (
+        bench.relay.links.uplink.sent_bytes >= bench.udp.sent_bytes > 1.03 * CELL_SIZE * len(reader.end.cells)
+    )
+
+
+def test_a_resting_relay_sends_no_cells(bench):
+    reader = bench.reader()
+    bench.udp.is_muted = True
+    bench.feed(1.5, reader)
+    assert len(reader.end.cells) == 1 and not bench.listener.status()["streams"]
+
+
+def test_circuits_outlive_a_connection_that_is_cut(bench):
+    reader = bench.reader()
+    bench.feed(1, reader)
+    [connection] = bench.listener._connections.values()
+    connection.sock.shutdown(socket.SHUT_RDWR)
+    bench.feed(2, reader)
+    assert reader.end.cells[-1][0] > bench.now - 0.1 and reader.end.lost_at is None
+
+
+@on_linux
+@pytest.mark.parametrize("data", [b"", b"\x16\x03\x01"], ids=["idle", "slow"])
+@pytest.mark.parametrize("pattern", ["127.9.9.{}", "127.{}.9.9"], ids=["one subnet", "many subnets"])
+def test_strangers_displace_neither_a_reader_nor_a_newcomer_and_are_closed(bench, data, pattern):
+    early = bench.reader()
+    for number in range(1, 200):
+        bench.stranger(pattern.format(number), data)
+        bench.run(0.02)
+        assert len(bench.listener.descriptors()) <= 1 + listener.MAX_STREAMS + listener.MAX_SILENT_CONNECTIONS
+    assert {"too many streams", "too many silent connections"} & set(bench.relay.host.drops)
+    late = bench.reader()
+    bench.run(listener.FIRST_CELL_TIMEOUT_S + 1)
+    assert set(bench.relay.host.streams.open) == {early.far_end.link.address, late.far_end.link.address}
+    assert len(bench.listener.descriptors()) == 3
+
+
+def test_a_closed_stream_is_freed_without_a_garbage_collection(bench):
+    bench.stranger("127.0.0.1", b"not TLS")
+    bench.run(0.1)
+    hello = Framing.dial(ADDRESS, b"key").take_output()
+    gc.collect()
+    bench.callback(gc.enable)
+    gc.disable()
+    bench.stranger("127.0.0.1", hello)
+    bench.run(listener.FIRST_CELL_TIMEOUT_S + 6)
+    assert gc.collect() == 0
+
+
+def test_port_443_is_tried_when_the_nodes_own_port_is_closed(bench, monkeypatch):
+    closed = bench.enter_context(socket.socket())
+    closed.bind(("127.0.0.1", 0))
+    monkeypatch.setattr(dialler, "HTTPS_PORT", bench.address[1])
+    monkeypatch.setattr(dialler, "is_public_address", lambda address: True)
+    assert bench.reader(closed.getsockname()).end.cells
+
+
+def test_a_port_that_is_taken_is_refused_or_waited_for(bench, caplog):
+    with socket.create_server(("127.0.0.1", 0)) as other:
+        address = other.getsockname()
+        with pytest.raises(Refused, match=f"TCP port {address[1]}"):
+            bench.listener.listen(address)
+        bench.listener.listen_when_free(address, bench.now)
+    bench.now += listener.LISTEN_RETRY_S
+    assert bench.reader(address).end.cells and len(caplog.records) == 1
+
+
+def test_a_tcp_port_is_never_taken_for_the_udp_port_of_a_relay():
+    address = StreamAddress(ADDRESS)
+    assert address not in {ADDRESS} and ADDRESS not in [address] and address in {address}
+
+
+def test_cells_survive_any_division_of_the_bytes():
+    client, server = opened_pair()
+    cells = [bytes([number]) * CELL_SIZE for number in range(30)]
+    data = client.send(cells, 1.0)
+    pieces = (data[at : at + 777] for at in range(0, len(data), 777))
+    assert [cell for piece in pieces for cell, _ in server.receive(piece, 2.0)] == cells
+
+
+def test_a_request_for_another_node_is_refused():
+    client, server = Framing.dial(ADDRESS, b"one"), Framing.accept(server_context(), b"other")
+    server.receive(client.take_output(), 0)
+    client.receive(server.take_output(), 0)
+    with pytest.raises(Malformed, match="not for this node"):
+        server.receive(client.take_output(), 0)
+
+
+@pytest.mark.parametrize(
+    "misbehave",
+    [
+        lambda websocket: [websocket.send_ping(b"") for _ in range(100)],
+        lambda websocket: websocket.send_binary(bytes(4)),
+        lambda websocket: websocket.send_binary(bytes(4 + 13 * CELL_SIZE)),
+        lambda websocket: websocket.send_text(bytes(4 + CELL_SIZE)),
+    ],
+    ids=["pings", "no cell", "too long", "text"],
+)
+def test_a_peer_that_sends_anything_but_cells_is_cut_off(misbehave):
+    client, server = opened_pair()
+    misbehave(client._websocket)
+    with pytest.raises(Malformed):
+        server.receive(client.send([bytes(CELL_SIZE)], 0), 0)
+
+
+def test_the_lag_is_the_wait_beyond_the_quickest_delivery_also_when_the_clock_wraps():
+    meter = LagMeter()
+    arrivals = [(-100, 5.2), (0, 5.2), (100, 5.6), (200, 5.6), (500, 5.7)]
+    lags = [meter.lag_s(stamp % 2**32, now) for stamp, now in arrivals]
+    assert lags == pytest.approx([0, 0, 0.3, 0.2, 0], abs=0.001)
+
+
+def test_the_systems_proxy_serves_only_public_addresses_and_can_be_overruled(monkeypatch):
+    public, private = ("30.1.0.1", 7400), ("127.0.0.1", 7400)
+    monkeypatch.delenv(PROXY_VARIABLE, raising=False)
+    monkeypatch.setenv("https_proxy", "http://ann:p%40ss@127.0.0.1:3128")
+    monkeypatch.setenv("no_proxy", "30.2.0.1")
+    proxy = find_proxy(public)
+    assert proxy.address == ("127.0.0.1", 3128) and "Basic YW5uOnBAc3M=" in proxy.authorization
+    assert not find_proxy(private) and not find_proxy(("30.2.0.1", 7400))
+    monkeypatch.setenv(PROXY_VARIABLE, "none")
+    assert not find_proxy(public)
+    monkeypatch.setenv(PROXY_VARIABLE, "socks5://127.0.0.1:1080")
+    with pytest.raises(Malformed, match="must be given as"):
+        find_proxy(private)
