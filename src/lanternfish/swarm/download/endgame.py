@@ -30,6 +30,9 @@ REQUEST_OVERDUE_RTTS = 5
 # Redundant requests start when the missing chunks would take this many seconds to fetch (less on crowded
 # relays), allowing for this many extra chunks.
 ENDGAME_THRESHOLD_S, CROWDED_ENDGAME_THRESHOLD_S, ENDGAME_THRESHOLD_CHUNKS = 1.5, 0.15, 4
+# A slower connection is not hurried, because the messages would take much of its share of the relays.
+MIN_HURRIED_CHUNKS_PER_S = 4.0
+
 # This many of the parcels that a media player is waiting for are fetched urgently. A browser needs about this
 # many before it starts to play.
 MAX_URGENT_PARCELS = 3
@@ -97,7 +100,8 @@ def complete_within(
             chunks |= bits.keep_highest_bits(piece.unasked_parity, count - chunks.bit_count())
         if chunks:
             table.request_chunks(connection, piece, chunks, now)
-        connection.hurry([piece.number], now)
+        if connection.rate >= MIN_HURRIED_CHUNKS_PER_S:
+            connection.hurry([piece.number], now)
         shortfall, total_rate = shortfall - chunks.bit_count(), total_rate - connection.rate
 
 
