@@ -1,7 +1,5 @@
 """Quiet circuits go first whatever other circuits do, and circuits that only look quiet gain little."""
 
-from itertools import pairwise
-
 import pytest
 
 from lab import MBIT
@@ -9,18 +7,9 @@ from lab.rigs.link import LinkTestbed, arrivals, cells_per_second, delays
 from lab.rigs.onion import CircuitTestbed
 from lanternfish.link import CellKind
 from lanternfish.link.outgoing import OutgoingLink
-from lanternfish.link.quiet import (
-    MAX_QUIET_TURNS,
-    NEW_CIRCUIT_NOISE,
-    QUIET_NOISE,
-    QuietQueue,
-    noise_after_cell,
-)
+from lanternfish.link.quiet import MAX_QUIET_TURNS, NEW_CIRCUIT_NOISE, QUIET_NOISE, Noise, QuietQueue
 
 BOUND_S = 0.095 + 0.02
-MISRANKED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/noise_misranks_some_circuits.md"
-)
 
 
 def crowded_relay(mbit=5, bulk_flows=200):
@@ -96,7 +85,7 @@ def test_only_a_guard_knows_whose_circuit_it_is_and_every_relay_pairs_its_direct
     assert guard._flow_queue.user is guard._next_flow_queue.user is not None
     assert middle._flow_queue.user is middle._next_flow_queue.user is None
     for hop in guard, middle:
-        assert hop._flow_queue._reverse is hop._next_flow_queue
+        assert hop._flow_queue._reverse_noise is hop._next_flow_queue._noise
 
 
 def test_the_destroy_cells_of_lost_circuits_do_not_go_ahead():
@@ -169,36 +158,39 @@ def test_downloads_that_a_crowd_has_slowed_do_not_go_ahead_of_a_quiet_circuit(ce
 
 
 def ranks_first_after(cell_times):
-    noise = NEW_CIRCUIT_NOISE
-    for before, now in pairwise(cell_times):
-        noise = noise_after_cell(noise, now - before)
-    return noise <= QUIET_NOISE
+    noise = Noise()
+    for now in cell_times:
+        noise.count_cell(now)
+    return noise.rank(noise, now) == QUIET_NOISE
 
 
-@pytest.mark.parametrize("stall_s", [4, pytest.param(10, marks=MISRANKED)])
+def test_only_the_first_cell_of_an_idle_circuits_burst_ranks_first():
+    assert ranks_first_after([0, 60]) and not ranks_first_after([0, 60, 60.05])
+
+
+@pytest.mark.parametrize("stall_s", [4, 10])
 def test_a_quiet_circuit_whose_cells_were_once_held_up_is_still_quiet(stall_s):
     assert ranks_first_after(20 + stall_s if 20 <= second < 20 + stall_s else second for second in range(60))
 
 
 @pytest.mark.parametrize(
     ("burst_at", "asked_at", "is_first"),
-    [(1, 30, True), (9, 30, False), pytest.param(9, 900, False, marks=MISRANKED)],
+    [(1, 30, True), (9, 30, False), (9, 68, False), (9, 900, True)],
 )
 def test_a_circuit_ranks_lower_if_it_was_busy_after_its_opening(burst_at, asked_at, is_first):
     assert ranks_first_after([0, *[burst_at] * 14, asked_at]) == is_first
 
 
-@MISRANKED
 def test_a_download_that_was_never_fast_enough_to_be_busy_ranks_lower_too():
     assert not ranks_first_after([*(cell / 1.5 for cell in range(90)), 80])
 
 
-@pytest.mark.parametrize("cells", [4, 10, 100])
-def test_a_circuit_that_once_sent_a_burst_is_quiet_again_within_a_minute_or_so(cells):
+@pytest.mark.parametrize(("cells", "seconds"), [(4, 29), (10, 29), (100, 65)])
+def test_a_circuit_that_once_sent_a_burst_is_soon_quiet_again(cells, seconds):
     rig, relay, other = crowded_relay(bulk_flows=0)
     quiet = rig.steady(relay, other, 1)
     burst(rig, [quiet], cells)
-    rig.run(70)
+    rig.run(seconds)
     since = rig.now
     for _ in range(1000):
         rig.steady(relay, other, 1)

@@ -2,7 +2,7 @@ cimport cython
 
 from lanternfish.host.timers cimport Timer
 from lanternfish.link.pace cimport Grant, Pace
-from lanternfish.link.quiet cimport QuietQueue, faded, noise_after_cell
+from lanternfish.link.quiet cimport Noise, QuietQueue
 
 cdef long long CELL_KIND_SHIFT, _DATA, _DATA_KIND
 cdef object DATA_CELL_KIND, heappop, heappush
@@ -16,18 +16,17 @@ cdef class CellTransmitter:
 
 cdef class FlowQueue:
     cdef public object source, user
-    cdef public double head_start, weight, _noise, _pushed_at, _recent, _tag
+    cdef public double head_start, weight, _recent, _tag
     cdef readonly list _cells
     cdef readonly long long _circuit
     cdef readonly bint _is_released, _scheduled
     cdef readonly Grant _grant
     cdef readonly Pace _pace
     cdef readonly CellTransmitter _link, _transmitter
-    cdef public FlowQueue _reverse
+    cdef public Noise _noise, _reverse_noise
     cdef readonly Uplink _uplink
     @cython.locals(head=cython.longlong)
     cpdef push(self, kind, bytes body, double now, long long circuit_id=*)
-    cdef _count_noise(self, double now)
     @cython.locals(kind=cython.longlong, spacing=double)
     cdef double _pace_cost_s(self, long long head, double now) except? -1
     cdef bint _must_wait(self, long long head, double now) except -1
@@ -48,7 +47,7 @@ cdef class Uplink:
     cpdef count_departure(self, double now)
     @cython.locals(queued_at=double)
     cpdef _enqueue(self, FlowQueue flow_queue, long long head, bytes body, double now)
-    @cython.locals(noise=double)
+    @cython.locals(rank=double)
     cpdef _add_quiet_turn(self, FlowQueue flow_queue, double now)
     @cython.locals(flow_queue=FlowQueue)
     cdef _shed(self)

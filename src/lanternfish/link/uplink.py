@@ -17,13 +17,7 @@ from operator import attrgetter
 from lanternfish.host import Host, budget
 from lanternfish.link.cell import CELL_KIND_SHIFT, CELL_WIRE_BYTES, DATA_CELL_KIND, CellKind
 from lanternfish.link.pace import Grant, Pace
-from lanternfish.link.quiet import (
-    BUSY_NOISE,
-    NEW_CIRCUIT_NOISE,
-    QuietQueue,
-    faded,
-    noise_after_cell,
-)
+from lanternfish.link.quiet import BUSY_NOISE, Noise, QuietQueue
 from lanternfish.link.uplink_estimator import DELAY_SAMPLES_PER_S, UplinkEstimator
 from lanternfish.wire import Address
 
@@ -114,9 +108,8 @@ class FlowQueue:
         "_link",
         "_noise",
         "_pace",
-        "_pushed_at",
         "_recent",
-        "_reverse",
+        "_reverse_noise",
         "_scheduled",
         "_tag",
         "_transmitter",
@@ -136,9 +129,8 @@ class FlowQueue:
         # The user whose cells these are, if that user is our neighbour. Circuits that come from other relays
         # have none, because delays would otherwise show which circuits come from the same relay.
         self.user: Hashable = None
-        self._noise = NEW_CIRCUIT_NOISE  # As of `_pushed_at`, when the latest data cell was pushed or made.
-        self._pushed_at = math.inf
-        self._reverse: FlowQueue | None = None  # At a relay, the same circuit's other direction.
+        self._noise = Noise()
+        self._reverse_noise = self._noise  # At a relay, that of the same circuit's other direction.
         self._uplink = uplink
         self._link = link
         self._transmitter = through or link
@@ -167,23 +159,18 @@ class FlowQueue:
             self._link.hold_until_open(self, (kind, body, circuit_id))
             return
         if kind is DATA_CELL_KIND:
-            self._count_noise(now)
+            self._noise.count_cell(now)
         if uplink._idle and uplink._free_at <= now and not (self._scheduled or self._must_wait(head, now)):
             uplink._send(self, head, body, now)
         else:
             uplink._enqueue(self, head, body, now)
-
-    def _count_noise(self, now: float) -> None:
-        if now >= self._pushed_at:
-            self._noise = noise_after_cell(self._noise, now - self._pushed_at)
-        self._pushed_at = now
 
     def _pace_cost_s(self, head: int, now: float) -> float:
         """Returns how much of the neighbour's grant a cell uses, or zero if the cell need not wait for it."""
         kind = head >> CELL_KIND_SHIFT
         if kind == _DATA_KIND:
             spacing = self._grant.spacing(now)
-            return spacing if spacing and self._noise > MAX_UNPACED_NOISE and self.weight <= 1 else 0.0
+            return spacing if spacing and self._noise.level > MAX_UNPACED_NOISE and self.weight <= 1 else 0.0
         return self._grant.create_spacing if kind == CellKind.CREATE else 0.0
 
     def _must_wait(self, head: int, now: float) -> bool:
@@ -201,7 +188,7 @@ class FlowQueue:
 
     def pair_with(self, reverse: "FlowQueue") -> None:
         """Makes this the other direction of the circuit that `reverse` belongs to."""
-        self._reverse, reverse._reverse = reverse, self
+        self._reverse_noise, reverse._reverse_noise = reverse._noise, self._noise
 
     def wake(self, now: float) -> None:
         if not self._link.is_open:
@@ -211,7 +198,7 @@ class FlowQueue:
 
     def close(self) -> None:
         """Stops requesting cells from `source`. Cells that were already pushed are still sent."""
-        self.source = self._reverse = None
+        self.source = None
 
     def forget_link(self) -> None:
         """Releases a link that has closed permanently. Cells that are pushed afterwards are dropped."""
@@ -278,8 +265,9 @@ class Uplink:
 
     @property
     def backlog_s(self) -> float:
-        """The seconds that it will take to send all the queued cells."""
-        return self.queued * CELL_WIRE_BYTES / self.rate
+        """The seconds that it will take to send the queued cells, except those that wait for a full link."""
+        parked = sum([len(each._cells) for flow_queues in self._parked.values() for each in flow_queues])
+        return (self.queued - parked) * CELL_WIRE_BYTES / self.rate
 
     def count_departure(self, now: float) -> None:
         """Records that a cell is leaving, and holds back the next if the upload limit has been reached.
@@ -358,18 +346,15 @@ class Uplink:
             self._schedule(flow_queue, now)
         # Only data has priority. Thousands of DESTROY cells are sent at once when a neighbour is lost, and
         # CREATE cells and their refusals would crowd out the downloads at an overloaded relay.
-        if flow_queue._noise < self._busy_noise and head >> CELL_KIND_SHIFT == _DATA_KIND:
+        if flow_queue._noise.current(now) < self._busy_noise and head >> CELL_KIND_SHIFT == _DATA_KIND:
             self._add_quiet_turn(flow_queue, now)
         if self.queued > self._most_queued:
             self._shed()
 
     def _add_quiet_turn(self, flow_queue: FlowQueue, now: float) -> None:
-        noise, reverse = flow_queue._noise, flow_queue._reverse
-        # The noisier direction counts, so a download's acknowledgements do not pass for a quiet circuit.
-        if reverse is not None and now >= reverse._pushed_at:
-            noise = max(noise, faded(reverse._noise, now - reverse._pushed_at))
-        if noise < self._busy_noise:
-            self._quiet.add(flow_queue, noise, flow_queue.user)
+        rank = flow_queue._noise.rank(flow_queue._reverse_noise, now)
+        if rank < self._busy_noise:
+            self._quiet.add(flow_queue, rank, flow_queue.user)
             self._timer.set_no_later_than(max(now, self._free_at))
 
     def _shed(self) -> None:
@@ -477,7 +462,7 @@ class Uplink:
             self.queued -= 1
             self._send(flow_queue, head, body, now)
         elif flow_queue.source and (made := flow_queue.source(now)) is not None:
-            flow_queue._count_noise(now)
+            flow_queue._noise.count_cell(now)
             self._send(flow_queue, _DATA | flow_queue._circuit, made, now)
         elif not flow_queue._cells:  # The source may have pushed a cell instead of returning one.
             flow_queue._scheduled = False
@@ -527,7 +512,8 @@ class Uplink:
 
     def _send(self, flow_queue: FlowQueue, head: int, body: bytes, now: float) -> None:
         turn = self._host.turn if self._at_relay else 0.0
-        catch_up = RELAY_CATCH_UP_S if turn else self.estimator.burst_s
+        # An idle relay has nothing to catch up on, and a burst would only wait in its modem.
+        catch_up = RELAY_CATCH_UP_S if turn or (self._at_relay and self._idle) else self.estimator.burst_s
         lag, spacing = self._host.lag, self.estimator.spacing
         start = now - (turn + catch_up) - lag
         self._free_at = (self._free_at if self._free_at > start else start) + spacing
