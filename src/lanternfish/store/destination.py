@@ -142,6 +142,7 @@ class DownloadDestination:
             require_disk_present(disk, self._staging)
         require_supported_staging_format(disk, self._staging)
         self._fresh = not disk.stat(self._staging)
+        self.was_saved = not self._fresh and bool(disk.stat(self._staging / "saved"))
         for attempts_left in reversed(range(MAX_ATTEMPTS_TO_MAKE_STAGING)):
             try:
                 self._make_staging_folder()
@@ -395,7 +396,7 @@ class NoDestination(DownloadDestination):
     """The destination of a download that selects no files. It has no folder, so it needs no lock."""
 
     def __init__(self) -> None:
-        self.replace = None
+        self.replace, self.was_saved = None, False
 
     def stored_manifest(self) -> None:
         return None

@@ -1,12 +1,14 @@
 """Whole downloads in the simulator, one kind of trouble at a time."""
 
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
 from lab import MBIT, Weather
 from lab.weather import HEAVY_REORDERING, REORDERING, ROUGH
 from lab.world import OUT, Original, User, World
+from lanternfish.onion import CircuitManager
 from lanternfish.rendezvous.client.lookup import FAST_POLL_INTERVAL_S
 from lanternfish.store.disk import EntryKind, walk_folder_tree
 from lanternfish.swarm.download import piece_writer
@@ -62,6 +64,18 @@ def test_a_restart_fetches_only_what_is_missing():
     table = reader.download.fetch.table
     world.sim.run_until(lambda: reader.saved_at)
     assert table.received_chunks * CHUNK_SIZE < 1.02 * (reader.download.total_bytes - kept)
+
+
+def test_a_saved_download_that_starts_again_builds_no_circuits():
+    world, note = World(1, LOSSY), Original.make("note", [1000])
+    world.seeder(note)
+    world.settle()
+    reader = world.downloader(note)
+    world.sim.run_until(lambda: reader.saved_at)
+    reader.machine.job_seconds = 1
+    with patch.object(CircuitManager, "build", side_effect=AssertionError("it looked for seeders")):
+        reader.machine.restart()
+        world.sim.run_until(lambda: len(reader.machine.reported("saved")) == 2)
 
 
 @pytest.mark.parametrize("restart", [True, False])

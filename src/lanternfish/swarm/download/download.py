@@ -88,9 +88,9 @@ class Download:
             on_manifest=self._on_encoded_manifest,
             on_piece=self._on_piece,
         )
-        # Fetching starts before the disk has been checked, because finding seeders takes seconds and is
-        # nearly always necessary.
-        self.fetch: PieceFetcher | None = self._new_fetch(now)
+        # Fetching starts before the disk has been checked, because finding seeders takes seconds. A saved
+        # download seldom needs any, and a daemon may start thousands of those.
+        self.fetch = None if destination.was_saved else self._new_fetch(now)
         self._rate = 0.0
         self._chunks_seen = 0.0
         self._moved_at = now
@@ -158,7 +158,8 @@ class Download:
     def _on_stored_manifest(self, manifest: Manifest | None, now: float) -> None:
         if manifest:
             self._on_manifest(manifest, now)
-        elif self.fetch:
+        else:
+            self.fetch = self.fetch or self._new_fetch(now)
             # An update to a new edition sends no redundant requests, because the manifest may be most of what
             # it fetches.
             if self._destination.replace:
@@ -189,6 +190,8 @@ class Download:
 
     def _new_fetch(self, now: float) -> PieceFetcher:
         fetch = self._make_fetch(now)
+        if self.seeding:
+            fetch.pool.ignore_own_key(self.seeding.key)
         fetch.table.waits_for_disk = lambda: self._piece_writer is not None and self._piece_writer.is_behind()
         return fetch
 
