@@ -38,6 +38,14 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption(
         "--write-tiers", action="store_true", help="rewrite tests/long.txt from this run's times"
     )
+    parser.addoption(
+        "--part",
+        nargs=2,
+        type=int,
+        default=(0, 1),
+        metavar=("K", "N"),
+        help="run every Nth test, from the Kth",
+    )
 
 
 def pytest_configure(config: pytest.Config) -> None:
@@ -45,7 +53,9 @@ def pytest_configure(config: pytest.Config) -> None:
 
 
 @pytest.hookimpl(tryfirst=True)
-def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
+    first, step = config.getoption("part")
+    items[:] = items[first::step]
     long, longest = ({*path.read_text(encoding="utf-8").splitlines()} for path in (LONG_TESTS, LONGEST_TESTS))
     for item in items:
         if function_of(item.nodeid) in long:

@@ -123,19 +123,13 @@ def user(dist, tmp_path):
         yield user
 
 
-# Each of these groups takes about a third of the time of tests/store, which is too long for one run.
-UPDATE_TESTS = ["tests/store/test_editions.py", "tests/store/test_interrupted_updates.py"]
-CRASH_TESTS = ["tests/store/test_crashes.py", "tests/store/test_place.py"]
+STORE_PARTS = 7
 
 
 @pytest.mark.parametrize(
     "tests",
     [
-        pytest.param(" ".join(UPDATE_TESTS), id="updates in tests/store"),
-        pytest.param(" ".join(CRASH_TESTS), id="crashes in tests/store"),
-        pytest.param(
-            " --ignore=".join(["tests/store", *UPDATE_TESTS, *CRASH_TESTS]), id="the rest of tests/store"
-        ),
+        *(f"tests/store --part {part} {STORE_PARTS}" for part in range(STORE_PARTS)),
         "tests/system tests/runtime/test_home.py tests/runtime/test_driver.py"
         " tests/runtime/test_other_commands.py",
     ],
