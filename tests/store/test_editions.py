@@ -214,6 +214,26 @@ def test_a_file_that_has_grown_or_shrunk_keeps_most_of_its_start(sizes):
     assert len(fetched_by_update(old, new)) <= max(0, sizes[1] - sizes[0]) + 3
 
 
+@pytest.mark.parametrize("at", [1, 36, 20 * PIECE_SIZE + 5])
+def test_an_insertion_or_a_deletion_costs_its_own_piece_and_the_last(at):
+    plain, headed = {"tape": TAPE}, {"tape": TAPE[:at] + noise(1, 626) + TAPE[at:]}
+    assert fetched_by_update(plain, headed) == fetched_by_update(headed, plain) == [at // PIECE_SIZE, 37]
+
+
+def test_a_seeder_cannot_probe_at_other_offsets_or_for_less_than_a_piece():
+    guesses = TAPE[100 : 100 + 3 * PIECE_SIZE] + TAPE[-9:]
+    assert fetched_by_update({"tape": TAPE}, {"tape": guesses}) == [0, 1, 2, 3]
+
+
+def test_a_file_that_the_reader_has_edited_is_not_reused_at_another_offset():
+    def annotate(disk):
+        disk.put(FINAL, {"tape": edited})
+
+    edited = changed(TAPE[: 4 * PIECE_SIZE], 5)
+    old, new = {"tape": TAPE[: 4 * PIECE_SIZE]}, {"tape": b"header" + edited}
+    assert fetched_by_update(old, new, annotate) == [0, 1, 2, 3, 4]
+
+
 def test_a_rotten_file_is_fetched_and_not_copied():
     old = {"tape": TAPE[: 3 * PIECE_SIZE], "z": b"z"}
 

@@ -5,6 +5,10 @@ with the earlier file of the same path, Merkle tree against Merkle tree. The hea
 and leaf hashes, which take a chunk or two) gives the hashes of all the sibling subtrees of that piece, and
 only the subtrees that differ are examined further. The seeder therefore needs no knowledge of editions.
 
+If the file's size has changed, the saved one is also compared as if both ended at the same offset, which
+finds everything after an insertion or a deletion. No other offset is tried, and only whole pieces can match
+there, so a manifest's author gets at most one more guess at each 256 KiB (journal/shifted-files.md).
+
 An unfinished edition is read in the same way. Its drafts have zeros where no piece has arrived, so their
 trees differ there. Its ledger is not needed, and another command may go on writing to it.
 
@@ -29,6 +33,7 @@ from lanternfish.store.source import FILE_DAMAGE_ERRORS, hash_pieces, read_or_em
 COPY_BATCH_PIECES = 64  # The most pieces that are copied, and held in memory, at once.
 _HOLE = bytes(PIECE_SIZE)
 _HOLE_HASH = merkle.piece_hash(merkle.leaf_hashes(_HOLE), PIECE_SIZE)
+_ABSENT_HASH = bytes(HASH_SIZE)  # Stands for a piece that a shifted file does not fill. No content has it.
 
 
 class PieceReuseBatchResult(NamedTuple):
@@ -57,6 +62,7 @@ class _Source(NamedTuple):
     size: int
     root: bytes
     is_draft: bool
+    shift: int = 0  # How much later its bytes are taken to lie in the new file.
 
 
 class _Copy(NamedTuple):
@@ -140,7 +146,10 @@ class EarlierEditionPieceCopier:
                 self._copies += [_Copy(piece, (source, tree, subtree)) for piece in pieces]
                 return
             hashes = (tree.hash_at(0, at) for at in range(first, first + (1 << level)))
-            may_share |= any(one and not (source.is_draft and one == _HOLE_HASH) for one in hashes)
+            may_share |= any(
+                one not in (b"", _ABSENT_HASH) and not (source.is_draft and one == _HOLE_HASH)
+                for one in hashes
+            )
         if may_share and len(pieces) > 1:
             self._probes[pieces[0]] = subtree
             self._next.probes.append(pieces[0])
@@ -187,8 +196,10 @@ class EarlierEditionPieceCopier:
         )
 
     def _read(self, source: _Source, offset: int, size: int) -> bytes:
+        if offset < source.shift:
+            return b""
         try:
-            return read_or_empty_if_damaged(self._disk, source.path, offset, size)
+            return read_or_empty_if_damaged(self._disk, source.path, offset - source.shift, size)
         except PermissionError:
             return b""
 
@@ -200,13 +211,19 @@ class EarlierEditionPieceCopier:
             for edition, index in self._editions
             if (same := index.get(root, index.get(path) if size > PIECE_SIZE else None)) is not None
         ]
+        sources += [
+            one._replace(shift=size - one.size)
+            for one in sources
+            if one.size != size > PIECE_SIZE and not one.is_draft
+        ]
         return [
             one for one in sources if (entry := self._disk.stat(one.path)) and entry.kind is EntryKind.FILE
         ]
 
     def _tree(self, source: _Source) -> MerkleTree | None:
         if source.size > PIECE_SIZE and source not in self._trees:
-            self._trees[source] = self._draft_tree(source) if source.is_draft else self._saved_tree(source)
+            make = self._draft_tree if source.is_draft else self._saved_tree
+            self._trees[source] = self._shifted_tree(source) if source.shift else make(source)
         return self._trees.get(source)
 
     def _saved_tree(self, source: _Source) -> MerkleTree | None:
@@ -217,6 +234,18 @@ class EarlierEditionPieceCopier:
                 raise
             return None
         return tree if tree.root == source.root else None
+
+    def _shifted_tree(self, source: _Source) -> MerkleTree | None:
+        if not self._tree(source._replace(shift=0)):
+            return None
+        size = source.size + source.shift
+        pieces = (self._read(source, at, PIECE_SIZE) for at in range(0, size, PIECE_SIZE))
+        return MerkleTree(
+            b"".join(
+                merkle.piece_hash(merkle.leaf_hashes(one), size) if len(one) == PIECE_SIZE else _ABSENT_HASH
+                for one in pieces
+            )
+        )
 
     def _draft_tree(self, source: _Source) -> MerkleTree:
         """A draft ends after its last piece so far. Whatever cannot be read counts as a hole too."""
