@@ -1,10 +1,13 @@
 """The interface through which a seeder reads pieces, and reading and hashing helpers for all stores."""
 
 import errno
+from collections import deque
 from collections.abc import Callable, Iterable, Set
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Protocol
 
+from lanternfish import system
 from lanternfish.manifest import PIECE_SIZE, Manifest, MerkleTree, build_verified_parcel, merkle
 from lanternfish.store.disk import Disk, EntryKind
 from lanternfish.store.retrying_reader import RetryingReader
@@ -17,6 +20,9 @@ STAGING_FOLDER = ".lanternfish"
 REPAIR_FOLDER_PREFIX = "repair-"  # A repair collects its pieces in such a folder, which outlasts a failure.
 # The subfolder of the staging folder that keeps the old versions of files that were repaired or replaced.
 REPLACED_FILES_FOLDER = "replaced"
+
+HASHING_BATCH_BYTES = 4 * PIECE_SIZE  # What one thread hashes at a time.
+MAX_HASHING_THREADS = 8  # More would only wait for the thread that reads.
 
 # These errors mean that one file is missing or unreadable. Any other error concerns the whole machine, and
 # may be temporary.
@@ -77,12 +83,29 @@ def read_or_empty_if_damaged(disk: Disk | RetryingReader, path: Path, offset: in
 
 
 def hash_pieces(disk: Disk | RetryingReader, path: Path, size: int) -> bytes:
-    """Returns the concatenated hashes of a file's pieces, from which its `MerkleTree` is built."""
-    rows = (
-        merkle.leaf_hashes(read_exactly(disk, path, at, min(PIECE_SIZE, size - at)))
-        for at in range(0, size, PIECE_SIZE)
-    )
-    return b"".join([merkle.piece_hash(row, size) for row in rows])
+    """Returns the concatenated hashes of a file's pieces, from which its `MerkleTree` is built.
+
+    The calling thread reads the file in order, which suits every disk. Other threads hash a large one.
+    """
+
+    def read(start: int) -> list[bytes]:
+        offsets = range(start, min(size, start + HASHING_BATCH_BYTES), PIECE_SIZE)
+        return [read_exactly(disk, path, at, min(PIECE_SIZE, size - at)) for at in offsets]
+
+    def hashed(pieces: list[bytes]) -> bytes:
+        return b"".join([merkle.piece_hash(merkle.leaf_hashes(piece), size) for piece in pieces])
+
+    batches = map(read, range(0, size, HASHING_BATCH_BYTES))
+    if size < 2 * HASHING_BATCH_BYTES:
+        return b"".join(map(hashed, batches))
+    threads = min(MAX_HASHING_THREADS, system.usable_cores())
+    done, pending = [], deque[Future[bytes]]()
+    with ThreadPoolExecutor(threads) as pool:
+        for batch in batches:
+            pending.append(pool.submit(hashed, batch))
+            if len(pending) > 2 * threads:
+                done.append(pending.popleft().result())
+        return b"".join([*done, *(one.result() for one in pending)])
 
 
 def matches_merkle_root(disk: Disk, path: Path, size: int, root: bytes) -> bool:
