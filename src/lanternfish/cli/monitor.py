@@ -1,4 +1,4 @@
-"""The `monitor` command, which shows a live view of a running relay."""
+"""The `monitor` command, which shows a live view of a running relay, or of a directory's network."""
 
 import contextlib
 import time
@@ -26,12 +26,14 @@ SPARKLINE_CHARACTERS = "▁▂▃▄▅▆▇█"
 @click.command()
 @common
 def monitor(common: CommonOptions) -> None:
-    """Watch this home's relay, until Ctrl-C. In a pipe or a file, it writes a line every ten seconds."""
+    """Watch this home's relay or directory, until Ctrl-C. In a pipe, it writes a line every ten seconds."""
     from rich.console import Console
     from rich.live import Live
 
-    if (status := _relay_status(common)) is None:
-        raise Refused(f"No relay is running in {common.home.path}. Name its home with --home.")
+    if (status := _watched_status(common)) is None:
+        raise Refused(
+            f"No relay is running in {common.home.path}, and no directory. Name its home with --home."
+        )
     history: deque[float] = deque(maxlen=RATE_HISTORY_SAMPLES)
     with contextlib.suppress(KeyboardInterrupt), contextlib.ExitStack() as stack:
         drawn = not common.json and Console().is_interactive
@@ -51,11 +53,13 @@ def monitor(common: CommonOptions) -> None:
                     f" {_line(status) if status else RELAY_STOPPED_MESSAGE}"
                 )
             time.sleep(REFRESH_INTERVAL_S if live or common.json else LOG_INTERVAL_S)
-            status = _relay_status(common)
+            status = _watched_status(common)
 
 
-def _relay_status(common: CommonOptions) -> dict[str, Any] | None:
-    return next((one for one in running_command_statuses(common.home) if one.get("role") == "relay"), None)
+def _watched_status(common: CommonOptions) -> dict[str, Any] | None:
+    by_role = {one.get("role"): one for one in running_command_statuses(common.home)}
+    directory = by_role.get("directory", {})
+    return by_role.get("relay") or (directory if "census" in directory else None)
 
 
 def _sending(status: dict[str, Any]) -> float:
@@ -65,10 +69,33 @@ def _sending(status: dict[str, Any]) -> float:
 def render_status_table(status: dict[str, Any], history: list[float]) -> "Table":
     from rich.table import Table
 
+    table = Table.grid(padding=(0, 2))
+    table.add_column(style="bold", no_wrap=True)
+    for row in (_network_rows(status) if "census" in status else _relay_rows(status, history)).items():
+        table.add_row(*row)
+    return table
+
+
+def _network_rows(status: dict[str, Any]) -> dict[str, str]:
+    census, missed = status["census"], status["periods_without_list"]
+    return {
+        "List": f"not signed for {missed} periods" if missed else "signed" if census["relays"] else "empty",
+        "Relays": f"{census['relays']:,} ({census['stable_relays']:,} stable,"
+        f" {census['outbound_only_relays']:,} outbound-only)",
+        "Capacity": _mbit(census["capacity"]),
+        **{
+            f"{side.capitalize()} side": f"{count:,} relays, {_mbit(census['capacity_by_side'][side])}"
+            for side, count in census["relays_by_side"].items()
+        },
+        "Releases": ", ".join(f"{name} on {count:,}" for name, count in census["relays_by_release"].items()),
+    }
+
+
+def _relay_rows(status: dict[str, Any], history: list[float]) -> dict[str, str]:
     links, month, upload = status["links"], status["month"], status["upload"]
     limit = f" of {format_size(month['limit_bytes'])}" if month["limit_bytes"] else ""
     shaped = f"; your line is busy, so {_mbit(links['uplink_rate'])} for now"
-    rows = {
+    return {
         "State": f"{_state(status)}; up for {format_duration(status['uptime_s'])}",
         "Directories": ", ".join(status["registration"]["directories"]),
         "Circuits": f"{status['circuits']}, over {links['links']} links",
@@ -85,14 +112,11 @@ def render_status_table(status: dict[str, Any], history: list[float]) -> "Table"
         "Turned away": _commonest(status["circuits_refused"]),
         "Dropped": _commonest(status["drops"]),
     }
-    table = Table.grid(padding=(0, 2))
-    table.add_column(style="bold", no_wrap=True)
-    for row in rows.items():
-        table.add_row(*row)
-    return table
 
 
 def _line(status: dict[str, Any]) -> str:
+    if "census" in status:
+        return "; ".join(f"{name}: {text}" for name, text in _network_rows(status).items())
     sending, used = _mbit(_sending(status)), format_size(status["month"]["used_bytes"])
     return f"{_state(status)}; {status['circuits']} circuits; sending {sending}; {used} this month"
 

@@ -141,6 +141,14 @@ class NodeProcess(contextlib.ExitStack):
     def schedule_shutdown(self, now: float) -> None:
         self.driver.stop(now + SHUTDOWN_DELAY_S)
 
+    def serve_metrics(self, node: Node, port: int | None) -> None:
+        """Serves the node's status to Prometheus until the process ends, if a port is given."""
+        if port:
+            from lanternfish.operator.metrics import PrometheusExporter
+
+            ask = self.driver.call_and_wait
+            self.callback(PrometheusExporter(port, lambda: ask(lambda now: self.status(node, now))).close)
+
     def status(self, node: Node, now: float) -> dict[str, Any]:
         return node.status(now) | {
             "command": self._command,

@@ -13,9 +13,14 @@ from lanternfish.directory.records import (
     encode_relay,
     self_declared_fields,
 )
-from lanternfish.directory.relays import OUTBOUND_ONLY_ADDRESSES, Relay
-from lanternfish.directory.versions import MIN_PROTOCOL_FOR_OUTBOUND_RELAYS, ProtocolVersionRange
-from lanternfish.wire import Address, Malformed, Reader
+from lanternfish.directory.relays import OUTBOUND_ONLY_ADDRESSES, RELEASE_EXTENSION_TYPE, Relay
+from lanternfish.directory.versions import (
+    CURRENT_RELEASE,
+    MIN_PROTOCOL_FOR_OUTBOUND_RELAYS,
+    ProtocolVersionRange,
+    ReleaseVersion,
+)
+from lanternfish.wire import Address, Extensions, Malformed, Reader
 from lanternfish.wire.reader import length_prefixed
 
 
@@ -96,6 +101,18 @@ def encode_relay_description(relay: Relay, family_phrase: str | None) -> bytes:
     signer = SigningKey(secret)
     record = encode_relay(replace(relay, family=relay_family_id(signer.public)))
     return length_prefixed(record) + signer.public + signer.sign(_family_membership_statement(relay))
+
+
+def with_own_release(relay: Relay) -> Relay:
+    return replace(relay, extensions=relay.extensions | {RELEASE_EXTENSION_TYPE: CURRENT_RELEASE.encode()})
+
+
+def split_off_release(relay: Relay) -> tuple[Relay, ReleaseVersion | None]:
+    """Returns a described relay as it is to be listed, and the release that it says it runs."""
+    rest = dict(relay.extensions.items())
+    if (stated := rest.pop(RELEASE_EXTENSION_TYPE, None)) is None:
+        return relay, None
+    return replace(relay, extensions=Extensions(rest)), ReleaseVersion.read(Reader(stated))
 
 
 def read_relay_description(reader: Reader) -> Relay:

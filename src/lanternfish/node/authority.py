@@ -5,6 +5,7 @@ from typing import Any
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import AuthoritySecret, Network
 from lanternfish.directory.authority import Authority
+from lanternfish.directory.authority.census import take_census
 from lanternfish.directory.versions import NO_UPGRADE_ADVICE, UpgradeAdvice
 from lanternfish.host import Host
 from lanternfish.link import Links
@@ -51,6 +52,9 @@ class AuthorityNode:
         return {
             "role": "directory",
             **self.authority.status(now),
+            "census": take_census(
+                self.authority.directory_client.current, self.authority.reachability.release_of
+            ),
             "links": self.links.status(now),
             "drops": dict(self.host.drops),
         }

@@ -1,7 +1,7 @@
-"""Serves a relay's metrics to Prometheus, on the loopback interface only.
+"""Serves a relay's or a directory's metrics to Prometheus, on the loopback interface only.
 
-The metrics are totals for the whole relay. The only labels are fixed names for the causes of refusals, drops
-and pauses, so nothing identifies a user, a neighbour or a circuit.
+The metrics are totals for the whole relay or network. The only labels are sides, releases, and fixed names
+for the causes of refusals, drops and pauses, so nothing identifies a user, a neighbour or a circuit.
 """
 
 import contextlib
@@ -40,6 +40,14 @@ PROMETHEUS_GAUGES = {
     ),
     "month_used_bytes": ("month.used_bytes", "Bytes sent and received in this calendar month."),
     "month_limit_bytes": ("month.limit_bytes", "The monthly quota."),
+    "network_stable_relays": ("census.stable_relays", "Listed relays that can be entry relays."),
+    "network_outbound_only_relays": ("census.outbound_only_relays", "Listed relays that accept no links."),
+}
+# These also have the name of their label.
+LABELLED_GAUGES = {
+    "network_relays": ("census.relays_by_side", "Listed relays.", "side"),
+    "network_capacity_bytes_per_second": ("census.capacity_by_side", "The relays' rated capacity.", "side"),
+    "network_relays_by_release": ("census.relays_by_release", "Listed relays, by their release.", "release"),
 }
 PROMETHEUS_COUNTERS = {
     "sent_bytes": ("links.sent_bytes", "Bytes sent, with headers."),
@@ -110,6 +118,12 @@ class PrometheusExporter(Collector):
             for reason, count in sorted((_find(status, place) or {}).items()):
                 counter.add_metric([reason], count)
             yield counter
+        for name, (place, meaning, label) in LABELLED_GAUGES.items():
+            if values := _find(status, place):
+                gauge = GaugeMetricFamily(f"lanternfish_{name}", meaning, labels=[label])
+                for key, value in sorted(values.items()):
+                    gauge.add_metric([key], value)
+                yield gauge
 
     def close(self) -> None:
         """Stops the metrics server.
@@ -126,4 +140,4 @@ class PrometheusExporter(Collector):
 
 def _find(status: dict[str, Any], place: str) -> Any:
     section, _, name = place.rpartition(".")
-    return (status[section] if section else status).get(name)
+    return (status.get(section) or {} if section else status).get(name)

@@ -36,12 +36,14 @@ from lanternfish.directory.enrolment import (
     encode_any_address,
     read_any_address,
     read_relay_description,
+    split_off_release,
 )
 from lanternfish.directory.identities import install_identity_handler
 from lanternfish.directory.keys import AuthoritySecret
 from lanternfish.directory.messages import MessageType, register_message_handler
 from lanternfish.directory.records import EncodedRelayRecords, encode_relay, self_declared_fields
 from lanternfish.directory.relays import OUTBOUND_ONLY_ADDRESSES, SUBNET_EXTENSION_TYPE, Relay, relay_id
+from lanternfish.directory.versions import ReleaseVersion
 from lanternfish.host import Host, Timer, evict_oldest_entries
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address, Malformed, Reader
@@ -86,6 +88,7 @@ class ProbeTarget:
         self.link6: Link | None = None
         # The IPv6 address that the relay claims, which may not be verified yet.
         self.address6: Address | None = None
+        self.release: ReleaseVersion | None = None
         self.misses = 0
         self.answered_at = -math.inf
         # The number of answered probes left before the authority must call the relay from a fresh port again.
@@ -198,6 +201,10 @@ class ReachabilityTester:
 
     def status(self, now: float) -> dict[str, Any]:
         return {"vouched_for": len(self._known_relays.relays), "candidates": self._candidates.total()}
+
+    def release_of(self, relay: Relay) -> ReleaseVersion | None:
+        target = self._targets.get((relay.key, relay.address))
+        return target.release if target else None
 
     def _listed(self, key: bytes) -> Relay | None:
         return (
@@ -385,6 +392,8 @@ class ReachabilityTester:
         relay = read_relay_description(reader) if reader.remaining else None
         if relay and (relay.key, relay.address) != (key, target.address):
             raise Malformed("description names a different relay from the one that was probed")
+        if relay:
+            relay, target.release = split_off_release(relay)
         if relay and target.outbound_only:
             if reader.take(NONCE_SIZE) != target.nonce or (link, link.address) != target.nonce_sent_to:
                 return

@@ -26,6 +26,7 @@ from lanternfish.directory.enrolment import (
     encode_any_address,
     encode_relay_description,
     read_any_address,
+    with_own_release,
 )
 from lanternfish.directory.forgeries import RateLimitedVerifier
 from lanternfish.directory.keys import AuthorityKey
@@ -233,11 +234,11 @@ class RelayPublisher:
         )
         self._relay = relay
         self._name = relay.key + encode_any_address(relay.address)
-        self._description = encode_relay_description(relay, self._family)
+        self._description = encode_relay_description(with_own_release(relay), self._family)
         outbound = as_outbound_only(relay)
         self._outbound_address = outbound.address
         self._outbound_name = relay.key + encode_any_address(outbound.address)
-        self._outbound_description = encode_relay_description(outbound, self._family)
+        self._outbound_description = encode_relay_description(with_own_release(outbound), self._family)
 
     def _authorities(self) -> tuple[AuthorityInfo, ...]:
         return self._directory_client.network.authorities
