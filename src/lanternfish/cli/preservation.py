@@ -4,7 +4,8 @@ import contextlib
 import gc
 import os
 import time
-from collections.abc import Sequence
+from collections import deque
+from collections.abc import Iterator, Sequence
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -43,6 +44,8 @@ MAX_NAMES_SHOWN = 10  # The most file names printed for each kind of problem. Th
 MAX_SLEEP_S = 60
 # A check that has met a full disk is repeated after this many times its duration, unless it is due sooner.
 FULL_DISK_PAUSE_FACTOR = 10
+# Each waiting repair holds a manifest or a connection to the daemon. Beyond this, the oldest is awaited.
+MAX_REPAIRS_PUT_OFF = 16
 CHANGE_DESCRIPTIONS = {
     "corrupted": "corrupted, unless you have edited it and kept its size and date",
     "edited": "edited",
@@ -142,7 +145,7 @@ def verify(
             )
     elif every:
         checker.check_periodically(places, every, record.last_check_times())
-    elif unsound := sum(not checker.check_and_repair(path) for path in places):
+    elif unsound := checker.count_unsound(places):
         raise Refused(f"{unsound} of {len(places)} did not pass the check. The details are in {record.path}.")
 
 
@@ -236,26 +239,50 @@ class _FixityCheckRunner:
         except TimeoutError:
             raise DaemonSilentError from None
 
-    def check_and_repair(self, path: str) -> bool:
-        """Checks one path, repairing it if allowed. Returns whether it is intact afterwards."""
+    def check_and_repair(self, path: str) -> None:
+        deque(self._check(path), 0)
+
+    def count_unsound(self, paths: Sequence[str]) -> int:
+        """Checks some paths, repairing them if allowed, and returns how many are not intact afterwards.
+
+        A repair may wait long for a seeder, so the other paths are checked first.
+        """
+        unsound, put_off = 0, deque[Iterator[None]]()
+        for left, path in zip(reversed(range(len(paths))), paths, strict=True):
+            steps = self._check(path)
+            if any(True for _ in steps):
+                put_off.append(steps)
+            else:
+                unsound += not self._passed
+            while len(put_off) > (MAX_REPAIRS_PUT_OFF if left else 0):
+                deque(put_off.popleft(), 0)
+                unsound += not self._passed
+        return unsound
+
+    def _check(self, path: str) -> Iterator[None]:
+        """Checks and repairs one path, and yields whenever it is about to wait for the repair."""
+        self._passed, self._plan = False, None
+        for _ in self._inspect_in(self.daemon, path) if self.daemon else self._inspect_here(Path(path)):
+            so_far = self._passed, self._plan
+            yield
+            self._passed, self._plan = so_far
+        if self._plan and self._options.repair and not (self._options.accept or self._common.json):
+            self._print_lines(_plan_lines(self._plan, path, self._options.only, self._common.home.path))
+
+    def _inspect_in(self, daemon: DaemonClient, path: str) -> Iterator[None]:
         from msgspec.structs import asdict
 
         from lanternfish.client.events import event_to_json
         from lanternfish.library.requests import CheckFixityNow
 
-        self._passed, self._plan = False, None
-        if self.daemon:
-            # A daemon may never return, and a schedule can go on without it.
-            request = CheckFixityNow(path, **asdict(self._options))
-            for event in self.daemon.run_one_shot(request, waits=not self._is_periodic):
-                self._show(event_to_json(event), 0)
-        else:
-            self._inspect_here(Path(path))
-        if self._plan and self._options.repair and not (self._options.accept or self._common.json):
-            self._print_lines(_plan_lines(self._plan, path, self._options.only, self._common.home.path))
-        return self._passed
+        request, is_checked = CheckFixityNow(path, **asdict(self._options)), False
+        # A daemon may never return, and a schedule can go on without it.
+        for event in map(event_to_json, daemon.run_one_shot(request, waits=not self._is_periodic)):
+            self._show(event, 0)
+            if (is_checked := is_checked or event["event"] == "fixity") and event["event"] == "waiting":
+                yield
 
-    def _inspect_here(self, path: Path) -> None:
+    def _inspect_here(self, path: Path) -> Iterator[None]:
         """Checks a path in this process. A node is started only for a repair, so checking works offline."""
         from lanternfish.client.check_logs import logs_of_home
         from lanternfish.client.tasks.verify import FIXITY_CHECK_EXCEPTIONS, FixityCheck, repair
@@ -268,6 +295,8 @@ class _FixityCheckRunner:
         is_stopped = False
         try:
             self._print_entry(inspection.verify_and_log())
+            if inspection.to_repair:
+                yield
             one_shot = partial(repair, inspection)
             is_stopped = bool(inspection.to_repair) and not run_on_in_process_node(
                 self._common, "verify", self._limits, self._show, one_shot=one_shot

@@ -29,7 +29,7 @@ from lanternfish.client.events import Event, FixityCheckLogged
 from lanternfish.client.task import OneShotTask, TransferTask
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.client.tasks.verify import inspect
-from lanternfish.host import TaskGroup
+from lanternfish.host import TaskGroup, no_op_callback
 from lanternfish.library.choices import FixityCheckSchedule
 from lanternfish.library.requests import FixityCheckOptions, ScheduleFixityChecks
 from lanternfish.runtime.errors import Refused
@@ -61,7 +61,9 @@ class FixityScheduler:
         # The options of the next one-off check of a path, if they confirm a repair or accept edits.
         self._permitted: dict[str, FixityCheckOptions] = {}
         self._disks: dict[str, str] = {}  # The disk of each path whose check is due or running.
-        self._busy_disks: set[str] = set()
+        self._turns: dict[
+            str, str | None
+        ] = {}  # The paths that have a turn, each with the disk it is reading.
         client.listeners.append(self._on_event)
         client.host.spawn(self._run())
 
@@ -120,8 +122,12 @@ class FixityScheduler:
                 raise Refused(f"No check of {path} is scheduled, so nothing was changed.{advice}")
         return [path for path in scheduled if roots[path] in wanted] + request.paths
 
-    def start_check(self, path: str, options: FixityCheckOptions) -> OneShotTask:
-        one_shot = self._client.start_one_shot(partial(inspect, Path(path), options), None)
+    def start_check(
+        self, path: str, options: FixityCheckOptions, on_repair: Callable[[], object] = no_op_callback
+    ) -> OneShotTask:
+        one_shot = self._client.start_one_shot(
+            partial(inspect, Path(path), options, on_repair=on_repair), None
+        )
         self._paths = {
             one: path for one, path in self._paths.items() if one.id in self._client.one_shot_tasks
         }
@@ -196,37 +202,37 @@ class FixityScheduler:
     async def _start_next_turn(self, turns: TaskGroup) -> None:
         """Starts the most overdue check whose disk is free, or waits. A disk that hangs stops no other."""
         await self._client.news.wait_until(lambda: not self._client.is_unconfirmed)
-        client, host, busy = self._client, self._host, {*self._busy_disks}
+        client, host, turns_now = self._client, self._host, dict(self._turns)
+        busy = {*filter(None, turns_now.values())}
         stored, schedules, unix_time = client.choices.schedules, self._schedules(), host.unix_time(host.now)
         due = {
             path: self._due(path, schedule, unix_time)
             for path, schedule in schedules.items()
-            if self._disks.get(path) not in busy
+            if path not in turns_now and self._disks.get(path) not in busy
         }
         if (wait := min(due.values(), default=math.inf) - unix_time) > 0:
             await client.news.wait_until(
-                lambda: client.choices.schedules != stored or self._busy_disks != busy, min(wait, MAX_SLEEP_S)
+                lambda: client.choices.schedules != stored or self._turns != turns_now, min(wait, MAX_SLEEP_S)
             )
         elif unknown := [path for path in due if due[path] <= unix_time and path not in self._disks]:
             self._disks |= await self._disks_of(unknown)
         else:
             path = min(due, key=due.__getitem__)
-            self._busy_disks.add(disk := self._disks[path])
-            turns.spawn(object(), self._take_turn(path, schedules[path], disk))
+            self._turns[path] = self._disks[path]
+            turns.spawn(object(), self._take_turn(path, schedules[path]))
 
     async def _disks_of(self, paths: Collection[str]) -> dict[str, str]:
         return await self._host.await_blocking_job(
             "mounts", lambda: {path: disk_name(Path(path)) for path in sorted(paths)}
         )
 
-    async def _take_turn(self, path: str, schedule: FixityCheckSchedule, disk: str) -> None:
+    async def _take_turn(self, path: str, schedule: FixityCheckSchedule) -> None:
         if await self._has_left_its_mirror(path, schedule):
             self._checked_at[path] = self._host.unix_time(self._host.now)
             self._results.pop(path, None)
         else:
             await self._check(path, schedule)
-        del self._disks[path]
-        self._busy_disks.remove(disk)
+        del self._disks[path], self._turns[path]
         self._client.news.notify()
 
     async def _has_left_its_mirror(self, path: str, schedule: FixityCheckSchedule) -> bool:
@@ -238,8 +244,12 @@ class FixityScheduler:
         )
 
     async def _check(self, path: str, schedule: FixityCheckSchedule) -> None:
+        def free_disk() -> None:
+            self._turns[path] = None
+            client.news.notify()
+
         options = self._permitted.pop(path, schedule.at_once) if schedule.at_once else schedule.options
-        client, began, one_shot = self._client, self._host.now, self.start_check(path, options)
+        client, began, one_shot = self._client, self._host.now, self.start_check(path, options, free_disk)
         await client.news.wait_until(lambda: one_shot.is_finished or one_shot.error)
         client.release_one_shot(one_shot, self._host.now)
         unix_time = self._host.unix_time(self._host.now)

@@ -4,7 +4,7 @@ The `verify` command and the daemon's scheduled checks both use this module.
 """
 
 import contextlib
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from datetime import UTC, datetime
 from functools import partial
@@ -97,12 +97,20 @@ MAX_LINKS_TRIED_FOR_REPAIR = 4
 FIRST_REPAIR_PATIENCE_S = 20.0
 
 
-async def inspect(path: Path, options: FixityCheckOptions, one_shot: OneShotTask) -> None:
-    """Checks a path. It waits only for checks that use one of its disks, since another disk may hang."""
+async def inspect(
+    path: Path,
+    options: FixityCheckOptions,
+    one_shot: OneShotTask,
+    on_repair: Callable[[], object] = no_op_callback,
+) -> None:
+    """Checks a path. It waits only for checks that use one of its disks, since another disk may hang.
+
+    A repair may wait long for a seeder, so it leaves the disks to other paths, and calls `on_repair`.
+    """
     host, client = one_shot.host, one_shot.client
-    disks = await host.await_blocking_job(f"validating {path}", partial(_disks_behind, path))
+    real, disks = await host.await_blocking_job(f"validating {path}", partial(_disks_behind, path))
     job = partial(host.await_blocking_job, queue := f"verifying {disks[0]}")
-    with contextlib.ExitStack() as locks:
+    with await _take_turn(client.fixity_locks[f"path {real}"], one_shot), contextlib.ExitStack() as locks:
         for disk in sorted({*disks}):
             locks.enter_context(await _take_turn(client.fixity_locks[disk], one_shot))
         one_shot.finishes_if_abandoned = True
@@ -113,6 +121,8 @@ async def inspect(path: Path, options: FixityCheckOptions, one_shot: OneShotTask
         try:
             one_shot.emit_event(FixityCheckLogged(await job(inspection.verify_and_log)))
             if inspection.to_repair:
+                locks.close()
+                on_repair()
                 with await _take_turn(client.repair_lock, one_shot):
                     await repair(inspection, one_shot)
             entry = await job(inspection.log_unrepaired_files)
@@ -123,10 +133,10 @@ async def inspect(path: Path, options: FixityCheckOptions, one_shot: OneShotTask
             one_shot.emit_event(FixityCheckLogged(entry))
 
 
-def _disks_behind(path: Path) -> list[str]:
+def _disks_behind(path: Path) -> tuple[Path, list[str]]:
     with contextlib.suppress(*FIXITY_CHECK_EXCEPTIONS):  # The check itself reports what is wrong.
         path = LOCAL_DISK.resolve(path)
-    return disks_of(path)
+    return path, disks_of(path)
 
 
 async def _take_turn(lock: Semaphore, one_shot: OneShotTask) -> contextlib.AbstractContextManager[None]:
