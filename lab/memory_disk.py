@@ -3,7 +3,7 @@
 import errno
 import os
 import sqlite3
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 from random import Random
 
@@ -131,6 +131,11 @@ class MemoryDisk:
 
     def list_folder(self, folder: Path) -> list[str]:
         return sorted(self._get(folder).children)
+
+    def examine(self, folder: Path, names: Iterable[str]) -> Iterator[tuple[str, FileStat, tuple[int, int]]]:
+        for name in names:
+            if entry := self.stat(folder / name):
+                yield name, entry, self.inode_and_ctime(folder / name)
 
     def read(self, path: Path, offset: int, size: int) -> bytes:
         return bytes(self._get(path).content[offset : offset + size])

@@ -514,7 +514,7 @@ def verify_from_shell(library, monkeypatch, folder, *argv):
     monkeypatch.chdir(folder)
     monkeypatch.setenv("PWD", str(folder))
     asked = []
-    runner = SimpleNamespace(daemon=None, check_and_repair=lambda path: asked.append(path) or True)
+    runner = SimpleNamespace(daemon=None, count_unsound=asked.extend)
     monkeypatch.setattr(preservation, "_FixityCheckRunner", lambda *_, **__: runner)
     argv = [*argv, "--home", str(library.home.path)]
     click.testing.CliRunner().invoke(preservation.verify, argv, catch_exceptions=False)

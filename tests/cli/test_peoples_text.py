@@ -41,7 +41,7 @@ def from_windows(text, encoding):
 def test_every_kind_of_link_is_found_in_a_letter(letter):
     assert normalise_share_link(letter(str(LINK))) == str(LINK)
     assert normalise_catalogue_link(letter(str(CATALOGUE))) == str(CATALOGUE)
-    assert SHARE_LINK_PARAM_TYPE.convert(letter(str(LINK)), None, None) == LINK
+    assert SHARE_LINK_PARAM_TYPE.convert(letter(str(LINK)), None, None).collection == LINK
     assert CATALOGUE_LINK_PARAM_TYPE.convert(letter(str(CATALOGUE)), None, None) == CATALOGUE
     assert open_invitation(letter(str(INVITATION))) == INVITATION
 
@@ -70,7 +70,7 @@ def test_a_link_in_a_signed_document_must_still_be_bare():
 def test_a_letter_is_read_from_stdin(monkeypatch, encoding):
     letter = io.BytesIO(from_windows(LETTERS[2](str(LINK)), encoding))
     monkeypatch.setattr(sys, "stdin", io.TextIOWrapper(letter))
-    assert SHARE_LINK_PARAM_TYPE.convert("-", None, None) == LINK
+    assert SHARE_LINK_PARAM_TYPE.convert("-", None, None).collection == LINK
 
 
 @pytest.mark.parametrize("link", [LINK, CATALOGUE, INVITATION], ids=["share", "catalogue", "invitation"])

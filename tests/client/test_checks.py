@@ -41,6 +41,14 @@ def test_the_latest_check_result_is_shown_whichever_log_file_holds_it(world, own
     assert owner.call("summary", id="voices")["fixity"]["state"] == "damaged"
 
 
+def test_a_script_that_publishes_a_truncated_file_through_a_daemon_does_not_hide_it(owner, voices):
+    owner.do("publish", paths=[voices], title="Harbour")
+    checked(owner, voices)
+    put(Path(voices), {"tape": b"pub"})
+    owner.do("publish", keep=True, unattended=True)
+    assert checked(owner, voices)["damaged"] == ["tape"]
+
+
 def test_a_file_that_is_excluded_later_goes_on_being_checked(world, owner, voices, tmp_path):
     owner.do("share", path=voices)
     checked(owner, voices)

@@ -5,8 +5,9 @@ These names are kept stable. The rest of the package is not.
 
 from lanternfish.api.lanternfish import Lanternfish
 from lanternfish.api.remote_file import RemoteFile
+from lanternfish.api.results import CollectionInfo, FileInfo
 from lanternfish.client.client import Limits
 from lanternfish.client.events import Progress
 from lanternfish.runtime.errors import Refused
 
-__all__ = ["Lanternfish", "Limits", "Progress", "Refused", "RemoteFile"]
+__all__ = ["CollectionInfo", "FileInfo", "Lanternfish", "Limits", "Progress", "Refused", "RemoteFile"]

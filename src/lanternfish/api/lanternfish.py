@@ -5,19 +5,41 @@ import math
 import os
 import threading
 import warnings
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
+
+import msgspec
 
 from lanternfish.api.remote_file import RemoteFile
+from lanternfish.api.results import CollectionInfo, FileInfo
 from lanternfish.api.runner import ClientRunner
 from lanternfish.client.client import Limits
-from lanternfish.client.events import DownloadSaved, Event, Progress, ShareAnnounced, WaitingEvent
-from lanternfish.client.task import TransferTask
+from lanternfish.client.events import (
+    DownloadSaved,
+    EditionPublished,
+    Event,
+    LinkResolved,
+    Progress,
+    ShareAnnounced,
+    WaitingEvent,
+)
+from lanternfish.client.task import TransferTask, close_on_exit
+from lanternfish.client.tasks.one_shots import OnDemandPieceFetcher, coroutine_for_request, run_to_end
 from lanternfish.library.library import Library
-from lanternfish.library.requests import DownloadRequest, RemoveTransfer, ShareRequest, seeder_visibility_of
+from lanternfish.library.requests import (
+    CollectionDescription,
+    DownloadRequest,
+    PublishCatalogueRequest,
+    RemoveTransfer,
+    ShareRequest,
+    UpdateCatalogues,
+    seeder_visibility_of,
+)
 from lanternfish.library.restores import HomeSummary, confirm_home, describe_home
-from lanternfish.library.validation import normalise_share_link
+from lanternfish.library.subscriptions import describe_replacement
+from lanternfish.library.validation import normalise_catalogue_link, parse_citation
+from lanternfish.manifest import Manifest
 from lanternfish.runtime import EventLoopDriver, Home, Refused, UdpSockets
 from lanternfish.runtime.bridge import ThreadBridge
 from lanternfish.runtime.network_file import (
@@ -32,8 +54,11 @@ from lanternfish.runtime.network_file import (
 SHUTDOWN_DELAY_S = 0.05
 # With `patience`, a call checks this often whether it is reading or writing files. That time is not counted.
 LOCAL_WORK_CHECK_INTERVAL_S = 0.25
+# The most lists of files that are kept in memory. The least recently used is forgotten.
+MAX_REMEMBERED_MANIFESTS = 4
 
 StrPath = str | os.PathLike[str]
+_Request = DownloadRequest | ShareRequest | PublishCatalogueRequest
 
 
 class _Callers:
@@ -91,6 +116,7 @@ class Lanternfish:
             self._resources = undo.pop_all()
         self._timeout_s = math.inf if patience is None else patience
         self._callers: dict[str, _Callers] = {}  # By the link of a download, or the path of a share.
+        self._manifests: dict[str, Manifest] = {}  # By link.
         self._thread = threading.Thread(target=self._run, name="lanternfish", daemon=True)
         self._thread.start()
 
@@ -118,12 +144,8 @@ class Lanternfish:
         `confirm` is the code from a refusal that listed new files, and `all_new_files` waives that question.
         What the command would remark on, such as damaged or omitted files, is issued as a `UserWarning`.
         """
-        if not os.fspath(path):
-            raise Refused("The path to share is empty. To share the working folder, give '.'.")
         sharing = self._perform(
-            ShareRequest(
-                os.path.abspath(path), bool(public), confirm=confirm, all_new_files=bool(all_new_files)
-            ),
+            ShareRequest(_absolute(path), bool(public), confirm=confirm, all_new_files=bool(all_new_files)),
             None,
         )
         assert isinstance(sharing, ShareAnnounced)
@@ -134,6 +156,7 @@ class Lanternfish:
         link: str,
         to: StrPath = ".",
         *,
+        only: Sequence[str] | None = None,
         progress: Callable[[Progress], object] | None = None,
         seed: bool = False,
         replace: str | None = None,
@@ -143,8 +166,13 @@ class Lanternfish:
         `progress` is called in the caller's thread. `replace` names an earlier download in that folder, which
         this collection replaces as a new edition. A `UserWarning` says where any replaced files were kept.
         """
+        found, patterns = self._resolve(link), _listed(only or ())
+        if only is not None and (found.path or not patterns):
+            raise Refused("`only` must name some files, and is for a link that names none itself.")
+        link, patterns = found.link, [found.path] if found.path else patterns
         saved = self._perform(
-            DownloadRequest(link, os.path.abspath(to), seed=bool(seed), replace=replace), progress
+            DownloadRequest(link, os.path.abspath(to), only=patterns, seed=bool(seed), replace=replace),
+            progress,
         )
         assert isinstance(saved, DownloadSaved)
         return Path(saved.path)
@@ -154,8 +182,106 @@ class Lanternfish:
 
         Only the parts that are read are fetched, with some read-ahead.
         """
+        found = self._resolve(link)
+        link, path = found.link, "/".join(filter(None, [found.path, path])) or None
+        file = RemoteFile(self._bridge, self._client, link, self._manifests.get(link), path, self._timeout_s)
+        self._remember(file.manifest)
+        return file
+
+    def files(self, link: str) -> list[FileInfo]:
+        """Lists the files of a collection, or of the folder that the link names, without fetching them."""
+        found = self._resolve(link)
+        manifest = self._manifests.get(found.link) or self._bridge.run(self._fetch_manifest(found.link))
+        self._remember(manifest)
+        every = (FileInfo("/".join(file.path), file.size) for file in manifest.files)
+        if files := [one for one in every if not found.path or f"{one.path}/".startswith(f"{found.path}/")]:
+            return files
+        raise FileNotFoundError(f"{manifest.name} has no file {found.path!r}")
+
+    def subscribe(self, link: str) -> None:
+        """Follows a catalogue, and fetches its newest edition."""
+        self._update([normalise_catalogue_link(link)])
+
+    def update(self) -> None:
+        """Fetches the newest edition of every followed catalogue, including an invitation's."""
+        self._update([*self._client.library.database.read_snapshot().catalogues])
+
+    def search(self, words: str = "", **filters: str) -> list[CollectionInfo]:
+        """Searches the followed catalogues on this machine, best match first.
+
+        The filters are `creator`, `subject`, `language`, `rights` and `decade`.
+        """
+        from lanternfish.api.searching import search_catalogues
+
+        database = self._client.library.database
+        self._update([link for link, one in database.read_snapshot().catalogues.items() if one.awaited])
+        return search_catalogues(database, words, filters)
+
+    def publish(
+        self,
+        *paths: StrPath,
+        title: str | None = None,
+        publisher: str | None = None,
+        descriptions: Mapping[Any, Mapping[str, Any]] | None = None,
+        without: Sequence[StrPath] = (),
+        allow_editions: Sequence[str] = (),
+        end_editions: Sequence[str] = (),
+        public: bool = False,
+        confirm: str | None = None,
+        all_new_files: bool = False,
+    ) -> str:
+        """Adds collections to the home's catalogue, and seeds all that it lists until `close`.
+
+        Returns the catalogue's link, once the new edition can be found. Earlier collections stay listed,
+        except those in `without`. `descriptions` has Dublin Core fields, or a `cover`, by path.
+        """
+        try:
+            stated: dict[str, str | CollectionDescription] = {
+                _absolute(path): msgspec.convert(fields, CollectionDescription)
+                for path, fields in (descriptions or {}).items()
+            }
+        except msgspec.ValidationError as error:
+            raise Refused(f"A description is not valid: {error}.") from None
+        request = PublishCatalogueRequest(
+            paths=[*map(_absolute, paths)],
+            title=title,
+            publisher=publisher,
+            descriptions=stated,
+            keep=self._client.library.database.read_snapshot().published_edition is not None,
+            without=[*map(_absolute, _listed(without))],
+            allow_editions=_listed(allow_editions),
+            end_editions=_listed(end_editions),
+            public=bool(public),
+            confirm=confirm,
+            all_new_files=bool(all_new_files),
+        )
+        published = self._perform(request, None)
+        assert isinstance(published, EditionPublished)
+        return published.link
+
+    def _update(self, links: list[str]) -> None:
+        if links:
+            self._require_confirmed_home()
+            update = coroutine_for_request(UpdateCatalogues(links, self._timeout_s))
+            self._bridge.run(run_to_end(self._client, update))
+
+    def _resolve(self, link: str) -> LinkResolved:
+        from lanternfish.client.tasks.citations import resolve_link
+
         self._require_confirmed_home()
-        return RemoteFile(self._bridge, self._client, normalise_share_link(link), path, self._timeout_s)
+        found = self._bridge.run(resolve_link(self._client, parse_citation(link), self._timeout_s))
+        if notice := describe_replacement(found.newer_link) if found.newer_link else found.notice:
+            warnings.warn(notice, stacklevel=3)
+        return found
+
+    async def _fetch_manifest(self, link: str) -> Manifest:
+        with close_on_exit(self._client.host, OnDemandPieceFetcher(self._client, link)) as viewer:
+            return await viewer.while_data_arrives(lambda: viewer.fetch_manifest(self._timeout_s))
+
+    def _remember(self, manifest: Manifest) -> None:
+        others = [item for item in self._manifests.items() if item[1].uri != manifest.uri]
+        # The table is replaced, and never changed, because any thread may be reading it.
+        self._manifests = dict([*others, (str(manifest.uri), manifest)][-MAX_REMEMBERED_MANIFESTS:])
 
     def describe_home(self) -> HomeSummary:
         """Returns what the home holds, and whether it is a copy that has yet to be confirmed."""
@@ -178,9 +304,7 @@ class Lanternfish:
         with self._resources:
             self._driver.run(self._client, embedded=True)
 
-    def _perform(
-        self, request: DownloadRequest | ShareRequest, progress: Callable[[Progress], object] | None
-    ) -> Event:
+    def _perform(self, request: _Request, progress: Callable[[Progress], object] | None) -> Event:
         """Adds a transfer, blocks until it is saved or shared, and returns the event that says so."""
         self._require_confirmed_home()
         with self._as_caller_of(request) as callers:
@@ -202,12 +326,14 @@ class Lanternfish:
             return found
 
     @contextlib.contextmanager
-    def _as_caller_of(self, request: DownloadRequest | ShareRequest) -> Iterator[_Callers]:
+    def _as_caller_of(self, request: _Request) -> Iterator[_Callers]:
         """Counts a call. The last to end removes the transfer, unless some call has begun to seed it.
 
         A download that has been removed can be made again to another folder.
         """
-        key = request.path if isinstance(request, ShareRequest) else normalise_share_link(request.link)
+        key = ""  # A home has only one catalogue.
+        if not isinstance(request, PublishCatalogueRequest):
+            key = request.path if isinstance(request, ShareRequest) else request.link
         callers = self._callers.setdefault(key, _Callers())
         with callers.lock:
             callers.count += 1
@@ -245,6 +371,17 @@ class Lanternfish:
             if isinstance(event, WaitingEvent)
         )
         raise TimeoutError(next(waits, "nothing has arrived"))
+
+
+def _absolute(path: StrPath) -> str:
+    if not os.fspath(path):
+        raise Refused("The path to share is empty. To share the working folder, give '.'.")
+    return os.path.abspath(path)
+
+
+def _listed(names: StrPath | Sequence[StrPath]) -> list[str]:
+    """Takes a single name for a list of one, and not for its letters."""
+    return [os.fspath(name) for name in ([names] if isinstance(names, str | os.PathLike) else names)]
 
 
 async def _notice_of(task: TransferTask) -> str | None:

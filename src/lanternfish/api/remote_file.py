@@ -26,10 +26,16 @@ class RemoteFile(io.RawIOBase):
     """
 
     def __init__(
-        self, bridge: ThreadBridge, client: Client, link: str, path: str | None, timeout_s: float
+        self,
+        bridge: ThreadBridge,
+        client: Client,
+        link: str,
+        manifest: Manifest | None,
+        path: str | None,
+        timeout_s: float,
     ) -> None:
         async def begin() -> OnDemandPieceFetcher:
-            return OnDemandPieceFetcher(client, link)
+            return OnDemandPieceFetcher(client, link, manifest)
 
         self._bridge = bridge
         self._timeout_s = timeout_s
@@ -41,13 +47,13 @@ class RemoteFile(io.RawIOBase):
         self._viewer = bridge.run(begin())
         try:
             attempt = partial(self._viewer.fetch_manifest, timeout_s)
-            self._manifest = bridge.run(self._viewer.while_data_arrives(attempt))
-            self._file = _find(self._manifest, path)
+            self.manifest = bridge.run(self._viewer.while_data_arrives(attempt))
+            self._file = _find(self.manifest, path)
         except BaseException:
             self.close()
             raise
-        self.name = "/".join(self._manifest.files[self._file].path)
-        self.size = self._manifest.files[self._file].size
+        self.name = "/".join(self.manifest.files[self._file].path)
+        self.size = self.manifest.files[self._file].size
 
     def readable(self) -> bool:
         return True
@@ -106,10 +112,10 @@ class RemoteFile(io.RawIOBase):
         self._read_ahead = min(MAX_READ_AHEAD_PIECES, 2 * self._read_ahead or 1) if is_sequential else 0
         first = at // PIECE_SIZE
         count = min(MAX_READ_AHEAD_PIECES, max((stop - 1) // PIECE_SIZE - first, self._read_ahead)) + 1
-        pieces = self._manifest.pieces_of_file(self._file)[first : first + count]
+        pieces = self.manifest.pieces_of_file(self._file)[first : first + count]
         attempt = partial(self._viewer.fetch_piece, pieces, self._timeout_s)
         parcel = self._bridge.run(self._viewer.while_data_arrives(attempt))
-        for span, content in self._manifest.unpack_parcel(pieces[0], parcel):
+        for span, content in self.manifest.unpack_parcel(pieces[0], parcel):
             if span.file == self._file:
                 self._content, self._content_at = content, span.offset
 
@@ -119,7 +125,6 @@ def _find(manifest: Manifest, path: str | None) -> int:
         if len(manifest.files) > 1:
             raise Refused(f"{manifest.name} has {len(manifest.files):,} files. Name one of them.")
         return 0
-    for index, file in enumerate(manifest.files):
-        if "/".join(file.path) == path:
-            return index
+    if (index := manifest.find_file(path)) is not None:
+        return index
     raise FileNotFoundError(f"{manifest.name} has no file {path!r}")

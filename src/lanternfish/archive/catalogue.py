@@ -35,10 +35,19 @@ MAX_NAME_CHARACTERS = 255
 # however short it is. A published one has an indented line for each value, of about 20 bytes or more.
 MAX_CATALOGUE_VALUES = MAX_CATALOGUE_BYTES // 14
 MAX_SUBJECTS = 300_000  # In a catalogue with more than this in all, the later collections lose theirs.
+MAX_ALLOWED_EDITIONS = 32  # A collection's further earlier editions are ignored.
 
 NonNegativeCount = Annotated[int, msgspec.Meta(ge=0, le=1 << 50)]
 # An alias is needed because the catalogue entry has a field named `bytes`, which hides the built-in type.
 JpegBytes = bytes
+
+
+class AllowedEdition(msgspec.Struct, frozen=True):
+    """An earlier edition of a collection, which mirrors may go on serving."""
+
+    link: str
+    files: NonNegativeCount
+    bytes: NonNegativeCount
 
 
 class CatalogueEntry(msgspec.Struct, frozen=True):
@@ -55,6 +64,7 @@ class CatalogueEntry(msgspec.Struct, frozen=True):
     # The Dublin Core metadata, except for the description, which has its own field.
     about: DublinCore | msgspec.UnsetType = msgspec.UNSET
     cover: JpegBytes | msgspec.UnsetType = msgspec.UNSET
+    earlier: tuple[AllowedEdition, ...] | msgspec.UnsetType = msgspec.UNSET
 
     def to_dublin_core(self) -> DublinCore:
         """Returns the collection's metadata, without its empty elements."""
@@ -85,6 +95,14 @@ class Catalogue(msgspec.Struct, frozen=True, weakref=True):
 
     def encode(self) -> bytes:
         return msgspec.json.format(msgspec.json.encode(self), indent=1) + b"\n"
+
+    def allowed_editions(self) -> list[CatalogueEntry]:
+        """Returns an entry for each earlier edition that mirrors may go on serving."""
+        return [
+            CatalogueEntry(item.name, old.link, old.files, old.bytes)
+            for item in self.collections
+            for old in item.earlier or ()
+        ]
 
     def changes_since(self, earlier: "Catalogue") -> EditionChanges:
         known = {(item.link, item.description, item.about) for item in earlier.collections}
@@ -120,6 +138,8 @@ class Catalogue(msgspec.Struct, frozen=True, weakref=True):
             whole = msgspec.json.decode(document, type=cls)
             for item in whole.collections:
                 ShareUri.parse(item.link)
+                for old in item.earlier or ():
+                    ShareUri.parse(old.link)
         except (msgspec.DecodeError, ValueError, RecursionError):
             raise Malformed("the file is not a valid catalogue") from None
         title, publisher, items = whole.title, whole.publisher, [*whole.collections]
@@ -143,7 +163,7 @@ def _entries_only_in(catalogue: Catalogue, other: Catalogue) -> list[CatalogueEn
 
 def lists_link(document: bytes, link: str) -> bool:
     """Whether a catalogue that `Catalogue.encode` wrote has an entry with this link. It decodes nothing."""
-    return f'"link": "{link}"'.encode() in document
+    return f'\n   "link": "{link}"'.encode() in document
 
 
 def _count_values(document: bytes) -> int:
@@ -177,5 +197,7 @@ def _within_limits(item: CatalogueEntry, room_for_names: int, room_for_subjects:
         description=item.description[:MAX_DESCRIPTION_CHARACTERS],
         names=item.names and file_names_that_fit(item.names, room_for_names),
         about=about,
+        earlier=item.earlier
+        and tuple(replace(one, link=one.link.strip().lower()) for one in item.earlier[:MAX_ALLOWED_EDITIONS]),
         cover=item.cover if item.cover and is_cover_safe_to_decode(item.cover) else msgspec.UNSET,
     )

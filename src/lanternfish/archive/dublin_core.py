@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator
 from typing import Any, Self
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 # When publishing, text that exceeds these limits is refused. In a downloaded catalogue, it is truncated.
 MAX_DESCRIPTION_CHARACTERS = 10_000  # The most characters in a description.
@@ -62,7 +62,7 @@ class DublinCore(msgspec.Struct, frozen=True, omit_defaults=True):
 
     def specified_elements(self) -> dict[str, Any]:
         """Returns the elements that were specified, by name."""
-        return {name: value for name in self.__struct_fields__ if (value := getattr(self, name)) is not None}
+        return {name: value for name, value in asdict(self).items() if value is not None}
 
     def with_defaults_from(self, earlier: "DublinCore") -> Self:
         """Returns this metadata with its unspecified elements filled in from `earlier`."""

@@ -34,6 +34,7 @@ from lanternfish.cli.output import (
 from lanternfish.cli.process import error_for_early_stop
 from lanternfish.cli.work import (
     connect_to_running_daemon,
+    is_attended,
     perform_transfers,
     run_one_shot_request,
     withdrawing_first,
@@ -44,7 +45,8 @@ from lanternfish.runtime import Refused
 if TYPE_CHECKING:
     from lanternfish.archive.pointer import CatalogueUri
     from lanternfish.client.client import Limits
-    from lanternfish.library.requests import CollectionDescription
+    from lanternfish.library.library import Library
+    from lanternfish.library.requests import CollectionDescription, PublishCatalogueRequest
     from lanternfish.library.subscriptions import Subscription, SubscriptionTable
     from lanternfish.store import FileSelectionRules
 
@@ -100,10 +102,20 @@ def catalogue() -> None:
 @click.option(
     "--csv", type=click.File("rb"), help="Descriptions, with a row for each collection. Remembered."
 )
+@click.option(
+    "--allow-edition",
+    metavar="LINK",
+    multiple=True,
+    help="Let mirrors keep serving this older link. Remembered.",
+)
+@click.option("--end-edition", metavar="LINK", multiple=True, help="Undo an --allow-edition.")
 # `--preview` shows a mistake before it goes out. How many it catches was not measured. It is off because
 # nothing is published with it. Turn it on to check an edition first. The journal has no entry on this flag;
 # journal/asking-first.md says how a preview is made.
 @click.option("--preview", is_flag=True, help="Only show how this edition would differ from the last.")
+# `--yes` lets a script that runs at a terminal withdraw collections. It is off because a forgotten `--keep`
+# would withdraw a whole archive (journal/unchanged-paths.md).
+@click.option("--yes", is_flag=True, help="Do not ask before withdrawing collections that are not named.")
 @rules
 @common
 @limits
@@ -119,7 +131,10 @@ def publish(
     describe: tuple[tuple[str, str], ...],
     elements: tuple[tuple[str, str, str], ...],
     csv: BinaryIO | None,
+    allow_edition: tuple[str, ...],
+    end_edition: tuple[str, ...],
     preview: bool,
+    yes: bool,
     rules: "FileSelectionRules",
     confirm: str | None,
     all_new_files: bool,
@@ -134,6 +149,7 @@ def publish(
     from lanternfish.library.requests import PublishCatalogueRequest, RequestWithExclusionRules
     from lanternfish.library.spreadsheets import decode_spreadsheet
     from lanternfish.library.validation import errors_as_refusals
+    from lanternfish.store import KEEP_STORED_RULES
 
     if not (paths or subfolders or keep):
         raise click.UsageError("Say what to list: give a PATH, --subfolders FOLDER or --keep.")
@@ -165,6 +181,9 @@ def publish(
         public=public,
         confirm=confirm,
         all_new_files=all_new_files,
+        allow_editions=[*allow_edition],
+        end_editions=[*end_edition],
+        unattended=not is_attended(common),
         keep=keep,
         subfolders=[*map(os.path.abspath, subfolders)],
         without=[*map(os.path.abspath, without)],
@@ -178,7 +197,11 @@ def publish(
         each = library.resolve_exclusion_patterns(wanted.paths, rules, Path.cwd())
         if skipped := skipped_subfolders(typed.subfolders, wanted.paths):
             print_notice(f"Left out as hidden or system folders: {', '.join(skipped)}. Name one to list it.")
-    choices = {path: RequestWithExclusionRules(**asdict(its_rules)) for path, its_rules in each.items()}
+    choices = {
+        path: RequestWithExclusionRules(**asdict(its_rules))
+        for path, its_rules in each.items()
+        if its_rules != KEEP_STORED_RULES
+    }
     wanted = replace(wanted, choices=choices, exclude_as_is=True, confirm=confirm or code)
     if preview:
         from lanternfish.daemon.edition_preview import preview_edition
@@ -187,9 +210,25 @@ def publish(
             preview_edition(library, wanted) | {"skipped": skipped}
         )
     else:
+        if is_attended(common) and not yes:
+            _ask_before_withdrawing(library, wanted)
         perform_transfers(
             common, "publish", [wanted], limits, print_event_json if common.json else print_event
         )
+
+
+def _ask_before_withdrawing(library: "Library", request: "PublishCatalogueRequest") -> None:
+    """Asks about the last edition's collections that a request neither lists nor leaves out by name."""
+    from lanternfish.library.descriptions import paths_dropped_by
+    from lanternfish.store.selection import join_truncated
+
+    if not (
+        dropped := paths_dropped_by(library.database.read_snapshot(), [*request.paths, *request.left_out])
+    ):
+        return
+    print_notice(f"This would withdraw {len(dropped):,} of your collections: {join_truncated(dropped, 20)}.")
+    if not click.confirm("Withdraw them?", err=True):
+        raise Refused("Nothing was published. To list them too, add --keep.")
 
 
 def _signable(text: str) -> str:
@@ -233,6 +272,19 @@ def _show_changes(preview: dict[str, Any]) -> None:
         print_result(f"{question['text']} To give them all out, add --confirm {question['code']}")
     counts = ", ".join(f"{count:,} {status}" for status, count in preview["counts"].items())
     print_notice(f"Collections: {counts}. Nothing has been published yet.")
+
+
+@catalogue.command()
+@common
+def export(common: CommonOptions) -> None:
+    """Print your catalogue as CSV: its descriptions and links, and how much of each has been served."""
+    from lanternfish.library.database import Database
+    from lanternfish.library.spreadsheets import export_descriptions
+    from lanternfish.library.usage import SAVED_USAGE_KEY, UsageTotals
+
+    usage = UsageTotals(common.home.open_saved_state("user").read_value(SAVED_USAGE_KEY))
+    text = export_descriptions(Database(common.home), usage)
+    print_json({"csv": text}) if common.json else click.echo(text.encode(), nl=False)
 
 
 @catalogue.command()
@@ -328,12 +380,15 @@ def list_(common: CommonOptions) -> None:
 @click.option(
     "--news", is_flag=True, help="Only what is new or changed since the edition that you had before."
 )
+# `--cite` is off because only a link to exact bytes needs no catalogue, and proves what it leads to. Turn it
+# on for links that are to be printed or bookmarked (journal/lasting-links.md).
+@click.option("--cite", is_flag=True, help="Show lasting links, which follow each collection's corrections.")
 @common
-def browse(common: CommonOptions, which: str | None, news: bool) -> None:
+def browse(common: CommonOptions, which: str | None, news: bool, cite: bool) -> None:
     """List the collections in your catalogues. WHICH is a link, a fingerprint, or part of a title."""
     for known in _chosen(common, which):
         every = range(len(known.catalogue.collections) if known.catalogue else 0)
-        _show(common, known, sorted(known.change_status_by_index()) if news else every)
+        _show(common, known, sorted(known.change_status_by_index()) if news else every, cite)
 
 
 @catalogue.command()
@@ -528,17 +583,22 @@ def _show_heading(common: CommonOptions, subscription: "Subscription") -> None:
     print_result(f"  {link}")
 
 
-def _show(common: CommonOptions, subscription: "Subscription", places: Sequence[int]) -> None:
+def _show(
+    common: CommonOptions, subscription: "Subscription", places: Sequence[int], cite: bool = False
+) -> None:
     import msgspec
+
+    from lanternfish.manifest.citation import ListedCollection
 
     _show_heading(common, subscription)
     news = subscription.change_status_by_index()
     for place in places:
         assert subscription.catalogue
         item = subscription.catalogue.collections[place]
+        lasting = str(ListedCollection(subscription.uri.key, item.name))
         if common.json:
             head = {"event": "collection", "signer": subscription.uri.fingerprint, "news": news.get(place)}
-            print_json(head | msgspec.to_builtins(item))
+            print_json(head | msgspec.to_builtins(item) | {"lasting_link": lasting})
             continue
         print_result("")
         print_result(
@@ -549,7 +609,7 @@ def _show(common: CommonOptions, subscription: "Subscription", places: Sequence[
             text = "; ".join(value) if name == "subject" else " ".join(value.split())
             label = "Licence" if name == "rights" else name.capitalize()
             print_result(f"    {text}" if name == "description" else f"    {label}: {text}")
-        print_result(f"    {item.link}")
+        print_result(f"    {lasting if cite else item.link}")
     if not common.json:
         print_result("")
 

@@ -26,7 +26,7 @@ from lanternfish.runtime.network_file import load_network_file, network_for_user
 from lanternfish.system.text import decode_leniently, decode_text
 
 if TYPE_CHECKING:
-    from lanternfish.manifest import ShareUri
+    from lanternfish.manifest.citation import Citation
 
 CommandFunction = Callable[..., Any]
 
@@ -51,10 +51,10 @@ class ParsedParamType(click.ParamType):  # type: ignore[type-arg]
             self.fail(str(error), param, ctx)
 
 
-def _parse_link(text: str) -> "ShareUri":
-    from lanternfish.manifest import ShareUri
+def _parse_link(text: str) -> "Citation":
+    from lanternfish.manifest.citation import Citation
 
-    return ShareUri.find(read_link_argument(text))
+    return Citation.find(read_link_argument(text))
 
 
 def read_link_argument(argument: str) -> str:

@@ -24,6 +24,7 @@ from lanternfish.cli.process import error_for_early_stop
 from lanternfish.cli.work import (
     EventHandler,
     connect_to_running_daemon,
+    is_attended,
     perform_transfers,
     run_on_in_process_node,
     run_one_shot_request,
@@ -31,12 +32,14 @@ from lanternfish.cli.work import (
 )
 from lanternfish.daemon.remote import DaemonClient
 from lanternfish.host import Event
+from lanternfish.runtime import Refused
 from lanternfish.runtime.control_socket import MAX_FIXED_CIRCUITS
 from lanternfish.runtime.units import format_size
 
 if TYPE_CHECKING:
     from lanternfish.client.client import Limits
     from lanternfish.manifest import ShareUri
+    from lanternfish.manifest.citation import Citation
     from lanternfish.store import FileSelectionRules
 
 
@@ -78,7 +81,7 @@ if TYPE_CHECKING:
 @limits
 def get(
     common: CommonOptions,
-    link: "ShareUri",
+    link: "Citation",
     to: str,
     only: tuple[str, ...],
     update: bool,
@@ -95,10 +98,12 @@ def get(
     from lanternfish.library.requests import DownloadRequest
 
     replace = Path(replace).name if replace else None
+    if only and link.path:
+        raise click.UsageError("This link names a file or folder already, so it takes no --only.")
     request = DownloadRequest(
-        str(link),
+        str(_exact_link(common, link, limits)),
         os.path.abspath(to),
-        only=[*only],
+        only=[link.path] if link.path else [*only],
         seed=seed,
         circuits=circuits,
         replace=replace,
@@ -110,6 +115,35 @@ def get(
         return
     with _progress(common) as show:
         perform_transfers(common, "get", [request], limits, show)
+
+
+def _exact_link(common: CommonOptions, cited: "Citation", limits: "Limits") -> "ShareUri":
+    """Returns the edition for which a link stands, and says if a followed catalogue has replaced it."""
+    from lanternfish.library.database import Database
+    from lanternfish.library.requests import LookUpCollection
+    from lanternfish.library.subscriptions import SubscriptionTable, describe_replacement
+    from lanternfish.manifest import ShareUri
+
+    print_event, found = print_event_json if common.json else EventPrinter(), list[Event]()
+    if isinstance(uri := cited.collection, ShareUri):
+        with contextlib.suppress(OSError, Refused):  # The request itself reports what is wrong with the home.
+            for newer in SubscriptionTable(Database(common.home)).find_newer_editions([str(uri)]).values():
+                message = describe_replacement(newer.link)
+                print_event(
+                    {"event": "replaced", "link": str(uri), "newer_link": newer.link, "message": message}, 0
+                )
+        return uri
+
+    def show(event: Event, now: float) -> None:
+        print_event(event, now)
+        if event["event"] == "resolved":
+            found.append(event)
+            if event.get("notice"):
+                print_notice(event["notice"])
+
+    if not run_one_shot_request(common, "catalogue", LookUpCollection(str(cited)), limits, show):
+        raise Refused("Stopped before the catalogue arrived. Run the same command again.")
+    return ShareUri.parse(found[-1]["link"])
 
 
 @click.command()
@@ -150,6 +184,7 @@ def share(
             exclude_as_is=True,
             confirm=confirm or code,
             all_new_files=all_new_files,
+            unattended=not is_attended(common),
             **asdict(its_rules),
         )
         for path, its_rules in each.items()
@@ -161,7 +196,7 @@ def share(
 @click.argument("link", type=SHARE_LINK_PARAM_TYPE)
 @common
 @limits
-def files(common: CommonOptions, link: "ShareUri", limits: "Limits") -> None:
+def files(common: CommonOptions, link: "Citation", limits: "Limits") -> None:
     """List a collection's files without fetching them."""
     from lanternfish.library.requests import ListFiles
 
@@ -171,17 +206,23 @@ def files(common: CommonOptions, link: "ShareUri", limits: "Limits") -> None:
         if event["event"] != "listed":
             print_event(event, now)
             return
-        for index, (path, size) in enumerate(event["files"]):
+        within = f"{link.path}/" if link.path else ""
+        listed = [
+            (index, *one) for index, one in enumerate(event["files"]) if f"{one[0]}/".startswith(within)
+        ]
+        if not listed:
+            print_notice(f"{event['name']} has no file or folder {link.path}.")
+        for index, path, size in listed:
             if common.json:
                 print_json({"event": "file", "index": index, "path": path, "size": size})
             else:
                 print_result(f"{format_size(size):>9}  {path}")
         if not common.json:
-            print_notice(
-                f"{format_size(sum(size for _, size in event['files'])):>9}  in all, in {event['name']}"
-            )
+            print_notice(f"{format_size(sum(size for *_, size in listed)):>9}  in all, in {event['name']}")
 
-    if not run_one_shot_request(common, "files", ListFiles(str(link)), limits, show):
+    if not run_one_shot_request(
+        common, "files", ListFiles(str(_exact_link(common, link, limits))), limits, show
+    ):
         raise error_for_early_stop("Stopped before the list of files arrived. Run the same command again.")
 
 
@@ -189,7 +230,7 @@ def files(common: CommonOptions, link: "ShareUri", limits: "Limits") -> None:
 @click.argument("link", type=SHARE_LINK_PARAM_TYPE)
 @click.option("--interval", type=SECONDS_PARAM_TYPE, default="1", help="The time between probes.")
 @common
-def ping(common: CommonOptions, link: "ShareUri", interval: float) -> None:
+def ping(common: CommonOptions, link: "Citation", interval: float) -> None:
     """Measure the round-trip time to a seeder."""
     from lanternfish.client.client import Limits
     from lanternfish.client.tasks import one_shots
@@ -201,9 +242,10 @@ def ping(common: CommonOptions, link: "ShareUri", interval: float) -> None:
         has_answered |= event["event"] == "pong"
         print_event(event, now)
 
+    uri = _exact_link(common, link, Limits())
     # Always ping from this process. In the daemon, the probes would queue behind its transfers, which would
     # distort the measurement.
-    run_on_in_process_node(common, "ping", Limits(), show, one_shot=partial(one_shots.ping, link, interval))
+    run_on_in_process_node(common, "ping", Limits(), show, one_shot=partial(one_shots.ping, uri, interval))
     if not has_answered:
         raise error_for_early_stop("Stopped before any seeder answered.")
 

@@ -59,6 +59,11 @@ def connect_to_running_daemon(common: CommonOptions, *, needs_network: bool = Tr
     return daemon
 
 
+def is_attended(common: CommonOptions) -> bool:
+    """Whether a person, and not a script, is running this command."""
+    return bool(sys.stdin and sys.stdin.isatty()) and not common.json
+
+
 def ensure_daemon_uses_same_network(common: CommonOptions, daemon: DaemonClient, its_network: str) -> None:
     """Checks that the daemon uses this command's network. A daemon with no network is made to join it."""
     if not its_network:
@@ -245,8 +250,7 @@ def run_on_in_process_node(
             await client.host.sleep(full_disk.OUTPUT_RETRY_S)
             output.flush_if_there_is_room()
 
-    at_terminal = bool(sys.stdin and sys.stdin.isatty()) and not common.json
-    network, library = common.require_network(), Library(common.home, at_terminal=at_terminal)
+    network, library = common.require_network(), Library(common.home, at_terminal=is_attended(common))
     # Store the requests first, so that an invalid one is refused before the node sends any packet.
     ids = library.add_transfers(*requests)
     with NodeProcess(common, command) as process:

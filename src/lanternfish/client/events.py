@@ -125,6 +125,16 @@ class FileListReceived(_Event, tag="listed", frozen=True):
     files: list[tuple[str, int]]  # Each file's path and its size in bytes.
 
 
+class LinkResolved(_Event, tag="resolved", frozen=True):
+    """The exact link for which a cited link stands, and the place that it names in that collection."""
+
+    link: str
+    path: str | None
+    start: int | None
+    newer_link: str | None = None  # The edition with which a followed catalogue has replaced it.
+    notice: str | None = None
+
+
 class PingReplyReceived(_Event, tag="pong", frozen=True):
     """A seeder has answered one probe of the `ping` command."""
 
@@ -212,6 +222,7 @@ Event = (
     | TransferChangedNotice
     | SeededPiecesDamaged
     | FileListReceived
+    | LinkResolved
     | PingReplyReceived
     | EditionPublished
     | OutdatedEditionOffered

@@ -11,15 +11,17 @@ from pathlib import Path
 from typing import Annotated, Any, Literal
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from lanternfish.archive.mirror_policy import TARGET_SEEDER_COUNT
+from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.client.check_logs import open_fixity_log
 from lanternfish.client.client import Client
 from lanternfish.client.task import TransferTask
+from lanternfish.client.tasks.citations import resolve_link
 from lanternfish.client.tasks.one_shots import coroutine_for_request
 from lanternfish.daemon import folders
-from lanternfish.daemon.catalogues import CatalogueService, SearchCatalogues
+from lanternfish.daemon.catalogues import UPDATE_TIMEOUT_S, CatalogueService, SearchCatalogues
 from lanternfish.daemon.checks import FixityScheduler
 from lanternfish.daemon.edition_preview import preview_edition
 from lanternfish.daemon.followers import EventStream
@@ -30,13 +32,17 @@ from lanternfish.library import keys, requests
 from lanternfish.library.earlier_editions import find_earlier_edition
 from lanternfish.library.library import NO_SUCH_TRANSFER_MESSAGE
 from lanternfish.library.requests import NonNegativeCount, Request
+from lanternfish.library.spreadsheets import export_descriptions
+from lanternfish.library.usage import SAVED_USAGE_KEY, UsageTotals
 from lanternfish.library.validation import (
     absolute_path,
     normalise_catalogue_link,
     normalise_share_link,
+    parse_citation,
     require_readable_path,
     with_absolute_log_path,
 )
+from lanternfish.manifest.citation import Citation, ListedCollection
 from lanternfish.manifest.share_uri import SHARE_URI_SCHEME
 from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.traffic_meter import TrafficMeter
@@ -92,6 +98,30 @@ class FindEarlierEdition(Request, tag="earlier_edition", frozen=True):
     """An API request for the download that a followed catalogue has replaced with this link."""
 
     link: str
+
+
+class ResolveLink(Request, tag="resolve", frozen=True):
+    """An API request for the exact link, and the file, for which a cited link stands."""
+
+    link: str
+
+
+class CiteLink(Request, tag="cite", frozen=True):
+    """An API request for a link to a place. It is a lasting one if a catalogue and a name are given."""
+
+    link: str
+    catalogue: str | None = None
+    name: str | None = None
+    path: str | None = None
+    start: NonNegativeCount | None = None
+
+
+class ExportDescriptions(Request, tag="export", frozen=True):
+    """An API request for the last edition of the user's catalogue, as CSV."""
+
+
+class ShowUsage(Request, tag="usage", frozen=True):
+    """An API request for how much of each published collection has been served."""
 
 
 class ListCatalogues(Request, tag="catalogues", frozen=True):
@@ -157,6 +187,7 @@ class ConfirmHome(Request, tag="confirm_home", frozen=True):
 STREAMING_REQUESTS = (
     FollowTransfer,
     requests.ListFiles,
+    requests.LookUpCollection,
     requests.FetchReplacementFiles,
     requests.UpdateCatalogues,
     requests.CheckFixityNow,
@@ -224,6 +255,9 @@ class Api:
         self.register_handler(lambda query: self._summary(self._find(query.id)), SummariseTransfer)
         self.register_handler(self._show, ShowTransfer)
         self.register_handler(self._earlier_edition, FindEarlierEdition)
+        self.register_handler(self._resolve, ResolveLink)
+        self.register_handler(_cite, CiteLink)
+        self.register_handler(self._usage, ShowUsage, ExportDescriptions)
         self.register_handler(self._files, ListTransferFiles)
         self.register_handler(
             lambda query: self.player.describe_link(normalise_share_link(query.link), query.patience),
@@ -416,6 +450,20 @@ class Api:
                 return earlier._asdict()
         return None
 
+    async def _resolve(self, query: ResolveLink) -> dict[str, Any]:
+        return asdict(await resolve_link(self._client, parse_citation(query.link), UPDATE_TIMEOUT_S))
+
+    async def _usage(self, query: ShowUsage | ExportDescriptions) -> object:
+        totals, database = (
+            UsageTotals(self._host.load_saved_value(SAVED_USAGE_KEY)),
+            self._client.library.database,
+        )
+        if isinstance(query, ExportDescriptions):
+            return await self._host.await_blocking_job(
+                "views", partial(export_descriptions, database, totals)
+            )
+        return await self._host.await_blocking_job("views", partial(totals.describe_all, database.choices))
+
     async def _files(self, query: ListTransferFiles) -> dict[str, Any]:
         if query.id.startswith(SHARE_URI_SCHEME):
             tasks, manifest = self.player.transfers_of_link(query.id), self.player.manifest_if_known(query.id)
@@ -469,6 +517,15 @@ def decode_request(kind: type[Request], params: dict[str, Any]) -> Any:
         return msgspec.convert(params, kind)
     except (msgspec.ValidationError, UnicodeError) as error:
         raise Refused(f"Bad parameters for {kind.__struct_config__.tag!r}: {error}.") from None
+
+
+async def _cite(query: CiteLink) -> str:
+    collection = parse_citation(query.link).collection
+    if query.catalogue and query.name:
+        collection = ListedCollection(
+            CatalogueUri.parse(normalise_catalogue_link(query.catalogue)).key, query.name
+        )
+    return str(Citation(collection, query.path, query.start if query.path else None))
 
 
 def _catalogue(query: CountSeeders) -> str | None:

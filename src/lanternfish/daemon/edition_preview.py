@@ -81,7 +81,9 @@ def _row(library: Library, describer: MetadataResolver, path: str, review: Shari
             raise Refused(f"{shown(path)} is missing or unreadable. Connect its disk, or leave it out.")
         rules, selection, trouble = selected
         now = {"/".join(parts): entry for parts, entry in selection.files.items()}
-        before, survey = _listed_files(library, listing), review.comparisons[str(root)].survey
+        found = review.comparisons[str(root)]
+        is_same, survey = bool(listing and listing.link == found.unchanged_link), found.survey
+        before = {} if is_same else _listed_files(library, listing)
 
         def is_edited(name: str) -> bool:
             place = join_manifest_path(root, *filter(None, name.split("/")))
@@ -92,7 +94,7 @@ def _row(library: Library, describer: MetadataResolver, path: str, review: Shari
         row |= {
             "files": len(now),
             "bytes": sum(entry.size for entry in now.values()),
-            "added": len(now.keys() - before.keys()),
+            "added": 0 if is_same else len(now.keys() - before.keys()),
             "edited": sum(map(is_edited, now.keys() & before.keys())),
             "deleted": len(before.keys() - now.keys()),
             "damaged": len(survey.in_doubt),

@@ -12,6 +12,7 @@ from lanternfish.library.requests import ShareRequest
 from lanternfish.library.validation import errors_as_refusals
 from lanternfish.manifest import shown
 from lanternfish.runtime import Refused, describe_os_error
+from lanternfish.runtime.home import refuse_to_share_home
 from lanternfish.store import FileSelectionRules
 from lanternfish.store.selection import PathComponents, is_hidden_file
 
@@ -70,7 +71,7 @@ def preview_share(library: Library, path: Path, asked: FileSelectionRules) -> di
     except Refused as refusal:
         trouble = str(refusal)
     with errors_as_refusals():
-        library.home.refuse_to_share(path)
+        refuse_to_share_home(os.path.realpath(path), os.path.realpath(library.home.path))
         review = library.review_files_to_share(ShareRequest(str(path), **dataclasses.asdict(asked)))
     [(rules, selection, fault)] = review.selections.values()
     if selection.unacceptable and not rules.skip_bad_names and selection.files:

@@ -78,6 +78,8 @@ class Transfer(StoredRecord, frozen=True):
     # For each real path, fingerprints of the files that existed when the pending request was made. Only those
     # may be shared (see review.py).
     approvals: dict[str, bytes] = {}
+    # For each real path that had not changed since its last scan, the link that is approved instead.
+    unchanged: dict[str, str] = {}
     released: bytes = b""  # The ids of the withdrawn content that the pending request may give out again.
     # The number of the last request that finished, with new links or a refusal. It is 0 until links have been
     # issued.
@@ -135,6 +137,14 @@ class IssuedLink(StoredRecord, frozen=True):
     by_person: bool = False
 
 
+class LastScan(StoredRecord, frozen=True):
+    """Fingerprints of the inputs of the scan that gave a path its latest link. See `unchanged.py`."""
+
+    files: str
+    terms: str
+    remarks: str | None = None  # Those that a repetition of the scan would make again.
+
+
 class PendingExclusionRules(StoredRecord, frozen=True):
     """Exclusion rules that a transfer has requested. They take effect when its new link is issued."""
 
@@ -164,6 +174,7 @@ class SharedPathRecord(StoredRecord, frozen=True):
     # been excluded since. See `withdrawals.py`.
     given_out: str | None = None
     withdrawn: bytes = b""
+    last_scan: LastScan | None = None
     agreed: str | None = None  # A hash of the new files of an approved request that has not issued its link.
     # The version of the newest edition from elsewhere in spite of which the user has shared this path.
     shared_despite: int = 0

@@ -5,8 +5,9 @@ from pathlib import Path
 
 from lanternfish.manifest import MerkleTree
 from lanternfish.store import LOCAL_DISK
+from lanternfish.store.dates import reports_writes
 from lanternfish.store.disk import FileStat
-from lanternfish.store.hashes import HashedFile, reports_writes
+from lanternfish.store.hashes import HashedFile
 from lanternfish.store.source import hash_pieces
 
 SIZE_BYTES = 8

@@ -33,7 +33,7 @@ from lanternfish.library.requests import (
     RequestWithExclusionRules,
 )
 from lanternfish.library.spreadsheets import read_descriptions_from_csv
-from lanternfish.library.validation import absolute_path, require_readable_path
+from lanternfish.library.validation import absolute_path, normalise_share_link, require_readable_path
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import LOCAL_DISK, STAGING_FOLDER, EntryKind
@@ -74,7 +74,9 @@ def expand_publish_request(
             " Name every folder to list instead."
         )
     inner = [
-        path for folder in request.subfolders for path in _subfolders(require_readable_path(folder), listed)
+        path
+        for folder in request.subfolders
+        for path in _subfolders(require_readable_path(folder), {*listed})
     ]
     named = [*map(absolute_path, request.paths), *inner]
     still_out = _still_left_out(request, named, listed, unsigned, choices) if request.keep else set()
@@ -82,7 +84,7 @@ def expand_publish_request(
     by_root: dict[Path, str] = {}
     for path in *kept, *named:
         by_root.setdefault(_root_of(path), path)
-    known = {*by_root, *map(_root_of, listed if request.keep else ())}
+    known = {*by_root, *map(_root_of, still_out)}
     by_root = {root: by_root[root] for root in _without(request.without, by_root, known)}
 
     def listed_as(path: str) -> str:
@@ -123,11 +125,21 @@ def expand_publish_request(
             *(str(_root_of(path)) for path in (*request.left_out, *request.without)),
             *sorted(str(root) for root in map(_root_of, still_out) if root not in by_root),
         ],
+        allow_editions=[*map(normalise_share_link, request.allow_editions)],
+        end_editions=[*map(normalise_share_link, request.end_editions)],
         keep=False,
         subfolders=[],
         without=[],
         csv=None,
     )
+
+
+def paths_dropped_by(choices: LibrarySnapshot, paths: Collection[str]) -> list[str]:
+    """Returns the collections of the last edition that are none of these paths, under any name."""
+    listings, named = choices.published_edition.listings if choices.published_edition else (), {*paths}
+    if others := [one for one in listings if one.path not in named]:
+        named.update(map(os.path.realpath, paths))
+    return [shown(one.path) for one in others if one.root not in named]
 
 
 def _root_of(path: str) -> Path:
@@ -304,8 +316,11 @@ class MetadataResolver:
     ) -> CollectionDescription:
         listing, item = self.previous_record_and_entry(path)
         item = item or self._entry_before_renaming(stats)
-        own = self._paths.get(hashed_record_key(LOCAL_DISK.resolve(Path(path))), SharedPathRecord()).typed
-        typed = listing.typed if listing else own or (self._typed.get(item.link) if item else None)
+        if listing:
+            typed = listing.typed
+        else:
+            own = self._paths.get(hashed_record_key(os.path.realpath(path)), SharedPathRecord()).typed
+            typed = own or (self._typed.get(item.link) if item else None)
         if typed or not item:
             return typed or CollectionDescription()
         # The last edition was made by an earlier release or on another machine, so the typed metadata was not

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from lanternfish.archive.catalogue import (
     MAX_FILE_NAMES_BYTES,
+    AllowedEdition,
     Catalogue,
     CatalogueEntry,
     file_names_that_fit,
@@ -87,7 +88,16 @@ def draft_edition(
     for path, reading in readings.items():
         cover = _cover(path, reading.shared_path, entries[path], describer, room_for_cover)
         item = _item(reading.shared_path, entries[path], cover, room_for_names)
+        _, before = describer.previous_record_and_entry(path)
+        allowed = {*request.allow_editions, *(old.link for old in (before and before.earlier) or ())}
+        if earlier := _allowed_editions(library, reading, allowed - {item.link, *request.end_editions}):
+            item = replace(item, earlier=earlier)
         items[item.link] = item
+    if {*request.allow_editions} - {old.link for item in items.values() for old in item.earlier or ()}:
+        raise Refused(
+            "An edition can be allowed only if your catalogue used to list it for one of these collections,"
+            " and it has no file that is excluded or left out now"
+        )
     listed = sorted(items.values(), key=lambda item: (item.name, item.link))
     publisher = (last.publisher if last else "") if request.publisher is None else request.publisher
     return UnsignedEdition(
@@ -152,9 +162,27 @@ def commit_published_edition(
 def open_published_edition(
     library: Library, edition: PublishedEdition
 ) -> tuple[InMemoryEditionSource, Catalogue]:
-    if not (content := library.database.load_document(edition.document)):
+    catalogue = SubscriptionTable(library.database).load_edition(edition.document)
+    if not (catalogue and (content := library.database.load_document(edition.document))):
         raise Refused("The home's record of its last edition is damaged. Publish it again.")
-    return InMemoryEditionSource(content), Catalogue.decode(content)
+    return InMemoryEditionSource(content), catalogue
+
+
+def _allowed_editions(
+    library: Library, reading: links.ScannedPath, wanted: set[str]
+) -> tuple[AllowedEdition, ...]:
+    """Returns those of the wanted links that were listed for a path, and have nothing that it keeps back."""
+    choices, allowed = library.database.choices, []
+    for issued in choices.issued_links_of_path(reading.root) if wanted else ():
+        if issued.link in wanted and issued.listed and issued.link not in reading.excluded:
+            old = links.load_issued_link(library.database, reading.root, issued.document)
+            if old is None or choices.find_withdrawn_file(manifest := old.manifest):
+                continue
+            if not (
+                manifest.is_folder and any(reading.rules.omits_path(file.path) for file in manifest.files)
+            ):
+                allowed.append(AllowedEdition(issued.link, len(manifest.files), manifest.total_bytes))
+    return tuple(allowed)
 
 
 def _names(shared_path: SharedPath) -> list[str]:

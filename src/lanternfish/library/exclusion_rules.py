@@ -23,6 +23,10 @@ class EffectiveExclusionRules(FileSelectionRules):
     # The outer folders' exclusions that cover this entire path, except those that the user has overridden.
     barred_by: tuple[ParentFolderExclusion, ...] = ()
 
+    @property
+    def has_patterns(self) -> bool:
+        return bool(self.exclude or self.others)
+
     def excludes(self, parts: PathComponents) -> bool:
         whole = self.top + parts
         folded = tuple(map(file_name_collision_key, whole)) if self.others else ()

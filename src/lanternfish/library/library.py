@@ -521,7 +521,9 @@ class Library:
             }
         asked = {path: own.get(path, KEEP_STORED_RULES).combined_with_general(rules[path]) for path in paths}
         choices = {
-            path: RequestWithExclusionRules(**dataclasses.asdict(rules)) for path, rules in asked.items()
+            path: RequestWithExclusionRules(**dataclasses.asdict(rules))
+            for path, rules in asked.items()
+            if rules != KEEP_STORED_RULES
         }
         return replace(request, choices=choices, **dataclasses.asdict(KEEP_STORED_RULES))
 
@@ -634,4 +636,4 @@ class Library:
 
 
 def _roots_of(request: ShareRequest | PublishCatalogueRequest) -> dict[str, str]:
-    return {path: str(LOCAL_DISK.resolve(Path(path))) for path in exclusion_rules_by_path(request)}
+    return {path: os.path.realpath(path) for path in exclusion_rules_by_path(request)}

@@ -10,6 +10,7 @@ from lanternfish.archive.pointer import SignedEditionPointer, format_version_dat
 from lanternfish.library.choices import LibrarySnapshot, hashed_record_key
 from lanternfish.library.keys import has_catalogue_key, load_or_create_signer
 from lanternfish.library.library import Library
+from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.runtime.errors import Refused
 
 
@@ -62,5 +63,4 @@ def refusal_for_newer_edition(newer: SignedEditionPointer) -> Refused:
 
 
 def _load(library: Library, document: str | None) -> Catalogue | None:
-    content = document and library.database.load_document(document)
-    return Catalogue.decode(content) if content else None
+    return SubscriptionTable(library.database).load_edition(document)

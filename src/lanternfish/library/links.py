@@ -7,7 +7,7 @@ transaction, with the hashes needed to serve it. Nothing is served until that tr
 import contextlib
 import errno
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -22,6 +22,7 @@ from lanternfish.library import withdrawals
 from lanternfish.library.choices import (
     COPIED_HOME_REASON,
     IssuedLink,
+    LastScan,
     LibrarySnapshot,
     ServableLink,
     SharedPathRecord,
@@ -33,6 +34,7 @@ from lanternfish.library.damage import KnownDamage, by_place, contradicted_recor
 from lanternfish.library.database import Database
 from lanternfish.library.exclusion_rules import EffectiveExclusionRules
 from lanternfish.library.library import Library
+from lanternfish.library.path_table import components
 from lanternfish.library.questions import damage_question
 from lanternfish.library.requests import (
     DownloadRequest,
@@ -41,7 +43,8 @@ from lanternfish.library.requests import (
     exclusion_rules_for_path,
     seeder_visibility_of,
 )
-from lanternfish.library.review import files_vouched_for, require_files_unchanged_since_review
+from lanternfish.library.review import approval_of, files_vouched_for, require_files_unchanged_since_review
+from lanternfish.library.unchanged import state_of_files, terms_of_scan
 from lanternfish.library.validation import refuse_if_excluded_by_parent
 from lanternfish.manifest import Manifest, ManifestFile, shown
 from lanternfish.manifest.names import file_name_collision_key
@@ -58,6 +61,7 @@ from lanternfish.store import (
 )
 from lanternfish.store.hashes import (
     HashesByPath,
+    has_cached_hashes,
     hash_cache_path,
     read_checksummed_cache,
     restore_cached_hashes,
@@ -91,6 +95,9 @@ class ScannedPath:
     download: str | None  # The link of the download that is saved at the path, if any.
     remarks: str | None
     damage: KnownDamage
+    state: str | None = None  # The `state_of_files`, unless the next request must scan them again.
+    lasting_remarks: str | None = None
+    kept: IssuedLink | None = None  # The link that the path keeps, if it was not scanned again.
 
     @property
     def notice(self) -> str | None:
@@ -101,13 +108,51 @@ class ScannedPath:
         return _is_whole(self.shared_path)
 
 
+def recall_unchanged_paths(
+    library: Library, id: str, transfer: Transfer, served: Mapping[tuple[str, str], SharedPath]
+) -> dict[str, ScannedPath]:
+    """Returns the last scan of each path that the review found unchanged, unless the choices have since.
+
+    Only the home is read. `served` has the links that are in memory already, by real path and link.
+    """
+    assert not isinstance(transfer.request, DownloadRequest | MirrorCatalogueRequest)
+    choices, found = library.database.read_snapshot(), {}
+    for path, root in transfer.roots.items():
+        record = choices.paths.get(hashed_record_key(root))
+        if not (record and record.links and (last := record.last_scan)):
+            continue
+        latest = record.links[0]
+        if (latest.link, latest.name) != (transfer.unchanged.get(root), components(path)[-1]):
+            continue
+        rules = library.rules_including_pending(choices, id, root)
+        _refuse_if_overtaken(path, exclusion_rules_for_path(transfer.request, path), rules)
+        if last.terms == terms_of_scan(record, rules, transfer.request.public) and (
+            files := served.get((root, latest.link))
+            or load_issued_link(library.database, root, latest.document)
+        ):
+            found[path] = ScannedPath(
+                root,
+                files,
+                rules,
+                {},
+                frozenset(),
+                latest.download,
+                last.remarks,
+                KnownDamage(files),
+                last.files,
+                last.remarks,
+                latest,
+            )
+    return found
+
+
 def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> ScannedPath:
     """Hashes one of a transfer's paths. Raises StoreError or Refused if it cannot be shared."""
     assert not isinstance(transfer.request, DownloadRequest | MirrorCatalogueRequest)
     root, public = transfer.roots[path], transfer.request.public
     _adopt_early_link(library, path)
-    _restore_cache(library, root)
     choices = library.database.read_snapshot()
+    _restore_cache(library, root)
     rules = library.rules_including_pending(choices, id, root)
     refuse_if_excluded_by_parent(root, rules)
     _refuse_if_overtaken(path, exclusion_rules_for_path(transfer.request, path), rules)
@@ -132,15 +177,24 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
         library, shared_path, earlier.values(), vouched
     ):
         raise Refused(f"{shown(root)} was not given out: {corruption} and share it again")
-    shared_path.save_hashes()  # Any sooner, and the cache would vouch for corruption that was refused.
+    # Any sooner, and the cache would vouch for corruption that was refused. A path's first cache needs no
+    # sync, because the link's own record replaces it if it is lost.
+    shared_path.save_hashes(
+        durably=bool(shared_path.in_doubt) or has_cached_hashes(LOCAL_DISK, cache, Path(root))
+    )
+    state = state_of_files(cache, Path(root), shared_path.listing)
     if library.can_ask and (in_doubt := by_place(Path(root), shared_path.in_doubt)):
         raise damage_question({at: content_of_hashed(one) for at, one in in_doubt.items()}).to_refusal_error()
     if root in transfer.approvals:
         require_files_unchanged_since_review(Path(root), shared_path.file_hashes(), transfer.approvals[root])
+    elif approved := transfer.unchanged.get(root):
+        if approved != str(shared_path.manifest.uri):
+            approval = approval_of(earlier[approved].file_hashes() if approved in earlier else {})
+            require_files_unchanged_since_review(Path(root), shared_path.file_hashes(), approval)
     else:
         _require_nothing_new(choices.paths.get(hashed_record_key(root)), earlier.values(), shared_path)
     download = download_reached_by(Path(path))
-    remarks = _omissions(shared_path)
+    remarks = [*(lasting := _omissions(shared_path))]
     manifest = shared_path.manifest
     if choices.paths.get(hashed_record_key(root), SharedPathRecord()).copy_hold:
         # Only the new link's files have been confirmed, and an earlier link may also have hidden ones.
@@ -161,10 +215,16 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
             f"{count} of the older links to {manifest.name} {'are' if count > 1 else 'is'} no longer served."
         )
     still_served = (file for link in served for file in earlier[link].manifest.files)
-    remarks += _hidden_files_warning("An earlier link still", still_served, shared_path.left_out)
+    warning = _hidden_files_warning("An earlier link still", still_served, shared_path.left_out)
     saved = str(download.manifest.uri) if download else None
-    notice, damage = " ".join(remarks) or None, KnownDamage(shared_path)
-    return ScannedPath(root, shared_path, rules, whole, excluded, saved, notice, damage)
+    notice, damage = " ".join(remarks + warning) or None, KnownDamage(shared_path)
+    # Whether an earlier link is whole may depend on hidden files, whose state the listing lacks.
+    files = (file.path for one in earlier.values() for file in one.manifest.files)
+    if shared_path.left_out.hidden and any(shared_path.left_out.hidden_above(files)):
+        state = None
+    return ScannedPath(
+        root, shared_path, rules, whole, excluded, saved, notice, damage, state, " ".join(lasting) or None
+    )
 
 
 def describe_corruption_known_to_other_shares(
@@ -227,10 +287,22 @@ def issue_share_link(library: Library, draft: LibrarySnapshot, id: str, reading:
     path = draft.paths.get(hashed_record_key(reading.root)) or SharedPathRecord(reading.root)
     if path.copy_hold == "found":
         raise Refused(f"{shown(reading.root)} was not given out, since {COPIED_HOME_REASON}. Ask again")
-    path = withdrawals.with_files_given_out(library, path, reading.shared_path.file_hashes())
-    new = make_issued_link_record(reading.shared_path, request.public, library.database.add_document)
+    last = path.last_scan
+    if (
+        reading.kept
+        and last
+        and last.terms == terms_of_scan(path, reading.rules, request.public)
+        and path.links[0] == reading.kept
+    ):
+        new = reading.kept
+    elif reading.kept:
+        raise ScanSupersededError
+    else:
+        path = withdrawals.with_files_given_out(library, path, reading.shared_path.file_hashes())
+        new = make_issued_link_record(reading.shared_path, request.public, library.database.add_document)
     earlier = path.links
-    by_person = earlier[0].by_person if earlier and earlier[0].link == new.link else library.acts_for_person
+    by_person = library.acts_for_person and not request.unattended
+    by_person = earlier[0].by_person if earlier and earlier[0].link == new.link else by_person
     new = replace(new, download=reading.download, by_person=by_person)
     was_listed = any(one.listed for one in path.links if one.link == new.link)
     others = [
@@ -249,11 +321,11 @@ def issue_share_link(library: Library, draft: LibrarySnapshot, id: str, reading:
         one for one in path.withdrawn_links if one in past and one != hashed_record_key(new.link)
     )
     path = replace(path, withdrawn_links=withdrawn, past_links=tuple(past)[:MAX_PAST_LINKS], copy_hold=None)
-    draft.paths[hashed_record_key(reading.root)] = replace(
-        path.with_pending_rules_of(id),
-        agreed=None,
-        removed_document=None,
-    )
+    if not reading.kept:
+        terms = terms_of_scan(path, reading.rules, request.public)
+        last = LastScan(reading.state, terms, reading.lasting_remarks) if reading.state else None
+    path = replace(path.with_pending_rules_of(id), agreed=None, removed_document=None, last_scan=last)
+    draft.paths[hashed_record_key(reading.root)] = path
     return new.link
 
 
@@ -283,10 +355,12 @@ def request_completion_transaction(
                     f" not given out: {_some(late)}. Share or publish it again"
                 )
         draft.release_withdrawn(released if readings else ())
-        draft.transfers[id] = replace(latest, answered=latest.round, approvals={}, released=b"", supersedes=0)
+        draft.transfers[id] = replace(
+            latest, answered=latest.round, approvals={}, unchanged={}, released=b"", supersedes=0
+        )
         yield draft
     # The disk may have been full when the files were hashed.
-    for reading in readings:
+    for reading in (one for one in readings if not one.kept):
         with contextlib.suppress(OSError, Refused):
             cache, hashes = library.home.ensure_folder("hashes"), reading.shared_path.file_hashes()
             restore_cached_hashes(LOCAL_DISK, cache, Path(reading.root), hashes)
@@ -373,6 +447,7 @@ def earlier_manifests(library: Library, path: Path) -> Iterator[Manifest]:
 
 def latest_links_overlapping(library: Library, root: Path) -> Iterator[LocalCollection]:
     """Yields the latest link of each other shared path that is inside a real path, or contains it."""
+    library.database.read_snapshot()
     for found in _latest_shares_overlapping(library, root):
         _restore_cache(library, str(found.path))
         yield LocalCollection(found.path, found.manifest, range(len(found.manifest.files)))
@@ -380,7 +455,7 @@ def latest_links_overlapping(library: Library, root: Path) -> Iterator[LocalColl
 
 def _latest_shares_overlapping(library: Library, root: Path) -> Iterator[SharedPath]:
     """Loads those links from the home, without touching their folders."""
-    for other, issued in overlapping_link_records(library.database.read_snapshot(), root).items():
+    for other, issued in overlapping_link_records(library.database.choices, root).items():
         if found := load_issued_link(library.database, other, issued.document):
             yield found
 
@@ -428,7 +503,7 @@ def _restore_cache(library: Library, root: str) -> None:
     The cache may have been lost, or its disk may have been full when that link's files were hashed. Without a
     file's earlier modification time, corruption could not be distinguished from an edit.
     """
-    if hashes := hashes_of_latest_link(library, library.database.read_snapshot(), root):
+    if hashes := hashes_of_latest_link(library, library.database.choices, root):
         restore_cached_hashes(LOCAL_DISK, library.home.ensure_folder("hashes"), Path(root), hashes)
 
 

@@ -27,7 +27,8 @@ def follow_moves(database: Database, roots: Mapping[str, str]) -> None:
     for old in sorted(named.union(*map(choices.related_paths, redirected))):
         if not ((path := choices.paths.get(key := hashed_record_key(old))) and path.root and path.rules):
             continue
-        if (place := str(LOCAL_DISK.resolve(Path(path.root)))) not in (path.root, path.moved_to):
+        place = roots.get(path.root) or str(LOCAL_DISK.resolve(Path(path.root)))
+        if place not in (path.root, path.moved_to):
             with database.transaction() as draft:
                 new = draft.paths.get(hashed_record_key(place), replace(path, waived=()))
                 rules = new.rules and combine_rules_strictly(

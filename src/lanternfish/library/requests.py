@@ -126,6 +126,8 @@ class ShareRequest(RequestWithExclusionRules, tag="share", frozen=True):
     # The confirmation code from an earlier refusal that listed possibly private files.
     confirm: str | None = None
     all_new_files: bool = False  # Waives that confirmation. It is cleared before the request is stored.
+    # Set for a script, whose link must not make checks accept an edit or a loss (journal/repair-plans.md).
+    unattended: bool = False
 
 
 class PublishCatalogueRequest(RequestWithExclusionRules, tag="publish", frozen=True):
@@ -144,7 +146,11 @@ class PublishCatalogueRequest(RequestWithExclusionRules, tag="publish", frozen=T
     exclude_as_is: bool = False
     confirm: str | None = None
     all_new_files: bool = False
+    unattended: bool = False
     left_out: list[str] = []  # What `without` has named. From then on, new files need a confirmation.
+    # Links of earlier editions that mirrors may go on serving, and those that they no longer may. Remembered.
+    allow_editions: list[str] = []
+    end_editions: list[str] = []
     # The remaining fields are expanded into `paths` and `descriptions` before the request is stored.
     keep: bool = False  # Whether to also list every collection of the last edition.
     subfolders: list[str] = []  # Folders whose subfolders are each listed as a collection.
@@ -296,6 +302,13 @@ class ListFiles(Request, tag="list_files", frozen=True):
     link: str
 
 
+class LookUpCollection(Request, tag="look_up_collection", frozen=True):
+    """Follows the catalogue that a lasting link names, and finds the collection's present link."""
+
+    link: str
+    patience: Seconds | None = None
+
+
 class FetchReplacementFiles(Request, tag="fetch_copies", frozen=True):
     """Downloads replacements for damaged files. It gives up after `patience` seconds without progress."""
 
@@ -319,4 +332,4 @@ class CheckFixityNow(FixityCheckOptions, tag="inspect", frozen=True):
     path: str
 
 
-OneShotRequest = ListFiles | FetchReplacementFiles | UpdateCatalogues
+OneShotRequest = ListFiles | LookUpCollection | FetchReplacementFiles | UpdateCatalogues

@@ -15,6 +15,7 @@ answers a question about that alone. It then counts as an edit.
 """
 
 import hashlib
+import os
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -34,6 +35,7 @@ from lanternfish.library.choices import (
 )
 from lanternfish.library.contents import ContentId, content_of_hashed, read_content, size_of
 from lanternfish.library.damage import Survey, survey_files
+from lanternfish.library.exclusion_rules import EffectiveExclusionRules
 from lanternfish.library.keys import refuse_to_share_secrets
 from lanternfish.library.library import Library
 from lanternfish.library.questions import (
@@ -44,9 +46,11 @@ from lanternfish.library.questions import (
     privacy_question,
 )
 from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest
+from lanternfish.library.unchanged import state_of_files, terms_of_scan
 from lanternfish.library.validation import refuse_if_excluded_by_parent
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused, describe_os_error
+from lanternfish.runtime.home import refuse_to_share_home
 from lanternfish.store import LOCAL_DISK, FileSelectionRules, StoreError, join_manifest_path
 from lanternfish.store.disk import FileStat
 from lanternfish.store.hashes import HashesByPath
@@ -86,6 +90,7 @@ class _Comparison(NamedTuple):
     # A hash of the new files. It is stored once they are agreed, so that an interrupted request is not
     # questioned again when it is repeated.
     digest: str | None
+    unchanged_link: str | None = None  # The previous link, if the path keeps it without a scan.
 
 
 class SharingReview(NamedTuple):
@@ -130,7 +135,8 @@ class SharingReview(NamedTuple):
                 transfer,
                 request=replace(request, all_new_files=False),
                 supersedes=MAX_EDITION_VERSION if request.all_new_files else self.supersedes,
-                approvals={root: one.approval for root, one in found.items()},
+                approvals={root: one.approval for root, one in found.items() if not one.unchanged_link},
+                unchanged={root: one.unchanged_link for root, one in found.items() if one.unchanged_link},
                 released=b"".join(content for one in found.values() for content in one.released),
             )
             for key in map(hashed_record_key, found) if isinstance(request, ShareRequest) else ():
@@ -163,7 +169,8 @@ def review_files_to_share(
     `draft` has the rules that the requests propose. `transfers` maps each shared path to its transfer's id.
     A request that is `only_excluding` gives out nothing, so it raises no question.
     """
-    selections = {root: _select_files(library, draft, id, root) for root, id in transfers.items()}
+    home = os.path.realpath(library.home.path)
+    selections = {root: _select_files(library, draft, id, root, home) for root, id in transfers.items()}
     withdrawn = withdrawals.find_withdrawals(
         library, before, draft, {root: (one.rules, one.selection) for root, one in selections.items()}
     )
@@ -185,7 +192,29 @@ def review_files_to_share(
     # The newer edition may have withdrawn any file, so none counts as having been given out already.
     warning = f"{lineage.describe_newer_edition(newer)} " if newer and (publication or doubted) else ""
     warning += "" if copied.isdisjoint(selections) else f"{COPIED_HOME_REASON.capitalize()}. "
-    surveys = {root: survey_files(library, before, root, one.selection) for root, one in selections.items()}
+    comparer = _Comparer(draft, before.withdrawn_contents.union(*withdrawn.values()), warning)
+
+    def previous_document(root: str) -> str | None:
+        """The hashes of the files that the path may give out again unasked."""
+        if root in doubted or root in copied:
+            return None
+        # Before the first edition, no link was last listed. A share stands in for it only if its files needed
+        # no consent, and so could have been published unasked, since consent to share is none to publish.
+        record = before.paths.get(hashed_record_key(root), SharedPathRecord())
+        needed_consent = is_strict if record.needed_consent is None else record.needed_consent
+        is_share = isinstance(draft.transfers[transfers[root]].request, ShareRequest)
+        if is_share or not (before.published_edition or newer or needed_consent):
+            return next((one.document for one in record.links), None)
+        return before.document_of_listing(listings[root]) if root in listings and not newer else None
+
+    cache = library.home.path / "hashes"
+    comparisons = {
+        root: _UNREVIEWED._replace(unchanged_link=link)
+        for root, one in selections.items()
+        if (link := comparer.unchanged_link(cache, transfers[root], root, one, previous_document(root)))
+    }
+    changed = {root: one for root, one in selections.items() if root not in comparisons}
+    surveys = {root: survey_files(library, before, root, one.selection) for root, one in changed.items()}
     in_doubt = {path: content for one in surveys.values() for path, content in one.in_doubt.items()}
     damage = damage_question(in_doubt) if in_doubt else None
     answers = {
@@ -197,23 +226,14 @@ def review_files_to_share(
     # A service that starts again after rot must serve its intact files. Rot never puts a new file in place.
     is_asked = library.can_ask or any(one.has_replacements for one in surveys.values())
     is_vouched = bool(damage and (is_asked or damage.code in answers))  # Unless the requests are refused.
-    comparer = _Comparer(draft, before.withdrawn_contents.union(*withdrawn.values()), warning, is_vouched)
-    comparisons, unconfirmed, unwaived = {}, list[_NewFile](), list[_NewFile]()
-    for root, selected in selections.items():
+    unconfirmed, unwaived = list[_NewFile](), list[_NewFile]()
+    for root, selected in changed.items():
         request = draft.transfers[transfers[root]].request
         assert isinstance(request, ShareRequest | PublishCatalogueRequest)
-        # Before the first edition, no link was last listed. A share stands in for it only if its files needed
-        # no consent, and so could have been published unasked, since consent to share is none to publish.
         record = before.paths.get(hashed_record_key(root), SharedPathRecord())
-        needed_consent = is_strict if record.needed_consent is None else record.needed_consent
-        if isinstance(request, ShareRequest) or not (before.published_edition or newer or needed_consent):
-            document = next((one.document for one in before.issued_links_of_path(root)), None)
-        else:
-            document = before.document_of_listing(listings[root]) if root in listings and not newer else None
-        is_trusted = root not in doubted and root not in copied
-        previous = library.file_hashes_of_link(document) if document and is_trusted else {}
+        previous = library.file_hashes_of_link(document) if (document := previous_document(root)) else {}
         comparisons[root] = found = comparer.compare(
-            transfers[root], root, selected.selection, previous, surveys[root]
+            transfers[root], root, selected.selection, previous, surveys[root], is_vouched
         )
         if found.digest != record.agreed:
             # The waiver is for new files, and undoes no withdrawal.
@@ -248,30 +268,56 @@ def _listings_by_root(
 class _Comparer:
     """Compares selected files with a previous link, reading only those whose size and date leave a doubt."""
 
-    def __init__(
-        self, draft: LibrarySnapshot, withdrawn: frozenset[ContentId], warning: str, is_vouched: bool
-    ) -> None:
+    def __init__(self, draft: LibrarySnapshot, withdrawn: frozenset[ContentId], warning: str) -> None:
         self._warning = warning
-        self._is_vouched = is_vouched  # Whether the files in doubt count as edited.
         self._draft = draft
         self._withdrawn = withdrawn
         self._withdrawn_sizes = {*map(size_of, withdrawn)}
 
+    def _old_rules(self, id: str, root: str) -> EffectiveExclusionRules:
+        """The rules that stay in force until the request has been carried out, even if it lifts them."""
+        own = FileSelectionRules(exclude=tuple(self._draft.own_exclusion_patterns(root)))
+        return self._draft.effective_rules(root, own, id)
+
+    def unchanged_link(
+        self, cache: Path, id: str, root: str, selected: FilesSelectedFromPath, document: str | None
+    ) -> str | None:
+        """Returns a path's latest link, if its last scan still holds and no file could raise a question."""
+        record, request = self._draft.paths[hashed_record_key(root)], self._draft.transfers[id].request
+        assert isinstance(request, ShareRequest | PublishCatalogueRequest)
+        last, files = record.last_scan, selected.selection.files
+        if not (last and record.links and record.links[0].document == document) or selected.fault:
+            return None
+        if last.terms != terms_of_scan(record, selected.rules, request.public):
+            return None
+        if last.files != state_of_files(cache, Path(root), selected.selection.digest()):
+            return None
+        if self._draft.exclusion_rules_by_path:
+            old = self._old_rules(id, root)
+            if old.barred_by or (old.has_patterns and any(map(old.excludes, files))):
+                return None
+        if self._withdrawn and any(stat.size in self._withdrawn_sizes for stat in files.values()):
+            return None
+        return record.links[0].link
+
     def compare(
-        self, id: str, root: str, selection: FileSelection, previous: HashesByPath, survey: Survey
+        self,
+        id: str,
+        root: str,
+        selection: FileSelection,
+        previous: HashesByPath,
+        survey: Survey,
+        is_vouched: bool,
     ) -> _Comparison:
-        draft = self._draft
-        # These rules stay in force until the request has been carried out, even if it lifts them.
-        old_rules = draft.effective_rules(
-            root, FileSelectionRules(exclude=tuple(draft.own_exclusion_patterns(root))), id
-        )
+        """With `is_vouched`, the files in doubt count as edited."""
+        draft, old_rules = self._draft, self._old_rules(id, root)
         stamps, new_files, released = [], [], []
         for parts, stat in sorted(selection.files.items()):
             name, path = "/".join(parts), join_manifest_path(Path(root), *parts)
             old = previous.get(name)
             old = old if old and old.size == stat.size else None
             content = survey.contents.get(name)
-            if self._is_vouched and path in survey.in_doubt:
+            if is_vouched and path in survey.in_doubt:
                 content = survey.in_doubt[path]
                 stamps.append(_stamp(name, stat.size, stat.modified, _VOUCHED + content))
             elif not content and (old or stat.size in self._withdrawn_sizes):
@@ -306,6 +352,13 @@ def files_vouched_for(in_doubt: HashesByPath, approval: bytes) -> HashesByPath:
     }
 
 
+def approval_of(hashes: HashesByPath) -> bytes:
+    """Returns the approval of exactly these files."""
+    return b"".join(
+        _stamp(name, one.size, one.modified, content_of_hashed(one)) for name, one in hashes.items()
+    )
+
+
 def _split_stamps(approval: bytes) -> set[bytes]:
     return {
         approval[at : at + FILE_METADATA_HASH_BYTES]
@@ -337,12 +390,14 @@ def _stamp(name: str, size: int, modified: int, content: ContentId | None = None
     ]
 
 
-def _select_files(library: Library, draft: LibrarySnapshot, id: str, root: str) -> FilesSelectedFromPath:
+def _select_files(
+    library: Library, draft: LibrarySnapshot, id: str, root: str, home: str
+) -> FilesSelectedFromPath:
     """Selects the files to share from one path, and finds the errors that can be found without hashing."""
     path, selection = Path(root), FileSelection()
     rules = library.rules_including_pending(draft, id, root)
     try:
-        library.home.refuse_to_share(path)
+        refuse_to_share_home(root, home)
         selection = select_files_to_share(LOCAL_DISK, path, rules)
         refuse_if_excluded_by_parent(root, rules)
         selection.require_shareable(path, rules)

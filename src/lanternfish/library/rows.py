@@ -63,7 +63,7 @@ def write_changes(
             connection.execute(f"DELETE FROM {table} WHERE key = ?", [json.dumps(key)])
             del checksums[table][key]
         for key, record in after.items():
-            if record is not before.get(key):
+            if record != before.get(key):
                 plain = msgspec.to_builtins(record)
                 # Validate the record before storing it, because a field of the wrong type would later be
                 # mistaken for corruption.

@@ -1,4 +1,4 @@
-"""Reads descriptions from a CSV file that has one row for each collection."""
+"""Reads and writes descriptions as a CSV file that has one row for each collection."""
 
 import csv
 import io
@@ -11,13 +11,20 @@ from pathlib import PurePath
 from msgspec.structs import replace
 
 from lanternfish.archive.dublin_core import DUBLIN_CORE_ELEMENTS, dublin_core_element_for_label
+from lanternfish.archive.pointer import CatalogueUri
+from lanternfish.library.database import Database
 from lanternfish.library.requests import CollectionDescription
+from lanternfish.library.subscriptions import SubscriptionTable
+from lanternfish.library.usage import UsageTotals
 from lanternfish.manifest import shown
+from lanternfish.manifest.citation import ListedCollection
 from lanternfish.runtime.errors import Refused
 from lanternfish.store.selection import join_truncated
 from lanternfish.system.text import decode_text
 
 FOLDER, COVER = "folder", "cover"
+# An export has these too. An import ignores them, so that the same file can be edited and read back.
+REPORT_COLUMNS = ("link", "lasting_link", "files", "bytes", "served_bytes", "downloads")
 MAX_ERRORS_SHOWN = 10
 MAX_LINES_ABOVE_HEADING = 20  # The heading is looked for only this far, and is otherwise the first row.
 
@@ -78,9 +85,42 @@ def read_descriptions_from_csv(text: str, paths: Sequence[str]) -> dict[str, Col
     return descriptions
 
 
+def export_descriptions(database: Database, usage: UsageTotals) -> str:
+    """Returns the collections of the home's last edition as CSV."""
+    choices = database.read_snapshot()
+    edition = choices.published_edition
+    if not (edition and (catalogue := SubscriptionTable(database).load_edition(edition.document))):
+        raise Refused("This home has published no catalogue, so there is nothing to export.")
+    items, key = {item.link: item for item in catalogue.collections}, CatalogueUri.parse(edition.link).key
+    by_name = _names_of([listing.path for listing in edition.listings])
+    rows = csv.DictWriter(text := io.StringIO(), (FOLDER, *DUBLIN_CORE_ELEMENTS, COVER, *REPORT_COLUMNS))
+    rows.writeheader()
+    for listing in (one for one in edition.listings if one.link in items):
+        item, name = items[listing.link], PurePath(listing.path).name
+        about = item.to_dublin_core()
+        rows.writerow(
+            {
+                FOLDER: name if len(by_name[_spelling(name)]) == 1 else shown(listing.path),
+                **about.specified_elements(),
+                "subject": "; ".join(about.subject or ()),
+                COVER: listing.cover,
+                "link": item.link,
+                "lasting_link": ListedCollection(key, item.name),
+                "files": item.files,
+                "bytes": item.bytes,
+                **usage.describe(choices, listing),
+            }
+        )
+    return "\N{BYTE ORDER MARK}" + text.getvalue()  # Without the mark, Excel assumes a code page.
+
+
 def _columns(row: list[str]) -> list[str]:
     columns = [dublin_core_element_for_label(label) or label.strip().lower() for label in row]
-    if unknown := [column for column in columns if column not in (FOLDER, COVER, "", *DUBLIN_CORE_ELEMENTS)]:
+    if unknown := [
+        column
+        for column in columns
+        if column not in (FOLDER, COVER, "", *DUBLIN_CORE_ELEMENTS, *REPORT_COLUMNS)
+    ]:
         known = ", ".join((FOLDER, *DUBLIN_CORE_ELEMENTS, COVER))
         raise ValueError(f"'{shown(unknown[0][:40])}' is not a known column. The columns are {known}")
     if columns.count(FOLDER) != 1 or columns.count(COVER) > 1:

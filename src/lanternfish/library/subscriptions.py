@@ -165,6 +165,10 @@ class SubscriptionTable:
         return None
 
 
+def describe_replacement(newer_link: str) -> str:
+    return f"This link is to an edition that its publisher has replaced. The newer one is {newer_link}"
+
+
 def _former_links(known: dict[str, str | None], held: Catalogue, new: Catalogue) -> dict[str, str | None]:
     """Brings a subscription's `former_links` from the edition that was held up to the new one."""
     dropped, listed = new.links_dropped_since(held), {item.link for item in new.collections}

@@ -12,12 +12,14 @@ from lanternfish import system
 from lanternfish.library.exclusion_rules import EffectiveExclusionRules
 from lanternfish.library.requests import DownloadRequest, FixityCheckOptions
 from lanternfish.manifest import ShareUri, shown
+from lanternfish.manifest.citation import Citation
 from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.store import STAGING_FOLDER, StoreError, staging_folder_name
 from lanternfish.store.selection import join_truncated
 
 MAX_NAMES_SHOWN = 3
 
+LinkT = TypeVar("LinkT")
 FixityOptionsT = TypeVar("FixityOptionsT", bound=FixityCheckOptions)
 
 
@@ -37,14 +39,20 @@ def require_readable_path(text: str) -> str:
 
 
 def normalise_share_link(text: str) -> str:
-    return _spelled(ShareUri.find, text)
+    if not isinstance(uri := parse_citation(text).collection, ShareUri):
+        raise Refused("This link follows a catalogue's editions. Give the link of one edition here.")
+    return str(uri)
+
+
+def parse_citation(text: str) -> Citation:
+    return _parsed(Citation.find, text)
 
 
 def normalise_catalogue_link(text: str) -> str:
     # Imported here, so that downloads that use no catalogue start faster.
     from lanternfish.archive.pointer import CatalogueUri
 
-    return _spelled(CatalogueUri.find, text)
+    return str(_parsed(CatalogueUri.find, text))
 
 
 def with_absolute_log_path(options: FixityOptionsT) -> FixityOptionsT:
@@ -66,9 +74,9 @@ def errors_as_refusals() -> Iterator[None]:
         raise Refused(describe_os_error(error)) from None
 
 
-def _spelled(parse: Callable[[str], object], text: str) -> str:
+def _parsed(parse: Callable[[str], LinkT], text: str) -> LinkT:
     try:
-        return str(parse(text))
+        return parse(text)
     except ValueError as error:
         raise Refused(format_as_sentence(str(error))) from None
 

@@ -5,7 +5,7 @@ A parcel is the form in which a piece is transferred: a Merkle proof, then the l
 """
 
 from array import array
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
@@ -87,6 +87,11 @@ class Manifest:
         if not 0 <= piece < self.piece_count:
             raise IndexError("the piece number is outside the collection")
         return bisect_right(self._first_piece, piece) - 1
+
+    def find_file(self, path: str) -> int | None:
+        """Returns the index of the file that has this path, with slashes between its names."""
+        index = bisect_left(self.files, parts := tuple(path.split("/")), key=lambda file: file.path)
+        return index if index < len(self.files) and self.files[index].path == parts else None
 
     def pieces_of_file(self, file_index: int) -> range:
         size = self.files[file_index].size

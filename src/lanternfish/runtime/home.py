@@ -142,12 +142,6 @@ class Home:
                     ):
                         system.restrict_to_owner(path)
 
-    def refuse_to_share(self, path: Path) -> None:
-        """Raises Refused if `path` contains the home folder or is inside it."""
-        path, home = Path(os.path.realpath(path)), self.path.resolve()
-        if home.is_relative_to(path) or path.is_relative_to(home):
-            raise Refused(f"{path} holds this node's keys and history. Share a different folder.")
-
     def has_had_a_user(self) -> bool:
         """Whether anything but a relay or a directory has kept records here."""
         return any((self.path / name).exists() for name in ("user.db", "library.db"))
@@ -226,3 +220,10 @@ class Home:
         finally:
             draft.unlink(missing_ok=True)
         system.fsync_path(self.path.resolve())
+
+
+def refuse_to_share_home(root: str, home: str) -> None:
+    """Raises Refused if either of these real paths contains the other."""
+    one, other = (os.path.join(os.path.normcase(path), "") for path in (root, home))
+    if one.startswith(other) or other.startswith(one):
+        raise Refused(f"{root} holds this node's keys and history. Share a different folder.")

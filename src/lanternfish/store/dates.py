@@ -14,6 +14,7 @@ from lanternfish.store.disk import Disk, EntryKind, FileStat
 from lanternfish.store.source import read_or_empty_if_damaged
 
 _DATE = struct.Struct("<q")  # A modification time in nanoseconds. Zero means that no time has been recorded.
+_FAT_TIME_STEP_NS = 10_000_000
 _TIME_ZONE_STEP_NS = 15 * 60 * 10**9
 _MAX_TIME_ZONE_SHIFT_NS = 26 * 3600 * 10**9  # From UTC-12 to UTC+14.
 
@@ -25,6 +26,14 @@ def is_same_date(one: int, other: int) -> bool:
     """
     shift = abs(one - other)
     return shift % _TIME_ZONE_STEP_NS == 0 and shift <= _MAX_TIME_ZONE_SHIFT_NS
+
+
+def reports_writes(entry: FileStat, identity: tuple[int, int]) -> bool:
+    """Whether a file's change time can be relied on to show a write that kept the date.
+
+    FAT and exFAT keep none. Systems report the creation time or the date instead, in steps of 10 ms.
+    """
+    return identity[1] >= entry.modified and identity[1] % _FAT_TIME_STEP_NS != 0
 
 
 class ModificationTimes:

@@ -20,6 +20,10 @@ class EntryKind(Enum):
     OTHER = auto()  # A symbolic link, device or pipe.
 
 
+_KINDS = {stat.S_IFREG: EntryKind.FILE, stat.S_IFDIR: EntryKind.FOLDER}
+_DATE_LIMIT_NS = 1 << 63
+
+
 class FileStat(NamedTuple):
     """A directory entry's type, its size in bytes and its modification time in nanoseconds."""
 
@@ -52,6 +56,9 @@ class Disk(Protocol):
 
     def list_folder(self, folder: Path) -> list[str]:
         """Returns the names of a folder's entries, sorted."""
+
+    def examine(self, folder: Path, names: Iterable[str]) -> Iterator[tuple[str, FileStat, tuple[int, int]]]:
+        """Yields the `stat` and `inode_and_ctime` of each of these entries of a folder that still exists."""
 
     def read(self, path: Path, offset: int, size: int) -> bytes:
         """Reads `size` bytes at `offset`. Returns fewer bytes only at the end of the file."""
@@ -137,28 +144,23 @@ class LocalDisk:
             found = os.lstat(system.to_long_path_form(path))
         except (FileNotFoundError, NotADirectoryError):
             return None
-        mode = found.st_mode
-        kind = (
-            EntryKind.FILE
-            if stat.S_ISREG(mode)
-            else EntryKind.FOLDER
-            if stat.S_ISDIR(mode)
-            else EntryKind.OTHER
-        )
-        return FileStat(
-            EntryKind.OTHER if system.is_symlink(path, found) else kind,
-            found.st_size,
-            max(-(1 << 63), min(found.st_mtime_ns, (1 << 63) - 1)),
-            system.has_hidden_flag(found),
-        )
+        return _file_stat(path, found)
 
     def inode_and_ctime(self, path: Path) -> tuple[int, int]:
-        found = os.lstat(system.to_long_path_form(path))
-        # Inode numbers on Windows ReFS can exceed the 64 bits that the hash cache stores.
-        return found.st_ino % (1 << 64), system.change_stamp(path, found)
+        return _identity(path, os.lstat(system.to_long_path_form(path)))
 
     def list_folder(self, folder: Path) -> list[str]:
         return sorted(os.listdir(system.to_long_path_form(folder)))
+
+    def examine(self, folder: Path, names: Iterable[str]) -> Iterator[tuple[str, FileStat, tuple[int, int]]]:
+        # Making a `Path` for each entry would take longer than the system call.
+        prefix = os.path.join(system.to_long_path_form(folder), "")
+        for name in names:
+            try:
+                found = os.lstat(path := prefix + name)
+            except (FileNotFoundError, NotADirectoryError):
+                continue
+            yield name, _file_stat(path, found), _identity(path, found)
 
     def read(self, path: Path, offset: int, size: int) -> bytes:
         return system.read_file_at_offset(path, offset, size)
@@ -229,6 +231,20 @@ class LocalDisk:
 
     def open_database_read_only(self, path: Path) -> sqlite3.Connection:
         return sqlite3.connect(f"{system.sqlite_uri(path)}&mode=ro&immutable=1", uri=True)
+
+
+def _file_stat(path: Path | str, found: os.stat_result) -> FileStat:
+    kind = _KINDS.get(stat.S_IFMT(found.st_mode))
+    if not -_DATE_LIMIT_NS <= (modified := found.st_mtime_ns) < _DATE_LIMIT_NS:
+        modified = max(-_DATE_LIMIT_NS, min(modified, _DATE_LIMIT_NS - 1))
+    if kind is None or system.is_symlink(path, found):
+        kind = EntryKind.OTHER
+    return FileStat(kind, found.st_size, modified, system.has_hidden_flag(found))
+
+
+def _identity(path: Path | str, found: os.stat_result) -> tuple[int, int]:
+    # Inode numbers on Windows ReFS can exceed the 64 bits that the hash cache stores.
+    return found.st_ino % (1 << 64), system.change_stamp(path, found)
 
 
 LOCAL_DISK = LocalDisk()

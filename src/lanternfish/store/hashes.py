@@ -2,7 +2,7 @@
 
 The cache also says what a file's changed bytes mean. With a new size or date they are an edit. Otherwise the
 file is *in doubt*, since rot, a bad copy and an edit that kept the date all look alike. A file in doubt keeps
-its recorded hashes until its owner vouches for it, even if a folder above it is renamed.
+its recorded hashes until its owner vouches for it, even if it or a folder above it is renamed.
 """
 
 import contextlib
@@ -15,11 +15,10 @@ from typing import Any, NamedTuple
 import msgspec
 
 from lanternfish.manifest import HASH_SIZE, shown
-from lanternfish.store.dates import is_same_date
+from lanternfish.store.dates import is_same_date, reports_writes
 from lanternfish.store.disk import Disk, EntryKind, FileStat, join_manifest_path
 from lanternfish.store.source import FILE_DAMAGE_ERRORS, StoreError, hash_pieces, read_or_empty_if_damaged
 
-_FAT_TIME_STEP_NS = 10_000_000
 _CACHE_NAME_CHARACTERS = 32
 
 
@@ -79,23 +78,23 @@ def load_cached_hashes(disk: Disk, cache: Path, root: Path) -> HashesByPath:
 def with_moved_records(
     disk: Disk, cache: Path, root: Path, files: Collection[tuple[str, ...]], known: HashesByPath
 ) -> HashesByPath:
-    """Adds to a path's `known` records those of files that have come to it by a folder's renaming.
+    """Adds to a path's `known` records those of files that have been renamed, or whose folder has.
 
-    Such a file has kept its own name and its inode number.
+    Such a file has kept its inode number, and either its own name or its size and date.
     """
     if not (new := [parts for parts in files if "/".join(parts) not in known]):
         return known
     moved = {
-        (key.rpartition("/")[2], old.identity[0]): old
+        (old.identity[0], trait): old
         for key, old in chain(known.items(), _records_before_renaming(disk, cache, root).items())
         if old.identity
+        for trait in (key.rpartition("/")[2], (old.size, old.modified))
     }
-    names, found = {name for name, _ in moved}, {}
-    for parts in new:
+    found = {}
+    for parts in new if moved else ():
         with contextlib.suppress(OSError):
-            if (name := "".join(parts[-1:])) in names and (
-                old := moved.get((name, disk.inode_and_ctime(join_manifest_path(root, *parts))[0]))
-            ):
+            inode, entry = disk.inode_and_ctime(path := join_manifest_path(root, *parts))[0], disk.stat(path)
+            if old := entry and (moved.get((inode, "".join(parts[-1:]))) or moved.get((inode, entry[1:3]))):
                 found["/".join(parts)] = old
     return known | found if found else known
 
@@ -120,12 +119,9 @@ def _alias_of(disk: Disk, cache: Path, root: Path) -> Path:
     return cache / f"{disk.inode_and_ctime(root)[0]}.alias"
 
 
-def reports_writes(entry: FileStat, identity: tuple[int, int]) -> bool:
-    """Whether a file's change time can be relied on to show a write that kept the date.
-
-    FAT and exFAT keep none. Systems report the creation time or the date instead, in steps of 10 ms.
-    """
-    return identity[1] >= entry.modified and identity[1] % _FAT_TIME_STEP_NS != 0
+def cache_checksum(disk: Disk, cache: Path, root: Path) -> bytes:
+    """Returns bytes that change with a path's cache, and are empty if it has none."""
+    return read_or_empty_if_damaged(disk, hash_cache_path(cache, root, ".files"), 0, HASH_SIZE)
 
 
 def hash_files(
@@ -250,15 +246,15 @@ def read_checksummed_cache(disk: Disk, path: Path, kind: Any) -> Any:
     return msgspec.msgpack.decode(stored[HASH_SIZE:], type=kind)
 
 
-def write_checksummed_cache(disk: Disk, path: Path, record: object) -> None:
+def write_checksummed_cache(disk: Disk, path: Path, record: object, *, durably: bool = True) -> None:
     """Writes a cache file with a checksum in front. A failure to write is ignored."""
     body = msgspec.msgpack.encode(record)
     # If the disk is full, the only cost is that the files are hashed again at the next start.
     with contextlib.suppress(OSError):
-        for folder in reversed(path.parents):
+        for folder in () if disk.stat(path.parent) else reversed(path.parents):
             if not disk.stat(folder):
                 disk.make_folder(folder)
                 disk.sync(folder.parent)
         disk.write(path, 0, hashlib.sha256(body).digest() + body, HASH_SIZE + len(body))
-        disk.sync(path)
-        disk.sync(path.parent)
+        for synced in (path, path.parent) if durably else ():
+            disk.sync(synced)

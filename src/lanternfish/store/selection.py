@@ -1,5 +1,6 @@
 """Chooses which of a folder's files are included when it is shared. Every function here blocks."""
 
+import hashlib
 import re
 import unicodedata
 from collections.abc import Callable, Iterable, Sequence
@@ -10,9 +11,15 @@ from itertools import product
 from pathlib import Path
 from typing import NamedTuple
 
-from lanternfish.manifest import shown
+import msgspec
+
+from lanternfish import system
+from lanternfish.manifest import PIECE_SIZE, shown
+from lanternfish.manifest.encoding import MAX_MANIFEST_ENTRIES
+from lanternfish.manifest.manifest import MAX_PIECES_PER_COLLECTION
 from lanternfish.manifest.names import file_name_collision_key, invalid_name_reason
-from lanternfish.store.disk import Disk, EntryKind, FileStat, to_manifest_names
+from lanternfish.store.dates import reports_writes
+from lanternfish.store.disk import Disk, EntryKind, FileStat
 from lanternfish.store.source import STAGING_FOLDER, StoreError
 
 PathComponents = tuple[str, ...]
@@ -63,6 +70,11 @@ class FileSelectionRules:
         """
         return "" in (self.exclude or ())
 
+    @property
+    def has_patterns(self) -> bool:
+        """Whether `excludes` can be true of any path."""
+        return bool(self.exclude)
+
     def applied_on_top_of(self, earlier: "FileSelectionRules") -> "FileSelectionRules":
         """Applies these rules on top of the rules that were stored earlier, and returns the result."""
         exclude = self.exclude
@@ -74,6 +86,8 @@ class FileSelectionRules:
 
     def combined_with_general(self, general: "FileSelectionRules") -> "FileSelectionRules":
         """Combines a request's rules for one path with its rules for all paths, keeping both's exclusions."""
+        if self == general == KEEP_STORED_RULES:
+            return self
         return replace(
             self.applied_on_top_of(general), exclude=(*(general.exclude or ()), *(self.exclude or ())) or None
         )
@@ -155,12 +169,32 @@ class FileSelection:
     """
 
     files: dict[PathComponents, FileStat] = field(default_factory=dict)
+    # The inode number and change time of each of the `files`, in their order.
+    identities: list[tuple[int, int]] = field(default_factory=list)
     hidden: list[PathComponents] = field(default_factory=list)
     excluded: list[PathComponents] = field(default_factory=list)
     # The folders in which downloads keep their records. These are never shared.
     staging: list[PathComponents] = field(default_factory=list)
     # Entries that cannot be shared, each with the reason.
     unacceptable: dict[PathComponents, str] = field(default_factory=dict)
+
+    def add(self, parts: PathComponents, entry: FileStat, identity: tuple[int, int]) -> None:
+        if entry.kind is EntryKind.FILE:
+            self.files[parts] = entry
+            self.identities.append(identity)
+        else:
+            # Following a symbolic link could publish private files, and skipping it silently would omit files
+            # that the user expects to share. So the link is reported.
+            self.unacceptable[parts] = "is a link or a device"
+
+    def digest(self) -> bytes | None:
+        """Hashes all that the disk has reported. Returns None if a write might not alter that."""
+        entries = self.files.values()
+        if not all(map(reports_writes, entries, self.identities)):
+            return None
+        left_out = ascii((self.hidden, self.excluded, self.staging, self.unacceptable))  # May not be UTF-8.
+        state = left_out, [*self.files], [entry[1:3] for entry in entries], self.identities
+        return hashlib.sha256(msgspec.msgpack.encode(state)).digest()
 
     def hidden_above(self, paths: Iterable[PathComponents]) -> list[PathComponents | None]:
         """Returns, for each path, the hidden file or folder that keeps it out, or None."""
@@ -171,7 +205,12 @@ class FileSelection:
         ]
 
     def require_shareable(self, root: Path, rules: FileSelectionRules) -> None:
-        """Raises StoreError if there is nothing to share, or if there are unacceptable names."""
+        """Raises StoreError if there is nothing to share or too much, or if there are unacceptable names."""
+        if limit := self._exceeded_limit():
+            raise StoreError(
+                f"{shown(root)} cannot be shared as it is: it has more than {limit}, the most for one"
+                " collection. Share its parts, or list them with `lanternfish catalogue publish --subfolders`"
+            )
         if self.unacceptable and not rules.skip_bad_names:
             faults = [
                 f"{shown('/'.join(parts) or root.name)} {why}" for parts, why in self.unacceptable.items()
@@ -187,40 +226,63 @@ class FileSelection:
                 f"{shown(root)} holds no files{' ' + advice if advice else '; put some in it first'}"
             )
 
+    def _exceeded_limit(self) -> str | None:
+        parents = {parts[:-1] for parts in self.files}
+        folders = {parts[: depth + 1] for parts in parents for depth in range(len(parts))}
+        if len(self.files) + len(folders) > MAX_MANIFEST_ENTRIES:
+            return f"{MAX_MANIFEST_ENTRIES:,} files and folders"
+        if sum(entry.size for entry in self.files.values()) > MAX_PIECES_PER_COLLECTION * PIECE_SIZE:
+            return f"{MAX_PIECES_PER_COLLECTION * PIECE_SIZE >> 30} GiB"
+        return None
+
 
 def select_files_to_share(disk: Disk, root: Path, rules: FileSelectionRules) -> FileSelection:
-    """Walks a folder, and sorts its entries into those to share and those to leave out."""
+    """Walks a folder, and sorts its entries into those to share and those to leave out.
+
+    The walk ends as soon as it has found more files than a collection may have.
+    """
     if not (top := disk.stat(root)):
         raise StoreError(f"{shown(root)} does not exist; give the path of a file or folder")
-    selection = FileSelection()
-    waiting: list[tuple[PathComponents, Path, FileStat]] = [((), root, top)]
-    while waiting:
-        parts, path, entry = waiting.pop()
-        if parts and entry.is_hidden and not rules.hidden:
-            selection.hidden.append(parts)
-        elif entry.kind is EntryKind.FILE:
-            selection.files[parts] = entry
-        elif entry.kind is EntryKind.OTHER:
-            # Following a symbolic link could publish private files, and skipping it silently would omit files
-            # that the user expects to share. So the link is reported.
-            selection.unacceptable[parts] = "is a link or a device"
-        else:
-            taken: dict[str, str] = {}
-            for listed in disk.list_folder(path):
-                inner = parts + to_manifest_names([listed])
-                if listed == STAGING_FOLDER:
-                    selection.staging.append(inner)
-                elif rules.excludes(inner):
-                    selection.excluded.append(inner)
-                elif is_hidden_file(inner[-1:]) and not rules.hidden:
-                    selection.hidden.append(inner)
-                elif why := invalid_name_reason(inner[-1]):
-                    selection.unacceptable[inner] = why
-                elif (twin := taken.setdefault(file_name_collision_key(inner[-1]), inner[-1])) != inner[-1]:
-                    selection.unacceptable[inner] = f"is the same as {twin} on disks that ignore case"
-                elif found := disk.stat(path / listed):
-                    waiting.append((inner, path / listed, found))
+    selection, waiting = FileSelection(), list[tuple[PathComponents, Path]]()
+    if top.kind is EntryKind.FOLDER:
+        waiting.append(((), root))
+    else:
+        selection.add((), top, disk.inode_and_ctime(root))
+    while waiting and len(selection.files) <= MAX_MANIFEST_ENTRIES:
+        parts, folder = waiting.pop()
+        wanted = _sort_names(disk.list_folder(folder), parts, rules, selection)
+        for listed, entry, identity in disk.examine(folder, wanted):
+            if entry.is_hidden and not rules.hidden:
+                selection.hidden.append(wanted[listed])
+            elif entry.kind is EntryKind.FOLDER:
+                waiting.append((wanted[listed], folder / listed))
+            elif len(selection.files) > MAX_MANIFEST_ENTRIES:
+                break
+            else:
+                selection.add(wanted[listed], entry, identity)
     return selection
+
+
+def _sort_names(
+    names: Iterable[str], folder: PathComponents, rules: FileSelectionRules, selection: FileSelection
+) -> dict[str, PathComponents]:
+    """Notes the entries of one folder that their names keep out. Returns the others' paths, by name."""
+    wanted, taken, may_exclude = {}, dict[str, str](), rules.has_patterns
+    for listed in names:
+        inner = (*folder, name := system.from_disk_file_name(listed))
+        if listed == STAGING_FOLDER:
+            selection.staging.append(inner)
+        elif may_exclude and rules.excludes(inner):
+            selection.excluded.append(inner)
+        elif not rules.hidden and _HIDDEN_NAME.match(name):
+            selection.hidden.append(inner)
+        elif why := invalid_name_reason(name):
+            selection.unacceptable[inner] = why
+        elif (twin := taken.setdefault(file_name_collision_key(name), name)) != name:
+            selection.unacceptable[inner] = f"is the same as {twin} on disks that ignore case"
+        else:
+            wanted[listed] = inner
+    return wanted
 
 
 def join_truncated(texts: Sequence[str], most: int, separator: str = ", ") -> str:

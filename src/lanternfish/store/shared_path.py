@@ -3,11 +3,21 @@
 import errno
 import os
 from array import array
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
 from lanternfish import system
-from lanternfish.manifest import PIECE_SIZE, BadManifest, Manifest, ManifestFile, MerkleTree, merkle, shown
+from lanternfish.manifest import (
+    HASH_SIZE,
+    PIECE_SIZE,
+    BadManifest,
+    Manifest,
+    ManifestFile,
+    MerkleTree,
+    merkle,
+    shown,
+)
 from lanternfish.store.dates import is_same_date
 from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, join_manifest_path
 from lanternfish.store.hashes import (
@@ -56,6 +66,7 @@ class SharedPath:
         """Builds the manifest from hashes that are already known, without reading any file."""
         self.path = root
         self.left_out = FileSelection()
+        self.listing: bytes | None = None  # The `FileSelection.digest` of what `open` found.
         self.in_doubt: HashesByPath = {}  # The present hashes of the files that `open` found in doubt.
         self._disk = disk
         self._cache: Path | None = None
@@ -98,29 +109,33 @@ class SharedPath:
         rules = rules or INCLUDE_ALL_FILES_RULES
         selection = select_files_to_share(disk, root, rules)
         selection.require_shareable(root, rules)
-        entries, selection.files = selection.files, {}
-        # Build a manifest without hashes first, so that invalid names are refused now rather than after hours
-        # of hashing.
-        _build_manifest(
-            root, name, [ManifestFile(parts or (name,), 0, b"") for parts in entries], () not in entries
-        )
+        entries = selection.files
+        # Build a manifest without hashes first, so that an invalid one is refused now rather than after
+        # hours of hashing.
+        blank = bytes(HASH_SIZE)
+        unhashed = (ManifestFile(parts or (name,), entry.size, blank) for parts, entry in entries.items())
+        _build_manifest(root, name, unhashed, () not in entries)
         hashes, in_doubt, to_cache = hash_files(disk, root, entries, cache)
-        del entries  # With 100,000 files, keeping this mapping would raise peak memory use.
+        # A file that is in doubt, unreadable or just written to is not as its record has it.
+        is_settled = [one.identity for one in hashes.values()] == selection.identities
+        listing = selection.digest() if is_settled else None
+        entries.clear()  # With 100,000 files, keeping these would raise peak memory use.
+        selection.identities.clear()
         shared_path = cls(disk, root, name, hashes)
         shared_path._cache, shared_path._unsaved = cache, to_cache
         if not is_provisional:
             shared_path.save_hashes()
-        shared_path.left_out = selection
+        shared_path.left_out, shared_path.listing = selection, listing
         shared_path.in_doubt = in_doubt
         return shared_path
 
-    def save_hashes(self) -> None:
+    def save_hashes(self, *, durably: bool = True) -> None:
         """Writes what `open` has hashed to the cache."""
         if not self._cache:
             return
         if self._unsaved is not None:
             cache_file = hash_cache_path(self._cache, self.path, ".files")
-            write_checksummed_cache(self._disk, cache_file, self._unsaved)
+            write_checksummed_cache(self._disk, cache_file, self._unsaved, durably=durably)
             self._unsaved = None
         note_alias(self._disk, self._cache, self.path)
 
@@ -228,7 +243,7 @@ class SharedPath:
         )
 
 
-def _build_manifest(root: Path, name: str, files: list[ManifestFile], is_folder: bool) -> Manifest:
+def _build_manifest(root: Path, name: str, files: Iterable[ManifestFile], is_folder: bool) -> Manifest:
     try:
         return Manifest.build(name, files, is_folder=is_folder)
     except BadManifest as error:

@@ -70,11 +70,11 @@ def to_long_path_form(path: Path) -> Path:
     return path
 
 
-def is_symlink(path: Path, found: os.stat_result) -> bool:
+def is_symlink(path: Path | str, found: os.stat_result) -> bool:
     return stat.S_ISLNK(found.st_mode)
 
 
-def change_stamp(path: Path, found: os.stat_result) -> int:
+def change_stamp(path: Path | str, found: os.stat_result) -> int:
     """Returns a number that every write to a file alters, even if the file's date is then put back."""
     return found.st_ctime_ns
 

@@ -78,18 +78,18 @@ def to_long_path_form(path: Path) -> Path:
     return Path("\\\\?\\UNC" + whole[1:] if whole.startswith("\\\\") else "\\\\?\\" + whole)
 
 
-def is_symlink(path: Path, found: os.stat_result) -> bool:
+def is_symlink(path: Path | str, found: os.stat_result) -> bool:
     """Whether a path is a symbolic link or a junction.
 
     A disk's mount point has the same reparse tag as a junction, but is treated as a folder.
     """
     is_junction = found.st_reparse_tag == stat.IO_REPARSE_TAG_MOUNT_POINT
     return stat.S_ISLNK(found.st_mode) or (
-        is_junction and "\\Volume{" not in os.readlink(to_long_path_form(path))
+        is_junction and "\\Volume{" not in os.readlink(to_long_path_form(Path(path)))
     )
 
 
-def change_stamp(path: Path, found: os.stat_result) -> int:
+def change_stamp(path: Path | str, found: os.stat_result) -> int:
     """Adds NTFS's change time to Python's `st_ctime`, which here is the creation time.
 
     The creation time still counts, since FAT has no change time, and a copy may inherit its original's.
@@ -97,7 +97,9 @@ def change_stamp(path: Path, found: os.stat_result) -> int:
     times = (ctypes.c_int64 * 5)()  # FILE_BASIC_INFO, whose fourth field is the change time.
     with (
         contextlib.suppress(OSError),
-        win32.closing_handle(_open(path, _READ_ATTRIBUTES, flags=_MAY_BE_A_FOLDER | _NO_FOLLOW)) as file,
+        win32.closing_handle(
+            _open(Path(path), _READ_ATTRIBUTES, flags=_MAY_BE_A_FOLDER | _NO_FOLLOW)
+        ) as file,
     ):
         win32.GetFileInformationByHandleEx(file, _FILE_BASIC_INFO, times, ctypes.sizeof(times))
     return found.st_ctime_ns + int(times[3])

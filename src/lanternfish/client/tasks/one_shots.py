@@ -13,7 +13,12 @@ from lanternfish.client.tasks.fetching import AwaitableDownload
 from lanternfish.directory import Side
 from lanternfish.host import ConditionVariable, no_op_callback
 from lanternfish.library import requests
-from lanternfish.library.validation import absolute_path, normalise_catalogue_link, normalise_share_link
+from lanternfish.library.validation import (
+    absolute_path,
+    normalise_catalogue_link,
+    normalise_share_link,
+    parse_citation,
+)
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.rendezvous.client import SwarmSizeQuery
@@ -38,6 +43,12 @@ def coroutine_for_request(request: requests.OneShotRequest) -> OneShotCoroutineF
     match request:
         case requests.ListFiles():
             return partial(list_files, _uri(request.link))
+        case requests.LookUpCollection():
+            from lanternfish.client.tasks.citations import look_up_collection
+
+            if isinstance((cited := parse_citation(request.link)).collection, ShareUri):
+                raise Refused("That link names no catalogue, so there is nothing to look up.")
+            return partial(look_up_collection, cited, request.patience)
         case requests.FetchReplacementFiles():
             folder = Path(absolute_path(request.folder))
             return partial(fetch_copies, _uri(request.link), folder, request.files, request.patience)
@@ -48,6 +59,18 @@ def coroutine_for_request(request: requests.OneShotRequest) -> OneShotCoroutineF
 
             links = [*map(normalise_catalogue_link, request.links)]
             return partial(update_catalogues, links, request.patience, only_followed=request.only_followed)
+
+
+async def run_to_end(client: Client, work: OneShotCoroutineFunction) -> OneShotTask:
+    """Runs a one-shot task, and returns it once it has finished. Raises Refused if it fails."""
+    task = client.start_one_shot(work)
+    try:
+        await client.news.wait_until(lambda: task.is_finished or task.error)
+        if task.error:
+            raise Refused(task.error)
+        return task
+    finally:
+        client.release_one_shot(task, client.host.now)
 
 
 async def list_files(uri: ShareUri, one_shot: OneShotTask) -> None:

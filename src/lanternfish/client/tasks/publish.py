@@ -25,6 +25,7 @@ from lanternfish.library import editions, keys, lineage, links, requests
 from lanternfish.library.choices import PublishedEdition, ResumeData, Transfer
 from lanternfish.library.roles import seeding_roles_of
 from lanternfish.library.subscriptions import SubscriptionTable
+from lanternfish.library.usage import SAVED_USAGE_KEY, UsageTotals
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.store.selection import join_truncated
@@ -34,6 +35,7 @@ if TYPE_CHECKING:
     from lanternfish.client.client import Client
 
 PUBLISH_POLL_INTERVAL_S = 0.25
+USAGE_COUNT_INTERVAL_S = 60
 MAX_UNLISTED_NAMES_SHOWN = 20
 # After a start, the collections wait at least three times this long for ring relays that do not answer.
 SILENT_RING_PATIENCE_S = 40
@@ -57,6 +59,7 @@ class PublishTask(SeedingTask):
             self._watching_seeds(),
             TaskGroup(self.host) as group,
         ):
+            group.spawn("counting", self._count_usage())
             await client.run_library_transaction(client.library.database.read_snapshot)
             while self.transfer.has_pending_request and self._is_superseded:
                 await self._record_refusal("another edition was signed before it could be carried out")
@@ -77,6 +80,27 @@ class PublishTask(SeedingTask):
             newer = await self._announce(edition)
             await self._remember_pointer(newer)
             raise lineage.refusal_for_newer_edition(newer)
+
+    async def _count_usage(self) -> None:
+        """Adds what the collections' seeds send to the saved totals, until the task is stopped."""
+
+        def sent_bytes() -> dict[Seeding, int]:
+            roots.update({seed.seeding: seed.offer.root for seed in self._seeds() if seed.seeding})
+            return {seeding: seeding.status(host.now)["sent_bytes"] for seeding in roots}
+
+        host, roots = self.host, dict[Seeding, str]()
+        counted = sent_bytes()
+        while True:
+            try:
+                await host.sleep(USAGE_COUNT_INTERVAL_S)
+            finally:
+                before, counted = counted, sent_bytes()
+                if used := [one for one in counted if counted[one] > before.get(one, 0)]:
+                    totals = UsageTotals(host.load_saved_value(SAVED_USAGE_KEY))
+                    for seeding in used:
+                        totals.add(roots[seeding], counted[seeding] - before.get(seeding, 0))
+                    host.save_value(SAVED_USAGE_KEY, totals.encode())
+            roots = {seeding: root for seeding, root in roots.items() if not seeding.closed}
 
     async def _look_up_newest_pointer(self, uri: CatalogueUri) -> SignedEditionPointer | None:
         host, heard = self.host, list[SignedEditionPointer]()

@@ -108,8 +108,12 @@ class SeedingTask(TransferTask):
         self, transfer: Transfer, readings: dict[str, links.ScannedPath]
     ) -> None:
         """Makes one attempt. `readings` keeps what has been hashed, for the attempt after a wait for room."""
-        host = self.host
-        for path in transfer.roots:
+        host, unchanged = self.host, dict[str, links.ScannedPath]()
+        if transfer.unchanged:
+            served = {seed.offer[:2]: seed.shared_path for seed in self._seeds() if seed.shared_path}
+            recall = partial(links.recall_unchanged_paths, self.client.library, self.id, transfer, served)
+            readings |= (unchanged := await host.await_blocking_job(f"recalling {self.id}", recall))
+        for path in (path for path in transfer.roots if path not in unchanged):
             # The owner may have deleted or changed some of the files to make room.
             if path in readings and await host.await_blocking_job("file checks", readings[path].is_current):
                 continue

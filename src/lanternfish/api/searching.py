@@ -1,0 +1,35 @@
+"""Searches a home's followed catalogues for the Python interface."""
+
+from collections.abc import Mapping
+from contextlib import closing
+
+from lanternfish.api.results import CollectionInfo
+from lanternfish.archive.dublin_core import SEARCH_FILTERS
+from lanternfish.archive.search import SearchIndex
+from lanternfish.library.database import Database
+from lanternfish.library.subscriptions import SubscriptionTable
+from lanternfish.manifest.citation import ListedCollection
+from lanternfish.runtime.errors import Refused
+
+
+def search_catalogues(database: Database, words: str, filters: Mapping[str, str]) -> list[CollectionInfo]:
+    if filters.keys() - SEARCH_FILTERS:
+        raise Refused(f"There is no such filter. The filters are {', '.join(SEARCH_FILTERS)}.")
+    held = {one.uri: one.catalogue for one in SubscriptionTable(database).list_all() if one.catalogue}
+    uris, index, found = [*held], SearchIndex(held.values()), []
+    with closing(index.database):
+        for at, item, _ in index.search(words, filters):
+            about, lasting = item.to_dublin_core(), ListedCollection(uris[at].key, item.name)
+            found.append(
+                CollectionInfo(
+                    item.name,
+                    about.title or item.name,
+                    item.link,
+                    str(lasting),
+                    item.files,
+                    item.bytes,
+                    about.specified_elements(),
+                    str(uris[at]),
+                )
+            )
+    return found

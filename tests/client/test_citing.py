@@ -1,0 +1,40 @@
+"""Lasting links, older editions on mirrors, and the totals that an archivist sees."""
+
+from random import Random
+
+import pytest
+
+from lanternfish.runtime import Refused
+from tests.client.test_newer_editions import publish
+from tests.store.rig import put
+
+
+def test_a_lasting_link_follows_corrections_and_outlasts_its_publisher(owner, reader):
+    old = publish(owner, reader, {"notes": b"wrong"})
+    place = {"catalogue": owner.call("key")["link"], "name": "Manuals", "path": "notes", "start": 3}
+    cited = reader.call("cite", link=old, **place)
+    put(owner.folder / "Manuals", {"notes": b"right!"})
+    owner.do("publish", keep=True)
+    found = reader.call("resolve", link=f"See {cited}.")
+    assert (found["path"], found["start"], found["notice"]) == ("notes", 3, None)
+    assert found["link"] == owner.call("resolve", link=cited)["link"] != old
+    exact = reader.call("resolve", link=old)
+    assert (exact["link"], exact["newer_link"]) == (old, found["link"])
+    with pytest.raises(Refused, match="lists no collection named 'Maps'"):
+        reader.call("resolve", link=cited.replace("Manuals", "Maps"))
+
+    owner.do("publish", keep=True, title="Never fetched")
+    owner.kill()
+    held = reader.call("resolve", link=cited)
+    assert held["link"] == found["link"] and "may be a newer one" in held["notice"]
+
+
+def test_what_is_served_is_counted_coarsely_across_editions_and_restarts(world, owner, reader):
+    for edition in range(2):
+        link = publish(owner, reader, {"tape": Random(edition).randbytes(1_000_000)})
+        reader.do("get", link=link, to=str(reader.folder / str(edition)))
+    world.sim.run(70)
+    owner.start()
+    [used] = owner.call("usage").values()
+    assert used["downloads"] == 2 and used["served_bytes"] in range(2_000_000, 2_500_000, 100_000)
+    assert owner.call("export").endswith(f",1000000,{used['served_bytes']},2\r\n")
