@@ -94,6 +94,8 @@ If you read only a few entries, read these five:
 | [Bags and people's text](bags-and-text.md) | Why do we read bags ourselves, and guess no encoding? |
 | [Catalogues and fixity](archives.md) | How are catalogues kept current, and damaged files repaired? |
 | [Editions](editions.md) | How does an update fetch only what has changed, and safely replace the old edition? |
+| [Shifted files](shifted-files.md) | How does an update get past an inserted header, and what does the seeder learn? |
+| [Lasting links](lasting-links.md) | How can a link survive corrections, and which older editions stay available? |
 | [Deleting files](deleting.md) | What proof is needed before a file is deleted or replaced, and when must a repair ask first? |
 | [Cheaper bytes](cheaper-bytes.md) | Which reduces the relays' work most: mirrors, shorter paths or caches? |
 | [Packing](packing.md) | How are pieces compressed between the two ends, when seeders may compress differently? |
@@ -117,6 +119,7 @@ If you read only a few entries, read these five:
 | [One store for choices](one-store.md) | How does the design make it impossible to forget an exclusion, or to act on a refused request? |
 | [Asking first](asking-first.md) | When does a request stop and ask before it gives out a file, and why was guessing tried first? |
 | [Files in doubt](files-in-doubt.md) | Who says whether a file's changed bytes are damage or an edit, and which files stay at home? |
+| [Unchanged paths](unchanged-paths.md) | How does a request skip what has not changed, without letting rot or an edit pass? |
 | [Repair plans](repair-plans.md) | Which repairs need a person's confirmation, and when does publishing change the record of a check? |
 | [Names](names.md) | Whose terms does the code use, and how was it renamed without changing its behaviour? |
 

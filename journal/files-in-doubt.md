@@ -25,8 +25,8 @@ Rot leaves the change time alone, so a request does not notice it. That is safe,
 A check that finds it marks the file's record, so the next request reads that file and asks. A file that cannot be read at all
 keeps its record and raises no question, or one bad sector would stop a whole service.
 
-Records went by path alone, so renaming a folder gave its rot a link. A file without a record now takes the one with its name and
-inode number, from its own collection or from the one whose top folder had the same inode number. Matching by size and date alone
+Records went by path alone, so renaming a folder gave its rot a link. A file without a record now takes the one with its inode
+number and either its name or its size and date, from its own collection or from the one whose top folder had the same inode number. Matching by size and date alone
 was rejected, since unpacked scans often share both. exFAT renumbers its inodes, so there this holds only until it is mounted again.
 
 ## Which files stay at home

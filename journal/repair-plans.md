@@ -25,7 +25,8 @@ A record used to take only new files from later links, so that a service which r
 and published it was then told that the current edition was damaged.
 
 Each link now notes whether a person issued it: at a terminal, or through a daemon, which never issues a link unasked. The record follows such a link, and the
-next check lists what it took as `accepted`. The links of unattended commands still only add files. A script that publishes through a daemon counts as a person.
+next check lists what it took as `accepted`. The links of unattended commands still only add files. A command that has `--json` or no terminal marks its request
+`unattended`, since a nightly script that published through a daemon used to count as a person, and so hid a truncated file.
 
 ## Memory
 
