@@ -6,7 +6,7 @@ journal/packing.md has the measurements.
 
 import sys
 from array import array
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import cache
 from importlib import import_module
 from typing import Any
@@ -30,20 +30,24 @@ FIRST_ORDER_FILTERS = (
     *(Filter(size, (size,)) for size in (1, 2, 3, 4, 6, 8, 12, 16)),
     *(Filter(size, (size,), across=True) for size in (3, 4)),
 )
+NEAR_TIE_RATIO = 1.02  # The earlier of two filters that are this close wins.
 COMMON_RECORD_MULTIPLE = 48
 MAX_PIXEL_SIZE = 6
 # Filters are compared on this many windows of the parcel.
 SAMPLE_WINDOWS, SAMPLE_WINDOW_BYTES = 4, 40 * COMMON_RECORD_MULTIPLE
+_ONE_BIT_PER_SIGNIFICANT_BIT = bytes(2 ** abs(value - 128).bit_length() - 1 for value in range(256))
 
 # A picture's width is where this many of its pixels' differences recur best.
 ROW_PROBE_PIXELS, MIN_ROW_PIXELS, MAX_ROW_PIXELS = 512, 64, 10_000
+ROW_PROBE_PLACES = 8  # The pixels are taken from the roughest of so many places.
 _CLIPPED_DIFFERENCE = bytes(min(max(value - 123, 0), 10) for value in range(256))
 
 # What a filter leaves is mostly noise, on which a longer search for repeats only loses.
 LEVEL_FOR_NOISE, LEVEL_FOR_REPEATS = 1, 3
-# The sample shows neither distant repeats nor rows. So if its costs with and without a filter are this close,
+NOISE_HASH_LOG = 7
+# The sample shows neither distant repeats nor rows. So if its sizes with and without a filter are this close,
 # both are tried on the whole parcel.
-CLOSE_COST_RATIO = 1.25
+CLOSE_SIZE_RATIO = 1.25
 
 
 def looks_packable(parcel: bytes) -> bool:
@@ -99,7 +103,8 @@ def _zstd() -> Any:
 def _compress(planes: list[bytes], level: int) -> bytes:
     """Returns one frame in which each plane begins a block, and so gets a Huffman table of its own."""
     names = _zstd().CompressionParameter
-    compressor = _zstd().ZstdCompressor(options={names.compression_level: level})
+    narrow_search = {names.hash_log: NOISE_HASH_LOG, names.min_match: 7} if level == LEVEL_FOR_NOISE else {}
+    compressor = _zstd().ZstdCompressor(options={names.compression_level: level, **narrow_search})
     compressor.set_pledged_input_size(sum(map(len, planes)))
     blocks = [compressor.compress(plane, compressor.FLUSH_BLOCK) for plane in planes[:-1]]
     return b"".join([*blocks, compressor.compress(planes[-1], compressor.FLUSH_FRAME)])
@@ -117,39 +122,47 @@ def _sample(data: bytes) -> bytes:
     return b"".join(data[at : at + SAMPLE_WINDOW_BYTES] for at in places) or data
 
 
-def _cost(candidate: Filter, sample: bytes) -> int:
-    return len(_compress(candidate.apply(sample), LEVEL_FOR_NOISE))
+def _roughness(planes: Iterable[bytes]) -> int:
+    """Returns how many significant bits the differences have, which is much cheaper than compressing them."""
+    return int.from_bytes(b"".join(planes).translate(_ONE_BIT_PER_SIGNIFICANT_BIT)).bit_count()
 
 
 def _finalists(parcel: bytes) -> Iterator[tuple[Filter, int]]:
     """Yields the filters, with their levels of compression, that are worth trying on the whole parcel."""
     sample = _sample(parcel)
-    cost = cache(lambda candidate: _cost(candidate, sample))
-    first_order = best = min(FIRST_ORDER_FILTERS, key=cost)
+    roughness = cache(lambda candidate: _roughness(candidate.apply(sample)))
+    good_enough = NEAR_TIE_RATIO * min(map(roughness, FIRST_ORDER_FILTERS))
+    first_order = best = next(each for each in FIRST_ORDER_FILTERS if roughness(each) <= good_enough)
     size = best.planes
-    while len(best.lags) < MAX_LAGS and cost(higher := best._replace(lags=(*best.lags, size))) < cost(best):
-        best = higher
-    if cost(Filter()) < CLOSE_COST_RATIO * cost(best):
+    while len(best.lags) < MAX_LAGS and roughness(more := best._replace(lags=(*best.lags, size))) < roughness(
+        best
+    ):
+        best = more
+    filtered, unfiltered = (len(_compress(each.apply(sample), LEVEL_FOR_NOISE)) for each in (best, Filter()))
+    if unfiltered < CLOSE_SIZE_RATIO * filtered:
         yield Filter(), LEVEL_FOR_REPEATS
-    if cost(best) > CLOSE_COST_RATIO * cost(Filter()):
+    if filtered > CLOSE_SIZE_RATIO * unfiltered:
         return
     if size > MAX_PIXEL_SIZE:
         yield Filter(1, (size,)), LEVEL_FOR_REPEATS
     elif len(best.lags) <= 2 and (row := size * _row_pixels(parcel, size)):
         above, below = _sample(parcel[:-row]), _sample(parcel[row:])
         both = first_order._replace(lags=(size, len(above))).apply(above + below)
-        if len(_compress([plane[len(plane) // 2 :] for plane in both], LEVEL_FOR_NOISE)) < _cost(best, below):
+        if _roughness(plane[len(plane) // 2 :] for plane in both) < _roughness(best.apply(below)):
             best = first_order._replace(lags=(size, row))
     yield best, LEVEL_FOR_NOISE
 
 
 def _row_pixels(parcel: bytes, pixel_size: int) -> int:
     """Guesses the width of the picture that the parcel may hold. Returns 0 if the parcel is too small."""
-    part = parcel[len(parcel) // 3 :][: (MAX_ROW_PIXELS + ROW_PROBE_PIXELS) * pixel_size]
-    if len(part) < 4 * ROW_PROBE_PIXELS * pixel_size:
+    probe_size, leftwards = ROW_PROBE_PIXELS * pixel_size, Filter(pixel_size, (pixel_size,))
+    if len(parcel) < 8 * probe_size:
         return 0
+    places = _places(len(parcel) // 2, ROW_PROBE_PLACES)
+    at = max(places, key=lambda at: _roughness(leftwards.apply(parcel[at : at + probe_size])))
+    part = parcel[at : at + probe_size + MAX_ROW_PIXELS * pixel_size]
     # The calmest plane that varies at all is neither the noise of low bytes nor a constant opacity.
-    planes = Filter(pixel_size, (pixel_size,)).apply(part)
+    planes = leftwards.apply(part)
     edges = min(planes, key=lambda plane: (len(set(plane[1:ROW_PROBE_PIXELS])) - 3) % 256)
     # One multiplication of long integers, with 16 bits for each term, correlates the probe at every lag.
     terms = bytearray(2 * len(edges))

@@ -24,6 +24,8 @@ MAX_WANTED_PARCELS = 1024  # A parcel's parity chunks count as a separate parcel
 # disk.
 READ_AHEAD_S = 0.15
 MIN_READ_AHEAD_CHUNKS = 24
+# Packing may take as long as sending what is read ahead, and the chunks that it will probably save.
+USUAL_SAVING_CHUNKS = 80
 
 # HAVE messages are batched over these intervals, because each one uses a cell at every relay on the path. A
 # downloader that has outstanding requests can wait longer, whereas an idle downloader is waiting for exactly
@@ -266,8 +268,8 @@ class UploadConnection:
                 self._serve(number, now)
 
     def _serve(self, number: int, now: float) -> None:
-        # Packing may take as long as the chunks that are read ahead last.
-        patience_s = 0 if number in self._plain_only else self._read_ahead_chunks / max(self._sender.rate, 1)
+        spare_chunks = 0 if number in self._plain_only else self._read_ahead_chunks + USUAL_SAVING_CHUNKS
+        patience_s = spare_chunks / max(self._sender.rate, 1)
         parcel = self._piece_reader.prepare(number, patience_s, partial(self._loaded, number), now)
         if parcel is None:
             self._loading = True

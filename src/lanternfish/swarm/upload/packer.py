@@ -11,7 +11,7 @@ from lanternfish.swarm.packed_parcel import LabelledChunks
 MAX_CACHED_PACKING_BYTES = 32 << 20
 
 # The packer works for at most this fraction of the time, and other parcels are sent as they are.
-MAX_PACKING_TIME_FRACTION, PACKING_BURST_S = 0.5, 2.0
+MAX_PACKING_TIME_FRACTION, PACKING_BURST_S = 0.75, 2.0
 # The estimate of a job's duration moves this far towards each new one. It also shrinks with each parcel that
 # is passed over, so that a slow spell does not end all packing.
 JOB_TIME_GAIN, JOB_TIME_DECAY = 1 / 8, 0.98
