@@ -30,11 +30,18 @@ def test_a_lasting_link_follows_corrections_and_outlasts_its_publisher(owner, re
 
 
 def test_what_is_served_is_counted_coarsely_across_editions_and_restarts(world, owner, reader):
+    sent = 0
     for edition in range(2):
-        link = publish(owner, reader, {"tape": Random(edition).randbytes(1_000_000)})
+        link = publish(owner, reader, {"tape": Random(edition).randbytes(300_000)})
         reader.do("get", link=link, to=str(reader.folder / str(edition)))
-    world.sim.run(70)
+        world.sim.run(2)
+        [task] = owner.client.transfers.values()
+        sent += task.activity_status(world.sim.now)["sent_bytes"]
+    world.sim.run(65)
     owner.start()
     [used] = owner.call("usage").values()
-    assert used["downloads"] == 2 and used["served_bytes"] in range(2_000_000, 2_500_000, 100_000)
-    assert owner.call("export").endswith(f",1000000,{used['served_bytes']},2\r\n")
+    assert sent >= 600_000 and used == {
+        "served_bytes": float(f"{sent:.2g}"),
+        "downloads": round(sent / 300_000),
+    }
+    assert owner.call("export").endswith(f",300000,{used['served_bytes']},{used['downloads']}\r\n")
