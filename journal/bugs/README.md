@@ -14,4 +14,4 @@ Each file has a title that says what went wrong, and then these paragraphs:
 - **Cost.** What the fix cost in speed or availability, and any change to a format or to the protocol.
 - **Failed attempts.** What was tried and did not work, if anything.
 
-The open bugs are also listed under [known issues](../../README.md#known-issues).
+The open bugs are also listed under [known issues](../../docs/known-issues.md).
