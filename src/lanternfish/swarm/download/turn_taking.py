@@ -15,6 +15,9 @@ from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 from lanternfish.swarm.messages import MAX_TURN_WAIT_S, SLOW_DOWNLOAD_CHUNKS_PER_S, TURN_S, DownloaderMessage
 from lanternfish.swarm.wait import WaitReason
 
+# A download first asks below this rate. Relays that are merely full give the largest downloads more, and a
+# line would only make them later.
+OVERLOADED_CHUNKS_PER_S = 16.0
 # A peer has had its chance once one of its connections has been measured for this long.
 MEASURED_BEFORE_ASKING_S = 4.0
 MAX_TRIAL_S = 20.0
@@ -69,7 +72,8 @@ class TurnTaking:
         if self.queued_at:
             self._queued_lately_until = now + TURN_S
         self.is_overloaded = now < self._queued_lately_until and rate < SLOW_DOWNLOAD_CHUNKS_PER_S
-        for connection in connections if may_wait and rate < SLOW_DOWNLOAD_CHUNKS_PER_S else ():
+        is_slow = self.is_overloaded or rate < OVERLOADED_CHUNKS_PER_S
+        for connection in connections if may_wait and is_slow else ():
             peer = connection.peer
             if not (peer.is_queued or peer in self._turns_until or peer.is_uplink_full(now)):
                 self._consider_asking(connection, now)
