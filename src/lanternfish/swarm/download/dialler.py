@@ -197,9 +197,16 @@ class Dialler:
         return self.progress.stalled_for_s(now) > 0 and not self._budget.is_backing_off(now)
 
     def _thrift(self, now: float) -> float:
-        """With a fixed number of connections, a trial takes the place of one, and so is always dear."""
-        is_dear = self._multipath.fixed or self.progress.is_flowing(now)
-        return FLOWING_THRIFT if is_dear and not self._is_searching(now) else 1
+        """With a fixed number of connections, a trial takes the place of one, and so is always dear.
+
+        It can then gain only a part of the rate, which is smaller the more other peers deliver.
+        """
+        if self._is_searching(now):
+            return 1
+        if self._multipath.fixed:
+            serving = {each.peer for each in self._connections if each.delivered and each.outstanding}
+            return FLOWING_THRIFT * max(1, len(serving) - 1)
+        return FLOWING_THRIFT if self.progress.is_flowing(now) else 1
 
     def _order_spares(self, now: float) -> None:
         """Has a circuit built for each invitation that is due, and a few more in advance."""
