@@ -22,7 +22,7 @@ ROOT = Path(__file__).parents[2]
 DEEP = "/".join(["a long name for a folder of tapes " + "x" * 30] * 5)
 FILES = {
     'Who said "no"? Part 1: why.': b"line\nline\r\n\x1a",
-    "Brontë/手紙.txt": b"Dear",
+    "Brontë/手紙.txt": b"Dear" * 100_000,  # This one travels packed, in both directions.
     "etc./<empty>": b"",
     f"{DEEP}/tape": Random(0).randbytes(8 << 20),
 }
