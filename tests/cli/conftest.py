@@ -85,6 +85,16 @@ class Person(contextlib.ExitStack):
             timeout=TIMEOUT,
         )
 
+    def at_terminal(self, *argv, typed=b""):
+        """Runs a command as a person does, and not as a script."""
+        keyboard, terminal = os.openpty()
+        with open(keyboard, "wb", 0) as typing, open(terminal) as stdin:
+            typing.write(typed)
+            command = [*self.command, *map(str, argv)]
+            return subprocess.run(
+                command, env=self.environment, stdin=stdin, capture_output=True, text=True, timeout=TIMEOUT
+            )
+
     def ask(self, *argv, **details):
         """Runs a command that must succeed with --json, and returns its last line of output."""
         done = self.run(*argv, "--json", **details)

@@ -76,13 +76,7 @@ def test_get_follows_a_lasting_link_to_one_file_and_tells_of_a_replaced_edition(
 
 def test_a_person_is_asked_before_other_collections_are_withdrawn_and_a_script_is_not(archivist):
     def publish_at_terminal(answer, *arguments):
-        keyboard, terminal = os.openpty()
-        with open(keyboard, "wb", 0) as typing, open(terminal) as stdin:
-            typing.write(answer)
-            command = [*archivist.command, "catalogue", "publish", *arguments]
-            return subprocess.run(
-                command, env=archivist.environment, stdin=stdin, capture_output=True, text=True
-            )
+        return archivist.at_terminal("catalogue", "publish", *arguments, typed=answer)
 
     def listed():
         return archivist.ask("catalogue", "list")["collections"]

@@ -75,6 +75,8 @@ def keygen(common: CommonOptions) -> None:
     default="0.0.0",
     help="Vote that older releases stop using the network.",
 )
+# This is no setting, since a relay in the same home or environment would be given the same port.
+@click.option("--metrics-port", type=click.IntRange(1, 65535), help="Serve Prometheus metrics on 127.0.0.1.")
 @common
 @waits_for_room
 def run(
@@ -84,6 +86,7 @@ def run(
     bandwidth: float,
     recommend: ReleaseVersion,
     require: ReleaseVersion,
+    metrics_port: int | None,
 ) -> None:
     """Check relays, and sign the list of them with the other directories."""
     from lanternfish.node.authority import AuthorityNode
@@ -98,7 +101,9 @@ def run(
         raise Refused("This home's directory key is not in the network file. Add it with `network create`.")
     with NodeProcess(common, "directory", "directory", listen, listen6) as process:
         advice, now = UpgradeAdvice(recommend, require), process.driver.now()
-        process.run(AuthorityNode(process.host, process.require_network, secret, now, bandwidth, advice))
+        process.serve_metrics(lambda: node, metrics_port)
+        node = AuthorityNode(process.host, process.require_network, secret, now, bandwidth, advice)
+        process.run(node)
 
 
 @click.group()

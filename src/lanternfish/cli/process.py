@@ -141,13 +141,13 @@ class NodeProcess(contextlib.ExitStack):
     def schedule_shutdown(self, now: float) -> None:
         self.driver.stop(now + SHUTDOWN_DELAY_S)
 
-    def serve_metrics(self, node: Node, port: int | None) -> None:
-        """Serves the node's status to Prometheus until the process ends, if a port is given."""
+    def serve_metrics(self, node: Callable[[], Node], port: int | None) -> None:
+        """Serves a node's status to Prometheus, if a port is given. The node need not exist yet."""
         if port:
             from lanternfish.operator.metrics import PrometheusExporter
 
             ask = self.driver.call_and_wait
-            self.callback(PrometheusExporter(port, lambda: ask(lambda now: self.status(node, now))).close)
+            self.callback(PrometheusExporter(port, lambda: ask(lambda now: self.status(node(), now))).close)
 
     def status(self, node: Node, now: float) -> dict[str, Any]:
         return node.status(now) | {

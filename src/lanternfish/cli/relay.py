@@ -100,13 +100,7 @@ def relay(
         # Keep running after losing the listening address only if that address is public. A private address
         # may belong to a VPN tunnel, and the operator may not want the relay to continue without the tunnel.
         driver.udp.rebinds_on_address_loss = is_public_address(listen) or process.require_network.testing
-        if metrics_port:
-            from lanternfish.operator.metrics import PrometheusExporter
-
-            metrics = PrometheusExporter(
-                metrics_port, lambda: driver.call_and_wait(lambda now: process.status(volunteer, now))
-            )
-            process.callback(metrics.close)
+        process.serve_metrics(lambda: volunteer, metrics_port)
         mapping = None
         if upnp:
             # Only a first start is refused. After a power cut, a relay is often up before its router.
