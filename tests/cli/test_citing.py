@@ -2,8 +2,6 @@
 
 import csv
 import io
-import os
-import subprocess
 
 import pytest
 

@@ -116,6 +116,7 @@ class Library:
     ) -> None:
         self.home = home
         self.fixity_log_lock = threading.Lock()  # Checks of different disks write the same logs.
+        self.paths_being_checked: set[Path] = set()  # Only the event loop uses this.
         # False for a command that may be a service starting again, which a refusal would keep from seeding.
         self.can_ask = for_daemon or at_terminal or for_program
         # A program can be refused, but it too repeats its requests at every start.

@@ -96,6 +96,8 @@ MAX_LINKS_TRIED_FOR_REPAIR = 4
 # If there are several, each is first asked for only this long, so that a dead link delays a live one little.
 FIRST_REPAIR_PATIENCE_S = 20.0
 
+_QUEUED = WaitingEvent("queue", "another check is running", None)
+
 
 async def inspect(
     path: Path,
@@ -110,7 +112,7 @@ async def inspect(
     host, client = one_shot.host, one_shot.client
     real, disks = await host.await_blocking_job(f"validating {path}", partial(_disks_behind, path))
     job = partial(host.await_blocking_job, queue := f"verifying {disks[0]}")
-    with await _take_turn(client.fixity_locks[f"path {real}"], one_shot), contextlib.ExitStack() as locks:
+    with await _claim_path(real, one_shot), contextlib.ExitStack() as locks:
         for disk in sorted({*disks}):
             locks.enter_context(await _take_turn(client.fixity_locks[disk], one_shot))
         one_shot.finishes_if_abandoned = True
@@ -139,9 +141,26 @@ def _disks_behind(path: Path) -> tuple[Path, list[str]]:
     return path, disks_of(path)
 
 
+async def _claim_path(real: Path, one_shot: OneShotTask) -> contextlib.ExitStack:
+    """Waits until no check or repair is at work on the same files, and keeps later ones waiting."""
+
+    def is_free() -> bool:
+        return not any(real.is_relative_to(other) or other.is_relative_to(real) for other in claimed)
+
+    claimed, news = one_shot.client.library.paths_being_checked, one_shot.client.news
+    if not is_free():
+        one_shot.emit_event(_QUEUED)
+        await news.wait_until(is_free)
+    claimed.add(real)
+    claim = contextlib.ExitStack()
+    claim.callback(news.notify)
+    claim.callback(claimed.remove, real)
+    return claim
+
+
 async def _take_turn(lock: Semaphore, one_shot: OneShotTask) -> contextlib.AbstractContextManager[None]:
     if lock.is_full:
-        one_shot.emit_event(WaitingEvent("queue", "another check is running", None))
+        one_shot.emit_event(_QUEUED)
     return await lock.acquire()
 
 
