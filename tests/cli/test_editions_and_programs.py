@@ -83,7 +83,7 @@ def test_the_example_runs_as_written(reader):
 
 
 def test_a_remote_file_reads_like_a_local_one(archivist, reader, network_file, monkeypatch):
-    monkeypatch.setattr("lanternfish.swarm.download.on_demand.MAX_CACHED_PIECES", 8)
+    monkeypatch.setattr("lanternfish.swarm.download.viewed_pieces.MAX_VIEWED_PIECES", 8)
     monkeypatch.setattr("lanternfish.api.remote_file.MAX_READ_AHEAD_PIECES", 3)
     with zipfile.ZipFile(box := io.BytesIO(), "w") as writer:
         writer.writestr("tape", TAPE)

@@ -13,8 +13,9 @@ from lab.rigs.daemon import SimulatedDaemon
 from lab.world import World
 from lanternfish.daemon.page.playback import (
     MAX_READ_AHEAD_PIECES,
+    MIN_READ_AHEAD_PIECES,
     MediaRequestHandler,
-    read_ahead_piece_count,
+    PlayerPace,
 )
 from lanternfish.daemon.player import MAX_ON_DEMAND_FETCHERS, ON_DEMAND_FETCHER_IDLE_TIMEOUT_S
 from lanternfish.manifest import PIECE_SIZE, ShareUri
@@ -129,16 +130,16 @@ def test_nor_for_a_link_that_it_gave_out_earlier(owner, link):
 
 def test_a_collection_that_was_left_is_no_longer_sought_while_another_is_read(world, reader, link):
     reader.call("look", link=str(ShareUri(bytes(32), 100)))
-    for _ in range(3):
+    for file in range(3):
         world.sim.run(ON_DEMAND_FETCHER_IDLE_TIMEOUT_S / 2)
-        read(reader, link, 0)
+        read(reader, link, file)
     assert len(reader.client.one_shot_tasks) == 1
     world.sim.run(ON_DEMAND_FETCHER_IDLE_TIMEOUT_S + 1)
     assert not reader.client.one_shot_tasks
 
 
-def test_what_was_fetched_ahead_for_a_slow_reader_is_kept_while_a_quick_one_reads(owner, reader, monkeypatch):
-    monkeypatch.setattr("lanternfish.swarm.download.on_demand.MAX_CACHED_PIECES", 8)
+def test_what_was_fetched_ahead_for_a_slow_reader_is_kept_while_a_quick_one_reads(owner, reader):
+    reader.api.player.make_room(8 * PIECE_SIZE, 1)
     link = owner.do("share", path=str(put(owner.folder / "film", {"a.mp4": os.urandom(20 * PIECE_SIZE)})))[
         "link"
     ]
@@ -149,7 +150,7 @@ def test_what_was_fetched_ahead_for_a_slow_reader_is_kept_while_a_quick_one_read
         reader.run(player.fetch_piece(link, manifest, 0, [0, 1]))
         reader.sim.run(2)
         reader.run(player.fetch_piece(link, manifest, 0, [piece]))
-        assert player._viewers[link]._pieces._cache.keys() >= {0, 1}
+        assert len(reader.client.user_node.viewed_pieces.among(manifest.uri, {0, 1})) == 2
 
 
 def test_responses_from_one_collection_share_the_lead():
@@ -164,7 +165,11 @@ def test_responses_from_one_collection_share_the_lead():
         files, pieces = [(("a.pdf",), 200 * PIECE_SIZE, None)], range(200)
         manifest = SimpleNamespace(uri="link", files=files, pieces_of_file=lambda file: pieces)
         playback = MediaRequestHandler(
-            Bridge(), SimpleNamespace(fetch_piece=lambda *asked: leads.append(len(asked[-1])))
+            Bridge(),
+            SimpleNamespace(
+                cache_pieces=2 * MAX_READ_AHEAD_PIECES,
+                fetch_piece=lambda *asked: leads.append(len(asked[-1])),
+            ),
         )
         for count in 3, 1:
             requests = [make_mocked_request("GET", "/") for _ in range(count)]
@@ -198,14 +203,34 @@ def test_nothing_more_is_fetched_ahead_for_a_reader_that_has_left(world, owner, 
     assert reader.run(player.fetch_piece(link, manifest, 0, [63]))
 
 
-def test_a_recordings_lead_grows_as_it_is_played_and_a_documents_is_whole_at_once():
-    assert (
-        read_ahead_piece_count("tape.wav", 0)
-        < read_ahead_piece_count("tape.wav", 10)
-        < read_ahead_piece_count("tape.wav", 1000)
-        == MAX_READ_AHEAD_PIECES
-    )
-    assert read_ahead_piece_count("minutes.pdf", 0) == MAX_READ_AHEAD_PIECES
+def test_a_recordings_lead_follows_its_players_pace_and_starts_afresh_at_a_seek():
+    pace = PlayerPace()
+    speech = [pace.lead_at("speech", piece, 16 * piece) for piece in range(200)]
+    film = [pace.lead_at("film", piece, piece / 20) for piece in range(200)]
+    assert {*speech, film[0], pace.lead_at("film", 900, 10)} == {MIN_READ_AHEAD_PIECES}
+    assert film[-1] >= MAX_READ_AHEAD_PIECES
+
+
+@pytest.mark.parametrize("viewed", [range(8), range(1, 6)])
+def test_a_later_download_does_not_fetch_again_what_was_viewed(world, owner, reader, viewed):
+    scan = os.urandom(8 * PIECE_SIZE)
+    link = owner.do("share", path=str(put(owner.folder / "scans", {"a.tif": scan})))["link"]
+    manifest = reader.run(reader.api.player.fetch_manifest(link))
+    reader.run(reader.api.player.fetch_piece(link, manifest, 0, [*viewed]))
+    world.sim.run(ON_DEMAND_FETCHER_IDLE_TIMEOUT_S + 1)
+    [seed] = owner.client.transfers.values()
+    before = seed.activity_status(world.sim.now)["sent_bytes"]
+    reader.do("get", link=link, to=str(reader.folder))
+    assert (reader.folder / "scans/a.tif").read_bytes() == scan
+    # The first piece is asked for in the handshakes, with as much parity.
+    assert seed.activity_status(world.sim.now)["sent_bytes"] - before < (10.5 - len(viewed)) * PIECE_SIZE
+
+
+def test_what_was_viewed_is_viewed_again_without_asking_anybody(world, reader, link):
+    read(reader, link, 2)
+    world.sim.run(ON_DEMAND_FETCHER_IDLE_TIMEOUT_S + 1)
+    assert read(reader, link, 2) == FILES["c.wav"]
+    assert not reader.client.one_shot_tasks
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])

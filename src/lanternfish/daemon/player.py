@@ -16,7 +16,7 @@ from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.client.tasks.mirror import MirrorTask
 from lanternfish.client.tasks.one_shots import OnDemandPieceFetcher
 from lanternfish.host import no_op_callback
-from lanternfish.manifest import Manifest, ShareUri, verify_piece
+from lanternfish.manifest import PIECE_SIZE, Manifest, ShareUri, verify_piece
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import (
     LOCAL_DISK,
@@ -31,11 +31,9 @@ from lanternfish.swarm.download import disk_job_queue_name
 POLL_INTERVAL_S = 0.1
 # A viewer keeps its connections to seeders for this many seconds after its last read.
 ON_DEMAND_FETCHER_IDLE_TIMEOUT_S = 60
-# The most collections previewed at once. Each viewer holds pieces in memory, so the least recently read is
-# closed. While all are in use, a request for another collection waits.
+# The most collections previewed at once. Each viewer holds circuits open, so the least recently read is
+# closed. While all are in use, a request for another collection waits. As many manifests are cached.
 MAX_ON_DEMAND_FETCHERS = 4
-# The most manifests cached from previews, which outlive their viewers. The oldest is evicted first.
-MAX_CACHED_MANIFESTS = 4
 
 NO_MANIFEST_MESSAGE = "The collection's list of files has not arrived yet. Try again shortly."
 
@@ -48,6 +46,7 @@ class PlaybackPieceReader:
         self._client = client
         self._host = client.host
         self._link_of = link_of
+        self._max_viewers = MAX_ON_DEMAND_FETCHERS
         self._viewers: dict[
             str, OnDemandPieceFetcher
         ] = {}  # The open viewers by link, least recently read first.
@@ -55,6 +54,19 @@ class PlaybackPieceReader:
         self._in_use: list[OnDemandPieceFetcher] = []  # The viewer of each request in progress.
         self._manifests: dict[str, Manifest] = {}  # The manifests fetched for previews by link, oldest first.
         self._timer = client.host.timer(self._close_viewers)
+
+    @property
+    def cache_pieces(self) -> int:
+        """How many viewed pieces are kept in memory."""
+        return self._client.user_node.viewed_pieces.capacity if self._client.is_connected else 0
+
+    def make_room(self, cache_bytes: int, collections: int) -> None:
+        """Sets the size of the cache, and how many collections are read at once, for a gateway's visitors."""
+        self._client.user_node.viewed_pieces.capacity = cache_bytes // PIECE_SIZE
+        self._max_viewers = collections
+
+    def downloads_of_link(self, link: str) -> list[DownloadTask]:
+        return [task for task in self.transfers_of_link(link) if isinstance(task, DownloadTask)]
 
     def transfers_of_link(self, link: str) -> list[TransferTask]:
         """The downloads and shares of this collection, newest first."""
@@ -121,7 +133,7 @@ class PlaybackPieceReader:
             await self._host.sleep(POLL_INTERVAL_S)
         with contextlib.suppress(TimeoutError), self._viewing(link, None) as viewer:
             self._manifests[link] = await viewer.fetch_manifest(max(0, deadline - self._host.now))
-            if len(self._manifests) > MAX_CACHED_MANIFESTS:
+            if len(self._manifests) > self._max_viewers:
                 del self._manifests[next(iter(self._manifests))]
         return self._manifests.get(link)
 
@@ -134,8 +146,8 @@ class PlaybackPieceReader:
             with contextlib.suppress(DamagedPiecesError, StoreError, OSError):
                 read = partial(store.read_piece, coming[0])
                 return await self._host.await_blocking_job(disk_job_queue_name(manifest.uri), read)
-        for task in self.transfers_of_link(link):
-            if isinstance(task, DownloadTask) and task.can_supply_piece(file, coming[0]):
+        for task in self.downloads_of_link(link):
+            if task.can_supply_piece(file, coming[0]):
                 try:
                     return await task.read_piece_for_playback(coming)
                 except (DamagedPiecesError, StoreError) as error:
@@ -145,7 +157,12 @@ class PlaybackPieceReader:
                         "playback", look
                     ):
                         raise
-        if not self._is_own(link) and self._has_room_for(link):
+        if self._is_own(link):
+            return None
+        viewed = [self._client.user_node.viewed_pieces.get(manifest.uri, piece) for piece in coming]
+        if None not in viewed:  # No seeder need be sought, or told that the collection is being read again.
+            return viewed[0]
+        if self._has_room_for(link):
             with contextlib.suppress(TimeoutError), self._viewing(link, manifest) as viewer:
                 return await viewer.fetch_piece(coming, ON_DEMAND_FETCHER_IDLE_TIMEOUT_S / 2)
         return None
@@ -169,15 +186,13 @@ class PlaybackPieceReader:
         return [link for link, viewer in self._viewers.items() if viewer not in self._in_use]
 
     def _has_room_for(self, link: str) -> bool:
-        return (
-            link in self._viewers or len(self._viewers) < MAX_ON_DEMAND_FETCHERS or bool(self._idle_links())
-        )
+        return link in self._viewers or len(self._viewers) < self._max_viewers or bool(self._idle_links())
 
     @contextlib.contextmanager
     def _viewing(self, link: str, manifest: Manifest | None) -> Iterator[OnDemandPieceFetcher]:
         """Yields the viewer for a link. A viewer that fails is closed, so the next request gets a new one."""
         viewer = self._viewers.pop(link, None) or OnDemandPieceFetcher(self._client, link, manifest)
-        if len(self._viewers) >= MAX_ON_DEMAND_FETCHERS:
+        if len(self._viewers) >= self._max_viewers:
             self._close_viewer(self._idle_links()[0], self._host.now)
         self._viewers[link] = viewer
         self._read_at[link] = self._host.now

@@ -28,6 +28,7 @@ from lanternfish.swarm.download import (
     IdleConnectionPools,
     OnDemandFetcher,
     Pinger,
+    ViewedPieces,
 )
 from lanternfish.swarm.download.tuning import DEFAULT_MULTIPATH_PARAMETERS, MultipathParameters
 from lanternfish.swarm.upload import Seeder, Seeding
@@ -56,6 +57,7 @@ class UserNode:
 
     def __init__(self, host: Host, network: Network, now: float) -> None:
         self.host = host
+        self.viewed_pieces = ViewedPieces()
         self.links = Links(host, testing=network.testing)
         self.receive = self.links.receive
         self._circuits: dict[Side, CircuitManager] = {}
@@ -147,6 +149,7 @@ class UserNode:
             uri,
             destination,
             now,
+            viewed=self.viewed_pieces,
             new_pool=partial(self._pool_for, uri, size=circuits, tuning=tuning),
             new_seeding=partial(self._seed, public=public) if seed else None,
             throttle=self._throttle,
@@ -174,7 +177,14 @@ class UserNode:
         self, uri: ShareUri, now: float, on_news: Callable[[float], object], manifest: Manifest | None = None
     ) -> OnDemandFetcher:
         return OnDemandFetcher(
-            self.host, uri, partial(self._pool_for, uri), self._throttle, now, on_news, manifest
+            self.host,
+            uri,
+            partial(self._pool_for, uri),
+            self._throttle,
+            self.viewed_pieces,
+            now,
+            on_news,
+            manifest,
         )
 
     def keep_circuits_ready(self, wanted: bool, now: float, side: Side = Side.DOWNLOAD) -> None:

@@ -6,13 +6,15 @@ If a piece is missing, the response waits, and that piece and the following ones
 
 import asyncio
 import contextlib
-from collections.abc import Iterator
+import time
+from collections.abc import Awaitable, Callable, Iterator
 from urllib.parse import quote
 
 from aiohttp import web
 
 from lanternfish.daemon.player import PlaybackPieceReader
 from lanternfish.daemon.views import media_kind_of_file, mime_type_of_file
+from lanternfish.host.bounds import evict_oldest_entries
 from lanternfish.manifest import PIECE_SIZE, Manifest, ShareUri
 from lanternfish.runtime.bridge import ThreadBridge
 from lanternfish.runtime.errors import Refused
@@ -21,9 +23,13 @@ from lanternfish.store import DamagedPiecesError, StoreError
 # The most pieces to request ahead of playback. A piece takes several seconds from request to disk, so a short
 # read-ahead would limit the bit rate.
 MAX_READ_AHEAD_PIECES = 64
-# For audio and video, read-ahead starts at this many pieces and grows by one per piece read, since the user
-# may soon seek or stop.
-INITIAL_READ_AHEAD_PIECES = 8
+# A recording is read ahead by this many pieces, plus as many as its player took in the last READ_AHEAD_S.
+MIN_READ_AHEAD_PIECES = 3
+READ_AHEAD_S = 6.0
+MAX_REMEMBERED_RUNS = 1024  # A player whose run has been forgotten starts again with the least read-ahead.
+# The page's player gets this many pieces in a response, and then asks for more. An endless response
+# would first fill the sockets' buffers, which hold minutes of sound.
+PIECES_PER_PLAYER_RESPONSE = 2
 
 # The content security policy for a collection's files. Even in a tab of its own, such a file runs no scripts
 # and does not share the web page's origin.
@@ -36,18 +42,29 @@ class MediaRequestHandler:
     def __init__(self, bridge: ThreadBridge, player: PlaybackPieceReader) -> None:
         self._bridge = bridge
         self._player = player
-        self._responding: list[ShareUri] = []  # The collection of each response that is in progress.
+        self._responses = 0  # How many are in progress.
+        self._pace = PlayerPace()
 
     async def fetch_manifest(self, id: str) -> Manifest:
         return await asyncio.wrap_future(self._bridge.submit(self._player.fetch_manifest(id)))
 
     async def respond(
-        self, request: web.Request, id: str, manifest: Manifest, file: int
+        self,
+        request: web.Request,
+        id: str,
+        manifest: Manifest,
+        file: int,
+        send: Callable[[web.StreamResponse, memoryview], Awaitable[None]] = web.StreamResponse.write,
+        tag: str | None = None,
     ) -> web.StreamResponse:
+        """Answers with a file, each part of which goes through `send`. `tag` is the response's ETag."""
         if file >= len(manifest.files):
             raise Refused("There is no file with that index. Choose from what `files` lists.")
         path, size, _ = manifest.files[file]
-        start, stop = (part := _requested_part(request, size)) or (0, size)
+        start, stop = (part := _requested_part(request, size, tag)) or (0, size)
+        is_played = part is not None and "play" in request.query
+        if is_played:
+            stop = min(stop, (start // PIECE_SIZE + PIECES_PER_PLAYER_RESPONSE) * PIECE_SIZE)
         kind = mime_type_of_file(path[-1])
         disposition = "inline" if kind else "attachment"
         response = web.StreamResponse(
@@ -59,30 +76,31 @@ class MediaRequestHandler:
                 "Content-Security-Policy": SANDBOX_CONTENT_SECURITY_POLICY,
             }
         )
+        if tag:
+            response.headers["ETag"] = tag
         if part:
             response.set_status(206)
             response.headers["Content-Range"] = f"bytes {start}-{stop - 1}/{size}"
         await response.prepare(request)
-        pieces = manifest.pieces_of_file(file)[start // PIECE_SIZE : (stop + PIECE_SIZE - 1) // PIECE_SIZE]
-        with (
-            contextlib.suppress(Refused, DamagedPiecesError, StoreError, OSError),
-            self._counted(manifest.uri),
-        ):
-            for at, piece in enumerate(pieces):
-                # Concurrent responses for one collection share a piece cache, so they divide the read-ahead
-                # to avoid overflowing it.
-                share = max(1, MAX_READ_AHEAD_PIECES // self._responding.count(manifest.uri))
-                coming = [*pieces[at : at + min(share, read_ahead_piece_count(path[-1], at))]]
-                if kind and start == at == 0:
-                    # Fetch the file's last piece early, because many media formats keep an index there that
-                    # the player needs.
+        pieces, end = manifest.pieces_of_file(file), (stop + PIECE_SIZE - 1) // PIECE_SIZE
+        is_recording = media_kind_of_file(path[-1]) in ("audio", "video")
+        with contextlib.suppress(Refused, DamagedPiecesError, StoreError, OSError), self._counted():
+            for at in range(start // PIECE_SIZE, end):
+                piece = pieces[at]
+                # All responses share the cache, so together they read ahead by at most half of it.
+                lead = min(MAX_READ_AHEAD_PIECES, max(1, self._player.cache_pieces // 2 // self._responses))
+                if is_recording:
+                    lead = min(lead, self._pace.lead_at(manifest.uri, piece, time.monotonic()))
+                coming = [*pieces[at : None if is_played else end][:lead]]
+                if is_recording and at == 0 and pieces[-1] not in coming:
+                    # Many formats keep an index at their end, which the player needs before it starts.
                     coming.insert(2, pieces[-1])
                 parcel = await asyncio.wrap_future(
                     self._bridge.submit(self._player.fetch_piece(id, manifest, file, coming))
                 )
                 for span, content in manifest.unpack_parcel(piece, parcel):
                     if span.file == file:
-                        await response.write(content[max(0, start - span.offset) : stop - span.offset])
+                        await send(response, content[max(0, start - span.offset) : stop - span.offset])
             return response
         # The success status has already been sent, so closing the connection is the only way left to signal
         # that the file is incomplete.
@@ -91,31 +109,34 @@ class MediaRequestHandler:
         return response
 
     @contextlib.contextmanager
-    def _counted(self, uri: ShareUri) -> Iterator[None]:
-        self._responding.append(uri)
+    def _counted(self) -> Iterator[None]:
+        self._responses += 1
         try:
             yield
         finally:
-            self._responding.remove(uri)
+            self._responses -= 1
 
 
-def read_ahead_piece_count(name: str, pieces_read: int) -> int:
-    """Returns how many pieces of a file to request ahead of the piece that is being sent."""
-    is_recording = media_kind_of_file(name) in ("audio", "video")
-    return (
-        min(MAX_READ_AHEAD_PIECES, INITIAL_READ_AHEAD_PIECES + pieces_read)
-        if is_recording
-        else MAX_READ_AHEAD_PIECES
-    )
+class PlayerPace:
+    """Measures how fast players take consecutive pieces, across their requests. A seek begins a new run."""
+
+    def __init__(self) -> None:
+        # When each recent piece of a run was taken, by the piece that would continue the run.
+        self._runs: dict[tuple[ShareUri, int], list[float]] = {}
+
+    def lead_at(self, uri: ShareUri, piece: int, now: float) -> int:
+        """Notes that a player takes this piece, and returns how many pieces to fetch from there on."""
+        recent = [at for at in self._runs.pop((uri, piece), ()) if at > now - READ_AHEAD_S]
+        if len(recent) >= sum(at > now - READ_AHEAD_S for at in self._runs.get((uri, piece + 1), ())):
+            self._runs[uri, piece + 1] = [*recent[-MAX_READ_AHEAD_PIECES:], now]
+        evict_oldest_entries(self._runs, MAX_REMEMBERED_RUNS)
+        return MIN_READ_AHEAD_PIECES + len(recent)
 
 
-def _requested_part(request: web.Request, size: int) -> tuple[int, int] | None:
-    """Returns the one range of bytes to send, or None for the whole file, as RFC 9110 (14.2) allows.
-
-    `If-Range` can never match, since responses carry neither a date nor a tag.
-    """
+def _requested_part(request: web.Request, size: int, tag: str | None) -> tuple[int, int] | None:
+    """Returns the one range of bytes to send, or None for the whole file, as RFC 9110 (14.2) allows."""
     asked = request.headers.get("Range")
-    if not (asked and size) or request.method != "GET" or "If-Range" in request.headers:
+    if not (asked and size) or request.method != "GET" or request.headers.get("If-Range", tag) != tag:
         return None
     try:
         start, stop, _ = request.http_range.indices(size)

@@ -11,6 +11,7 @@ from lanternfish.swarm.download.idle_pools import IdleConnectionPools
 from lanternfish.swarm.download.on_demand import OnDemandFetcher
 from lanternfish.swarm.download.ping import Pinger
 from lanternfish.swarm.download.throttle import DownloadRateLimiter
+from lanternfish.swarm.download.viewed_pieces import ViewedPieces
 
 __all__ = [
     "AvailabilityCheck",
@@ -21,5 +22,6 @@ __all__ = [
     "IdleConnectionPools",
     "OnDemandFetcher",
     "Pinger",
+    "ViewedPieces",
     "disk_job_queue_name",
 ]

@@ -16,6 +16,7 @@ from lanternfish.swarm.download.connection_pool import ConnectionPool, Connectio
 from lanternfish.swarm.download.fetch import PieceFetcher
 from lanternfish.swarm.download.piece_writer import REREAD_INTERVAL_S, PieceWriter
 from lanternfish.swarm.download.throttle import DownloadRateLimiter
+from lanternfish.swarm.download.viewed_pieces import ViewedPieces
 from lanternfish.swarm.upload.seeding import Seeding
 from lanternfish.swarm.wait import TRICKLING, WaitReason
 from lanternfish.wire.sizes import CHUNK_SIZE
@@ -50,6 +51,7 @@ class Download:
         *,
         new_pool: Callable[[ConnectionPoolOwner, float], ConnectionPool],
         new_seeding: SeedingFactory | None,
+        viewed: ViewedPieces,
         throttle: DownloadRateLimiter,
         files: Collection[int] | None,
     ) -> None:
@@ -69,6 +71,7 @@ class Download:
         self.verified_bytes = self.total_bytes = 0
         self._host = host
         self._destination = destination
+        self._viewed = viewed
         self._new_seeding = new_seeding
         self._throttle = throttle
         self._files = files
@@ -203,13 +206,13 @@ class Download:
         self.store, self.held, self._wanted = opened
         self.total_bytes = self._size(self._wanted)
         self._progress(self._size(self.held))
+        self._piece_writer = PieceWriter(
+            self._host, self._disk_queue, self._destination, self.store, self.held, self._wanted, self
+        )
         if not self._destination.reuse:
             self._want(self._wanted - self.held, now)
         if self.fetch:
             self.fetch.pool.multipath.set_age_from_stored_chunks(self.verified_bytes // CHUNK_SIZE, now)
-        self._piece_writer = PieceWriter(
-            self._host, self._disk_queue, self._destination, self.store, self.held, self._wanted, self
-        )
         if self.held or not self._wanted:
             self._start_seeding(now)
         self._piece_writer.start_next_disk_job(now)
@@ -231,7 +234,12 @@ class Download:
         assert self.manifest
         if pieces:
             self.fetch = self.fetch or self._new_fetch(now)
-            self.fetch.want_pieces(self.manifest, bits.bitset_of(pieces), now)
+            viewed = self._viewed.among(self.uri, pieces)
+            self.fetch.want_pieces(self.manifest, bits.bitset_of(pieces) & ~bits.bitset_of(viewed), now)
+            # Until they are durable, these count as held in memory, like pieces that have just arrived.
+            self.fetch.table.free_completed_parcels(-len(viewed))
+            for piece, parcel in viewed.items():
+                self._on_piece(piece, parcel, now)
 
     def _on_piece(self, piece: int, parcel: bytes, now: float) -> None:
         assert self._piece_writer

@@ -114,12 +114,13 @@ class PieceFetcher:
         """Turns off redundant requests, which would double the cost of fetching a few pieces at a time."""
         self._scheduler.endgame_disabled = True
 
-    def prioritise_pieces(self, pieces: Iterable[int]) -> None:
+    def prioritise_pieces(self, pieces: Iterable[int], *, hurry: bool = True) -> None:
+        """Fetches these pieces first, and with `hurry` makes redundant requests for the first few."""
         numbers = [piece + self._parts for piece in pieces]
         self.table.picker.preferred = bits.bitset_of(numbers)
         # Requests for hashes only are not made urgent, because parity chunks cover a whole parcel and cannot
         # speed them up.
-        self._scheduler.awaited = [number for number in numbers if number not in self._heads]
+        self._scheduler.awaited = [number for number in numbers if hurry and number not in self._heads]
 
     def close(self, now: float) -> None:
         """Stops fetching. If everything wanted has arrived, the connection pool is released for reuse."""

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from functools import partial
+from itertools import islice
 
 from lanternfish.host import Host
 from lanternfish.manifest import Manifest, ShareUri
@@ -9,10 +10,12 @@ from lanternfish.swarm import bits
 from lanternfish.swarm.download.connection_pool import ConnectionPool, ConnectionPoolOwner
 from lanternfish.swarm.download.fetch import PieceFetcher
 from lanternfish.swarm.download.throttle import DownloadRateLimiter
+from lanternfish.swarm.download.viewed_pieces import ViewedPieces
 from lanternfish.swarm.wait import WaitReason
 
-# The in-memory cache holds this many pieces, which is 32 MiB. The least recently used piece is evicted.
-MAX_CACHED_PIECES = 128
+# Redundant requests bring a piece seconds sooner, and cost nearly half as much again. They are made only
+# while a reader waits, and all viewers together await at most this many pieces. With more, they only queue.
+MAX_HURRIED_PIECES = 4
 
 
 class OnDemandFetcher:
@@ -27,6 +30,7 @@ class OnDemandFetcher:
         uri: ShareUri,
         new_pool: Callable[[ConnectionPoolOwner, float], ConnectionPool],
         throttle: DownloadRateLimiter,
+        cache: ViewedPieces,
         now: float,
         on_news: Callable[[float], object],
         manifest: Manifest | None = None,
@@ -37,8 +41,10 @@ class OnDemandFetcher:
         self._host = host
         self._uri = uri
         self._on_news = on_news
-        self._cache: dict[int, bytes] = {}
-        self._asked: set[int] = set()
+        self._cache = cache
+        self._asked: dict[int, None] = {}  # The pieces that have not arrived yet, oldest first.
+        self._is_hurried = False
+        cache.awaited[self] = self._asked
         self._fetch = PieceFetcher(
             host,
             uri,
@@ -60,34 +66,33 @@ class OnDemandFetcher:
         return self._fetch.table.received_chunks
 
     def want_pieces(self, pieces: Sequence[int], now: float) -> None:
-        """Fetches the given pieces next, in order.
-
-        Pieces that are already cached are marked as recently used.
-        """
+        """Fetches the given pieces, in order. Those that are already cached are marked as recently used."""
         assert self.manifest
         missing = [piece for piece in pieces if self.cached_parcel(piece) is None]
+        was_hurried = self._is_hurried and bool(self._asked)
         if new := [piece for piece in missing if piece not in self._asked]:
-            self._asked.update(new)
+            self._asked |= dict.fromkeys(new)
             self._fetch.want_pieces(self.manifest, bits.bitset_of(new), now)
-        self._fetch.prioritise_pieces(missing)
+        are_few = sum(map(len, self._cache.awaited.values())) <= MAX_HURRIED_PIECES
+        self._is_hurried = are_few and (was_hurried or (bool(missing) and missing[0] == pieces[0]))
+        # The pieces that have waited longest go first, so that no reader holds up another for long.
+        self._fetch.prioritise_pieces(islice(self._asked, MAX_HURRIED_PIECES), hurry=self._is_hurried)
 
     def drop_unrequested_pieces(self, pieces: Sequence[int]) -> None:
         """Stops wanting the given pieces, except those that have already been requested from a peer."""
-        self._asked.difference_update(
-            bits.set_bit_indexes(self._fetch.drop_unrequested_pieces(bits.bitset_of(pieces)))
-        )
+        for piece in bits.set_bit_indexes(self._fetch.drop_unrequested_pieces(bits.bitset_of(pieces))):
+            del self._asked[piece]
 
     def cached_parcel(self, piece: int) -> bytes | None:
         """Returns a piece's verified parcel, or None if the piece is not in the cache."""
-        if piece in self._cache:
-            self._cache[piece] = self._cache.pop(piece)
-        return self._cache.get(piece)
+        return self._cache.get(self._uri, piece)
 
     def wait_reason(self, now: float) -> WaitReason:
         """Returns the most likely reason why no data is arriving, for display to the user."""
         return self._fetch.pool.wait_reason(now)
 
     def close(self, now: float) -> None:
+        self._cache.awaited.pop(self, None)
         self._fetch.close(now)
 
     def _on_encoded_manifest(self, encoded: bytes, now: float) -> None:
@@ -103,8 +108,6 @@ class OnDemandFetcher:
 
     def _on_piece(self, piece: int, parcel: bytes, now: float) -> None:
         self._fetch.table.free_completed_parcels()
-        self._asked.discard(piece)
-        self._cache[piece] = parcel
-        if len(self._cache) > MAX_CACHED_PIECES:
-            del self._cache[next(iter(self._cache))]
+        self._asked.pop(piece, None)
+        self._cache.add(self._uri, piece, parcel)
         self._on_news(now)
