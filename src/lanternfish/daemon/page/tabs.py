@@ -17,6 +17,7 @@ from typing import Any
 from aiohttp import WSMsgType, web
 
 from lanternfish.daemon.page.tokens import Admission
+from lanternfish.daemon.page.wording import for_the_page
 from lanternfish.host.bounds import evict_oldest_entries
 from lanternfish.runtime.control_socket import MAX_REQUEST_BYTES
 from lanternfish.runtime.errors import Refused, describe_unexpected_error
@@ -80,7 +81,7 @@ class Tabs:
             reply = {"error": str(refusal)}
         except Exception as error:  # Without a reply, the tab would wait for ever.
             reply = {"error": describe_unexpected_error(error)}
-        await _send(socket, {"id": id} | reply)
+        await _send(socket, {"id": id} | for_the_page(reply))
 
 
 async def _send(socket: web.WebSocketResponse, message: dict[str, Any]) -> None:
