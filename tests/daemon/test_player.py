@@ -205,10 +205,11 @@ def test_nothing_more_is_fetched_ahead_for_a_reader_that_has_left(world, owner, 
 
 def test_a_recordings_lead_follows_its_players_pace_and_starts_afresh_at_a_seek():
     pace = PlayerPace()
-    speech = [pace.lead_at("speech", piece, 16 * piece) for piece in range(200)]
-    film = [pace.lead_at("film", piece, piece / 20) for piece in range(200)]
-    assert {*speech, film[0], pace.lead_at("film", 900, 10)} == {MIN_READ_AHEAD_PIECES}
+    speech = [pace.lead_at("speech", piece, 1, 16 * piece) for piece in range(200)]
+    film = [pace.lead_at("film", piece, 1, piece / 20) for piece in range(200)]
+    assert {*speech, film[0], pace.lead_at("film", 900, 1, 10)} == {MIN_READ_AHEAD_PIECES}
     assert film[-1] >= MAX_READ_AHEAD_PIECES
+    assert max(pace.lead_at("buffering", piece, 0.25, 0) for piece in range(12)) < 2 * MIN_READ_AHEAD_PIECES
 
 
 @pytest.mark.parametrize("viewed", [range(8), range(1, 6)])

@@ -19,6 +19,7 @@ from lanternfish.cli import (
     desktop,
     doctor,
     federation,
+    gateway,
     home,
     invitation,
     monitor,
@@ -40,7 +41,7 @@ EXIT_INTERRUPTED = 130
 # The modules that define commands, grouped by the headings under which `--help` lists them.
 HELP_SECTIONS = {
     "Reading and sharing": (desktop, invitation, transfers, daemon),
-    "Keeping an archive": (preservation, catalogue),
+    "Keeping an archive": (preservation, catalogue, gateway),
     "Running the network": (relay, monitor, federation),
     "For everyone": (status, home, doctor, completion),
 }

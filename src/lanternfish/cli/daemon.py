@@ -1,6 +1,7 @@
 """The `daemon` command, and the commands that list and control the daemon's transfers."""
 
 import logging
+from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -26,7 +27,8 @@ from lanternfish.runtime.control_socket import daemon_socket_path
 from lanternfish.runtime.units import format_duration, format_size
 
 if TYPE_CHECKING:
-    from lanternfish.client.client import Limits
+    from lanternfish.client.client import Client, Limits
+    from lanternfish.daemon.server import ApiServer
 
 log = logging.getLogger(__name__)
 
@@ -57,6 +59,21 @@ def daemon(
 
     While it runs, other commands in the same home hand their work to it.
     """
+
+    def serve(server: "ApiServer", _: "Client") -> dict[str, str]:
+        return {"page": server.start_page_and_get_url()} if page else {}
+
+    run_daemon(common, limits, serve, page_port, downloads)
+
+
+def run_daemon(
+    common: CommonOptions,
+    limits: "Limits",
+    serve: Callable[["ApiServer", "Client"], dict[str, str]],
+    page_port: int = 0,
+    downloads: Path | None = None,
+) -> None:
+    """Runs the home's daemon. `serve` starts any web server, and returns the fields of the `ready` event."""
     import platformdirs
 
     from lanternfish.api.runner import ClientRunner
@@ -83,7 +100,7 @@ def daemon(
         api = Api(client, folder, driver.now(), runner.meter, folder_is_fixed=downloads is not None)
         server = ApiServer(api, driver, common.home, client, page_port)
         process.enter_context(server.maintain_bookmark_file())
-        process.host.report("ready", **({"page": server.start_page_and_get_url()} if page else {}))
+        process.host.report("ready", **serve(server, client))
         process.show = no_op_callback
         show = print_event_json if common.json else _log
         client.listeners.append(
@@ -97,6 +114,9 @@ def _log(event: Event, now: float) -> None:
     match event:
         case {"event": "ready", "page": url}:
             print_notice("The daemon is running. Open this address in a browser, and keep it to yourself:")
+            print_result(url)
+        case {"event": "ready", "gateway": url}:
+            print_notice("The gateway is running. Visitors can read the catalogues that you follow at:")
             print_result(url)
         case {"event": "ready"}:
             print_notice("The daemon is running. See `lanternfish list`, or `lanternfish page`.")

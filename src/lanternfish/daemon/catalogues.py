@@ -193,11 +193,12 @@ class CatalogueService:
                 self._begin_update(link)
             raise
 
-    async def search(self, asked: SearchCatalogues) -> dict[str, Any]:
+    async def search(self, asked: SearchCatalogues, without: str | None = None) -> dict[str, Any]:
+        """Searches every catalogue but the one whose link is `without`."""
         if asked.filters.keys() - SEARCH_FILTERS:
             raise Refused(f"There is no such filter. The filters are {', '.join(SEARCH_FILTERS)}.")
         return await self._host.await_blocking_job(
-            SEARCH_INDEX_JOB_QUEUE, partial(self._with_index, partial(self._search, asked))
+            SEARCH_INDEX_JOB_QUEUE, partial(self._with_index, partial(self._search, asked, without))
         )
 
     async def count_seeders(self, catalogue: str | None) -> None:
@@ -376,13 +377,15 @@ class CatalogueService:
             )
         return index.links_in([*self._outlines].index(catalogue))
 
-    def _search(self, asked: SearchCatalogues, index: SearchIndex) -> dict[str, Any]:
+    def _search(self, asked: SearchCatalogues, without: str | None, index: SearchIndex) -> dict[str, Any]:
         headings = [_heading(link, self._indexed[link], one) for link, one in self._outlines.items()]
         news = [self._indexed[link].news for link in self._outlines]
         link = asked.link and normalise_share_link(asked.link)
         hits = index.search(asked.words, asked.filters, link=link, by_title=True)
         if within := asked.catalogue and normalise_catalogue_link(asked.catalogue):
             hits = hits.only(lambda at, _: headings[at]["link"] == within)
+        if without:
+            hits = hits.only(lambda at, _: headings[at]["link"] != without)
         if asked.only_news:
             hits = hits.only(lambda at, place: _change_status(news[at], place) is not None)
         if asked.scarce_first:

@@ -46,8 +46,8 @@ class ApiServer:
         async def network_file(_: GetNetworkFile) -> str:
             return client.network.to_toml() if client.network else ""
 
-        self._api = api
-        self._bridge = ThreadBridge(driver, "The daemon has stopped.")
+        self.api = api
+        self.bridge = ThreadBridge(driver, "The daemon has stopped.")
         self._home = home
         self._page_port = page_port
         self._page: WebPageServer | None = None
@@ -67,7 +67,7 @@ class ApiServer:
         """Returns an API method's result, or a generator of its events. Raises Refused on failure."""
         if is_stream(method):
             return self._stream(method, params)
-        return self._bridge.run(self._api.handle_request(method, params))
+        return self.bridge.run(self.api.handle_request(method, params))
 
     def start_page_and_get_url(self, link: str | None = None) -> str:
         """Returns a new address of the page."""
@@ -79,7 +79,7 @@ class ApiServer:
 
         with self._starting_page:
             if not self._page:
-                self._page = WebPageServer(self._api, self._bridge, self._page_port, self._home)
+                self._page = WebPageServer(self.api, self.bridge, self._page_port, self._home)
             return self._page
 
     @contextlib.contextmanager
@@ -113,14 +113,14 @@ class ApiServer:
             # Send a heartbeat before starting the work. If the control socket has no room for another stream,
             # it closes this one here, and nothing has been started.
             yield None
-        stream = self._bridge.run(self._api.open_stream(method, params))
+        stream = self.bridge.run(self.api.open_stream(method, params))
         try:
             while True:
-                lines = self._bridge.run(stream.wait_for_events())
+                lines = self.bridge.run(stream.wait_for_events())
                 yield from lines
                 if lines and "event" not in lines[-1]:
                     return
                 yield None
                 time.sleep(MIN_BATCH_INTERVAL_S)
         finally:
-            self._bridge.post(stream.close)
+            self.bridge.post(stream.close)

@@ -55,10 +55,14 @@ MIME_TYPE_BY_EXTENSION = {
     "bmp": "image/bmp",
 }
 
-# These files are served as attachments. The page fetches their bytes, and renders them as plain text or as a
-# PDF.
-DOCUMENT_KIND_BY_EXTENSION = {"pdf": "pdf"} | dict.fromkeys(
-    ["txt", "text", "md", "csv", "tsv", "json", "xml", "srt", "vtt", "log", "html", "htm", "svg"], "text"
+# These files are served as attachments. The page fetches their bytes, and renders them as plain text, or
+# in a sandbox.
+DOCUMENT_KIND_BY_EXTENSION = (
+    {"pdf": "pdf"}
+    | dict.fromkeys(["tif", "tiff", "jp2", "j2k", "jpf", "jpx"], "image")
+    | dict.fromkeys(
+        ["txt", "text", "md", "csv", "tsv", "json", "xml", "srt", "vtt", "log", "html", "htm", "svg"], "text"
+    )
 )
 
 

@@ -16,18 +16,22 @@ MAX_CONNECTIONS = 32  # The most connections to the web page at once. One browse
 class ConnectionLimiter:
     """Limits the open connections, by closing the oldest unauthenticated one when there are too many."""
 
-    def __init__(self) -> None:
-        # Whether each open connection has authenticated, oldest connection first.
-        self._authenticated: dict[asyncio.BaseTransport, bool] = {}
+    def __init__(self, limit: int = MAX_CONNECTIONS) -> None:
+        self._limit = limit
+        self._is_kept: dict[asyncio.BaseTransport, bool] = {}  # The open connections, oldest first.
 
-    def mark_authenticated(self, transport: asyncio.BaseTransport | None) -> None:
-        if transport in self._authenticated:
-            self._authenticated[transport] = True
+    def keep(self, transport: asyncio.BaseTransport | None, is_kept: bool = True) -> None:
+        """Marks a connection that has authenticated or, at a gateway, one that is being answered."""
+        if transport in self._is_kept:
+            self._is_kept[transport] = is_kept
+
+    def choose_victim(self, is_kept: dict[asyncio.BaseTransport, bool]) -> asyncio.BaseTransport:
+        return next(one for one in is_kept if not is_kept[one])
 
     def exempt(self, transport: asyncio.BaseTransport | None) -> None:
         """Stops counting a tab's lasting connection. Tabs have a limit of their own."""
         if transport:
-            self._authenticated.pop(transport, None)
+            self._is_kept.pop(transport, None)
 
     async def accept_forever(
         self, listener: socket.socket, new_protocol: Callable[[], asyncio.Protocol]
@@ -43,17 +47,12 @@ class ConnectionLimiter:
                 continue
             # A connection that is closing still counts, because it keeps its file descriptor while its peer
             # does not read.
-            self._authenticated = {
-                one: authenticated for one, authenticated in self._authenticated.items() if _is_open(one)
-            }
-            self._authenticated[transport] = False
-            if len(self._authenticated) > MAX_CONNECTIONS:
-                oldest_anonymous = next(
-                    one for one, authenticated in self._authenticated.items() if not authenticated
-                )
-                del self._authenticated[oldest_anonymous]
-                assert isinstance(oldest_anonymous, asyncio.Transport)
-                oldest_anonymous.abort()
+            self._is_kept = {one: is_kept for one, is_kept in self._is_kept.items() if _is_open(one)}
+            self._is_kept[transport] = False
+            if len(self._is_kept) > self._limit:
+                del self._is_kept[victim := self.choose_victim(self._is_kept)]
+                assert isinstance(victim, asyncio.Transport)
+                victim.abort()
 
 
 def _is_open(transport: asyncio.BaseTransport) -> bool:

@@ -26,6 +26,9 @@ MAX_READ_AHEAD_PIECES = 64
 # A recording is read ahead by this many pieces, plus as many as its player took in the last READ_AHEAD_S.
 MIN_READ_AHEAD_PIECES = 3
 READ_AHEAD_S = 6.0
+# A player starts by filling its own buffer as fast as it can, which says nothing of its pace. So the lead
+# grows by at most this much for each piece that is taken. A film needs a long lead sooner.
+READ_AHEAD_GROWTH = {"audio": 0.25, "video": 1.0}
 MAX_REMEMBERED_RUNS = 1024  # A player whose run has been forgotten starts again with the least read-ahead.
 # The page's player gets this many pieces in a response, and then asks for more. An endless response
 # would first fill the sockets' buffers, which hold minutes of sound.
@@ -83,16 +86,16 @@ class MediaRequestHandler:
             response.headers["Content-Range"] = f"bytes {start}-{stop - 1}/{size}"
         await response.prepare(request)
         pieces, end = manifest.pieces_of_file(file), (stop + PIECE_SIZE - 1) // PIECE_SIZE
-        is_recording = media_kind_of_file(path[-1]) in ("audio", "video")
+        growth = READ_AHEAD_GROWTH.get(media_kind_of_file(path[-1]) or "")
         with contextlib.suppress(Refused, DamagedPiecesError, StoreError, OSError), self._counted():
             for at in range(start // PIECE_SIZE, end):
                 piece = pieces[at]
                 # All responses share the cache, so together they read ahead by at most half of it.
                 lead = min(MAX_READ_AHEAD_PIECES, max(1, self._player.cache_pieces // 2 // self._responses))
-                if is_recording:
-                    lead = min(lead, self._pace.lead_at(manifest.uri, piece, time.monotonic()))
+                if growth:
+                    lead = min(lead, self._pace.lead_at(manifest.uri, piece, growth, time.monotonic()))
                 coming = [*pieces[at : None if is_played else end][:lead]]
-                if is_recording and at == 0 and pieces[-1] not in coming:
+                if growth and at == 0 and pieces[-1] not in coming:
                     # Many formats keep an index at their end, which the player needs before it starts.
                     coming.insert(2, pieces[-1])
                 parcel = await asyncio.wrap_future(
@@ -121,16 +124,19 @@ class PlayerPace:
     """Measures how fast players take consecutive pieces, across their requests. A seek begins a new run."""
 
     def __init__(self) -> None:
-        # When each recent piece of a run was taken, by the piece that would continue the run.
-        self._runs: dict[tuple[ShareUri, int], list[float]] = {}
+        # Each run's length, and when its recent pieces were taken, by the piece that would continue it.
+        self._runs: dict[tuple[ShareUri, int], tuple[int, list[float]]] = {}
 
-    def lead_at(self, uri: ShareUri, piece: int, now: float) -> int:
+    def lead_at(self, uri: ShareUri, piece: int, growth: float, now: float) -> int:
         """Notes that a player takes this piece, and returns how many pieces to fetch from there on."""
-        recent = [at for at in self._runs.pop((uri, piece), ()) if at > now - READ_AHEAD_S]
-        if len(recent) >= sum(at > now - READ_AHEAD_S for at in self._runs.get((uri, piece + 1), ())):
-            self._runs[uri, piece + 1] = [*recent[-MAX_READ_AHEAD_PIECES:], now]
+        length, times = self._runs.pop((uri, piece), (0, []))
+        recent = [at for at in times[-MAX_READ_AHEAD_PIECES:] if at > now - READ_AHEAD_S]
+        # Of two players in step, the second finds the run taken, and must not cut it short.
+        self._runs[uri, piece + 1] = max(
+            (length + 1, [*recent, now]), self._runs.get((uri, piece + 1), (0, []))
+        )
         evict_oldest_entries(self._runs, MAX_REMEMBERED_RUNS)
-        return MIN_READ_AHEAD_PIECES + len(recent)
+        return MIN_READ_AHEAD_PIECES + min(len(recent), int(length * growth))
 
 
 def _requested_part(request: web.Request, size: int, tag: str | None) -> tuple[int, int] | None:

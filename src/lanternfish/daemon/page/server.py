@@ -9,20 +9,14 @@
 """
 
 import asyncio
-import base64
-import hashlib
-import logging
 import threading
-from collections.abc import Awaitable, Callable, Iterator
-from importlib import resources
-from importlib.resources.abc import Traversable
 from typing import Any
 
 from aiohttp import web
-from aiohttp.http import HttpProcessingError
 
 from lanternfish.daemon import bookmark
 from lanternfish.daemon.api import Api
+from lanternfish.daemon.page import site
 from lanternfish.daemon.page.connection_limiter import ConnectionLimiter
 from lanternfish.daemon.page.origin import HOSTS_FOR_PROGRAMS, listen_at_new_origin
 from lanternfish.daemon.page.playback import MediaRequestHandler
@@ -34,46 +28,10 @@ from lanternfish.runtime.control_socket import MAX_REQUEST_BYTES
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 
-HttpHandler = Callable[[web.Request], Awaitable[web.StreamResponse]]
-
 # The most collections that tabs can be viewing. A tab that shows one renews its entry every second.
 MAX_VIEWED_COLLECTIONS = 1000
 
-STATIC_FILE_MIME_TYPES = {
-    "html": "text/html",
-    "css": "text/css",
-    "js": "text/javascript",
-    "json": "application/json",
-    "svg": "image/svg+xml",
-    "wasm": "application/wasm",
-}
-SECURITY_HEADERS = {
-    # Otherwise the browser's cache would keep a record of what the user has read.
-    "Cache-Control": "no-store",
-    "Content-Security-Policy": (
-        "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src 'self' data:; "
-        "media-src 'self'; frame-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
-        "require-trusted-types-for 'script'"
-    ),
-    "Cross-Origin-Opener-Policy": "same-origin",
-    "Cross-Origin-Resource-Policy": "same-origin",
-    "Referrer-Policy": "same-origin",
-    "X-Content-Type-Options": "nosniff",
-}
 READABLE_BY_FILES = {"Access-Control-Allow-Origin": "null"}  # The origin of a page that is a local file.
-
-# PDFs are rendered in a sandboxed frame that has its own origin and may not load any URL. The page passes the
-# PDF to the frame with postMessage.
-PDF_VIEWER_PAGE = "pdf.html"
-PDF_CONTENT_SECURITY_POLICY = (
-    "sandbox allow-scripts; default-src 'none'; script-src 'sha256-{script}' blob: 'wasm-unsafe-eval'; "
-    "style-src 'unsafe-inline'; base-uri 'none'; form-action 'none'; frame-ancestors 'self'"
-)
-
-# Suppress the traceback that aiohttp logs for each malformed request, since any user of this machine could
-# flood the log with them.
-_QUIET = logging.getLogger(__name__)
-_QUIET.addFilter(lambda record: not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError)))
 
 
 class WebPageServer:
@@ -92,7 +50,6 @@ class WebPageServer:
         self._bridge = bridge
         self._limiter = ConnectionLimiter()
         self._playback = MediaRequestHandler(bridge, api.player)
-        self._static = dict(_read_static(resources.files(__package__) / "static"))
         threading.Thread(target=self._loop.run_until_complete, args=(self._run(),), daemon=True).start()
 
     def new_address(self, link: str | None = None) -> str:
@@ -112,24 +69,19 @@ class WebPageServer:
         self._loop.run_in_executor(None, bookmark.delete_handovers, self._home, token)
 
     async def _run(self) -> None:
-        @web.middleware
-        async def guard(request: web.Request, handler: HttpHandler) -> web.StreamResponse:
+        async def guard(request: web.Request, handler: site.HttpHandler) -> web.StreamResponse:
             return self._refusal(request) or await handler(request)
 
-        app = web.Application(middlewares=[guard], client_max_size=MAX_REQUEST_BYTES)
-        app.on_response_prepare.append(_add_headers)
-        app.router.add_post("/api/{method}", self._api)
-        app.router.add_get(r"/content/{id}/{ticket}/{file:\d{1,9}}", self._content, allow_head=False)
-        app.router.add_get(r"/content/{code}/{file:\d{1,9}}", self._viewed_content, allow_head=False)
-        app.router.add_get("/tab", self._tab, allow_head=False)
-        app.router.add_get("/bookmark/{code}/{nonce:[0-9-]{1,48}}", self._bookmark, allow_head=False)
-        app.router.add_get("/proof/{nonce:[0-9a-f]{16}}", self._proof, allow_head=False)
-        app.router.add_get("/{name:[a-z0-9./]*}", self._file)
-        runner = web.AppRunner(app, access_log=None, logger=_QUIET, handler_cancellation=True)
-        await runner.setup()
-        assert runner.server
-        await asyncio.gather(
-            *(self._limiter.accept_forever(listener, runner.server) for listener in self._origin.listeners)
+        routes = [
+            web.post("/api/{method}", self._api),
+            web.get(r"/content/{id}/{ticket}/{file:\d{1,9}}", self._content, allow_head=False),
+            web.get(r"/content/{code}/{file:\d{1,9}}", self._viewed_content, allow_head=False),
+            web.get("/tab", self._tab, allow_head=False),
+            web.get("/bookmark/{code}/{nonce:[0-9-]{1,48}}", self._bookmark, allow_head=False),
+            web.get("/proof/{nonce:[0-9a-f]{16}}", self._proof, allow_head=False),
+        ]
+        await site.serve(
+            "index.html", routes, guard, MAX_REQUEST_BYTES, self._limiter, self._origin.listeners
         )
 
     def _refusal(self, request: web.Request) -> web.Response | None:
@@ -138,32 +90,22 @@ class WebPageServer:
             f"{name}:{self._origin.port}" for name in HOSTS_FOR_PROGRAMS
         ]
         if host != self._origin.authority and not is_from_program:
-            return _error(403, "This page answers only at the address that `lanternfish page` prints.")
+            return site.error(403, "This page answers only at the address that `lanternfish page` prints.")
         origin = request.headers.get("Origin", f"http://{host}")
         is_from_file = origin == "null" and request.path.startswith(("/bookmark/", "/proof/"))
         if origin != f"http://{host}" and not is_from_file:
-            return _error(403, "Other sites may not use this page.")
+            return site.error(403, "Other sites may not use this page.")
         return None
-
-    async def _file(self, request: web.Request) -> web.Response:
-        name = request.match_info["name"] or "index.html"
-        if name not in self._static:
-            return _error(404, "There is no such file.")
-        body = self._static[name]
-        headers = {"Content-Security-Policy": _pdf_policy(body)} if name == PDF_VIEWER_PAGE else None
-        return web.Response(
-            body=body, content_type=STATIC_FILE_MIME_TYPES[name.rpartition(".")[2]], headers=headers
-        )
 
     async def _bookmark(self, request: web.Request) -> web.Response:
         if not is_same_secret(request.match_info["code"], self._tokens.mac("bookmark", "")):
-            return _error(403, "That bookmark is out of date.")
-        self._limiter.mark_authenticated(request.transport)
+            return site.error(403, "That bookmark is out of date.")
+        self._limiter.keep(request.transport)
         nonce = request.match_info["nonce"]
         try:
             await asyncio.to_thread(bookmark.hand_over_to_bookmark, self._home, nonce, self.new_address())
         except OSError:
-            return _error(500, "The address could not be saved in the home.")
+            return site.error(500, "The address could not be saved in the home.")
         return web.Response(headers=READABLE_BY_FILES)
 
     async def _proof(self, request: web.Request) -> web.Response:
@@ -173,7 +115,9 @@ class WebPageServer:
     async def _tab(self, request: web.Request) -> web.StreamResponse:
         offered = [one.strip() for one in request.headers.get("Sec-WebSocket-Protocol", "").split(",")]
         if not (admission := self._tokens.admit_tab(offered)):
-            return _error(401, "This page needs its key. Open the whole address printed by: lanternfish page")
+            return site.error(
+                401, "This page needs its key. Open the whole address printed by: lanternfish page"
+            )
         self._limiter.exempt(request.transport)
         for token in filter(self._tokens.is_spent, offered):
             self._delete_handover(token)
@@ -185,19 +129,16 @@ class WebPageServer:
     async def _api(self, request: web.Request) -> web.Response:
         scheme, _, token = request.headers.get("Authorization", "").partition(" ")
         if not (scheme == "Bearer" and self._tokens.admits_program(token)):
-            return _error(
+            return site.error(
                 401, "That token is wrong, or a browser has used it. Get one with: lanternfish page"
             )
-        self._limiter.mark_authenticated(request.transport)
-        try:
-            params = await request.json()
-        except (ValueError, LookupError, RecursionError):
-            params = None
+        self._limiter.keep(request.transport)
+        params = await site.read_json(request)
         method = request.match_info["method"]
         try:
             result = await self._call(method, params)
         except Refused as refusal:
-            return _error(400, str(refusal))
+            return site.error(400, str(refusal))
         if method == "show":
             result["ticket"] = self._ticket(result["id"], result["link"])
         elif method == "look":
@@ -232,7 +173,7 @@ class WebPageServer:
 
     async def _respond(self, request: web.Request, id: str, ticket: str) -> web.StreamResponse:
         if is_same_secret(ticket.partition("-")[0], self._tokens.mac("transfer", id)):
-            self._limiter.mark_authenticated(request.transport)
+            self._limiter.keep(request.transport)
             try:
                 manifest = await self._playback.fetch_manifest(id)
                 if is_same_secret(ticket, self._ticket(id, str(manifest.uri))):
@@ -240,7 +181,7 @@ class WebPageServer:
                         request, id, manifest, int(request.match_info["file"])
                     )
             except Refused as refusal:
-                return _error(404, str(refusal))
+                return site.error(404, str(refusal))
         return _wrong_ticket()
 
     def _ticket(self, id: str, link: str | None) -> str:
@@ -252,33 +193,5 @@ class WebPageServer:
         return f"{self._tokens.mac('transfer', id)}-{self._tokens.mac('link', f'{id} {link}')}"
 
 
-def _read_static(folder: Traversable, prefix: str = "") -> Iterator[tuple[str, bytes]]:
-    for entry in folder.iterdir():
-        if entry.is_dir():
-            yield from _read_static(entry, f"{prefix}{entry.name}/")
-        elif entry.name.rpartition(".")[2] in STATIC_FILE_MIME_TYPES:
-            yield prefix + entry.name, entry.read_bytes()
-
-
-def _pdf_policy(frame: bytes) -> str:
-    """Returns a content security policy that allows only the PDF frame's inline script, by its hash.
-
-    Browsers remove carriage returns before hashing a script, so this function does too.
-    """
-    script = frame.partition(b'<script type="module">')[2].partition(b"</script>")[0].replace(b"\r", b"")
-    return PDF_CONTENT_SECURITY_POLICY.format(
-        script=base64.b64encode(hashlib.sha256(script).digest()).decode()
-    )
-
-
-async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:
-    for name, value in SECURITY_HEADERS.items():
-        response.headers.setdefault(name, value)
-
-
 def _wrong_ticket() -> web.Response:
-    return _error(403, "That ticket is wrong or out of date. Open the file from the page again.")
-
-
-def _error(status: int, message: str) -> web.Response:
-    return web.json_response({"error": message}, status=status)
+    return site.error(403, "That ticket is wrong or out of date. Open the file from the page again.")

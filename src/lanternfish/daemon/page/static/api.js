@@ -1,10 +1,10 @@
 // Calls the daemon's API (docs/api.md), and provides the hooks through which components run queries and
 // actions.
 
-import { request } from "./connection.js";
+import { IS_GATEWAY, request } from "./connection.js";
 import { html, useEffect, useState } from "./vendor/preact.js";
 
-const POLL_MS = 1000;
+export const POLL_MS = IS_GATEWAY ? 5000 : 1000;
 
 export async function call(method, params = {}) {
   const reply = await request(method, params);

@@ -2,29 +2,33 @@
 // one. Published catalogues and mirrors use this page too, without the files. The route has either a `link`
 // or a transfer's `id`.
 
-import { call, useAction, useQuery } from "./api.js";
+import { call, POLL_MS, useAction, useQuery } from "./api.js";
 import { go, open, updateRoute, useRetainedState } from "./navigation.js";
 import { Connections, FixityPanel, isCatalogue, isFolderMissing, Status } from "./transfers.js";
 import { buildTree, matching, SelectionCheckbox, Tree } from "./tree.js";
 import { html, useMemo, useState } from "./vendor/preact.js";
 import { Viewer } from "./viewer.js";
 import { Busy, Collapsible, CopyButton, Cover, DefinitionList, Dialog, FolderPicker, Notice } from "./widgets.js";
-import { filesAndSize, joinWithDots, languageName, sentence, t, waitingFor } from "./words.js";
+import { filesAndSize, joinWithDots, languageName, nameOf, sentence, t, waitingFor } from "./words.js";
 
 const MAIN_FIELDS = ["creator", "date", "language", "rights"];
 export const OTHER_FIELDS = ["publisher", "contributor", "coverage", "type", "format", "identifier", "source", "relation"];
 
+// Returns what the collection's own list of files says, and how a catalogue has `listed` it.
+export function useLook(link, catalogue) {
+  // This is a long poll: the daemon delays its reply until the file list arrives, so repeat it immediately
+  // until then.
+  const { result: answer, error } = useQuery(link && "look", { link }, { every: ({ name }) => (name === null ? 0 : POLL_MS) });
+  const { result: found } = useQuery(link && "search", { link, catalogue, limit: 1 }, { every: null });
+  return { looked: answer?.link === link ? answer : null, listed: found?.collections[0], error };
+}
+
 export function CollectionPage({ here, node }) {
   const { result: named, error: lost } = useQuery(here.id && "summary", { id: here.id });
   const link = here.link ?? (named && !isCatalogue(named) ? named.link : null);
-  // This is a long poll: the daemon delays its reply until the file list arrives, so repeat it immediately
-  // until then.
-  const { result: answer, error } = useQuery(link && "look", { link }, { every: ({ name }) => (name === null ? 0 : 1000) });
-  const looked = answer?.link === link ? answer : null;
+  const { looked, listed, error } = useLook(link, here.catalogue);
   const id = here.id ?? looked?.transfer;
   const { result: transfer } = useQuery(id && "show", { id });
-  const { result: found } = useQuery(link && "search", { link, catalogue: here.catalogue, limit: 1 }, { every: null });
-  const listed = found?.collections[0];
   const title = listed?.title ?? looked?.name ?? transfer?.title ?? t("collection.untitled");
   const waiting = looked?.waiting ?? transfer?.waiting;
   const download = useDownload(link, looked?.name ?? listed?.name, transfer, node);
@@ -55,7 +59,7 @@ export function CollectionPage({ here, node }) {
     ${transfer && html`<${Connections} transfer=${transfer} />`}`;
 }
 
-function Description({ title, listed, children }) {
+export function Description({ title, listed, children }) {
   const about = listed?.about ?? {};
   const shelf = (changes) => () => open({ page: "library", catalogue: listed.catalogue_link, ...changes });
   const fact = (name) => [t(`about.${name}`), name === "language" && about[name] ? languageName(about[name]) : about[name]];
@@ -125,7 +129,8 @@ function useDownload(link, name, transfer, node) {
   return { begin, prompts: html`${note}${errorMessage}${question}` };
 }
 
-function Contents({ looked: { link, content, file_count, yours }, here, transfer, waiting, download }) {
+// Without `download`, as at a gateway, the browser saves files itself.
+export function Contents({ looked: { link, content, file_count, yours }, here, transfer, waiting, download }) {
   const [whole, setWhole] = useRetainedState("tree", link, null);
   const [filter, setFilter] = useRetainedState("filter", link, "");
   const [selection, setSelection] = useRetainedState("selection", link, null);
@@ -135,7 +140,8 @@ function Contents({ looked: { link, content, file_count, yours }, here, transfer
   const file = useMemo(() => whole?.files.find((one) => one.path === here.file), [whole, here.file]);
   if (!root) return error ? html`<${Notice} bad>${error}<//>` : html`<${Busy}>${t("collection.fetching")}<//>`;
 
-  const canDownload = !yours && (!transfer?.saved || transfer.part);
+  const address = ({ index }) => `${content}/${index}`;
+  const canDownload = download && !yours && (!transfer?.saved || transfer.part);
   const chosen = selection ? whole.files.filter(({ index }) => selection.has(index)) : [];
   const chosenBytes = chosen.reduce((sum, { size }) => sum + size, 0);
   function close() {
@@ -145,9 +151,10 @@ function Contents({ looked: { link, content, file_count, yours }, here, transfer
   return html`
     <div class="desk ${file ? "open" : ""}">
       ${file && html`
-        <${Viewer} file=${file} files=${root.files} address=${({ index }) => `${content}/${index}`} waiting=${waiting}
+        <${Viewer} link=${link} file=${file} files=${root.files} address=${address} start=${here.start} waiting=${waiting}
           onTurn=${(other) => updateRoute({ file: other.path })} onClose=${close}>
           ${canDownload && html`<${DownloadOne} key=${file.index} link=${link} file=${file} download=${download} />`}
+          ${!download && html`<a class="button" href=${address(file)} download=${nameOf(file)}>${t("gateway.save")}</a>`}
         <//>`}
       <section key="files" class="panel stack" aria-label=${t("files.title")}>
         <div class="actions">
@@ -167,7 +174,7 @@ function Contents({ looked: { link, content, file_count, yours }, here, transfer
             </button>
           </div>`}
         ${root.files.length === 0 && html`<p role="status">${t("files.nothing")}</p>`}
-        <${Tree} link=${link} root=${root} current=${file} selection=${selection} onSelect=${setSelection}
+        <${Tree} link=${link} root=${root} address=${address} current=${file} selection=${selection} onSelect=${setSelection}
           isDownloading=${transfer?.kind === "get"} onOpen=${(one) => one === file || go({ ...here, file: one.path })} />
       </section>
     </div>`;

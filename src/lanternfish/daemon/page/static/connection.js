@@ -5,6 +5,9 @@
 
 import { t } from "./words.js";
 
+// A gateway's visitor has no such connection. Each call is a request of its own, and may be tried again.
+export const IS_GATEWAY = "gateway" in document.documentElement.dataset;
+
 const replies = new Map(); // What to do with each awaited reply, by the id of its call.
 let calls = 0;
 let socket;
@@ -51,6 +54,10 @@ export const send = (message) => ending ?? socket.send(JSON.stringify(message));
 
 // Resolves to `{ result }` or `{ error }`.
 export function request(method, params) {
+  if (IS_GATEWAY) {
+    const asked = fetch(`api/${method}`, { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(params) });
+    return asked.then((reply) => reply.json()).catch(() => ({ error: t("gateway.away") }));
+  }
   if (ending) return { error: ending };
   const id = ++calls;
   send({ id, method, params });

@@ -1,6 +1,7 @@
 // The library page, which lists and searches the subscribed catalogues. Searches run locally, in the daemon.
 
 import { call, useAction, useQuery } from "./api.js";
+import { IS_GATEWAY } from "./connection.js";
 import { follow, isLink, LinkForm } from "./links.js";
 import { go, open, updateRoute } from "./navigation.js";
 import { html, useEffect, useState } from "./vendor/preact.js";
@@ -11,7 +12,8 @@ const ROWS_PER_PAGE = 24;
 const MAX_SEARCH_RESULTS = 1000; // The most search results that the daemon returns for one request.
 const FACETS = ["subject", "creator", "decade", "language", "rights"];
 
-let hasLookedForEditions = false; // Catalogues are checked for new editions once per page load.
+// Catalogues are checked for new editions once per page load. A gateway checks by itself.
+let hasLookedForEditions = IS_GATEWAY;
 
 export function LibraryPage({ here, node }) {
   const { result: catalogues } = useQuery("catalogues");
@@ -51,6 +53,11 @@ function Catalogue({ catalogue, node }) {
   const count = () => call("count_seeders", { catalogue: link }).then(() => updateRoute({ scarce: true }));
   const update = html`
     <button onClick=${act(() => call("subscribe", { link }))}>${t(updating ? "library.updating" : "library.update")}</button>`;
+  const controls = html`
+    ${!yours && update}
+    ${edition && html`<button onClick=${act(count)}>${t(counting ? "care.counting" : "library.count")}</button>`}
+    ${edition && !yours && html`<button onClick=${() => setDialog(() => Mirror)}>${t("mirror.button")}</button>`}
+    ${!yours && html`<button onClick=${() => setDialog(() => Unsubscribe)}>${t("library.unsubscribe")}</button>`}`;
   return html`
     <div class="stack tight">
       <h1 dir="auto">${title ?? t("tabs.library")}</h1>
@@ -62,13 +69,7 @@ function Catalogue({ catalogue, node }) {
         ]} />
         <small>${t("library.compare")}</small>
         ${edition && error && html`<${Notice}>${sentence(error)}<//>`}
-        <div class="actions">
-          <${CopyButton} text=${link} />
-          ${!yours && update}
-          ${edition && html`<button onClick=${act(count)}>${t(counting ? "care.counting" : "library.count")}</button>`}
-          ${edition && !yours && html`<button onClick=${() => setDialog(() => Mirror)}>${t("mirror.button")}</button>`}
-          ${!yours && html`<button onClick=${() => setDialog(() => Unsubscribe)}>${t("library.unsubscribe")}</button>`}
-        </div>
+        <div class="actions"><${CopyButton} text=${link} />${!IS_GATEWAY && controls}</div>
       <//>
     </div>
     ${!edition && error && html`<${Notice} bad><p>${sentence(error)}</p>${update}<//>`}
@@ -128,7 +129,7 @@ function CollectionSearch({ here: { words = "", filters = {}, news = false, scar
         <p><strong>${t("news.title")}</strong> ${joinWithDots(...changeCounts)}</p>
         <${Check} label=${t("news.only")} checked=${news} onChange=${() => narrow({ news: !news })} />
       <//>`}
-    <form role="search" class="stack tight" onSubmit=${act(() => isLink(words) && follow(words))}>
+    <form role="search" class="stack tight" onSubmit=${act(() => !IS_GATEWAY && isLink(words) && follow(words))}>
       <input id="words" type="search" value=${words} aria-label=${t("library.search")} placeholder=${t("library.search")}
         autocomplete="off" spellcheck=${false} dir="auto" onInput=${({ target }) => narrow({ words: target.value })} />
       <div class="filters">${FACETS.map(facet)}</div>

@@ -8,11 +8,12 @@ import { LibraryPage } from "./library.js";
 import { LinkPage, WelcomePage } from "./links.js";
 import { currentRoute, open, watchRoute } from "./navigation.js";
 import { PublishPage, SharePage } from "./publish.js";
+import { NowPlaying } from "./recording.js";
 import { SettingsPage } from "./settings.js";
 import { TransfersPage } from "./transfers.js";
 import { html, render } from "./vendor/preact.js";
 import { Notice } from "./widgets.js";
-import { LANGUAGE, sentence, t } from "./words.js";
+import { date, LANGUAGE, sentence, size, t } from "./words.js";
 
 const TABS = ["library", "transfers", "publish", "settings"];
 const PAGES = {
@@ -24,6 +25,17 @@ const PAGES = {
   settings: SettingsPage,
   link: LinkPage,
 };
+
+function MonthlyLimit({ used_bytes, limit_bytes, isInSettings }) {
+  if (!limit_bytes || used_bytes < limit_bytes) return null;
+  const today = new Date();
+  const renewal = Date.UTC(today.getUTCFullYear(), today.getUTCMonth() + 1);
+  return html`
+    <${Notice} bad>
+      <p id="limit">${t("app.monthlyLimit", { size: size(limit_bytes), date: date(renewal) })}</p>
+      ${!isInSettings && html`<button onClick=${() => open({ page: "settings" })}>${t("app.raiseLimit")}</button>`}
+    <//>`;
+}
 
 function App({ here, ending }) {
   const { result: node, error = ending } = useQuery(!ending && "list", { limit: 0 });
@@ -44,6 +56,7 @@ function App({ here, ending }) {
     <main class="stack" tabindex="-1">
       <div id="warnings" class="stack" role="alert">
         ${[error, node?.blocked].map((text) => text && html`<${Notice} bad>${sentence(text)}<//>`)}
+        ${node && html`<${MonthlyLimit} ...${node.month} isInSettings=${here.page === "settings"} />`}
         ${node && [node.upgrade, ...node.warnings].map((text) => text && html`<${Notice}>${sentence(text)}<//>`)}
       </div>
       ${node?.unconfirmed && html`<${UnconfirmedHome} />`}
@@ -52,7 +65,8 @@ function App({ here, ending }) {
     <footer>
       ${joined && !error && !node.unconfirmed && html`<p>${node.relays === null ? t("app.connecting") : t("app.connected", { count: node.relays })}</p>`}
       <p>${t("app.caution")}</p>
-    </footer>`;
+    </footer>
+    <${NowPlaying} />`;
 }
 
 let ending;

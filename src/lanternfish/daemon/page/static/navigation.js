@@ -3,34 +3,58 @@
 // The URL is always "/", and a history entry's state is only a random key, under which the daemon remembers
 // the route. Browsers write both to disk, may sync them to an online account, and show them to the next page
 // at this origin. So neither may reveal what the user read or searched for.
+//
+// A gateway remembers nothing of its visitors, so there the routes are kept in the tab's session storage.
 
-import { send } from "./connection.js";
+import { IS_GATEWAY, send } from "./connection.js";
 import { useState } from "./vendor/preact.js";
 
 const HOME = { page: "library" };
+const MAX_STORED_ROUTES = 200; // After a reload, going back to an older route leads to the library.
 
 let onMove = () => {};
 let routes = {};
 
 export const currentRoute = () => routes[history.state] ?? HOME;
 
+export function routesOfThisTab() {
+  try {
+    return Object.fromEntries(JSON.parse(sessionStorage.routes));
+  } catch {
+    return {}; // There are none yet, or the browser forbids storage.
+  }
+}
+
+function storeRoutes() {
+  try {
+    sessionStorage.routes = JSON.stringify(Object.entries(routes).slice(-MAX_STORED_ROUTES));
+  } catch {
+    // Without storage, only a reload loses the place.
+  }
+}
+
 function remember(key, route) {
+  delete routes[key];
   routes[key] = route;
-  send({ key, route });
+  IS_GATEWAY ? storeRoutes() : send({ key, route });
   return key;
 }
+
+// The page or the second at which a file was left. It is remembered like a route, and for as long.
+export const placeIn = (link, file) => routes[`${link} ${file.index}`];
+export const keepPlace = (link, file, place) => place === placeIn(link, file) || remember(`${link} ${file.index}`, place);
 
 const newKey = () => crypto.getRandomValues(new Uint32Array(3)).join("-");
 
 export function go(there) {
-  history.pushState(remember(newKey(), there), "", "/");
+  history.pushState(remember(newKey(), there), "");
   onMove();
 }
 
 // Changes the current route without adding a history entry, as when typing a search or moving to the next
 // photo.
 export function updateRoute(changes) {
-  history.replaceState(remember(history.state ?? newKey(), { ...currentRoute(), ...changes }), "", "/");
+  history.replaceState(remember(history.state ?? newKey(), { ...currentRoute(), ...changes }), "");
   onMove();
 }
 
@@ -44,7 +68,7 @@ export function open(there) {
 export function watchRoute(greeting, listener) {
   routes = greeting.routes;
   onMove = listener;
-  if (greeting.link) history.replaceState(remember(newKey(), { page: "link", link: greeting.link }), "", "/");
+  if (greeting.link) history.replaceState(remember(newKey(), { page: "link", link: greeting.link }), "");
 }
 
 // A new address that is opened in this tab differs only in its fragment, so the browser loads nothing.

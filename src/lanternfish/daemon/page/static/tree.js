@@ -5,12 +5,14 @@
 
 import { useQuery } from "./api.js";
 import { useRetainedState } from "./navigation.js";
+import { Thumbnail } from "./pictures.js";
 import { html, useLayoutEffect } from "./vendor/preact.js";
-import { Icon } from "./widgets.js";
+import { Check, Icon, Notice } from "./widgets.js";
 import { compare, foldCase, size, t } from "./words.js";
 
 const MAX_ROWS = 250; // A folder with more rows than this is split into ranges.
 const MAX_FILES_SHOWN_EXPANDED = 60; // A tree with at most this many files starts with every folder open.
+const MAX_UNASKED_THUMBNAIL_BYTES = 2_000_000; // The user is asked before larger pictures are fetched for thumbnails.
 
 const stem = (name) => name.replace(/\.[^.]*$/, "");
 
@@ -57,9 +59,11 @@ export function matching(files, filter) {
 
 // Renders the tree. `selection` is a set of file indexes while the user is selecting files, and null
 // otherwise.
-export function Tree({ link, root, current, onOpen, selection, onSelect, isDownloading }) {
+export function Tree({ link, root, address, current, onOpen, selection, onSelect, isDownloading }) {
   // Whether each folder that the user has toggled is open, by the folder's key.
   const [toggled, setToggled] = useRetainedState("folders", link, new Map());
+  // The size up to which pictures get thumbnails, or 0 while they are listed like other files.
+  const [thumbnailBytes, setThumbnailBytes] = useRetainedState("thumbnails", link, 0);
   const toggle = (keys, isOpen) => setToggled(new Map([...toggled, ...keys.map((key) => [key, isOpen])]));
   useLayoutEffect(() => {
     const keys = [];
@@ -69,7 +73,11 @@ export function Tree({ link, root, current, onOpen, selection, onSelect, isDownl
 
   const isOpen = (node, parent) => toggled.get(node.key) ?? (root.files.length <= MAX_FILES_SHOWN_EXPANDED || parent.children.length === 1);
   const visible = (parent) => parent.children.flatMap((node) => (!node.children ? node.files : isOpen(node, parent) ? visible(node) : []));
-  const indices = isDownloading ? visible(root).map(({ index }) => index) : [];
+  const listed = visible(root);
+  const pictures = listed.filter(({ media }) => media === "image");
+  const large = thumbnailBytes ? pictures.filter((file) => file.size > thumbnailBytes) : [];
+  const largest = large.reduce((most, file) => Math.max(most, file.size), 0);
+  const indices = isDownloading ? listed.map(({ index }) => index) : [];
   const { result } = useQuery(isDownloading && "files", { id: link, indices, limit: indices.length });
   const saved = new Set(result?.files.filter((file) => file.wanted && file.saved).map(({ index }) => index));
 
@@ -89,20 +97,33 @@ export function Tree({ link, root, current, onOpen, selection, onSelect, isDownl
           ${open && html`<ul>${node.children.map((child) => row(child, node))}</ul>`}
         </li>`;
     }
+    const isTile = thumbnailBytes > 0 && file.media === "image";
     return html`
-      <li key=${node.key}>
+      <li key=${node.key} class=${isTile ? "tile" : null}>
         <div>
           ${box}
           <button class="row" aria-current=${file === current} aria-label=${t(`verb.${file.media ?? "file"}`, { name: node.name })}
             onClick=${() => onOpen(file)}>
-            <${Icon} name=${file.media ?? "file"} /><bdi>${node.name}</bdi><small>${size(file.size)}</small>
+            ${isTile
+              ? html`<${Thumbnail} file=${file} address=${address(file)} isAllowed=${file.size <= thumbnailBytes} />`
+              : html`<${Icon} name=${file.media ?? "file"} />`}
+            <bdi>${node.name}</bdi><small>${size(file.size)}</small>
           </button>
           ${saved.has(file.index) && html`<span class="saved" role="img" aria-label=${t("files.saved")} title=${t("files.saved")}>✓</span>`}
         </div>
       </li>`;
   }
 
-  return html`<ul id="files" class="tree">${root.children.map((node) => row(node, root))}</ul>`;
+  return html`
+    ${pictures.length > (thumbnailBytes ? 0 : 1) && html`
+      <${Check} label=${t("files.thumbnails")} checked=${thumbnailBytes > 0}
+        onChange=${() => setThumbnailBytes(thumbnailBytes ? 0 : MAX_UNASKED_THUMBNAIL_BYTES)} />`}
+    ${large.length > 0 && html`
+      <${Notice}>
+        <p>${t("files.large", { count: large.length, size: size(largest) })}</p>
+        <button onClick=${() => setThumbnailBytes(largest)}>${t("files.fetchLarge")}</button>
+      <//>`}
+    <ul key="tree" id="files" class="tree">${root.children.map((node) => row(node, root))}</ul>`;
 }
 
 export function SelectionCheckbox({ node: { files }, label, selection, onSelect }) {

@@ -66,7 +66,8 @@ export function CopyButton({ text, label = t("common.copyLink") }) {
     setCopied(true);
     setTimeout(() => setCopied(false), COPIED_MS);
   }
-  return html`<button type="button" onClick=${copy}>${copied ? t("common.copied") : label}</button>`;
+  // A gateway that is reached by plain HTTP has no clipboard.
+  return navigator.clipboard && html`<button type="button" onClick=${copy}>${copied ? t("common.copied") : label}</button>`;
 }
 
 // A modal form. `onSubmit` receives the fields by name, and the dialog closes unless `onSubmit` throws.

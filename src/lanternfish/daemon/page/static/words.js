@@ -44,6 +44,7 @@ export function languageName(code) {
 export const speed = (rate) => t("units.perSecond", { size: size(rate) });
 export const date = (time) => new Date(time).toLocaleDateString(LOCALE, { dateStyle: "long" });
 export const filesAndSize = (count, bytes) => t("units.extent", { count, size: size(bytes) });
+export const nameOf = ({ path }) => path.split("/").pop();
 export const joinWithDots = (...parts) => parts.filter(Boolean).join(" · ");
 export const sentence = (text) => text[0].toUpperCase() + text.slice(1) + (text.endsWith(".") ? "" : ".");
 export const seeders = (count) => (count ? t("care.seeders", { count }) : t("care.noSeeder"));

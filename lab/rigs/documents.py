@@ -1,0 +1,33 @@
+"""A long PDF, for the tests and benchmarks of the page's reader."""
+
+from itertools import accumulate
+from random import Random
+
+
+def book(pages: int, scan_bytes: int) -> bytes:
+    """Each page has a line of text and a scan of noise. The page tree is flat, as most scanners write it."""
+    dice, side = Random(pages), int(scan_bytes**0.5)
+    kids = " ".join(f"{4 + 3 * page} 0 R" for page in range(pages))
+    objects = [
+        b"<</Type/Catalog/Pages 2 0 R>>",
+        f"<</Type/Pages/Kids[{kids}]/Count {pages}>>".encode(),
+        b"<</Type/Font/Subtype/Type1/BaseFont/Helvetica>>",
+    ]
+    for page in range(pages):
+        content = f"BT /F 18 Tf 30 360 Td (Page {page + 1} of the book) Tj ET 240 0 0 300 30 30 cm /I Do"
+        scan = f"/Subtype/Image/Width {side}/Height {side}/ColorSpace/DeviceGray/BitsPerComponent 8"
+        objects += [
+            f"<</Type/Page/Parent 2 0 R/MediaBox[0 0 300 400]/Contents {5 + 3 * page} 0 R"
+            f"/Resources<</Font<</F 3 0 R>>/XObject<</I {6 + 3 * page} 0 R>>>>>>".encode(),
+            _stream("", content.encode()),
+            _stream(scan, dice.randbytes(side * side)),
+        ]
+    parts = [b"%PDF-1.4\n", *(b"%d 0 obj\n%s\nendobj\n" % each for each in enumerate(objects, 1))]
+    *offsets, end = accumulate(map(len, parts))
+    table = f"xref\n0 {len(parts)}\n0000000000 65535 f \n" + "".join(f"{at:010} 00000 n \n" for at in offsets)
+    trailer = f"trailer<</Size {len(parts)}/Root 1 0 R>>\nstartxref\n{end}\n%%EOF\n"
+    return b"".join(parts) + (table + trailer).encode()
+
+
+def _stream(entries: str, content: bytes) -> bytes:
+    return b"<<%s/Length %d>>stream\n%s\nendstream" % (entries.encode(), len(content), content)

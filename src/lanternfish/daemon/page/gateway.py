@@ -1,0 +1,136 @@
+"""The gateway's HTTP server, which gives other people's browsers the reading room and nothing else.
+
+- It shares the page's files, headers and playback, but none of its routes or tokens. `../reading_room.py`
+  lists all that can be asked.
+- It answers only to addresses, local names and those that its operator gives, which defeats DNS rebinding.
+- It keeps no session and logs no request, so a visitor's tab outlives a restart or a change of network.
+"""
+
+import asyncio
+import re
+import socket
+import threading
+from collections.abc import Coroutine, Sequence
+from typing import Any, NamedTuple, TypeVar
+
+import msgspec
+from aiohttp import web
+
+from lanternfish.daemon.page import site
+from lanternfish.daemon.page.playback import MediaRequestHandler
+from lanternfish.daemon.page.visitors import MAX_REQUESTS_AT_ONCE, IpAddress, VisitorConnections, Visitors
+from lanternfish.daemon.reading_room import NotOffered, ReadingRoom
+from lanternfish.directory.addresses import format_address, is_ipv6
+from lanternfish.runtime.bridge import ThreadBridge
+from lanternfish.runtime.errors import Refused, describe_os_error
+from lanternfish.wire import Address
+
+MAX_CONNECTIONS = 640  # Enough for 100 browsers, and well below the usual limit of 1,024 open files.
+MAX_QUERY_BYTES = 4096
+# A request ends if its visitor has taken nothing for this long. Browsers can resume a download.
+STALLED_AFTER_S = 120
+UNAVAILABLE = "This reading room cannot fetch that just now. Try again later, or tell whoever runs it."
+
+# No web site can have one of these as its host: an address, a name without a dot, or one kept for local use.
+_LOCAL_HOST = re.compile(r"[\d.]+|\[[\da-f:.]+\]|[\w-]+|[\w.-]+\.(local|localhost|internal|home\.arpa)")
+
+ResultT = TypeVar("ResultT")
+
+
+class GatewaySettings(NamedTuple):
+    """What the operator has chosen."""
+
+    listen: Address
+    names: Sequence[str]
+    proxies: Sequence[IpAddress]
+    visitor_bytes_per_s: float
+
+
+class GatewayServer:
+    """Routes and limits visitors' requests."""
+
+    def __init__(self, room: ReadingRoom, bridge: ThreadBridge, settings: GatewaySettings) -> None:
+        """Serves on a background thread until the process ends. Raises Refused if it cannot listen."""
+        self._room = room
+        self._bridge = bridge
+        self._names = settings.names
+        self._visitors = Visitors(settings.visitor_bytes_per_s, settings.proxies)
+        self._connections = VisitorConnections(MAX_CONNECTIONS)
+        self._playback = MediaRequestHandler(bridge, room.player)
+        threading.Thread(target=asyncio.run, args=(self._run(_listen(settings.listen)),), daemon=True).start()
+
+    async def _run(self, listener: socket.socket) -> None:
+        routes = [
+            web.post("/api/{method}", self._api),
+            web.get(r"/content/{link}/{file:\d{1,9}}", self._content, allow_head=False),
+        ]
+        await site.serve("gateway.html", routes, self._guard, MAX_QUERY_BYTES, self._connections, [listener])
+
+    async def _guard(self, request: web.Request, handler: site.HttpHandler) -> web.StreamResponse:
+        host = re.sub(r":\d+$", "", request.headers.get("Host", "").lower())
+        if not (host in self._names or _LOCAL_HOST.fullmatch(host)):
+            return site.error(
+                403, "This gateway does not answer to that name. Its operator can add a --name."
+            )
+        visitor, transport = self._visitors.of(request), request.transport
+        if visitor.requests >= MAX_REQUESTS_AT_ONCE:
+            return site.error(429, "You have asked for too much at once. Wait for some of it to arrive.")
+        visitor.requests += 1
+        self._connections.keep(transport)
+        try:
+            await visitor.wait_to_ask()
+            response = await handler(request)
+            if isinstance(response, web.Response):
+                await visitor.wait_to_receive(response.content_length or 0)
+                # The body stays in memory until it has been taken, so until then the request counts.
+                await response.prepare(request)
+                await asyncio.wait_for(response.write_eof(), STALLED_AFTER_S)
+            return response
+        except NotOffered as refusal:
+            return site.error(404, str(refusal))
+        except (Refused, OSError) as error:
+            if transport and isinstance(error, TimeoutError | ConnectionError):
+                transport.abort()
+            return site.error(503, UNAVAILABLE)
+        finally:
+            visitor.requests -= 1
+            self._connections.keep(transport, False)
+
+    async def _api(self, request: web.Request) -> web.Response:
+        # Another site can send this type only with a permission that is never given.
+        params = await site.read_json(request) if request.content_type == "application/json" else None
+        if not isinstance(params, dict):
+            raise NotOffered
+        if (method := request.match_info["method"]) == "look":  # It waits only for the network.
+            result = await self._on_node(self._room.answer(method, params))
+            result["content"] = f"content/{result['link']}"
+        else:
+            async with (visitor := self._visitors.of(request)).one_query:
+                await visitor.wait_to_receive(0)  # Answers must not pile up behind the visitor's limit.
+                result = await self._on_node(self._room.answer(method, params))
+        return web.Response(body=msgspec.json.encode({"result": result}), content_type="application/json")
+
+    async def _content(self, request: web.Request) -> web.StreamResponse:
+        async def send(response: web.StreamResponse, content: memoryview) -> None:
+            await self._visitors.of(request).wait_to_receive(len(content))
+            await asyncio.wait_for(response.write(content), STALLED_AFTER_S)
+
+        link, file = request.match_info["link"], int(request.match_info["file"])
+        manifest = await self._on_node(self._room.fetch_manifest(link))
+        if file >= len(manifest.files):
+            raise NotOffered
+        # An address always leads to the same bytes, so any tag lets a browser resume saving them.
+        return await self._playback.respond(request, link, manifest, file, send, tag='"1"')
+
+    async def _on_node(self, coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
+        return await asyncio.wrap_future(self._bridge.submit(coroutine))
+
+
+def _listen(address: Address) -> socket.socket:
+    try:
+        family = socket.AF_INET6 if is_ipv6(address) else socket.AF_INET
+        return socket.create_server(address, family=family, backlog=MAX_CONNECTIONS)
+    except OSError as error:
+        raise Refused(
+            f"Cannot listen at {format_address(address)}: {describe_os_error(error)}. Change --listen."
+        ) from None

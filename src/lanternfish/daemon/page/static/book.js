@@ -1,0 +1,100 @@
+// The controls of the PDF reader. They command pdf.html, and fetch the ranges of the file that it asks for.
+//
+// The frame handles a stranger's file, so only numbers are taken from it, and it is given no other file.
+
+import { fetchBytes, Fetching, fetchLibraries } from "./fetching.js";
+import { keepPlace, placeIn } from "./navigation.js";
+import { html, useLayoutEffect, useRef, useState } from "./vendor/preact.js";
+import { LANGUAGE, size, t } from "./words.js";
+
+const MAX_PDF_BYTES = 1_000_000_000; // PDF.js reserves memory for the whole file. A larger one must be downloaded.
+const LIBRARIES = ["pdf.js", "pdf.worker.js", "jbig2.wasm", "openjpeg.wasm"];
+const ZOOMS = [50, 75, 100, 150, 200, 300, 400]; // A page's width, as a percentage of the frame's.
+const GATHER_RANGES_MS = 30; // Adjacent ranges that are asked for within this time are fetched together.
+
+export const Pdf = (props) => (props.file.size > MAX_PDF_BYTES ? html`<p>${t("viewer.tooLarge")}</p>` : html`<${Book} ...${props} />`);
+
+// Returns a function that takes a range, and later passes runs of adjacent ranges to `onRun`.
+function gatherRanges(onRun) {
+  const asked = [];
+  function flush() {
+    const runs = [];
+    for (const range of asked.splice(0).sort((a, b) => a.begin - b.begin)) {
+      runs.at(-1)?.at(-1).end === range.begin ? runs.at(-1).push(range) : runs.push([range]);
+    }
+    runs.forEach(onRun);
+  }
+  return (range) => asked.push(range) === 1 && setTimeout(flush, GATHER_RANGES_MS);
+}
+
+function Book({ link, file, address, failure, waiting, onClose }) {
+  const [{ pages, page, failed, busy, searching, found }, setNews] = useState({ busy: 1 });
+  const [zoom, setZoom] = useState(ZOOMS.indexOf(100));
+  const [typed, setTyped] = useState(null);
+  const [frame, words] = [useRef(), useRef()];
+  const command = (message) => frame.current?.contentWindow.postMessage(message, "*");
+  const zoomBy = (step) => setZoom((old) => (ZOOMS[old + step] ? old + step : old));
+  useLayoutEffect(() => pages && command({ zoom: ZOOMS[zoom] }), [zoom]);
+  useLayoutEffect(() => {
+    if (pages && document.activeElement.matches("body, #viewer, #files *")) frame.current.focus({ preventScroll: true });
+  }, [pages]);
+  useLayoutEffect(() => {
+    const control = new AbortController();
+    const note = (news) => setNews((old) => ({ ...old, ...news }));
+    const fail = () => control.signal.aborted || note({ failed: 1 });
+    const ask = gatherRanges((run) => {
+      const from = run[0].begin;
+      const deliver = (bytes) => run.forEach(({ begin, end }) => command({ range: { begin, bytes: bytes.slice(begin - from, end - from) } }));
+      fetchBytes(address(file), from, run.at(-1).end, control.signal).then(deliver, fail);
+    });
+    const shortcuts = new Map([["Escape", onClose], ["+", () => zoomBy(1)], ["-", () => zoomBy(-1)], ["/", () => words.current?.select()]]);
+    function onMessage({ source, data }) {
+      if (source !== frame.current.contentWindow) return;
+      const opening = { length: file.size, page: placeIn(link, file) ?? 1, language: LANGUAGE };
+      if (data.ready) fetchLibraries(LIBRARIES).then((files) => command({ open: { ...opening, files } }), fail);
+      if (data.begin >= 0 && data.begin < data.end && data.end <= file.size) ask({ begin: Number(data.begin), end: Number(data.end) });
+      if (data.page) keepPlace(link, file, Number(data.page));
+      if (document.activeElement === frame.current) shortcuts.get(data.key)?.();
+      for (const name of ["pages", "page", "failed", "busy", "searching", "found"]) if (name in data) note({ [name]: Number(data[name]) });
+    }
+    addEventListener("message", onMessage);
+    return () => (control.abort(), removeEventListener("message", onMessage));
+  }, []);
+  function goToTyped(event) {
+    event.preventDefault();
+    if (Number(typed)) command({ go: Number(typed) });
+    setTyped(null);
+    if (event.type === "submit") frame.current.focus();
+  }
+  const find = (step) => (event) => (event.preventDefault(), command({ find: { words: step ? words.current.value : "", step } }));
+  function outcome() {
+    if (searching) return t("book.searching", { number: searching, size: size(file.size) });
+    return found > 0 ? t("book.found", { number: found }) : found === 0 && t("book.notFound");
+  }
+  return html`
+    ${pages > 0 && html`
+      <div key="controls" class="actions">
+        <form class="actions" onSubmit=${goToTyped}>
+          <input id="page" inputmode="numeric" autocomplete="off" aria-label=${t("book.page")} value=${typed ?? page}
+            onInput=${({ target }) => setTyped(target.value)} onFocus=${({ target }) => target.select()} onBlur=${goToTyped} />
+          <small>${t("book.of", { count: pages })}</small>
+        </form>
+        <button aria-label=${t("book.zoomOut")} aria-disabled=${zoom === 0} onClick=${() => zoomBy(-1)}>−</button>
+        <small>${t("units.percent", { number: ZOOMS[zoom] })}</small>
+        <button aria-label=${t("viewer.zoom")} aria-disabled=${zoom === ZOOMS.length - 1} onClick=${() => zoomBy(1)}>+</button>
+        <form class="actions find" role="search" onSubmit=${find(1)}>
+          <input ref=${words} type="search" aria-label=${t("book.search")} placeholder=${t("book.search")} autocomplete="off" spellcheck=${false} dir="auto" />
+          <button type="button" aria-label=${t("book.findPrevious")} onClick=${find(-1)}>↑</button>
+          <button aria-label=${t("book.findNext")}>↓</button>
+        </form>
+      </div>`}
+    <div key="pages" class="pages" hidden=${failed && !pages}>
+      <iframe ref=${frame} sandbox="allow-scripts" src="pdf.html" title=${file.path}></iframe>
+      <div class="actions">
+        ${busy > 0 && !failed && !searching && html`<${Fetching} waiting=${waiting} />`}
+        ${outcome() && html`<small id="found" role="status">${outcome()}</small>`}
+        ${searching > 0 && html`<button onClick=${find(0)}>${t("viewer.stop")}</button>`}
+      </div>
+    </div>
+    ${failed > 0 && failure}`;
+}

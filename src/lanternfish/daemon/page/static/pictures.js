@@ -1,0 +1,110 @@
+// Thumbnails, and the scans that browsers cannot read: TIFF and JPEG 2000. All are decoded inside picture.html.
+
+import { fetchBytes, Fetching, fetchLibraries, useBytes } from "./fetching.js";
+import { html, useEffect, useLayoutEffect, useRef, useState } from "./vendor/preact.js";
+import { Icon } from "./widgets.js";
+import { size, t } from "./words.js";
+
+const LIBRARIES = ["utif.js", "pako.js", "pdf.images.js", "openjpeg.wasm"];
+const MAX_SCAN_BYTES = 500_000_000; // A scan is decoded in memory. A larger one must be downloaded.
+// The most pixels on the longer side. Phones refuse a canvas that is larger than a scan's.
+const [SCAN_SIDE, THUMBNAIL_SIDE] = [4096, 240];
+const MAX_KEPT_THUMBNAILS = 300; // The oldest is made again if it comes back on screen.
+const SETTLE_MS = 300; // A picture that is scrolled past more quickly than this is not fetched.
+
+export const isScan = ({ path }) => /\.(tiff?|jp2|j2k|jpf|jpx)$/i.test(path);
+
+let decoder; // Resolves to the frame's window, once a picture has needed it.
+
+// Resolves to the `pixels` of one of a picture's `pages`, at most `side` wide and high.
+async function decode(bytes, side, page, signal) {
+  decoder ??= new Promise((resolve) => {
+    const frame = Object.assign(document.createElement("iframe"), { sandbox: "allow-scripts", src: "picture.html", hidden: true });
+    frame.onload = () => resolve(frame.contentWindow);
+    document.documentElement.append(frame);
+  });
+  const [frame, files] = await Promise.all([decoder, fetchLibraries(LIBRARIES)]);
+  signal.throwIfAborted();
+  const { port1, port2 } = new MessageChannel();
+  frame.postMessage({ picture: new Blob([bytes]), side, page, files }, "*", [port2]);
+  signal.addEventListener("abort", () => port1.postMessage(null));
+  const { data } = await new Promise((resolve) => (port1.onmessage = resolve));
+  port1.close();
+  if (!(data?.pixels instanceof ImageData)) throw new Error(t("viewer.failed"));
+  return { pixels: data.pixels, pages: Number(data.pages), page };
+}
+
+function Pixels({ pixels, ...attributes }) {
+  const ref = useRef();
+  useLayoutEffect(() => ref.current.getContext("2d").putImageData(pixels, 0, 0), [pixels]);
+  return html`<canvas ref=${ref} width=${pixels.width} height=${pixels.height} ...${attributes}></canvas>`;
+}
+
+export const Scan = (props) => (props.file.size > MAX_SCAN_BYTES ? html`<p>${t("viewer.tooLarge")}</p>` : html`<${DecodedScan} ...${props} />`);
+
+function DecodedScan({ file, zoomed, address, failure, waiting }) {
+  const { bytes, received, failed } = useBytes(address(file), file.size);
+  const [page, setPage] = useState(0);
+  const [shown, setShown] = useState({});
+  useEffect(() => {
+    const control = new AbortController();
+    const fail = () => control.signal.aborted || setShown(({ pages }) => ({ pages, page }));
+    if (bytes) decode(bytes, SCAN_SIDE, page, control.signal).then(setShown, fail);
+    return () => control.abort();
+  }, [bytes, page]);
+  const turn = (to, label) => html`<button disabled=${to < 0 || to >= shown.pages} onClick=${() => setPage(to)}>${label}</button>`;
+  const progress = bytes ? t("common.working") : t("viewer.fetched", { received: size(received ?? 0), size: size(file.size) });
+  return html`
+    ${shown.pages > 1 && html`
+      <div class="actions">
+        ${turn(page - 1, t("book.previous"))} ${turn(page + 1, t("book.next"))}
+        <small>${t("book.position", { number: page + 1, count: shown.pages })}</small>
+      </div>`}
+    ${failed || (shown.page === page && !shown.pixels) ? failure : html`
+      <div key="mount" class="mount ${zoomed ? "zoomed" : ""}" tabindex=${zoomed ? 0 : null}>
+        ${shown.pixels && html`<${Pixels} pixels=${shown.pixels} role="img" aria-label=${file.path} />`}
+        ${shown.page !== page && html`<${Fetching} waiting=${!bytes && waiting}>${progress}<//>`}
+      </div>`}`;
+}
+
+const thumbnails = new Map(); // Their pixels by address, oldest first.
+// The thumbnails that are on screen and not yet made. Few are fetched at once, so that the viewer still gets
+// some of the browser's six connections.
+const queue = new Set();
+let freeConnections = 3;
+
+async function makeThumbnails() {
+  const [make] = queue;
+  if (!make || !freeConnections) return;
+  queue.delete(make);
+  freeConnections--;
+  await make();
+  freeConnections++;
+  makeThumbnails();
+}
+
+// A thumbnail costs its whole file, so it is fetched only while it is on screen, and if the file `isAllowed`.
+export function Thumbnail({ file, address, isAllowed }) {
+  const [pixels, setPixels] = useState(thumbnails.get(address));
+  const ref = useRef();
+  useEffect(() => {
+    if (pixels || !isAllowed || file.size > MAX_SCAN_BYTES) return;
+    let control, timer;
+    async function make() {
+      const { signal } = (control = new AbortController());
+      const made = await fetchBytes(address, 0, file.size, signal).then((bytes) => decode(bytes, THUMBNAIL_SIDE, 0, signal)).catch(() => null);
+      if (!made) return;
+      thumbnails.set(address, made.pixels);
+      if (thumbnails.size > MAX_KEPT_THUMBNAILS) thumbnails.delete(thumbnails.keys().next().value);
+      setPixels(made.pixels);
+    }
+    const cancel = () => (clearTimeout(timer), queue.delete(make), control?.abort());
+    const watcher = new IntersectionObserver((entries) => {
+      cancel();
+      if (entries.at(-1).isIntersecting) timer = setTimeout(() => (queue.add(make), makeThumbnails()), SETTLE_MS);
+    });
+    watcher.observe(ref.current);
+    return () => (watcher.disconnect(), cancel());
+  }, [isAllowed, pixels]);
+  return html`<span ref=${ref} class="thumbnail">${pixels ? html`<${Pixels} pixels=${pixels} />` : html`<${Icon} name="image" />`}</span>`;
+}
