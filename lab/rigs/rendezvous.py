@@ -53,9 +53,9 @@ class Seeder(SimulatedUser):
 
     def _listen(self) -> None:
         self.circuits = self.node.circuit_manager(Side.SEED)
-        secret = hashlib.sha256(self.machine.name.encode()).digest()
+        self.secret = hashlib.sha256(self.machine.name.encode()).digest()
         self.listener = SeederListener(
-            self.host, self.circuits, self.node.directory_client, secret, self.public
+            self.host, self.circuits, self.node.directory_client, self.secret, self.public
         )
 
     def restart(self) -> None:

@@ -166,6 +166,11 @@ def lists_link(document: bytes, link: str) -> bool:
     return f'\n   "link": "{link}"'.encode() in document
 
 
+def count_entries(document: bytes) -> int:
+    """Counts the entries of a catalogue that `Catalogue.encode` wrote. It decodes nothing."""
+    return document.count(b'"link": "')
+
+
 def _count_values(document: bytes) -> int:
     if (count := document.count(b",")) > MAX_CATALOGUE_VALUES:
         raise Malformed("the catalogue has too many values")

@@ -18,6 +18,9 @@ CATALOGUE_URI_SCHEME = "lanternfish-catalogue:"
 VERSION_TIMESTAMP_BITS = 34
 MAX_EDITION_VERSION = 2**63 - 1
 
+# A seeder announces the collections of a smaller catalogue within seconds, so it needs no shared descriptor.
+LARGE_CATALOGUE_COLLECTIONS = 32
+
 EDITION_VERSION_BYTES = 8
 KEY_CERTIFICATE_BYTES = KEY_SIZE + SIGNATURE_SIZE
 _CONTEXT = b"lanternfish catalogue"
@@ -77,6 +80,12 @@ class CatalogueUri:
     def announcement_uri(self) -> ShareUri:
         """A synthetic share URI, derived from the key, under which the catalogue's pointers are announced."""
         return ShareUri(derive_key(self.key, _CONTEXT), 0)
+
+    def seeders_topic(self, collections: int) -> ShareUri | None:
+        """Returns the synthetic share URI under which its seeders announce, if it is a large catalogue."""
+        if collections < LARGE_CATALOGUE_COLLECTIONS:
+            return None
+        return ShareUri(derive_key(self.key, _CONTEXT + b" seeders"), 0)
 
 
 @dataclass(frozen=True, slots=True)

@@ -16,6 +16,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, TypeVar
 
+from lanternfish.client.catalogue_finder import find_catalogue
 from lanternfish.client.download_queue import MAX_ACTIVE_DOWNLOADS, MAX_CONCURRENT_RECHECKS, DownloadQueue
 from lanternfish.client.events import Event, TaskFailed, WaitingEvent, event_from_json
 from lanternfish.client.newer_editions import NewerEditionWatcher
@@ -148,6 +149,7 @@ class Client:
     def _start_node_if_allowed(self, now: float) -> None:
         if self.network and not (self._user or self.is_unconfirmed):
             self._user = UserNode(self.host, self.network, now)
+            self._user.find_catalogue = partial(find_catalogue, self.host, self.library.database)
             self._user.set_rate_limits(self.limits.upload, self.limits.download)
             self._user.keep_guards_only_for([], now)
             self.receive = self._user.receive

@@ -6,16 +6,19 @@ being served at once, and is served again only after its list of files has been 
 
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from lanternfish.archive.pointer import CatalogueUri
+from lanternfish.client.anthologies import AnthologySeeder
 from lanternfish.client.task import close_on_exit, user_message_for_error
 from lanternfish.host import ConditionVariable, Semaphore
 from lanternfish.library.choices import ServableLink
 from lanternfish.library.requests import PublishCatalogueRequest
-from lanternfish.manifest import shown
+from lanternfish.manifest import Anthology, ShareUri, shown
+from lanternfish.rendezvous.service import Listing
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import SharedPath, disk_name
 from lanternfish.swarm.upload import Seeding
@@ -26,6 +29,8 @@ if TYPE_CHECKING:
 SEED_RETRY_INTERVAL_S = 30
 # Further seeds on one disk wait to be opened. Otherwise one turn of the event loop could start thousands.
 MAX_SEEDS_OPENING = 8
+# Likewise for the steps before that, so that a seed which a reader awaits finds their job queues short.
+MAX_SEEDS_PREPARING = 32
 WARN_OF_SILENT_DISK_AFTER_S = 120
 
 # A shared link's files are checked for changes at this interval. The interval is lengthened for each file in
@@ -47,6 +52,7 @@ class Seed:
         # A message saying which of the link's files cannot be served, and what the user should do.
         self.file_warning: str | None = None
         self._disk = ""  # Each disk has its own job queues, so that one which hangs stops no other's seeds.
+        self._is_awaited = False  # Whether a reader has asked for the link before it was open.
         self._client = client
         self._host = client.host
         self.coroutine = client.host.spawn(self._run())
@@ -79,16 +85,30 @@ class Seed:
             timer.close()
 
     async def _run(self) -> None:
-        await self._client.seeds.wait_for_edition_lookup(self.offer.root)
+        # Opening a large catalogue's links takes seconds, so it is done while the lookup is under way.
+        if not self._client.seeds.catalogue_of(self.offer.link):
+            await self._client.seeds.wait_for_edition_lookup(self.offer.root)
         while True:
             try:
-                with await self._client.lock_seeding_roles("public" if self.offer.public else "hidden"):
+                with ExitStack() as held:
+                    await self._prepare(held)
                     await self._serve()
             except Exception as error:
                 self.shared_path = self.seeding = self.file_warning = None
                 self.refusal = user_message_for_error(error)
                 self._client.seeds.notify_path_watchers(self.offer.root)
             await self._host.sleep(SEED_RETRY_INTERVAL_S)
+
+    async def _prepare(self, held: ExitStack) -> None:
+        def hurry(now: float) -> None:
+            self._is_awaited = True
+            self.coroutine.wake()
+
+        client = self._client
+        held.enter_context(client.user_node.expected.expecting(ShareUri.parse(self.offer.link), hurry))
+        with await client.seeds.preparing_slots.acquire(lambda: self._is_awaited):
+            held.enter_context(await client.lock_seeding_roles("public" if self.offer.public else "hidden"))
+            await self._find_disk()
 
     async def _serve(self) -> None:
         # Imported lazily, because loading this module would slow the start of every download.
@@ -99,19 +119,23 @@ class Seed:
             return links.share_health(shared_path, public=self.offer.public)
 
         host, seeds, database = self._host, self._client.seeds, self._client.library.database
-        await self._find_disk()
-        with self._warning_if_disk_hangs(), await seeds.opening_slots[self._disk].acquire():
+        slots = seeds.opening_slots[self._disk]
+        with self._warning_if_disk_hangs(), await slots.acquire(lambda: self._is_awaited):
             shared_path = await host.await_blocking_job(
                 f"links {self._disk}", partial(links.open_servable_link, database, self.offer)
             )
+        await seeds.wait_for_edition_lookup(self.offer.root)
         if name := self._client.choices.find_withdrawn_file(shared_path.manifest):
             raise Refused(f"its link would give out {shown(name)}, the same as a file that you have excluded")
+        user, listing = self._client.user_node, Listing(seeds.catalogue_of(self.offer.link))
         with close_on_exit(
-            host, self._client.user_node.start_seeding(shared_path, host.now, public=self.offer.public)
+            host, user.start_seeding(shared_path, host.now, public=self.offer.public, listing=listing)
         ) as seeding:
             self.shared_path = shared_path
             self.seeding = seeding
             self.refusal = None
+            if seeds.anthology:
+                seeds.anthology.add(seeding, host.now)
             seeds.notify_path_watchers(self.offer.root)
             while True:
                 with self._warning_if_disk_hangs():
@@ -135,6 +159,7 @@ class SeedManager:
 
     def __init__(self, client: "Client") -> None:
         self._client = client
+        self.preparing_slots = Semaphore(client.host, MAX_SEEDS_PREPARING)
         self.opening_slots = defaultdict[str, Semaphore](lambda: Semaphore(client.host, MAX_SEEDS_OPENING))
         self._seeds: dict[tuple[str, str], Seed] = {}
         self._roots: dict[str, list[str]] = {}  # The shared paths from which each link is served.
@@ -145,6 +170,9 @@ class SeedManager:
         self.has_looked_up_edition = False
         self._lookup_news = ConditionVariable(client.host)
         self._is_publishing = False
+        self.anthology: AnthologySeeder | None = None
+        # The links that the user's catalogue lists, if it is a large one, with the topic of its seeders.
+        self._catalogued: dict[str, ShareUri] = {}
         # For each shared path, the signals to notify when one of its seeds changes.
         self.watchers: dict[str, list[ConditionVariable]] = {}
 
@@ -153,6 +181,23 @@ class SeedManager:
 
     def get(self, root: str, link: str) -> Seed | None:
         return self._seeds.get((root, link))
+
+    def catalogue_of(self, link: str) -> ShareUri | None:
+        return self._catalogued.get(link)
+
+    @contextmanager
+    def serving(self, anthology: Anthology | None, *, public: bool) -> Iterator[None]:
+        """Also serves the seeds that are in this anthology through it, until the context exits."""
+        if not anthology:
+            yield
+            return
+        seedings = filter(None, (seed.seeding for seed in self._seeds.values()))
+        seeder = AnthologySeeder(self._client.user_node, anthology, seedings, public=public)
+        try:
+            with close_on_exit(self._client.host, seeder) as self.anthology:
+                yield
+        finally:
+            self.anthology = None
 
     def other_links_of_path(self, root: str, link: str) -> list[Seed]:
         """Returns the seeds that serve other links, such as earlier editions, from the same path."""
@@ -186,6 +231,9 @@ class SeedManager:
             for one in choices.transfers.values()
         )
         self._lookup_news.notify()
+        self._catalogued, edition = {}, choices.published_edition if self._is_publishing else None
+        if edition and (topic := CatalogueUri.parse(edition.link).seeders_topic(len(edition.listings))):
+            self._catalogued = {listing.link: topic for listing in edition.listings}
         is_changed, self._withdrawn = (
             choices.withdrawn_contents != self._withdrawn,
             choices.withdrawn_contents,
@@ -211,6 +259,8 @@ class SeedManager:
             if key not in self._seeds:
                 self._seeds[key] = Seed(self._client, offer)
                 self.notify_path_watchers(offer.root)
+            elif seeding := self._seeds[key].seeding:
+                seeding.set_catalogue(self.catalogue_of(offer.link), now)
 
     def retry_link(self, root: str, link: str, now: float) -> None:
         """Immediately retries a link that could not be served."""

@@ -196,12 +196,17 @@ class Semaphore:
     def has_waiters(self) -> bool:
         return bool(self._queue)
 
-    async def acquire(self) -> contextlib.AbstractContextManager[None]:
-        """Waits for a free slot. Use this method as `with await semaphore.acquire():`."""
+    async def acquire(self, is_exempt: Callable[[], bool] = bool) -> contextlib.AbstractContextManager[None]:
+        """Waits for a free slot. Use this method as `with await semaphore.acquire():`.
+
+        A task that `is_exempt` when it arrives, or when it is woken, goes on without one.
+        """
         task = self._host.current_task()
         self._queue[task] = None
         try:
             while not (self._free and next(iter(self._queue)) is task):
+                if is_exempt():
+                    return contextlib.nullcontext()
                 await suspend_task_until()
             self._free -= 1
             return self._place()

@@ -3,6 +3,7 @@
 This package performs no I/O.
 """
 
+from lanternfish.manifest.anthology import Anthology, WholeCollection
 from lanternfish.manifest.encoding import BadManifest, ManifestFile
 from lanternfish.manifest.manifest import FileSpan, Manifest
 from lanternfish.manifest.merkle import HASH_SIZE, MERKLE_BLOCK_SIZE, PIECE_SIZE, MerkleTree
@@ -15,12 +16,14 @@ __all__ = [
     "MAX_MANIFEST_BYTES",
     "MERKLE_BLOCK_SIZE",
     "PIECE_SIZE",
+    "Anthology",
     "BadManifest",
     "FileSpan",
     "Manifest",
     "ManifestFile",
     "MerkleTree",
     "ShareUri",
+    "WholeCollection",
     "build_verified_parcel",
     "shown",
     "verify_piece",

@@ -10,13 +10,15 @@ from weakref import WeakValueDictionary
 from lanternfish.directory import Network, Relay, Side
 from lanternfish.directory.client import DirectoryClient, PathSelector
 from lanternfish.directory.client.path_selection import has_saved_guards
-from lanternfish.host import Host
+from lanternfish.host import Host, no_op_callback
 from lanternfish.link import Links
-from lanternfish.manifest import Manifest, ShareUri
+from lanternfish.manifest import Manifest, ShareUri, WholeCollection
 from lanternfish.onion import CircuitManager, SeedGuards
 from lanternfish.rendezvous import SeederDescriptor
 from lanternfish.rendezvous.client import PreemptiveCircuits
-from lanternfish.rendezvous.service import SeederListener, is_own_descriptor
+from lanternfish.rendezvous.client.lookup import CatalogueFinder
+from lanternfish.rendezvous.service import UNLISTED, Listing, SeederListener, is_own_descriptor
+from lanternfish.rendezvous.service.expected import ExpectedCollections
 from lanternfish.store import DownloadDestination, PieceSource, PieceStore, SharedPath
 from lanternfish.swarm import bits
 from lanternfish.swarm.download import (
@@ -30,6 +32,7 @@ from lanternfish.swarm.download import (
     Pinger,
     ViewedPieces,
 )
+from lanternfish.swarm.download.fetch import PieceFetcher
 from lanternfish.swarm.download.tuning import DEFAULT_MULTIPATH_PARAMETERS, MultipathParameters
 from lanternfish.swarm.upload import Seeder, Seeding
 from lanternfish.transport import DownlinkAllocator
@@ -60,6 +63,8 @@ class UserNode:
         self.viewed_pieces = ViewedPieces()
         self.links = Links(host, testing=network.testing)
         self.receive = self.links.receive
+        self.expected = ExpectedCollections()
+        self.find_catalogue: CatalogueFinder | None = None  # Set by an owner that follows catalogues.
         self._circuits: dict[Side, CircuitManager] = {}
         self.directory_client = DirectoryClient(host, self.links, network, now, caches=self._guards)
         self._idle_pools = IdleConnectionPools(host)
@@ -79,7 +84,7 @@ class UserNode:
         self._throttle = DownloadRateLimiter()
         self._preemptive_circuits: PreemptiveCircuits | None = None
         self._downloads: list[Download] = []
-        self._shares: list[Seeding] = []
+        self._shares: WeakValueDictionary[int, Seeding] = WeakValueDictionary()  # Oldest first.
         self._seedings: WeakValueDictionary[tuple[ShareUri, int], Seeding] = WeakValueDictionary()
 
     def circuit_manager(self, side: Side) -> CircuitManager:
@@ -122,9 +127,18 @@ class UserNode:
         self._seed_guards.may_download = Side.DOWNLOAD in in_use
         self._hide_unless(public)
 
-    def start_seeding(self, source: PieceSource, now: float, *, public: bool = False) -> Seeding:
-        seeding = self._seed(source, bits.lowest_n_bits(source.manifest.piece_count), now, public=public)
-        self._shares = [share for share in self._shares if not share.closed] + [seeding]
+    def start_seeding(
+        self,
+        source: PieceSource,
+        now: float,
+        *,
+        public: bool = False,
+        listing: Listing = UNLISTED,
+        pieces: int = -1,
+    ) -> Seeding:
+        pieces &= bits.lowest_n_bits(source.manifest.piece_count)
+        seeding = self._seed(source, pieces, now, public=public, listing=listing)
+        self._shares[id(seeding)] = seeding
         return seeding
 
     def start_download(
@@ -138,6 +152,8 @@ class UserNode:
         circuits: int | None = None,
         files: Collection[int] | None = None,
         task: str | None = None,
+        listing: Listing = UNLISTED,
+        in_memory: WholeCollection | None = None,
         tuning: MultipathParameters = DEFAULT_MULTIPATH_PARAMETERS,
     ) -> Download:
         if seed:
@@ -151,7 +167,8 @@ class UserNode:
             now,
             viewed=self.viewed_pieces,
             new_pool=partial(self._pool_for, uri, size=circuits, tuning=tuning),
-            new_seeding=partial(self._seed, public=public) if seed else None,
+            new_seeding=partial(self._seed, public=public, listing=listing) if seed else None,
+            in_memory=in_memory,
             throttle=self._throttle,
             files=files,
         )
@@ -187,6 +204,24 @@ class UserNode:
             manifest,
         )
 
+    def open_piece_fetcher(
+        self, uri: ShareUri, now: float, on_piece: Callable[[int, bytes, float], None]
+    ) -> PieceFetcher:
+        """Opens a fetcher whose owner has the manifest, and asks for pieces a few at a time."""
+        new_pool = partial(self._pool_for, uri)
+        fetcher = PieceFetcher(
+            self.host,
+            uri,
+            new_pool,
+            self._throttle,
+            now,
+            seeding=False,
+            on_manifest=no_op_callback,
+            on_piece=on_piece,
+        )
+        fetcher.disable_endgame()
+        return fetcher
+
     def keep_circuits_ready(self, wanted: bool, now: float, side: Side = Side.DOWNLOAD) -> None:
         """Turns on or off the keeping of spare circuits and finished connections for the next download."""
         if wanted and self._preemptive_circuits is None:
@@ -207,7 +242,9 @@ class UserNode:
             "links": self.links.status(now),
             "circuits_ready": len(self._preemptive_circuits or ()),
             "downloads": [download.status(now) for download in self._downloads if not download.closed],
-            "shares": [share.status(now) for share in self._shares if not share.closed],
+            "shares": [
+                share.status(now) for share in self._shares.values() if share.is_reported and not share.closed
+            ],
             "drops": dict(self.host.drops),
         }
 
@@ -227,6 +264,8 @@ class UserNode:
         pool = ConnectionPool(
             self.host, circuits, self.directory_client, uri, owner, now, spares, self._downlink, size, tuning
         )
+        if self.find_catalogue:
+            pool.lookup.fall_back_on_catalogue(self.find_catalogue)
         if size is None:
             pool.on_released = partial(self._on_pool_released, uri, pool)
         return pool
@@ -326,6 +365,7 @@ class UserNode:
         now: float,
         on_damage: Callable[[int, float], None] | None = None,
         public: bool = False,
+        listing: Listing = UNLISTED,
     ) -> Seeding:
         # A second copy, such as a mirror's, takes the next key slot, and so shares neither ring slots nor
         # introduction circuits with the first.
@@ -337,9 +377,15 @@ class UserNode:
             secret = self._seeder_secret(slot)
             circuits = self.circuit_manager(Side.SEED)
             self._listeners[public, slot] = SeederListener(
-                self.host, circuits, self.directory_client, secret, public, self._seeder_secret(0)
+                self.host,
+                circuits,
+                self.directory_client,
+                secret,
+                public,
+                self._seeder_secret(0),
+                self.expected,
             )
-        copy = self._copy_label(source, pieces)
-        seeding = Seeding(self._seeder, self._listeners[public, slot], source, pieces, now, on_damage, copy)
+        listener, copy = self._listeners[public, slot], self._copy_label(source, pieces)
+        seeding = Seeding(self._seeder, listener, source, pieces, now, on_damage, copy, listing)
         self._seedings[uri, slot] = seeding
         return seeding

@@ -22,6 +22,9 @@ RENDEZVOUS_COOKIE_SIZE = 16
 # request with a publicly visible effect therefore ends with this byte, which tells the relay to act only
 # after the originator has sent a cell on the open circuit. Earlier releases neither send nor read this byte.
 DEFER_UNTIL_CONFIRMED = b"\1"
+# After that byte, a LISTEN with a claim from before a restart has this one. The circuit then displaces no
+# other, because the seeder may be a copy of a home whose original is still listening.
+LISTEN_ALONGSIDE = b"\1"
 
 # Ring relays refuse any announcement whose proof of work scores less than this.
 MIN_ANNOUNCEMENT_POW_SCORE = 16

@@ -34,10 +34,15 @@ def topic_day_number(uri: ShareUri, unix_time: float) -> int:
 
     Each collection's day starts at a different time, so that collections do not all move on the ring at once.
     """
-    return (
-        int(unix_time + int.from_bytes(derive_key(uri.info_hash, b"lanternfish midnight", 4)) % DAY_S)
-        // DAY_S
-    )
+    return _topic_time(uri, unix_time) // DAY_S
+
+
+def rest_of_topic_day_s(uri: ShareUri, unix_time: float) -> int:
+    return DAY_S - _topic_time(uri, unix_time) % DAY_S
+
+
+def _topic_time(uri: ShareUri, unix_time: float) -> int:
+    return int(unix_time + int.from_bytes(derive_key(uri.info_hash, b"lanternfish midnight", 4)) % DAY_S)
 
 
 def plausible_times(directory_client: DirectoryClient, now: float) -> list[float]:

@@ -19,6 +19,7 @@ from lanternfish.archive.copies import MirrorFolder, mirrored_copy_folder
 from lanternfish.archive.editions import MirrorEditionDeduplicator
 from lanternfish.archive.mirror_policy import DownloadTimeSlice
 from lanternfish.archive.pointer import CatalogueUri, unix_time_of_version
+from lanternfish.client.anthologies import MirrorAnthology
 from lanternfish.client.events import (
     Event,
     MirrorFollowsNewEdition,
@@ -27,7 +28,7 @@ from lanternfish.client.events import (
     TaskFailed,
     WaitingEvent,
 )
-from lanternfish.client.task import TransferTask, user_message_for_error
+from lanternfish.client.task import TransferTask, close_on_exit, user_message_for_error
 from lanternfish.client.tasks.curator import MirrorCurator, SharedCopyFinder
 from lanternfish.client.tasks.fetching import AwaitableDownload
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, CatalogueSubscriber
@@ -156,6 +157,7 @@ class CatalogueMirror:
         )
         self._news = self._subscriber.news
         self._slots = Semaphore(user.host, MAX_CONCURRENT_MIRROR_DOWNLOADS)
+        self._anthology = MirrorAnthology(user, uri, public)
 
     @property
     def saved_and_wanted_bytes(self) -> tuple[int, int]:
@@ -176,7 +178,11 @@ class CatalogueMirror:
 
     async def run(self) -> None:
         subscriber = self._subscriber
-        with TaskGroup(self._host) as parts, TaskGroup(self._host) as self._keepers:
+        with (
+            close_on_exit(self._host, self._anthology),
+            TaskGroup(self._host) as parts,
+            TaskGroup(self._host) as self._keepers,
+        ):
             parts.spawn(subscriber, subscriber.run())
             if self._curator:
                 parts.spawn("pruning", subscriber.prune_editions())
@@ -243,6 +249,7 @@ class CatalogueMirror:
         self._make_room(len(catalogue.collections))
         self.title = catalogue.title[:MAX_TITLE_CHARS]
         self._items = {ShareUri.parse(item.link): item for item in catalogue.collections}
+        self._anthology.follow(catalogue, self._items, self._host.now)
         self.links = frozenset(item.link for item in self._items.values())
         self.skipped = {item.link: item.name for item in self._items.values() if self._is_private(item.link)}
         self._items = {uri: item for uri, item in self._items.items() if item.link not in self.skipped}
@@ -318,7 +325,11 @@ class CatalogueMirror:
         host = self._host
         held: list[Path] = []
         with contextlib.ExitStack() as seeding:
-            with await self._slots.acquire():
+            is_stored = uri in self._unchecked or uri in self.places
+            whole, room = await self._anthology.prefetch(None if is_stored else uri)
+            with room, await (self._anthology.saving_slots if whole else self._slots).acquire():
+                if whole and self._has_private_file(whole.manifest):
+                    return False
                 self.started.add(uri)
                 self._before_first_turn.pop(uri, None)
                 self._start_keepers()
@@ -326,8 +337,15 @@ class CatalogueMirror:
                 # refused.
                 largest = self._items[uri].bytes if self._curator else math.inf
                 fetching = await AwaitableDownload.open_destination_and_start(
-                    self._user, uri, claim, self.job_queue, seed=True, public=self.public
+                    self._user,
+                    uri,
+                    claim,
+                    self.job_queue,
+                    seed=True,
+                    public=self.public,
+                    **self._anthology.download_options(whole),
                 )
+                del whole
                 seeding.enter_context(fetching)
                 if held:
                     self.places[uri] = held[0]
@@ -340,6 +358,7 @@ class CatalogueMirror:
             while path and not download.closed:
                 assert download.manifest and download.store
                 self.stores[uri] = download.store
+                self._anthology.serve(download.seeding, host.now)
                 self._sizes[uri] = download.manifest.total_bytes
                 self.saved[uri] = self.places[uri] = path
                 self._unchecked.discard(uri)

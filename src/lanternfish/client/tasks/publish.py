@@ -10,6 +10,7 @@ from lanternfish.archive.pointer import (
     SignedEditionPointer,
     unix_time_of_version,
 )
+from lanternfish.client.anthologies import anthology_of
 from lanternfish.client.events import EditionPublished, Event
 from lanternfish.client.task import close_on_exit
 from lanternfish.client.tasks.announcing import (
@@ -27,6 +28,7 @@ from lanternfish.library.roles import seeding_roles_of
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.library.usage import SAVED_USAGE_KEY, UsageTotals
 from lanternfish.manifest import shown
+from lanternfish.rendezvous.service import Listing
 from lanternfish.runtime.errors import Refused
 from lanternfish.store.selection import join_truncated
 from lanternfish.swarm.upload import Seeding
@@ -169,9 +171,16 @@ class PublishTask(SeedingTask):
         document, catalogue = await host.await_blocking_job("library", opening)
         self._opened = edition, catalogue
         self.news.notify()
-        with close_on_exit(
-            host, user.start_seeding(document, host.now, public=self.request.public)
-        ) as seeding:
+        anthology = None
+        if topic := uri.seeders_topic(len(edition.listings)):
+            anthology = await host.await_blocking_job("library", partial(anthology_of, topic, catalogue))
+        listing = Listing(is_edition=bool(topic))
+        with (
+            self.client.seeds.serving(anthology, public=self.request.public),
+            close_on_exit(
+                host, user.start_seeding(document, host.now, public=self.request.public, listing=listing)
+            ) as seeding,
+        ):
             if not self._has_looked_up:
                 heard += filter(None, [await self._look_up_newest_pointer(uri)])
             if (newest := max(heard, key=lambda pointer: pointer.version)) is not own:

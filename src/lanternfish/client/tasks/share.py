@@ -33,6 +33,9 @@ from lanternfish.store.selection import join_truncated
 if TYPE_CHECKING:
     from lanternfish.client.client import Client
 
+# A report examines every seed of the task, so changes are batched for this long for each hundred paths.
+REPORT_DELAY_PER_100_PATHS_S = 0.015
+
 UNRECORDED_REFUSAL_NOTICE = (
     "The last edition is still served, with all its collections. Make room in the home and publish again."
     " Until there is room, restarting the daemon also repeats the request."
@@ -196,6 +199,8 @@ class SeedingTask(TransferTask):
                     self.emit_event(outcome)
                 self.client.news.notify()
             await self.news.wait()
+            if hundreds := len(self.transfer.roots) // 100:
+                await self.host.sleep(hundreds * REPORT_DELAY_PER_100_PATHS_S)
 
     def _paths_in_doubt(self) -> list[str]:
         """Their intact files are served, but their links may name content that the owner has replaced."""

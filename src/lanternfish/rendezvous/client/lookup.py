@@ -72,6 +72,16 @@ DESCRIPTOR_BURST_PER_RELAY = 80.0
 # last one on the relay.
 DESCRIPTORS_PER_RELAY_PER_S = 1.0
 
+# A download that has no useful connection turns to its catalogue's seeders this long after the ring has
+# answered. The wait is the longer one if the collection's own topic lists any seeders.
+CATALOGUE_AFTER_NO_SEEDER_S = 1.0
+CATALOGUE_AFTER_SILENT_SEEDERS_S = 4.0
+CATALOGUE_REVIEW_INTERVAL_S = 0.25
+CATALOGUE_RETRY_INTERVAL_S = 30.0  # The user may have subscribed to a catalogue meanwhile.
+
+# Calls back with the topic of the seeders of a catalogue that lists a collection, if there is one.
+CatalogueFinder = Callable[[ShareUri, Callable[[ShareUri | None, float], None]], None]
+
 DescriptorT = TypeVar("DescriptorT", bound=Descriptor)
 
 
@@ -147,6 +157,11 @@ class DescriptorLookup(Generic[DescriptorT]):
             for reader in self._readers:
                 reader.poll_now()
         self._alarmed = alarmed
+
+    @property
+    def has_read_everything(self) -> bool:
+        """Whether each reader has read a different relay's descriptors to their end."""
+        return all(reader.is_up_to_date for reader in self._readers)
 
     @property
     def poll_interval_s(self) -> float:
@@ -302,9 +317,53 @@ class SeederLookup(DescriptorLookup[SeederDescriptor]):
                 self._incompatible = True
 
         self._incompatible = False
+        self._wider: SeederLookup | None = None  # Finds the catalogue's seeders, while they are needed.
         super().__init__(
             host, circuits, directory_client, uri, now, SeederDescriptor.decode, report_if_compatible
         )
+
+    def fall_back_on_catalogue(self, find_catalogue: CatalogueFinder) -> None:
+        """Also reports the seeders of the collection's catalogue, for as long as its own are of no use.
+
+        They are not asked sooner, because asking shows that this reader follows the catalogue.
+        """
+        self._host.spawn(self._fall_back(find_catalogue))
+
+    async def _fall_back(self, find_catalogue: CatalogueFinder) -> None:
+        def on_found(topic: ShareUri | None, now: float) -> None:
+            if topic and self.wants_more_seeders and not (self._closed or self._wider):
+                self._wider = SeederLookup(
+                    self._host, self._circuits, self._directory_client, topic, now, self._on_descriptor
+                )
+                self._wider.counts_as_download = False
+
+        content_at = ask_at = self._host.now
+        while not self._closed:
+            now = self._host.now
+            patience = CATALOGUE_AFTER_SILENT_SEEDERS_S if self._versions else CATALOGUE_AFTER_NO_SEEDER_S
+            if not (self.answered and self.wants_more_seeders):
+                content_at = ask_at = now
+                self._close_wider(now)
+            elif self._wider:
+                self._wider.flood_alarm_raised = self.flood_alarm_raised
+            elif now >= max(content_at + patience, ask_at):
+                ask_at = now + CATALOGUE_RETRY_INTERVAL_S
+                find_catalogue(self._uri, on_found)
+            await self._host.sleep(CATALOGUE_REVIEW_INTERVAL_S)
+
+    def forget_signer(self, key: bytes) -> None:
+        super().forget_signer(key)
+        if self._wider:
+            self._wider.forget_signer(key)
+
+    def close(self, now: float) -> None:
+        super().close(now)
+        self._close_wider(now)
+
+    def _close_wider(self, now: float) -> None:
+        if self._wider:
+            self._wider.close(now)
+        self._wider = None
 
     @property
     def wait_reason(self) -> str:
@@ -318,6 +377,7 @@ class _RingReader:
 
     def __init__(self, lookup: DescriptorLookup[Any], now: float, rotates: bool) -> None:
         self.relay_id = b""
+        self.is_up_to_date = False
         self._rotates = rotates
         self._lookup = lookup
         self._topic = lookup._topic(now)
@@ -482,6 +542,7 @@ class _RingReader:
             self._cursor = max(self._cursor, page.through)
         self._rate_limited = not accepted_all
         behind = accepted_all and self._cursor < page.latest
+        self.is_up_to_date = self._found and accepted_all and not behind and not page.hot
         jitter = lookup._host.random.uniform(0.5, 1.5)
         if self._is_full_read or len(self._signers) >= SEEDERS_IN_A_CROWD:
             lookup._full_read_due_at = now + HOT_TOPIC_FULL_READ_INTERVAL_S

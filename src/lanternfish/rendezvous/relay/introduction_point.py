@@ -20,6 +20,8 @@ from lanternfish.rendezvous.introduction import (
 )
 from lanternfish.rendezvous.messages import (
     CLAIM_SECRET_SIZE,
+    DEFER_UNTIL_CONFIRMED,
+    LISTEN_ALONGSIDE,
     IntroduceStatus,
     ServiceCommand,
     act_when_confirmed,
@@ -39,15 +41,17 @@ MAX_QUEUED_INTRODUCTIONS = budget.INTRODUCTIONS.max_entries
 # Used proofs of work are remembered so that each counts for only one bid. Beyond this many, the oldest are
 # forgotten.
 MAX_REMEMBERED_PROOFS = budget.SPENT_PROOFS.max_entries
+# When more circuits than this listen with one claim, the oldest is closed.
+MAX_LISTENERS_PER_CLAIM = 4
 
 
 class _IntroCircuit:
     """One seeder's introduction circuit, with the introductions queued for it."""
 
-    __slots__ = ("bucket", "circuit_end", "price", "timer", "waiting")
+    __slots__ = ("bucket", "listeners", "price", "timer", "waiting")
 
-    def __init__(self, point: "IntroductionPoint", host: Host, circuit_end: CircuitEnd) -> None:
-        self.circuit_end = circuit_end
+    def __init__(self, point: "IntroductionPoint", host: Host) -> None:
+        self.listeners: dict[CircuitEnd, bool] = {}  # Oldest first, and whether each listens alongside.
         # Pairs of bid and introduction, sorted by highest bid and then by age.
         self.waiting: list[tuple[int, bytes]] = []
         self.price = 0  # The highest bid among the introductions that did not fit in the last cell sent.
@@ -67,17 +71,25 @@ class IntroductionPoint:
 
     def register_intro_circuit(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes:
         id = intro_circuit_id(request.take(CLAIM_SECRET_SIZE))
-        return act_when_confirmed(circuit_end, request, partial(self._register, id, circuit_end), now)
+        flags = request.read_remaining()
+        is_alongside = flags.startswith(DEFER_UNTIL_CONFIRMED + LISTEN_ALONGSIDE)
+        register = partial(self._register, id, circuit_end, is_alongside)
+        return act_when_confirmed(circuit_end, Reader(flags), register, now)
 
-    def _register(self, id: bytes, circuit_end: CircuitEnd, now: float) -> bytes:
-        """Registers an introduction circuit, replacing any earlier circuit that has the same id.
+    def _register(self, id: bytes, circuit_end: CircuitEnd, is_alongside: bool, now: float) -> bytes:
+        """Registers a circuit in the place of any earlier one with its id, unless either listens alongside.
 
         A seeder may notice that its circuit has broken, and build a new one, before this relay notices.
         """
-        if id in self._intro_circuits:
-            self._intro_circuits[id].circuit_end = circuit_end
-        else:
-            self._intro_circuits[id] = _IntroCircuit(self, self._host, circuit_end)
+        if id not in self._intro_circuits:
+            self._intro_circuits[id] = _IntroCircuit(self, self._host)
+        listeners = self._intro_circuits[id].listeners
+        for replaced in [end for end, stays in listeners.items() if not (stays or is_alongside)]:
+            del listeners[replaced]
+        listeners[circuit_end] = is_alongside
+        if len(listeners) > MAX_LISTENERS_PER_CLAIM:
+            del listeners[oldest := next(iter(listeners))]
+            oldest.close(now)
         circuit_end.on_close = partial(self._circuit_closed, id, circuit_end)
         return b""
 
@@ -128,13 +140,16 @@ class IntroductionPoint:
                 payload += length_prefixed(waiting.pop(0)[1])
                 self.waiting_count -= 1
             intro_circuit.price = waiting[0][0] if waiting else 0
-            intro_circuit.circuit_end.send(ServiceCommand.INTRODUCTIONS, payload, now)
+            for circuit_end in list(intro_circuit.listeners):
+                circuit_end.send(ServiceCommand.INTRODUCTIONS, payload, now)
         if intro_circuit.waiting:
             intro_circuit.timer.set(now + 1 / MAX_INTRODUCTIONS_PER_CIRCUIT_PER_S)
 
     def _circuit_closed(self, id: bytes, circuit_end: CircuitEnd, now: float) -> None:
-        intro_circuit = self._intro_circuits.get(id)
-        if intro_circuit is not None and intro_circuit.circuit_end is circuit_end:
+        if (intro_circuit := self._intro_circuits.get(id)) is None:
+            return
+        intro_circuit.listeners.pop(circuit_end, None)
+        if not intro_circuit.listeners:
             intro_circuit.timer.close()
             self.waiting_count -= len(intro_circuit.waiting)
             del self._intro_circuits[id]

@@ -4,6 +4,20 @@ This is the counterpart of an onion service in Tor.
 """
 
 from lanternfish.rendezvous.service.announcer import Announcer, PublishedDescriptor
-from lanternfish.rendezvous.service.listener import OfferedCollection, SeederListener, is_own_descriptor
+from lanternfish.rendezvous.service.listener import (
+    UNLISTED,
+    Listing,
+    OfferedCollection,
+    SeederListener,
+    is_own_descriptor,
+)
 
-__all__ = ["Announcer", "OfferedCollection", "PublishedDescriptor", "SeederListener", "is_own_descriptor"]
+__all__ = [
+    "UNLISTED",
+    "Announcer",
+    "Listing",
+    "OfferedCollection",
+    "PublishedDescriptor",
+    "SeederListener",
+    "is_own_descriptor",
+]

@@ -12,6 +12,7 @@ because a topic is full, but waits until a downloader raises the alarm.
 import math
 from collections import deque
 from collections.abc import Callable
+from statistics import median_low
 
 from lanternfish.crypto import derive_key
 from lanternfish.directory import Relay, Side
@@ -40,6 +41,7 @@ from lanternfish.rendezvous.topic import (
     RESERVE_DESCRIPTOR_REPLICAS,
     Topic,
     plausible_times,
+    rest_of_topic_day_s,
     topic_day_number,
 )
 from lanternfish.wire import Malformed, Reader
@@ -93,6 +95,7 @@ class Announcer:
         self.circuits = circuits
         self.directory_client = directory_client
         self.placement_count = 0
+        self.postponed_count = 0  # The descriptors that have no placements yet, but will have.
         self.exposed_count = 0  # The placements that a flood could evict between two renewals.
         self.public = public
         self._queue: deque[_Placement] = deque()
@@ -108,7 +111,7 @@ class Announcer:
 
         Ring relays see it, so it takes only a few values. An exact one would mark all of a seeder's topics.
         """
-        return _interval_for_s(self.placement_count)
+        return _interval_for_s(self.placement_count + DESCRIPTOR_REPLICAS * self.postponed_count)
 
     @property
     def exposed_interval_s(self) -> float:
@@ -125,13 +128,17 @@ class Announcer:
             self._check_clock(now)
         self._published[published] = None
 
+    def follow_ring(self, now: float) -> None:
+        for published in list(self._published):
+            published.reassign_ring_relays(now)
+
     def forget(self, published: "PublishedDescriptor") -> None:
         self._published.pop(published, None)
         if not self._published:
             self._clock_timer.cancel()
 
     def enqueue(self, placement: "_Placement", now: float) -> None:
-        self._queue.append(placement)
+        (self._queue.appendleft if placement.is_awaited else self._queue.append)(placement)
         self._timer.set_no_later_than(now)
 
     def on_announcement_finished(self, now: float) -> None:
@@ -178,6 +185,7 @@ class PublishedDescriptor:
         self.secret = secret
         self._owner_secret = owner_secret or secret
         self.origin = origin
+        self.is_awaited = False  # Set by the owner if a downloader is known to be waiting for the descriptor.
         self._on_stored = on_stored
         self._uri = uri
         self._bids_without_alarm = bids_without_alarm
@@ -202,6 +210,14 @@ class PublishedDescriptor:
                 return False
         return bool(self._topics)
 
+    def findable_for_s(self, now: float) -> float:
+        """Returns how long a stored descriptor would remain findable if it were never announced again."""
+        expires_at = median_low(each.stored_until for each in self._placements.values() if each.stored)
+        time = self.announcer.directory_client.clock.unix_time(now)
+        has_tomorrow = any(topic.day == topic_day_number(self._uri, time) + 1 for topic in self._topics)
+        moves_in_s = math.inf if has_tomorrow else rest_of_topic_day_s(self._uri, time) - MAX_CLOCK_SKEW_S / 2
+        return min(expires_at - now, moves_in_s)
+
     def needs_proof_of_work(self, topic: Topic, now: float) -> bool:
         """Returns whether the seeder should bid with proofs of work for slots in a full topic.
 
@@ -225,6 +241,7 @@ class PublishedDescriptor:
         """Updates the set of relays and notifies the owner, after an announcement has succeeded or failed."""
         self.reassign_ring_relays(now)
         if self.is_stored:
+            self.is_awaited = False
             self._await_alarm_until = now + OUTBID_BACKOFF_S
         self._on_stored(now)
 
@@ -344,6 +361,15 @@ class _Placement:
     @property
     def is_bidding_for_slot(self) -> bool:
         return self._target > NOMINAL_SLOT_BID
+
+    @property
+    def is_awaited(self) -> bool:
+        return self._published.is_awaited and not (self.stored or self.refused or self._failures)
+
+    @property
+    def stored_until(self) -> float:
+        """When the slot expires. One that a flood could evict cannot be counted on at all."""
+        return -math.inf if self._is_exposed or self.contested else self._expiry_timer.due
 
     def reannounce_now(self, now: float) -> None:
         """Announces again without waiting for the timer.

@@ -1,7 +1,8 @@
 """A seeder's circuits to its three introduction points, which it keeps open and rebuilds on failure."""
 
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 from lanternfish.directory import Relay, RelayList, Side
 from lanternfish.host import Host
@@ -15,6 +16,7 @@ from lanternfish.rendezvous.introduction import unbundle_introductions
 from lanternfish.rendezvous.messages import (
     CLAIM_SECRET_SIZE,
     DEFER_UNTIL_CONFIRMED,
+    LISTEN_ALONGSIDE,
     ServiceCommand,
     ServiceRequest,
     last_hop_failed,
@@ -41,6 +43,20 @@ MIN_REBUILD_INTERVAL_S = 1.0
 SHARED_LANE_TOLERATED_S = 30.0
 
 
+class IntroPointClaim(NamedTuple):
+    """An introduction point, and the secret with which a seeder listens there."""
+
+    relay_id: bytes
+    claim: bytes
+
+    def __repr__(self) -> str:
+        return "IntroPointClaim()"
+
+    @property
+    def address(self) -> IntroCircuitAddress:
+        return IntroCircuitAddress(self.relay_id, intro_circuit_id(self.claim))
+
+
 class IntroCircuitSet:
     """Maintains the three introduction circuits that are listed in a seeder's descriptor."""
 
@@ -53,7 +69,10 @@ class IntroCircuitSet:
         *,
         on_introduction: Callable[[bytes, float], None],
         on_change: Callable[["IntroCircuitSet", float], None],
+        inherited: Sequence[IntroPointClaim] = (),
     ) -> None:
+        """`inherited` are the points at which the seeder listened before it restarted."""
+        self.is_inherited = bool(inherited)
         self._host = host
         self._circuits = circuits
         self._public = public
@@ -63,6 +82,14 @@ class IntroCircuitSet:
         self.times_became_reachable = 0
         self._listed_points: dict[bytes, Relay] = {}  # The points' records in the latest list, by relay id.
         self._members = [_OwnIntroCircuit(self, now) for _ in range(INTRO_CIRCUITS_PER_DESCRIPTOR)]
+        for member, point in zip(self._members, inherited, strict=False):
+            member.inherited = point
+        self._addresses: tuple[IntroCircuitAddress, ...] | None = None  # Cleared whenever a point changes.
+
+    @property
+    def points(self) -> list[IntroPointClaim]:
+        points = (IntroPointClaim(m.relay.id, m.claim) if m.relay else m.inherited for m in self._members)
+        return [*filter(None, points)]
 
     @property
     def circuit_addresses(self) -> tuple[IntroCircuitAddress, ...]:
@@ -70,11 +97,9 @@ class IntroCircuitSet:
 
         Circuits that are still being built are included, so that the descriptor can be announced in parallel.
         """
-        return tuple(
-            IntroCircuitAddress(m.relay.id, intro_circuit_id(m.claim))
-            for m in self._members
-            if m.relay is not None
-        )
+        if self._addresses is None:
+            self._addresses = tuple(point.address for point in self.points)
+        return self._addresses
 
     @property
     def is_open(self) -> bool:
@@ -116,7 +141,7 @@ class IntroCircuitSet:
 
     def _path_to(self, relay: Relay, now: float) -> tuple[Relay, ...] | None:
         if self._public:
-            return (relay,)
+            return (relay,) if relay.side is Side.SEED else None
         return self._circuits.paths.choose_path(now, last=relay, busy=self._selection_counts())
 
     def _path_to_new_point(self, old: Relay | None, now: float) -> tuple[Relay, ...] | None:
@@ -169,6 +194,7 @@ class _OwnIntroCircuit:
     def __init__(self, owner: IntroCircuitSet, now: float) -> None:
         self.relay: Relay | None = None
         self.claim = b""
+        self.inherited: IntroPointClaim | None = None  # The point to try first, until any has been chosen.
         self.circuit: Circuit | None = None
         self._owner = owner
         # The introduction point has confirmed that it registered the current circuit.
@@ -184,7 +210,7 @@ class _OwnIntroCircuit:
         return self._confirmed and self.circuit is not None and self.circuit.is_open
 
     def move_to_another_relay(self, now: float) -> None:
-        self.relay = None
+        self.relay = self._owner._addresses = None
         self.rebuild(now)
 
     def rebuild(self, now: float) -> None:
@@ -203,7 +229,10 @@ class _OwnIntroCircuit:
         if wait := owner._circuits.build_delay_s(now):
             self._timer.set(now + max(wait, MIN_REBUILD_INTERVAL_S / 4))
             return
-        path = None
+        path = owner._addresses = None
+        if self.inherited:
+            self.relay = owner._circuits.paths.reachable_relay_by_id(self.inherited.relay_id)
+            self.claim = self.inherited.claim
         if self.relay is not None and self._failures < MAX_ATTEMPTS_PER_INTRO_POINT:
             path = owner._path_to(self.relay, now)
         if path is None:
@@ -218,9 +247,10 @@ class _OwnIntroCircuit:
                 owner._host.random.randbytes(CLAIM_SECRET_SIZE),
                 0,
             )
-        self._built_at = now
+        self._built_at, self.inherited = now, None
         self._confirmed = False
-        request = bytes([ServiceRequest.LISTEN]) + self.claim + DEFER_UNTIL_CONFIRMED
+        flags = DEFER_UNTIL_CONFIRMED + LISTEN_ALONGSIDE * owner.is_inherited
+        request = bytes([ServiceRequest.LISTEN]) + self.claim + flags
         self.circuit = owner._circuits.build(
             path,
             request,

@@ -216,6 +216,10 @@ class ConnectionPool:
         self._owner = owner
         self.maintain_while_idle(now)
 
+    @property
+    def lookup(self) -> SeederLookup:
+        return self._finder
+
     def drop_connection(self, connection: DownloadConnection, now: float) -> None:
         self._signal(connection, ConnectionSignal.DEAD, now)
 

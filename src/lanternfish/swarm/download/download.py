@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish.host import Host, Timer
-from lanternfish.manifest import BadManifest, Manifest, ShareUri, shown
+from lanternfish.manifest import BadManifest, Manifest, ShareUri, WholeCollection, shown
 from lanternfish.store import DownloadDestination, PieceSet, PieceStore, StoreError
 from lanternfish.store.reuse import PieceReuseBatchResult
 from lanternfish.swarm import bits
@@ -52,6 +52,7 @@ class Download:
         new_pool: Callable[[ConnectionPoolOwner, float], ConnectionPool],
         new_seeding: SeedingFactory | None,
         viewed: ViewedPieces,
+        in_memory: WholeCollection | None = None,  # What has been fetched already, in an anthology.
         throttle: DownloadRateLimiter,
         files: Collection[int] | None,
     ) -> None:
@@ -93,7 +94,8 @@ class Download:
         )
         # Fetching starts before the disk has been checked, because finding seeders takes seconds. A saved
         # download seldom needs any, and a daemon may start thousands of those.
-        self.fetch = None if destination.was_saved else self._new_fetch(now)
+        self.fetch = None if destination.was_saved or in_memory else self._new_fetch(now)
+        self._in_memory = in_memory
         self._rate = 0.0
         self._chunks_seen = 0.0
         self._moved_at = now
@@ -159,7 +161,7 @@ class Download:
         self._disk_queue.close(self._destination.close)
 
     def _on_stored_manifest(self, manifest: Manifest | None, now: float) -> None:
-        if manifest:
+        if manifest := self._in_memory.manifest if self._in_memory else manifest:
             self._on_manifest(manifest, now)
         else:
             self.fetch = self.fetch or self._new_fetch(now)
@@ -200,6 +202,10 @@ class Download:
 
     def _open(self, manifest: Manifest) -> tuple[PieceStore, PieceSet, PieceSet]:
         store = self._destination.open_piece_store(manifest, self._files)
+        if self._in_memory:
+            if lacking := store.wanted_pieces() - store.pieces():
+                store.write_pieces({piece: self._in_memory.parcels[piece] for piece in lacking})
+            self._in_memory = self._destination.reuse = None
         return store, store.pieces(), store.wanted_pieces()
 
     def _on_open(self, opened: tuple[PieceStore, PieceSet, PieceSet], now: float) -> None:

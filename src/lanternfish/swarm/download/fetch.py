@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 
 from lanternfish.host import Host
-from lanternfish.manifest import Manifest, ShareUri, verify_piece, verify_piece_hashes
+from lanternfish.manifest import Anthology, Manifest, ShareUri, verify_piece, verify_piece_hashes
 from lanternfish.manifest.manifest import MAX_PIECES_PER_COLLECTION
 from lanternfish.swarm import bits
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
@@ -239,11 +239,12 @@ class PieceFetcher:
         if manifest is None:
             is_right = hashlib.sha256(parcel).digest() == self._prefix.hashes[partial_piece.number]
             return parcel, [] if is_right else [range(len(parcel))], []
-        verify = verify_piece_hashes if partial_piece.number in self._heads else verify_piece
-        wrong, evidence = (
-            verify(manifest, partial_piece.number - self._parts, parcel),
-            partial_piece.wrong_packing,
-        )
+        piece, evidence = partial_piece.number - self._parts, partial_piece.wrong_packing
+        if isinstance(manifest, Anthology):
+            wrong = [] if manifest.open_parcel(piece, parcel) else [range(len(parcel))]
+        else:
+            verify = verify_piece_hashes if partial_piece.number in self._heads else verify_piece
+            wrong = verify(manifest, piece, parcel)
         return parcel, wrong, evidence.liars(parcel) if evidence and not wrong else []
 
     def _on_checked(self, partial_piece: PartialPiece, result: _Verdict, now: float) -> None:

@@ -6,11 +6,12 @@ from collections.abc import Callable
 from dataclasses import asdict
 from typing import Any
 
-from lanternfish.host import Host, TokenBucket
+from lanternfish.host import Host, TokenBucket, no_op_callback
 from lanternfish.link import Uplink
+from lanternfish.manifest import ShareUri
 from lanternfish.onion.seed_guards import SEEDING_WAITS_MESSAGE, UNWRITABLE_HOME_MESSAGE
 from lanternfish.rendezvous import Connection
-from lanternfish.rendezvous.service import SeederListener
+from lanternfish.rendezvous.service import UNLISTED, Listing, SeederListener
 from lanternfish.store import PieceSource
 from lanternfish.swarm import messages
 from lanternfish.swarm.messages import DownloaderHello
@@ -217,8 +218,12 @@ class Seeding:
         now: float,
         on_damage: Callable[[int, float], None] | None = None,
         copy: bytes = b"",
+        listing: Listing = UNLISTED,
     ) -> None:
+        self.source = source
         self.manifest = source.manifest
+        self.is_reported = True  # Cleared for a seeding that is no collection of the user's.
+        self.on_closed: Callable[[float], object] = no_op_callback
         self.findable = (
             False  # Whether the collection has become findable. `status` says whether it still is.
         )
@@ -246,12 +251,16 @@ class Seeding:
             on_open=self._on_open,
             on_findable=self._on_findable,
             copy=copy,
+            listing=listing,
         )
 
     @property
     def key(self) -> bytes:
         """The public key that signs this seeder's descriptor for the collection."""
         return self._offer.key
+
+    def set_catalogue(self, topic: ShareUri | None, now: float) -> None:
+        self._offer.set_catalogue(topic, now)
 
     def add_held_pieces(self, pieces: int, now: float) -> None:
         self._piece_reader.add_held_pieces(pieces)
@@ -289,6 +298,10 @@ class Seeding:
         self._piece_reader.close()
         self._damage_report.cancel()
         self._watch_timer.cancel()
+        self.disconnect_all(now)
+        self.on_closed(now)
+
+    def disconnect_all(self, now: float) -> None:
         for connection in list(self._connections):
             connection.close(now)
 
@@ -297,7 +310,8 @@ class Seeding:
         return self._piece_reader.held == self._piece_reader.everything
 
     def _report(self, event: str, **fields: object) -> None:
-        self._host.report(event, name=self.manifest.name, link=str(self.manifest.uri), **fields)
+        if self.is_reported:
+            self._host.report(event, name=self.manifest.name, link=str(self.manifest.uri), **fields)
 
     def _on_findable(self, now: float) -> None:
         if not self.findable:

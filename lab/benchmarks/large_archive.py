@@ -1,0 +1,80 @@
+"""Publishes, mirrors and restarts an archive of many small collections, on real processes. Needs root.
+
+    python -m lab.benchmarks.large_archive COLLECTIONS [--bare] [--mirror] [--settle SECONDS] [--seed N]
+
+Links have round trips of 80-300 ms and lose 1-5%. Each collection has three files and 8 kB. The archive is
+killed and started again, and readers who have never downloaded anything start at the same moment. Traffic is
+counted in both directions, with IP headers.
+"""
+
+import argparse
+import shlex
+from collections.abc import Callable
+
+from lab.benchmarks.emulated import LANTERNFISH, emulated, judge, resident_mib
+
+AMPLE = {"count": 1, "up_mbit": 30, "down_mbit": 100}
+READERS = 4
+PATIENCE_S = 900
+
+
+def megabytes(node: judge.Node) -> float:
+    stats = node.host.stats()
+    return (stats["up"]["bytes"] + stats["down"]["bytes"]) / 1e6
+
+
+def run_until(net: judge.Network, node: judge.Node, title: str, is_done: Callable[[], object]) -> None:
+    began, before = net.now(), megabytes(node)
+    net.start(node)
+    outcome = "" if net.wait(PATIENCE_S, lambda: is_done() or not node.process) else ", unfinished"
+    assert node.process, node.said("failed")
+    figures = f"{net.now() - began:.1f} s, {megabytes(node) - before:.1f} MB, {resident_mib(node):.0f} MiB"
+    node.sample(net.now())
+    print(f"{title}: {figures}, {node.cpu_s[node.process.pid]:.1f} processor seconds{outcome}", flush=True)
+
+
+def measure(net: judge.Network, options: argparse.Namespace) -> None:
+    names, originals = [f"c{n}" for n in range(options.collections)], net.root / "originals"
+    for name in names:
+        net.make_collection(name, [{"count": 3, "bytes": [1800, 3600]}])
+    net.start_relays([AMPLE | {"count": 12}])
+    archive = net.add("seeder", AMPLE)
+    if options.bare:
+        archive.argv = ["share", *(originals / name for name in names)]
+        run_until(net, archive, "Shared", lambda: len(archive.said("sharing")) == len(names))
+    else:
+        archive.argv = ["catalogue", "publish", "--subfolders", originals, "--title", "Archive"]
+        run_until(net, archive, "Published", lambda: archive.said("published"))
+        catalogue = archive.said("published")[0]["link"]
+    net.links = {event["name"]: event["link"] for event in archive.said("sharing")}
+    readers = [net.add_downloader(AMPLE | {"start_s": 0}, name) for name in net.random.sample(names, READERS)]
+    starts, net.agenda = net.agenda, []
+    if not options.bare:
+        list(net.checker.map(lambda reader: net.ask(reader, "catalogue", "subscribe", catalogue), readers))
+    net.wait(options.settle)
+    if options.mirror:
+        mirror = net.add("seeder", AMPLE)
+        mirror.argv = ["catalogue", "mirror", catalogue, "--to", mirror.folder / "out"]
+        run_until(net, mirror, "Mirrored", lambda: mirror.said("mirrored"))
+        net.hurt(mirror, "kill", None)
+        # The judge takes the progress of a mirror's many collections for that of one download.
+        net.violations = [each for each in net.violations if not each.startswith(f"{mirror.host.name} lost")]
+    net.hurt(archive, "kill", None)
+    net.begin()
+    net.agenda = starts
+    run_until(net, archive, "Restarted", lambda: all(reader.saved_s for reader in readers))
+    print(f"Readers took {sorted(round(reader.saved_s or net.now(), 1) for reader in readers)} s.")
+    print(f"Lateness {net.wan.lateness()}, violations {net.violations}.")
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("collections", type=int)
+    parser.add_argument("--bare", action="store_true", help="share the collections without a catalogue")
+    parser.add_argument("--mirror", action="store_true")
+    parser.add_argument("--settle", type=float, default=0, help="seconds to wait after publishing")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--command", type=shlex.split, default=LANTERNFISH)
+    arguments = parser.parse_args()
+    with emulated(arguments.seed, {}, command=arguments.command) as network:
+        measure(network, arguments)
