@@ -92,6 +92,19 @@ def test_repeated_restarts_do_not_let_the_descriptors_expire(scene):
     assert renewed == set(COLLECTIONS)
 
 
+def test_a_new_relay_list_reaches_every_descriptor_a_few_at_a_time(scene, monkeypatch):
+    sim, seeder, _, _, _ = scene
+    reviewed = set()
+    monkeypatch.setattr(announcer, "DESCRIPTORS_PER_RING_REVIEW_STEP", 3)
+    monkeypatch.setattr(
+        announcer.PublishedDescriptor, "reassign_ring_relays", lambda one, _: reviewed.add(one)
+    )
+    seeder.listener._list_changed(sim.now)
+    assert len(reviewed) == 3
+    sim.run(0.5)
+    assert len(reviewed) == len(COLLECTIONS)
+
+
 def test_a_copy_of_the_home_takes_no_introductions_from_the_original(scene):
     _, seeder, reader, descriptor, world = scene
     copy = Seeder(world)

@@ -12,6 +12,7 @@ because a topic is full, but waits until a downloader raises the alarm.
 import math
 from collections import deque
 from collections.abc import Callable
+from itertools import islice
 from statistics import median_low
 
 from lanternfish.crypto import derive_key
@@ -56,6 +57,9 @@ MAX_REANNOUNCE_INTERVAL_S = MAX_SLOT_LIFETIME_S / REANNOUNCEMENTS_PER_SLOT_LIFET
 # Further announcements are queued. The queue is bounded, because it holds at most one entry for each topic at
 # each relay.
 MAX_CONCURRENT_ANNOUNCEMENTS = 32
+# A new relay list is applied in steps, because ten thousand descriptors would stop uploads for a second.
+DESCRIPTORS_PER_RING_REVIEW_STEP = 64
+RING_REVIEW_STEP_INTERVAL_S = 0.1
 DAY_ROLLOVER_CHECK_INTERVAL_S = 300.0
 # The clock is checked at this interval, so that descriptors move at once if it is set or corrected.
 CLOCK_CHECK_INTERVAL_S = 5.0
@@ -102,6 +106,8 @@ class Announcer:
         self._in_flight = 0
         self._timer = host.timer(self._start_some)
         self._published: dict[PublishedDescriptor, None] = {}
+        self._unreviewed: dict[PublishedDescriptor, None] = {}  # Those not yet compared with the new ring.
+        self._review_timer = host.timer(self._review_some)
         self._clock_offset = 0.0
         self._clock_timer = host.timer(self._check_clock)
 
@@ -129,11 +135,12 @@ class Announcer:
         self._published[published] = None
 
     def follow_ring(self, now: float) -> None:
-        for published in list(self._published):
-            published.reassign_ring_relays(now)
+        self._unreviewed |= self._published
+        self._review_some(now)
 
     def forget(self, published: "PublishedDescriptor") -> None:
         self._published.pop(published, None)
+        self._unreviewed.pop(published, None)
         if not self._published:
             self._clock_timer.cancel()
 
@@ -144,6 +151,13 @@ class Announcer:
     def on_announcement_finished(self, now: float) -> None:
         self._in_flight -= 1
         self._timer.set_no_later_than(now)
+
+    def _review_some(self, now: float) -> None:
+        for published in list(islice(self._unreviewed, DESCRIPTORS_PER_RING_REVIEW_STEP)):
+            del self._unreviewed[published]
+            published.reassign_ring_relays(now)
+        if self._unreviewed:
+            self._review_timer.set(now + RING_REVIEW_STEP_INTERVAL_S)
 
     def _check_clock(self, now: float) -> None:
         self._clock_timer.set(now + CLOCK_CHECK_INTERVAL_S)
