@@ -5,7 +5,7 @@ import os
 from collections.abc import Callable, Collection, Hashable
 from functools import cached_property, partial
 from typing import Any
-from weakref import WeakValueDictionary
+from weakref import WeakKeyDictionary, WeakValueDictionary
 
 from lanternfish.directory import Network, Relay, Side
 from lanternfish.directory.client import DirectoryClient, PathSelector
@@ -84,7 +84,7 @@ class UserNode:
         self._throttle = DownloadRateLimiter()
         self._preemptive_circuits: PreemptiveCircuits | None = None
         self._downloads: list[Download] = []
-        self._shares: WeakValueDictionary[int, Seeding] = WeakValueDictionary()  # Oldest first.
+        self._shares: WeakKeyDictionary[Seeding, None] = WeakKeyDictionary()  # Oldest first.
         self._seedings: WeakValueDictionary[tuple[ShareUri, int], Seeding] = WeakValueDictionary()
 
     def circuit_manager(self, side: Side) -> CircuitManager:
@@ -138,7 +138,7 @@ class UserNode:
     ) -> Seeding:
         pieces &= bits.lowest_n_bits(source.manifest.piece_count)
         seeding = self._seed(source, pieces, now, public=public, listing=listing)
-        self._shares[id(seeding)] = seeding
+        self._shares[seeding] = None
         return seeding
 
     def start_download(
@@ -242,9 +242,7 @@ class UserNode:
             "links": self.links.status(now),
             "circuits_ready": len(self._preemptive_circuits or ()),
             "downloads": [download.status(now) for download in self._downloads if not download.closed],
-            "shares": [
-                share.status(now) for share in self._shares.values() if share.is_reported and not share.closed
-            ],
+            "shares": [share.status(now) for share in self._shares if share.is_reported and not share.closed],
             "drops": dict(self.host.drops),
         }
 
