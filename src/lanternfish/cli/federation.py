@@ -77,6 +77,8 @@ def keygen(common: CommonOptions) -> None:
     help="Vote that older releases stop using the network.",
 )
 @tcp_options
+# This is no setting, since a relay in the same home or environment would be given the same port.
+@click.option("--metrics-port", type=click.IntRange(1, 65535), help="Serve Prometheus metrics on 127.0.0.1.")
 @common
 @waits_for_room
 def run(
@@ -88,6 +90,7 @@ def run(
     require: ReleaseVersion,
     tcp: bool,
     tcp_listen: Address | None,
+    metrics_port: int | None,
 ) -> None:
     """Check relays, and sign the list of them with the other directories."""
     from lanternfish.node.authority import AuthorityNode
@@ -102,6 +105,7 @@ def run(
         raise Refused("This home's directory key is not in the network file. Add it with `network create`.")
     with NodeProcess(common, "directory", "directory", listen, listen6) as process:
         advice, now = UpgradeAdvice(recommend, require), process.driver.now()
+        process.serve_metrics(lambda: node, metrics_port)
         node = AuthorityNode(process.host, process.require_network, secret, now, bandwidth, advice)
         listen_on_tcp(process.driver, node.links, (listen, listen6), tcp, tcp_listen)
         process.run(node)

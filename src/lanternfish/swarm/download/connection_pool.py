@@ -12,7 +12,7 @@ from lanternfish.host import Host
 from lanternfish.manifest import ShareUri
 from lanternfish.onion import CircuitManager
 from lanternfish.rendezvous import Connection
-from lanternfish.rendezvous.client import CircuitPool
+from lanternfish.rendezvous.client import CircuitPool, SeederLookup
 from lanternfish.swarm import messages
 from lanternfish.swarm.download.connection import (
     MAX_BACKOFF_WITHOUT_CONNECTIONS_S,
@@ -204,6 +204,10 @@ class ConnectionPool:
     def change_owner(self, owner: ConnectionPoolOwner, now: float) -> None:
         self._owner, self.multipath.background = owner, False
         self.maintain_while_idle(now)
+
+    @property
+    def lookup(self) -> SeederLookup:
+        return self.dialler.lookup
 
     def drop_connection(self, connection: DownloadConnection, now: float) -> None:
         self._signal(connection, ConnectionSignal.DEAD, now)

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish.host import Host, Timer
-from lanternfish.manifest import BadManifest, Manifest, ShareUri, shown
+from lanternfish.manifest import BadManifest, Manifest, ShareUri, WholeCollection, shown
 from lanternfish.store import DownloadDestination, PieceSet, PieceStore, StoreError
 from lanternfish.store.reuse import PieceReuseBatchResult
 from lanternfish.swarm import bits
@@ -16,6 +16,7 @@ from lanternfish.swarm.download.connection_pool import ConnectionPool, Connectio
 from lanternfish.swarm.download.fetch import PieceFetcher
 from lanternfish.swarm.download.piece_writer import REREAD_INTERVAL_S, PieceWriter
 from lanternfish.swarm.download.throttle import DownloadRateLimiter
+from lanternfish.swarm.download.viewed_pieces import ViewedPieces
 from lanternfish.swarm.upload.seeding import Seeding
 from lanternfish.swarm.wait import TRICKLING, WaitReason
 from lanternfish.wire.sizes import CHUNK_SIZE
@@ -51,6 +52,8 @@ class Download:
         *,
         new_pool: Callable[[ConnectionPoolOwner, float], ConnectionPool],
         new_seeding: SeedingFactory | None,
+        viewed: ViewedPieces,
+        in_memory: WholeCollection | None = None,  # What has been fetched already, in an anthology.
         throttle: DownloadRateLimiter,
         files: Collection[int] | None,
         background: bool = False,
@@ -72,6 +75,7 @@ class Download:
         self.verified_bytes = self.total_bytes = 0
         self._host = host
         self._destination = destination
+        self._viewed = viewed
         self._new_seeding = new_seeding
         self._throttle = throttle
         self._files = files
@@ -94,7 +98,8 @@ class Download:
         )
         # Fetching starts before the disk has been checked, because finding seeders takes seconds. A saved
         # download seldom needs any, and a daemon may start thousands of those.
-        self.fetch = None if destination.was_saved else self._new_fetch(now)
+        self.fetch = None if destination.was_saved or in_memory else self._new_fetch(now)
+        self._in_memory = in_memory
         self._rate = 0.0
         self._chunks_seen = 0.0
         self._moved_at = now
@@ -165,7 +170,7 @@ class Download:
         self._disk_queue.close(self._destination.close)
 
     def _on_stored_manifest(self, manifest: Manifest | None, now: float) -> None:
-        if manifest:
+        if manifest := self._in_memory.manifest if self._in_memory else manifest:
             self._on_manifest(manifest, now)
         else:
             self.fetch = self.fetch or self._new_fetch(now)
@@ -207,19 +212,23 @@ class Download:
 
     def _open(self, manifest: Manifest) -> tuple[PieceStore, PieceSet, PieceSet]:
         store = self._destination.open_piece_store(manifest, self._files)
+        if self._in_memory:
+            if lacking := store.wanted_pieces() - store.pieces():
+                store.write_pieces({piece: self._in_memory.parcels[piece] for piece in lacking})
+            self._in_memory = self._destination.reuse = None
         return store, store.pieces(), store.wanted_pieces()
 
     def _on_open(self, opened: tuple[PieceStore, PieceSet, PieceSet], now: float) -> None:
         self.store, self.held, self._wanted = opened
         self.total_bytes = self._size(self._wanted)
         self._progress(self._size(self.held))
+        self._piece_writer = PieceWriter(
+            self._host, self._disk_queue, self._destination, self.store, self.held, self._wanted, self
+        )
         if not self._destination.reuse:
             self._want(self._wanted - self.held, now)
         if self.fetch:
             self.fetch.pool.multipath.set_age_from_stored_chunks(self.verified_bytes // CHUNK_SIZE, now)
-        self._piece_writer = PieceWriter(
-            self._host, self._disk_queue, self._destination, self.store, self.held, self._wanted, self
-        )
         if self.held or not self._wanted:
             self._start_seeding(now)
         self._piece_writer.start_next_disk_job(now)
@@ -241,7 +250,12 @@ class Download:
         assert self.manifest
         if pieces:
             self.fetch = self.fetch or self._new_fetch(now)
-            self.fetch.want_pieces(self.manifest, bits.bitset_of(pieces), now)
+            viewed = self._viewed.among(self.uri, pieces)
+            self.fetch.want_pieces(self.manifest, bits.bitset_of(pieces) & ~bits.bitset_of(viewed), now)
+            # Until they are durable, these count as held in memory, like pieces that have just arrived.
+            self.fetch.table.free_completed_parcels(-len(viewed))
+            for piece, parcel in viewed.items():
+                self._on_piece(piece, parcel, now)
 
     def _on_piece(self, piece: int, parcel: bytes, now: float) -> None:
         assert self._piece_writer
