@@ -1,12 +1,13 @@
 """Every role keeps its speed, and its manners, on an access line that is shared or that changes."""
 
 import math
-from dataclasses import replace
+from dataclasses import asdict, replace
 
 import pytest
 
 from lab.lines.scenes import play
 from lab.rigs.connections import Home
+from lab.rigs.link import LinkTestbed, neighbours
 from lab.weather import WORST
 
 MBIT = 4
@@ -38,15 +39,17 @@ def test_a_video_on_a_line_with_room_costs_a_download_nothing():
     assert outcome.other_mbit > 0.95 * 0.2 * 12
 
 
+@pytest.mark.parametrize(("trouble", "ratio"), [("video", 1.25), ("swing", 1.5)])
+def test_an_uplink_returns_to_its_rate_after_each_dip(trouble, ratio):
+    assert played("user", f"{trouble},turns=1").ratio < ratio
+
+
 @pytest.mark.parametrize("who", ["downlink", "user", "relay"])
 def test_longer_paths_are_not_taken_for_a_queue(who):
     assert played(who, "longer").ratio < 1.15
 
 
-MISSES_SHORT_QUEUE = pytest.mark.xfail(strict=True, reason="journal/bugs/relay_misses_a_short_buffer.md")
-
-
-@pytest.mark.parametrize("who", ["downlink", "user", pytest.param("relay", marks=MISSES_SHORT_QUEUE)])
+@pytest.mark.parametrize("who", ["downlink", "user", "relay"])
 def test_a_call_survives_behind_a_short_buffer(who):
     outcome = played(who, "call:0.4,buffer=20")
     assert outcome.other_loss < 0.05
@@ -69,3 +72,13 @@ def test_bursts_of_random_loss_do_not_ration_a_downlink_with_room():
 
 def test_a_seeder_that_rests_between_turns_finds_its_line_in_seconds():
     assert min(play("user,mbit=20,seconds=6,turns=1").mbit_by_second[3:]) > 15
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_bursts_of_random_loss_do_not_slow_an_uplink_with_room(seed):
+    rig = LinkTestbed(seed, **asdict(replace(WORST, jitter=0.02)))
+    user = rig.user()
+    for guard in neighbours(rig, user, 3):
+        rig.steady(user, guard, 120)
+    rig.run(60)
+    assert user.node.links.uplink.estimator.cuts == 0

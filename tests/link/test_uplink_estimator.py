@@ -320,7 +320,6 @@ def test_cells_that_waited_for_a_stalled_process_are_not_taken_for_a_queue(knows
     assert (relay.node.links.uplink.estimator.cuts == 0) == knows
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/old_losses_deepen_a_later_cut.md")
 def test_losses_from_before_a_drain_do_not_deepen_the_next_cut():
     """Three neighbours go on reporting heavy loss, while a queue of two seconds drains at 1 Mbit/s."""
     estimator = UplinkEstimator(None, lambda *_: False)

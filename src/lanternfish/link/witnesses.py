@@ -90,6 +90,7 @@ class Witnesses:
         self._has_news = False
         self._case: _Case | None = None
         self._voted_at = self._calm_at = -math.inf
+        self._doubted_at = -math.inf  # When listed relays alone last failed to agree on a short queue.
 
     def add(self, sample: DelaySample, now: float) -> None:
         if self._at_relay and _left_at(sample) < now - TIME_TO_DENY_S:
@@ -112,7 +113,7 @@ class Witnesses:
         if not self._has_news:
             return None
         if now - self._voted_at > (TIME_TO_DENY_S if self._at_relay else REPORTER_LIFETIME_S):
-            self._case = None
+            self._case, self._doubted_at = None, now
         self._has_news, self._voted_at = False, now
         relays = _testimony(self._listed, now)
         voters = relays if _decide_alone(relays) else _testimony(self._others, now) | relays
@@ -124,7 +125,7 @@ class Witnesses:
         if self._case and self._case.agreed_at == math.inf and agreed.at < self._case.onset:
             return None  # This denial is older than the trouble.
         self._case = None
-        return self._discount(agreed, voters, now) if self._at_relay else agreed
+        return self._discount(agreed, voters, voters is relays, now) if self._at_relay else agreed
 
     def _vote(self, voters: Testimony, relays: Testimony, now: float) -> Reading:
         agreed = _ranked(voters.values(), (len(voters) - 1) // (REPORTS_OUTVOTED_BY_A_DENIAL + 1))
@@ -143,14 +144,20 @@ class Witnesses:
                 self._ask_others(relays, now)
         return agreed
 
-    def _discount(self, agreed: Reading, voters: Testimony, now: float) -> Reading:
+    def _discount(self, agreed: Reading, voters: Testimony, are_relays: bool, now: float) -> Reading:
         """Keeps a few liars from slowing a relay with claims that are too small to be tried."""
         if agreed.queue_s < TARGET_DELAY_S:
             self._calm_at = now
         elif len(voters) > 1 and now > self._calm_at + TIME_TO_DENY_S / 2:
             self._calm_at = now
             self._ask_others({name for name, each in voters.items() if each.queue_s >= TARGET_DELAY_S}, now)
-        return agreed._replace(queue_s=agreed.queue_s * (len(voters) > 1), loss=min(agreed.loss, RANDOM_LOSS))
+        if agreed.queue_s < TARGET_DELAY_S or not are_relays:
+            self._doubted_at = now
+        return agreed._replace(
+            queue_s=agreed.queue_s * (len(voters) > 1),
+            loss=min(agreed.loss, RANDOM_LOSS),
+            is_firm=now > self._doubted_at + TIME_TO_DENY_S,
+        )
 
     def _try(self, agreed: Reading, voters: Testimony, relays: Testimony, now: float) -> Reading | None:
         """Returns a reading of trouble, unless other neighbours still have time to deny it."""

@@ -14,7 +14,7 @@ from typing import Protocol
 
 from lanternfish.host import Host
 from lanternfish.link.cell import CELL_WIRE_BYTES
-from lanternfish.link.line import OVERFLOW_LOSS, RANDOM_LOSS, LineEstimator, Reading
+from lanternfish.link.line import RANDOM_LOSS, LineEstimator, Reading
 from lanternfish.transport.signals import MAX_RANDOM_LOSS_FRACTION
 
 BUDGET_UPDATE_INTERVAL_S = 0.1  # The seconds between updates of the budget.
@@ -124,8 +124,6 @@ class DownlinkAllocator:
             lag_s = max(MIN_FEEDBACK_DELAY_S, self._least_rtt)
             arriving = (self.arrived - count) * CELL_WIRE_BYTES / (now - since)
             limited = arriving > self._line.rate / 2
-            if not limited and reading.loss < OVERFLOW_LOSS and self._line_loss < SUSTAINED_LOSS:
-                reading = reading._replace(loss=min(reading.loss, RANDOM_LOSS))
             reading = reading._replace(
                 at=now - lag_s - reading.queue_s,
                 delivered=arriving * max(1, (1 - RANDOM_LOSS) / (1 - reading.loss)),
