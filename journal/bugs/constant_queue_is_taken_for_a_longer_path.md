@@ -8,12 +8,14 @@ no limit at all. Both scenes hold if the queue varies.
 
 **Cause.** The line estimator takes a delay that does not move during a drain to belong to the paths, and stops counting it.
 
-**Fix.** Open. The scene allows 35% of the line. A foreground download is now meant to keep 58% of a contested line, so a fix
-must also settle that limit.
+**Fix.** Paths are taken to grow by at most 150 ms each way, which is the longest link that Lanternfish is designed for. A
+longer delay is a queue however flat it lies. A background download then keeps an eighth of the line, and a person's 58%.
 
 **Test.** `test_we_give_way_to_a_download_that_keeps_a_constant_queue_and_come_back` and the constant case of
-`test_many_connections_are_held_to_a_thin_line`, in `tests/transport/test_downlink.py`, are strict expected failures.
+`test_many_connections_are_held_to_a_thin_line`, in `tests/transport/test_downlink.py`. The first held a person's download to
+2-35% of the line, from when every download yielded. It now asks for 45-65%, as beside a queue that varies.
 
-**Cost.** None.
+**Cost.** After paths grow by more than 150 ms, a node uses only those parts of its line until the links' base delays expire, which
+takes up to two minutes. A constant queue under 150 ms still passes for a longer path, since delay cannot tell them apart.
 
 **Failed attempts.** None.

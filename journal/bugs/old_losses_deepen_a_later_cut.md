@@ -9,14 +9,12 @@ ten seconds, and then overshot and filled its modem.
 **Cause.** Neighbours still reported the heavy loss of the first overflow when a later cut was made, and that cut took
 only the arriving fraction of a rate that was already right.
 
-**Fix.** Open. The earlier estimator had a rule for it: a queue that shrank during the last drain was not overflowing, so
-reported loss did not deepen the cut that followed. The line estimator applies the reported loss to every cut. Given
-the same reports, it takes a line of 1 Mbit/s for one of 0.16, which is its floor. How often a whole network produces
-such reports has not been measured.
+**Fix.** A queue that already falls before a cut takes effect is not overflowing, so the loss reported with it is old, and
+the line's rate is the delivered rate. The loss alarm also starts afresh when a long queue ends.
 
-**Test.** `test_losses_from_before_a_drain_do_not_deepen_the_next_cut`, in `tests/link/test_uplink_estimator.py`, is the
-strict expected failure.
+**Test.** `test_losses_from_before_a_drain_do_not_deepen_the_next_cut`, in `tests/link/test_uplink_estimator.py`.
 
 **Cost.** None.
 
-**Failed attempts.** None.
+**Failed attempts.** Ignoring the loss whenever the queue falls. The delivered rate is then measured across the overflow,
+with the dropped cells counted, and a line of 1 Mbit/s passed for one of 3.2.

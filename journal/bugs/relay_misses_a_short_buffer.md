@@ -11,7 +11,8 @@ a call. The relay goes on sending at its limit. In the simulator, the call loses
 **Cause.** Anybody can be a relay's neighbour, so a relay at its limit ignores reports of less than 35 ms of delay or 13% of
 loss. This modem never shows more.
 
-**Fix.** Open. Listed relays that all agree could be believed about shorter queues. An `--upload` that leaves the call room
-avoids it.
+**Fix.** A busy relay answers a delay above 12 ms once listed relays alone have agreed on it for a second, during which
+others are asked. Whoever can win that vote could already claim a long queue. The two scenes now lose 0.3% and 2.6% of the
+call, as means of seeds 1 to 3.
 
-**Test.** The relay's case of `test_a_call_survives_behind_a_short_buffer` is a strict expected failure.
+**Test.** The relay's case of `test_a_call_survives_behind_a_short_buffer`.
