@@ -41,7 +41,7 @@ def test_a_video_on_a_line_with_room_costs_a_download_nothing():
 
 @pytest.mark.parametrize(("trouble", "ratio"), [("video", 1.25), ("swing", 1.5)])
 def test_an_uplink_returns_to_its_rate_after_each_dip(trouble, ratio):
-    assert played("user", f"{trouble},turns=1").ratio < ratio
+    assert play(f"user,{trouble},seconds=60,turns=1").ratio < ratio
 
 
 @pytest.mark.parametrize("who", ["downlink", "user", "relay"])

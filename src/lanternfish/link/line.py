@@ -183,7 +183,7 @@ class LineEstimator:
         self.lag_s = 2 * MIN_LAG_S
         self._state: _Drain | _Contest | None = None
         self._climbed_s = math.inf  # The age of this climb, which is infinite in a search.
-        self._carried = 0.0  # The most that the line has delivered in this climb.
+        self._carried = self._most_carried = 0.0  # The most that was delivered in this climb, and in any.
         self._drops_early = False  # Whether the line last dropped cells without a queue worth the name.
         self._loss = _LossAlarm()
         self._last = Reading(-math.inf, 0.0, 0.0, 0.0)
@@ -308,7 +308,8 @@ class LineEstimator:
 
     def _climb(self, limited: bool, seconds: float) -> None:
         self._climbed_s += seconds
-        self._carried = max(self._carried, self._mean_goodput)
+        self._carried = max(self._carried, min(self._goodput, self._mean_goodput))
+        self._most_carried = max(self._most_carried, self._carried)
         doublings = max(0, self._climbed_s - CREEP_S) / max(STEEPENING_S, self.lag_s)
         slope = CREEP_PER_S * 2 ** min(doublings - self.yields, 20)
         if self._is_downlink and doublings and self._rates[0][1] > 2 * self.peak:
@@ -363,19 +364,21 @@ class LineEstimator:
         """Moves the level into the range of rates that the latest reading allows."""
         earlier_s = next((delay_s for at, delay_s in reversed(self._delays) if at < now - MIN_LAG_S), 0.0)
         moves = abs(self._last.queue_s - earlier_s) > TARGET_DELAY_S
-        # A change of witnesses also moves the delay, but only a real change parts the two rates.
-        moves &= self._is_downlink or not _agree(self._last.delivered, self._rates[0][1])
         is_before_cut = self._last.at < drain.began
-        if not (moves or is_before_cut or (self._is_downlink and self._is_lossy)):
-            return  # A queue that stands still passes on whatever it is given.
+        # A queue that stands still passes on whatever it is given, even if other witnesses move the delay.
+        passes_on = _agree(self._last.delivered, self._rates[0][1])
         least, most = self._goodput, max(self._goodput, self._last.delivered)  # The loss may be old.
         if self._is_downlink:  # It counts what arrives.
-            most = least
-        elif is_before_cut and self._queue_s < drain.deepest_s - MIN_QUEUE_DELAY_S:  # Nothing overflows now.
+            least = most = self._goodput if moves or is_before_cut or self._is_lossy else self._level
+        elif not is_before_cut:
+            if passes_on:
+                return
+            if not moves or (self._is_relay and drain.overflowed):  # Dropped cells may still be counted.
+                least = 0
+        elif self._queue_s < drain.deepest_s - MIN_QUEUE_DELAY_S:  # Nothing overflows now.
             least = most
-        elif not moves and self._last.loss > COARSE_LOSS:
-            self._level = least
-        elif not moves:  # The buffer is full, and some of its loss is not reported yet.
+        elif passes_on or not moves:  # The buffer is full, and some of its loss is not reported yet.
+            self._level = least if self._last.loss > COARSE_LOSS else self._level
             least, most = 0, least
         self._level += (max(least, min(self._level, most)) - self._level) * seconds / SMOOTHING_S
 
@@ -393,11 +396,11 @@ class LineEstimator:
             if is_peak and self.capacity:
                 self._peak_measured_at = drain.began - RECOVERY_S
             if self._peak_is_a_guess and (was_long or self._is_relay):
-                self.peak = level
+                self.peak = min(self.peak, self._most_carried)
             self.capacity, self.peak = level, max(level, DIP_FRACTION * self.peak)
         else:
             is_risky = self._is_downlink and drain.deepest_s > MAX_RETURN_QUEUE_S
-            returned = RETURN_FRACTION * self.peak if has_dipped and not is_risky else 0
+            returned = RETURN_FRACTION * min(self.peak, self._most_carried) * (has_dipped and not is_risky)
             self.rate = max(self.rate, drain.unused_rate, returned)
 
         self._state, self._carried, self._climbed_s = None, 0.0, -CREEP_S / 2 if self._is_relay else 0.0
