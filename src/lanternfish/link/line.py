@@ -62,9 +62,9 @@ RATE_TOLERANCE = 0.04  # Two rates agree if they differ by less than this fracti
 CREEP_PER_S, CREEP_S, STEEPENING_S = 0.015, 3.0, 0.8
 HASTE = 3  # A climb that hurries begins with its slope doubled so many times.
 FAR_FRACTION = 0.7  # It also hurries from below this part of the line's peak.
-# The line has dipped if it delivers less than this part of what it has just carried. No measurement lowers
-# the peak by more.
-DIP_FRACTION = 0.85
+# The line has dipped if it delivers less than this part of what it has just carried. Each measurement lowers
+# the peak as much, or by this power of their ratio, so that a line that stays slow is soon probed gently.
+DIP_FRACTION, PEAK_PULL = 0.85, 1 / 3
 RETURN_FRACTION = 0.8  # After a dip, the line is tried at this part of its peak.
 MAX_RETURN_QUEUE_S = 1.0  # A downlink's feedback is too slow to risk a second queue of this length.
 
@@ -396,8 +396,9 @@ class LineEstimator:
             if is_peak and self.capacity:
                 self._peak_measured_at = drain.began - RECOVERY_S
             if self._peak_is_a_guess and (was_long or self._is_relay):
-                self.peak = min(self.peak, self._most_carried)
-            self.capacity, self.peak = level, max(level, DIP_FRACTION * self.peak)
+                self.peak = max(level, min(self.peak, self._most_carried))
+            decay = min(DIP_FRACTION, (level / self.peak) ** PEAK_PULL)
+            self.capacity, self.peak = level, max(level, decay * self.peak)
         else:
             is_risky = self._is_downlink and drain.deepest_s > MAX_RETURN_QUEUE_S
             returned = RETURN_FRACTION * min(self.peak, self._most_carried) * (has_dipped and not is_risky)
