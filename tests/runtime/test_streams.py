@@ -11,7 +11,7 @@ import pytest
 from lab import MBIT
 from lab.rigs.link import LinkCircuitEnd, Neighbour
 from lanternfish.crypto import PrivateKey
-from lanternfish.host import Host
+from lanternfish.host import Host, no_op_callback
 from lanternfish.link import CellKind
 from lanternfish.link.streams import StreamAddress
 from lanternfish.runtime import Refused, UdpSockets
@@ -33,9 +33,9 @@ class AlwaysTcp:
 
     wants_streams = True
 
-    def __init__(self, uplink):
-        self.uplink = uplink
-        self.on_stream_opened = self.on_dial_ended = lambda address, now: None
+    def __init__(self, links):
+        self.links = links
+        self.on_stream_opened = self.on_dial_ended = self.on_stream_lost = no_op_callback
 
     def key_to_dial(self, address, now):
         return IDENTITY.public
@@ -63,7 +63,7 @@ class Bench(contextlib.ExitStack):
     def dial(self, address):
         node = Neighbour(Host(Random(len(self._nodes) + 2)), None, None)
         udp = self.enter_context(contextlib.closing(UdpSockets()))
-        self._add(node, dialler.StreamDialler(node.host, udp, AlwaysTcp(node.links.uplink)))
+        self._add(node, dialler.StreamDialler(node.host, udp, AlwaysTcp(node.links)))
         node.end = LinkCircuitEnd(node.links.connect(address, IDENTITY.public, self.now), acknowledges=True)
         node.end.flow_queue.push(CellKind.CREATE, b"", self.now)
         return node
@@ -166,6 +166,13 @@ def test_circuits_outlive_a_connection_that_is_cut(bench):
     connection.sock.shutdown(socket.SHUT_RDWR)
     bench.feed(2, reader)
     assert reader.end.cells[-1][0] > bench.now - 0.1 and reader.end.lost_at is None
+
+
+def test_a_stream_that_dies_without_a_word_is_closed_with_its_link(bench):
+    reader = bench.reader()
+    bench.relay.is_reading = False
+    bench.run(4)
+    assert reader.end.lost_at and not reader.streams.status()["streams"]
 
 
 @on_linux

@@ -45,13 +45,13 @@ class TcpFallback:
         directory_client: DirectoryClient,
         circuits_in_use: Callable[[Side, float], CircuitManager | None],
     ) -> None:
-        self.uplink = links.uplink
+        self.links = links
         self.is_udp_blocked = False  # Whether a stream has opened while UDP was silent.
         # The dialler sets these. The second sends by UDP even to an address that has a stream.
         self.has_route: Callable[[Address], bool] = lambda address: False
         self.send_by_udp: Callable[[bytes, Address], object] = lambda datagram, address: None
         self.on_udp_returned: Callable[[float], object] = lambda now: None
-        self._host, self._links = host, links
+        self._host = host
         self._directory_client, self._circuits_in_use = directory_client, circuits_in_use
         self._arrivals = 0
         self._owed_since: dict[Address, float] = {}  # The neighbours asked since the last arrival, in order.
@@ -112,6 +112,10 @@ class TcpFallback:
         self._tried_at[address] = now
         evict_oldest_entries(self._tried_at, MAX_TRACKED_NEIGHBOURS)
 
+    def on_stream_lost(self, address: Address) -> None:
+        """Gives a guard that has carried circuits another chance, since the line may have changed."""
+        self._tried_at.pop(address, None)
+
     def _wait_for_ipv6_s(self) -> float:
         """UDP over IPv6 has its turn first, because it serves for sharing too."""
         client = self._directory_client
@@ -133,7 +137,7 @@ class TcpFallback:
         """Sends each present neighbour a cell of no link by UDP, which it answers with a RESET."""
         host = self._host
         self._probe_index = host.random.randbytes(SESSION_INDEX_SIZE)
-        for address in self._links.open_outgoing_addresses():
+        for address in self.links.open_outgoing_addresses():
             self.send_by_udp(pad_to_cell_size(self._probe_index, host.random), address)
         self._probe_interval_s = min(2 * self._probe_interval_s, MAX_UDP_PROBE_INTERVAL_S)
         self._probe_timer.set(now + self._probe_interval_s)

@@ -31,6 +31,8 @@ MIN_REDIAL_PAUSE_S, MAX_REDIAL_PAUSE_S = 1.0, 16.0
 HELD_DATAGRAMS = 2  # The latest are sent when the stream opens, which saves waiting for a retransmission.
 # An unused stream is closed before the other end would close it. A link in use sends more often than this.
 DIALLED_IDLE_TIMEOUT_S = 45.0
+# A stream whose link has ended is closed after this much silence. TCP would take minutes to find it dead.
+UNLINKED_SILENCE_S = 2.5
 # After UDP has returned, a stream is still read for this long, while the guard moves its link.
 HANDOVER_S = 5.0
 
@@ -141,7 +143,8 @@ class StreamDialler(StreamCarrier):
                 call.failure = call.failure or _describe(way, error)
                 sock.close()
             else:
-                connection = Connection(sock, way.new_codec(), address, Stream(self._fallback.uplink), now)
+                stream = Stream(self._fallback.links.uplink)
+                connection = Connection(sock, way.new_codec(), address, stream, now)
                 call.opening[connection] = way
                 self._add(connection, now)
                 self._write(connection, now)
@@ -200,6 +203,8 @@ class StreamDialler(StreamCarrier):
     def _drop(self, connection: Connection, why: str, now: float) -> None:
         super()._drop(connection, why, now)
         self._closing_at.pop(connection, None)
+        if connection.stream.used_at >= connection.began_at:
+            self._fallback.on_stream_lost(connection.address)
         if (call := self._calls.get(connection.address)) and call.opening.pop(connection, None):
             call.failure = call.failure or why
 
@@ -210,8 +215,12 @@ class StreamDialler(StreamCarrier):
             self._closing_at[connection] = now + HANDOVER_S
 
     def _review(self, now: float) -> bool:
+        linked = self._fallback.links.open_outgoing_addresses()
         for connection in list(self._connections.values()):
-            if now > self._closing_at.get(connection, connection.sent_at + DIALLED_IDLE_TIMEOUT_S):
+            due = connection.sent_at + DIALLED_IDLE_TIMEOUT_S
+            if connection.stream.linked_at >= connection.began_at and connection.address not in linked:
+                due = connection.read_at + UNLINKED_SILENCE_S
+            if now > self._closing_at.get(connection, due):
                 self._drop(connection, "", now)
         return False
 
