@@ -4,6 +4,7 @@ import contextlib
 import gc
 import socket
 import sys
+from itertools import pairwise
 from random import Random
 
 import pytest
@@ -15,7 +16,7 @@ from lanternfish.host import Host, no_op_callback
 from lanternfish.link import CellKind
 from lanternfish.link.streams import StreamAddress
 from lanternfish.runtime import Refused, UdpSockets
-from lanternfish.runtime.streams import carrier, dialler, listener
+from lanternfish.runtime.streams import carrier, connection, dialler, listener
 from lanternfish.runtime.streams.framing import Framing, LagMeter
 from lanternfish.runtime.streams.proxy import PROXY_VARIABLE, find_proxy
 from lanternfish.system.sockets import make_socket_poller
@@ -134,6 +135,20 @@ def test_a_reader_that_stops_reading_delays_nobody_and_its_cells_stay_in_the_fai
     assert not bench.relay.links.uplink.queued
 
 
+def test_a_socket_that_stays_full_searches_for_a_higher_rate_ever_more_seldom(bench, monkeypatch):
+    searches = []
+    monkeypatch.setattr(connection, "restart_rate_search", lambda sock: searches.append(bench.now))
+    reader = bench.reader()
+    bench.feed(1, reader)
+    assert not searches
+    for _ in range(40):
+        for is_reading, seconds in (False, 0.3), (True, STEP_S):
+            reader.is_reading = is_reading
+            bench.feed(seconds, reader)
+    gaps = [later - earlier for earlier, later in pairwise(searches)]
+    assert 2 <= len(gaps) <= 6 and gaps[-1] > 1.5 * gaps[0]
+
+
 def test_a_stalled_stream_is_closed_and_leaves_nothing_queued(bench):
     slow = bench.reader()
     slow.is_reading = False
@@ -162,8 +177,8 @@ def test_a_resting_relay_sends_no_cells(bench):
 def test_circuits_outlive_a_connection_that_is_cut(bench):
     reader = bench.reader()
     bench.feed(1, reader)
-    [connection] = bench.listener._connections.values()
-    connection.sock.shutdown(socket.SHUT_RDWR)
+    [accepted] = bench.listener._connections.values()
+    accepted.sock.shutdown(socket.SHUT_RDWR)
     bench.feed(2, reader)
     assert reader.end.cells[-1][0] > bench.now - 0.1 and reader.end.lost_at is None
 

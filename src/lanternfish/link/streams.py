@@ -48,7 +48,7 @@ class Stream(CellTransmitter):
         self.used_at = -math.inf  # Likewise, for a link that carries circuits.
         self._uplink = uplink
         self._batch = self._room = MIN_BATCH_CELLS
-        self._is_blocked = False
+        self._is_written = True  # Whether the socket has taken every cell so far.
         self._full_links: list[Link] = []
         self._unpaid_bytes = 0
         self._overhead = FlowQueue(uplink, self, 0)
@@ -60,16 +60,17 @@ class Stream(CellTransmitter):
         if link.circuits:
             self.used_at = now
         self._room -= 1
+        self._is_written = False
         if self._room <= 0 and not link.is_full:
             link.is_full = True
             self._full_links.append(link)
 
     def block(self) -> None:
-        self._is_blocked, self._batch, self._room = True, MIN_BATCH_CELLS // 2, 0
+        self._is_written, self._batch, self._room = False, MIN_BATCH_CELLS // 2, 0
 
     def unblock(self, now: float) -> None:
         """Records that the socket has taken everything so far."""
-        self._is_blocked = False
+        self._is_written = True
         if self._unpaid_bytes <= MAX_UNPAID_BYTES:
             if self._room <= 0:
                 self._batch = min(2 * self._batch, MAX_BATCH_CELLS)
@@ -84,7 +85,6 @@ class Stream(CellTransmitter):
 
     def close(self, now: float) -> None:
         """Lets the links go on, by whatever way they find next. Any overhead is still paid."""
-        self._is_blocked = True
         self.resume_links(now)
         self._overhead.close()
         for _ in range(math.ceil(min(self._unpaid_bytes, MAX_UNPAID_BYTES) / CELL_WIRE_BYTES)):
@@ -99,7 +99,7 @@ class Stream(CellTransmitter):
             return None
         was_held = self._unpaid_bytes > MAX_UNPAID_BYTES
         self._unpaid_bytes -= CELL_WIRE_BYTES
-        if was_held and not self._is_blocked:
+        if was_held and self._is_written:
             self.unblock(now)
         return b""
 

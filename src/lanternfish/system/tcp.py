@@ -52,6 +52,14 @@ def congestion_control_of(sock: socket.socket) -> str | None:
     return None
 
 
+def restart_rate_search(sock: socket.socket) -> None:
+    """Makes BBR search for the path's rate as on a new connection. Other controllers are left alone."""
+    with contextlib.suppress(OSError):
+        if sys.platform == "linux" and congestion_control_of(sock) == "bbr":
+            for name in b"reno", b"bbr":
+                sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, name)
+
+
 def measure_usage(sock: socket.socket) -> TcpUsage | None:
     """Asks the kernel, which answers only on Linux 4.19 and later."""
     with contextlib.suppress(OSError, struct.error):

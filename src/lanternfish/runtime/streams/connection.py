@@ -6,7 +6,7 @@ from typing import Protocol
 
 from lanternfish.link.cell import CELL_WIRE_BYTES
 from lanternfish.link.streams import MAX_BATCH_CELLS, Stream
-from lanternfish.system.tcp import TcpUsage, measure_usage
+from lanternfish.system.tcp import TcpUsage, measure_usage, restart_rate_search
 from lanternfish.wire import Address, Malformed
 from lanternfish.wire.sizes import CELL_SIZE
 
@@ -14,6 +14,10 @@ from lanternfish.wire.sizes import CELL_SIZE
 MAX_UNWRITTEN_CELLS = MAX_BATCH_CELLS + 8
 # Where the kernel keeps no count, headers and retransmissions are taken to add this fraction.
 ASSUMED_OVERHEAD_FRACTION = 0.08
+# On a lossy path, BBR's estimate sinks to whatever it was lately offered, and hardly rises again. Its search
+# is therefore restarted once the socket has been full for a time in this range. The time doubles whenever the
+# socket has been full for more than the given fraction since, because then the limit is the path's own.
+MIN_FULL_BEFORE_SEARCH_S, MAX_FULL_BEFORE_SEARCH_S, STILL_FULL_FRACTION = 0.5, 32.0, 1 / 3
 
 
 class Codec(Protocol):
@@ -45,6 +49,7 @@ class Connection:
         self.is_over_memory = False
         self.usage = TcpUsage(0, 0, 0)
         self._unwritten = b""
+        self._searched_at, self._full_s, self._patience_s = now, 0.0, MIN_FULL_BEFORE_SEARCH_S
         self._written_bytes = self._read_bytes = self._charged_bytes = 0
 
     def read(self, size: int, now: float) -> list[tuple[bytes, float]]:
@@ -81,9 +86,20 @@ class Connection:
             self.stalled_at = min(self.stalled_at, now)
             self.stream.block()
         else:
+            if self.stalled_at < now:
+                self._count_full_time(now - self.stalled_at, now)
             self.stalled_at = math.inf
             self.stream.unblock(now)
         return not self._unwritten
+
+    def _count_full_time(self, seconds: float, now: float) -> None:
+        self._full_s += seconds
+        if self._full_s >= self._patience_s:
+            was_in_vain = self._full_s > STILL_FULL_FRACTION * (now - self._searched_at)
+            longer_s = min(2 * self._patience_s, MAX_FULL_BEFORE_SEARCH_S)
+            self._patience_s = longer_s if was_in_vain else MIN_FULL_BEFORE_SEARCH_S
+            self._searched_at, self._full_s = now, 0.0
+            restart_rate_search(self.sock)
 
     def measure(self, now: float) -> None:
         """Updates `usage`, and charges the uplink for what was sent beyond the cells."""
