@@ -98,7 +98,7 @@ def test_a_download_goes_on_when_udp_is_blocked_halfway(reader, firewall, link):
     getting.wait_for("progress", lambda event: event["verified_bytes"])
     firewall.touch()
     getting.wait_for("saved")
-    assert reader.has("out/talks") == FILES and reader.ask("status")["transport"] == "tcp"
+    assert reader.has("out/talks") == FILES and reader.ask("list")["transport"] == "tcp"
 
 
 @pytest.fixture

@@ -122,7 +122,7 @@ def _log(event: Event, now: float) -> None:
             print_notice("The daemon is running. See `lanternfish list`, or `lanternfish page`.")
         case {"event": "waiting"} if "link" not in event:
             log.info("%s", replace_control_characters(describe_wait_reason(event)))
-        case {"event": "upgrade" | "warning", "message": message}:
+        case {"event": "transport" | "upgrade" | "warning", "message": message}:
             log.warning("%s", message)
         case {"event": "failed" | "damaged" | "changed" | "set_aside"}:
             log.warning("A collection needs attention. See `lanternfish list`.")

@@ -131,6 +131,7 @@ class TransferStatusViews:
             else None,
             "warnings": [*filter(None, [*self._warnings, client.library.database.warning])],
             "relays": len(relays.relays) if relays else None,
+            "transport": client.user_node.tcp_fallback.transport if client.is_connected else None,
             "download_rate": self._down.mean_bytes_per_s(3),
             "upload_rate": self._up.mean_bytes_per_s(3),
             "download_limit": client.limits.download,
