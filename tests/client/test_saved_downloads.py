@@ -14,6 +14,7 @@ from lanternfish.archive.downloads import download_reached_by
 from lanternfish.archive.mirror_policy import MAX_ACCRUED_DELETE_FRACTION
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.archive.repair import CollectionRepair, locked_for_change
+from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.library.library import Library
 from lanternfish.library.requests import UnsubscribeFromCatalogue
 from lanternfish.runtime import Home, Refused
@@ -632,3 +633,12 @@ def test_a_mistyped_update_lends_nothing_to_the_next_get(owner, voices, reader, 
         reader.sim.run(60)
         assert contents(folder) == before
     assert not any(task.request.seed for task in reader.client.transfers.values())
+
+
+def test_progress_does_not_fall_while_a_slow_disk_is_read_after_a_restart(reader, get, monkeypatch):
+    id = reader.do("get", only=["tape"], **get)["id"]
+    before = reader.call("summary", id=id)["verified_bytes"]
+    monkeypatch.setattr(DownloadTask, "catch_up_with_destination", lambda task: task.host.sleep(60))
+    reader.start()
+    summary = reader.call("summary", id=id)
+    assert summary["verified_bytes"] == before > 0 and summary["total_bytes"] is None

@@ -158,7 +158,7 @@ class TransferStatusViews:
         if isinstance(transfer, DownloadTask) and not (
             transfer.has_read_ledger or (saved and not known.part)
         ):
-            known = replace(known, verified_bytes=0, total_bytes=None)
+            known = replace(known, total_bytes=None)  # The figure that was last shown stands meanwhile.
         if isinstance(transfer, DownloadTask) and saved and transfer.request.files and not known.part:
             transfer.load_manifest_and_pieces(now)
         notices = [known.notice or transfer.transfer.refusal]
