@@ -6,6 +6,7 @@ from dataclasses import asdict, replace
 import pytest
 
 from lab.lines.scenes import play
+from lab.processor import PacedMachine
 from lab.rigs.connections import Home
 from lab.rigs.link import LinkTestbed, neighbours
 from lab.weather import WORST
@@ -82,3 +83,18 @@ def test_bursts_of_random_loss_do_not_slow_an_uplink_with_room(seed):
         rig.steady(user, guard, 120)
     rig.run(60)
     assert user.node.links.uplink.estimator.cuts == 0
+
+
+@pytest.mark.parametrize("seed", [7, 9], ids=["jitter in the search", "loss in a climb"])
+def test_a_seeder_fills_its_line_over_the_worst_links(seed):
+    rig = LinkTestbed(seed, **asdict(replace(WORST, jitter=0.02)))
+    rig.kind = PacedMachine
+    user = rig.user(up=2_500_000)
+    guards = neighbours(rig, user, 3)
+    for guard in guards:
+        rig.steady(user, guard, 3)  # Sparse cells find a lower base delay than a stream ever has.
+    rig.run(15)
+    for guard in guards:
+        rig.bulk(user, guard)
+    rig.run(5)
+    assert rig.mbit_sent(user, 30) > 0.97 * 20

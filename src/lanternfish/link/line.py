@@ -48,6 +48,8 @@ COARSE_LOSS = 0.8  # Above this, so few cells arrive that a reading can be wrong
 # The rate is cut once so many cells have been lost beyond the random loss. Bursts of random loss do that a
 # few times a minute, so cells have this lower weight unless the line seems to be full.
 EXCESS_LOSS_CELLS, UNEXPECTED_LOSS_WEIGHT = 16, 1 / 3
+MAX_SAMPLED_CELLS_PER_S = 500  # Reports describe only a sample of the cells, so more add no evidence.
+REPEATED_LOSS_S = 20.0  # A line drops cells before it queues them if it does so twice in this long.
 LOSS_LAG_S = 0.4  # A reading's loss can be this much older than its delay.
 
 RESUME_FRACTION, RESUME_FRACTION_AFTER_LOSS = 0.98, 0.93  # A climb starts at this part of the measured rate.
@@ -105,10 +107,9 @@ class _LossAlarm:
         """Ignores the losses so far, with those that are yet to be reported."""
         self._excess, self._cells, self._counts_from = 0.0, 0.0, now + LOSS_LAG_S
 
-    def calls_for_cut(self, reading: Reading, seconds: float, now: float) -> bool:
+    def calls_for_cut(self, reading: Reading, cells: float, now: float) -> bool:
         if reading.at < self._counts_from:
             return False
-        cells = seconds * reading.delivered / CELL_WIRE_BYTES
         self._excess = max(0, self._excess + cells * (reading.loss - self.random))
         self._cells = self._cells + cells if self._excess else 0
         if reading.loss < self.random / 2:
@@ -184,7 +185,8 @@ class LineEstimator:
         self._state: _Drain | _Contest | None = None
         self._climbed_s = math.inf  # The age of this climb, which is infinite in a search.
         self._carried = self._most_carried = 0.0  # The most that was delivered in this climb, and in any.
-        self._drops_early = False  # Whether the line last dropped cells without a queue worth the name.
+        self._drops_early = False  # Whether the line drops cells without a queue worth the name.
+        self._dropped_early_at = -math.inf
         self._loss = _LossAlarm()
         self._last = Reading(-math.inf, 0.0, 0.0, 0.0)
         self._goodput = self._mean_goodput = 0.0
@@ -202,8 +204,7 @@ class LineEstimator:
         if reading:
             seconds = min(now - self._heard_at, SMOOTHING_S)
             self._observe(reading, seconds, now)
-            weight = 1 if self._drops_early or self._queued_at == now else UNEXPECTED_LOSS_WEIGHT
-            loses = self._loss.calls_for_cut(reading, weight * seconds, now)
+            loses = self._loss.calls_for_cut(reading, seconds * self._witnessed_cells_per_s, now)
             overflows = loses or self._surges(now)
             if isinstance(self._state, _Contest):
                 self._compete(self._state, overflows, seconds, now)
@@ -229,7 +230,8 @@ class LineEstimator:
         return [delay_s for _, delay_s in takewhile(lambda each: each[0] > then, reversed(self._delays))]
 
     def _observe(self, reading: Reading, seconds: float, now: float) -> None:
-        if not self._state:
+        # With few witnesses, several readings in a row rest on one sample, and would hide the noise.
+        if not self._state and (reading.at != self._last.at or self._is_relay):
             step_s = min(abs(reading.queue_s - self._last.queue_s), 2 * self._noise_s + 0.001)
             self._noise_s += (step_s - self._noise_s) / 32
         self._last, self._heard_at = reading, now
@@ -267,6 +269,14 @@ class LineEstimator:
         if self._drops_early and self._is_downlink:  # Loss would come too late for so slow a feedback.
             return GENTLE_TARGET_DELAY_S - self._noise_s
         return TARGET_DELAY_S
+
+    @property
+    def _witnessed_cells_per_s(self) -> float:
+        """The weight of the reported loss. A relay's witnesses have already ruled out mere bursts."""
+        cells = self._last.delivered / CELL_WIRE_BYTES
+        if self._is_relay or self._queue_s > MIN_QUEUE_DELAY_S:
+            return cells
+        return min(cells, MAX_SAMPLED_CELLS_PER_S) * (1 if self._drops_early else UNEXPECTED_LOSS_WEIGHT)
 
     @property
     def _is_relay(self) -> bool:
@@ -320,7 +330,10 @@ class LineEstimator:
     def _cut(self, loses: bool, fills_line: bool, now: float) -> None:
         self.cuts += 1
         if loses:
-            self._drops_early = max(self._delays_since(now - FLAT_WINDOW_S)) < MIN_QUEUE_DELAY_S
+            is_early = max(self._delays_since(now - FLAT_WINDOW_S)) < MIN_QUEUE_DELAY_S
+            is_sure = now < self._dropped_early_at + REPEATED_LOSS_S or self._last.loss > OVERFLOW_LOSS
+            self._drops_early = is_early and (is_sure or self._drops_early)
+            self._dropped_early_at = now if is_early else -math.inf
         if self._last.loss > OVERFLOW_LOSS:
             self._floor_s = 0.0  # A full buffer may have passed for longer paths.
         before, least = self._level if self._state else self.rate, 0.0
@@ -335,7 +348,9 @@ class LineEstimator:
     def _drain(self, drain: _Drain, seconds: float, now: float) -> None:
         is_queued, is_long = self._queued_at == now, self._queue_s > MIN_QUEUE_DELAY_S
         drain.is_light &= self._limited_at < now
-        drain.is_deep |= is_long or self._queued_at > drain.began + 1
+        drain.is_deep |= (
+            is_long or (self._is_lossy and not self._is_relay) or self._queued_at > drain.began + 1
+        )
         if is_long and not drain.is_light:
             self._follow_delivery(drain, seconds, now)
         sent_fraction = self._rates[0][1] / self._level
@@ -352,7 +367,10 @@ class LineEstimator:
         if not is_queued:
             is_seen = self._last.at > drain.began or drain.deepest_s > SHALLOW_QUEUE_S
             if is_seen and now > self._queued_at + MIN_EMPTY_S:
-                self._end_drain(drain, now)
+                self._state = None
+                # A search overshoots, so a brief delay that interrupts it was only jitter.
+                if drain.is_deep or self._is_relay or self._is_downlink or self._climbed_s < math.inf:
+                    self._end_drain(drain, now)
         elif self._is_lossy:
             drain.omitted_s = 0.0  # An overflowing buffer stays full whoever fills it.
         elif was_tested and self._accept_flat_delay(now):
@@ -404,7 +422,7 @@ class LineEstimator:
             returned = RETURN_FRACTION * min(self.peak, self._most_carried) * (has_dipped and not is_risky)
             self.rate = max(self.rate, drain.unused_rate, returned)
 
-        self._state, self._carried, self._climbed_s = None, 0.0, -CREEP_S / 2 if self._is_relay else 0.0
+        self._carried, self._climbed_s = 0.0, -CREEP_S / 2 if self._is_relay else 0.0
         if not is_believed or (self.rate < FAR_FRACTION * self.peak and not self._is_relay):
             self._climbed_s = CREEP_S + HASTE * max(STEEPENING_S, self.lag_s)
         if drain.is_deep:
