@@ -6,6 +6,7 @@ import pytest
 
 from lanternfish.runtime import Refused
 from tests.client.test_newer_editions import publish
+from tests.client.test_reconciling import served
 from tests.store.rig import put
 
 
@@ -27,6 +28,27 @@ def test_a_lasting_link_follows_corrections_and_outlasts_its_publisher(owner, re
     owner.kill()
     held = reader.call("resolve", link=cited)
     assert held["link"] == found["link"] and "may be a newer one" in held["notice"]
+
+
+def test_a_mirror_serves_an_older_edition_only_while_the_catalogue_allows_it(world, owner, reader):
+    def mirrored(**terms):
+        owner.do("publish", keep=True, **terms)
+        reader.stream("update_catalogues", links=[catalogue])
+        world.sim.run(15)
+        return served(reader)
+
+    old, catalogue = publish(owner, reader, {"tape": b"tape", "names": b"names"}), owner.call("key")["link"]
+    reader.do("mirror", link=catalogue, to=str(reader.folder / "mirror"))
+    (owner.folder / "Manuals/names").unlink()
+    assert mirrored() == {"tape"}
+    assert mirrored(allow_editions=[old]) == {"tape", "names"}
+    assert reader.call("resolve", link=old)["newer_link"]
+    assert mirrored(end_editions=[old]) == {"tape"}
+    owner.do("publish", keep=True, allow_editions=[old])
+    assert mirrored(title="Remembered") == {"tape", "names"}
+    assert mirrored(exclude=["names"]) == {"tape"}
+    with pytest.raises(Refused, match="can be allowed only if"):
+        mirrored(allow_editions=[old])
 
 
 def test_what_is_served_is_counted_coarsely_across_editions_and_restarts(world, owner, reader):

@@ -37,6 +37,8 @@ MAX_CATALOGUE_VALUES = MAX_CATALOGUE_BYTES // 14
 MAX_SUBJECTS = 300_000  # In a catalogue with more than this in all, the later collections lose theirs.
 MAX_ALLOWED_EDITIONS = 32  # A collection's further earlier editions are ignored.
 
+_BEFORE_ENTRY_LINK = b'\n   "link": "'  # The link of an earlier edition is indented further.
+
 NonNegativeCount = Annotated[int, msgspec.Meta(ge=0, le=1 << 50)]
 # An alias is needed because the catalogue entry has a field named `bytes`, which hides the built-in type.
 JpegBytes = bytes
@@ -163,12 +165,12 @@ def _entries_only_in(catalogue: Catalogue, other: Catalogue) -> list[CatalogueEn
 
 def lists_link(document: bytes, link: str) -> bool:
     """Whether a catalogue that `Catalogue.encode` wrote has an entry with this link. It decodes nothing."""
-    return f'\n   "link": "{link}"'.encode() in document
+    return _BEFORE_ENTRY_LINK + f'{link}"'.encode() in document
 
 
 def count_entries(document: bytes) -> int:
     """Counts the entries of a catalogue that `Catalogue.encode` wrote. It decodes nothing."""
-    return document.count(b'"link": "')
+    return document.count(_BEFORE_ENTRY_LINK)
 
 
 def _count_values(document: bytes) -> int:

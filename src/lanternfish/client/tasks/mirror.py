@@ -156,6 +156,7 @@ class CatalogueMirror:
             job_queue=f"{CATALOGUE_JOB_QUEUE} {disk_name}",
         )
         self._news = self._subscriber.news
+        self._earlier: dict[ShareUri, CatalogueEntry] = {}
         self._slots = Semaphore(user.host, MAX_CONCURRENT_MIRROR_DOWNLOADS)
         self._anthology = MirrorAnthology(user, uri, public)
 
@@ -246,10 +247,12 @@ class CatalogueMirror:
         def may_report() -> bool:
             return is_replaced() or (is_complete() and self.is_current)
 
-        self._make_room(len(catalogue.collections))
+        self._make_room(sum(1 + len(item.earlier or ()) for item in catalogue.collections))
+        self._earlier = await self._earlier_editions_held(catalogue)
         self.title = catalogue.title[:MAX_TITLE_CHARS]
         self._items = {ShareUri.parse(item.link): item for item in catalogue.collections}
         self._anthology.follow(catalogue, self._items, self._host.now)
+        self._items |= {uri: item for uri, item in self._earlier.items() if uri not in self._items}
         self.links = frozenset(item.link for item in self._items.values())
         self.skipped = {item.link: item.name for item in self._items.values() if self._is_private(item.link)}
         self._items = {uri: item for uri, item in self._items.items() if item.link not in self.skipped}
@@ -257,7 +260,7 @@ class CatalogueMirror:
             self._curator.set_candidate_collections(self._items, reserved=self._subscriber.edition_bytes)
         else:
             self.set_wanted_collections(self._items)
-        message = f"Following {self.title}, which lists {len(self.links)} in all."
+        message = f"Following {self.title}, which lists {len(catalogue.collections)} in all."
         self._report(MirrorFollowsNewEdition(self._link, unix_time_of_version(version), message))
         await self._news.wait_until(lambda: is_replaced() or is_complete())
         # A mirror that was away serves its edition at once, but must not pass it off as the newest.
@@ -267,6 +270,21 @@ class CatalogueMirror:
                 await self._news.wait_until(lambda: is_replaced() or not self.is_current)
             elif not (await self._news.wait_until(may_report, MIRROR_REVIEW_INTERVAL_S) or self.is_current):
                 self._report(self._subscriber.make_waiting_event(MIRROR_REVIEW_INTERVAL_S, self._link))
+
+    async def _earlier_editions_held(self, catalogue: Catalogue) -> dict[ShareUri, CatalogueEntry]:
+        """Returns the earlier editions that the catalogue allows, and of which this mirror has a copy."""
+        if not (allowed := {ShareUri.parse(item.link): item for item in catalogue.allowed_editions()}):
+            return {}
+        # What has been withdrawn stops now, since the disk may hang.
+        self._keepers.cancel_all_except(
+            {*allowed, *(ShareUri.parse(one.link) for one in catalogue.collections)}
+        )
+        with contextlib.suppress(OSError):  # Each download reports what is wrong with the disk.
+            return await self._host.await_blocking_job(
+                self.job_queue,
+                lambda: {uri: allowed[uri] for uri in filter(self._copies.is_recorded_as_saved, allowed)},
+            )
+        return {}
 
     def _report_up_to_date(self, version: int) -> None:
         what = "All that is chosen for now" if self._curator else "Everything in this edition"
@@ -366,12 +384,13 @@ class CatalogueMirror:
                 self._news.notify()
                 # Record the copy as the latest edition, and hard-link its unchanged files. A failure wastes
                 # only disk space, and the next start tries again.
-                host.run(
-                    self._deduplication_queue,
-                    partial(self._editions.record_and_deduplicate, path),
-                    no_op_callback,
-                    no_op_callback,
-                )
+                if uri not in self._earlier:
+                    host.run(
+                        self._deduplication_queue,
+                        partial(self._editions.record_and_deduplicate, path),
+                        no_op_callback,
+                        no_op_callback,
+                    )
                 while not await fetching.news.wait_until(
                     lambda: download.closed or not download.saved, COPY_PRESENCE_CHECK_INTERVAL_S
                 ):

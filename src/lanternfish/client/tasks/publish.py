@@ -112,7 +112,9 @@ class PublishTask(SeedingTask):
         with close_on_exit(host, lookup):
             while not lookup.answered:
                 await host.sleep(PUBLISH_POLL_INTERVAL_S)
-            await host.sleep(POINTER_LOOKUP_GRACE_S)
+            grace_ends_at = host.now + POINTER_LOOKUP_GRACE_S
+            while host.now < grace_ends_at and not lookup.has_read_everything:
+                await host.sleep(PUBLISH_POLL_INTERVAL_S)
         return max(heard, key=lambda pointer: pointer.version, default=None)
 
     async def _look_for_newer_edition(self, uri: CatalogueUri) -> None:

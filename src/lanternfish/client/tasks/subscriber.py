@@ -374,7 +374,9 @@ class CatalogueSubscriber:
         if self._seed:
             self.edition_bytes = self.edition_bytes or len(whole.encode())
         needed = whole.collections if self._seed else ()
-        items = tuple(CatalogueEntry(one.name, one.link, one.files, one.bytes) for one in needed)
+        items = tuple(
+            CatalogueEntry(one.name, one.link, one.files, one.bytes, earlier=one.earlier) for one in needed
+        )
         return replace(known, catalogue=Catalogue(whole.title, whole.publisher, items))
 
     async def _remember(
