@@ -74,6 +74,17 @@ def test_a_link_that_stays_full_holds_no_more_cells_than_the_limit_and_none_once
     assert not shaper.queued
 
 
+def test_an_idle_relay_puts_no_burst_into_its_modem():
+    rig = LinkTestbed()
+    relay = rig.relay(5, up=5 * MBIT)
+    end = rig.circuit(relay, rig.relay(100))
+    rig.run(3)
+    for _ in range(20):
+        end.flow_queue.push(CellKind.DATA, b"", rig.now)
+    rig.run(0.02)
+    assert 0 < relay.up.delay(rig.now) < 0.005
+
+
 def batches(turn_times):
     """The milliseconds' worth of cells that a 50 Mbit/s relay sends in turns meant to be 2 ms apart."""
     host = Host(Random(1))

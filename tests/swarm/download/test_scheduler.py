@@ -45,6 +45,14 @@ def test_a_download_that_verifies_nothing_hurries_its_nearest_parcel_and_then_in
     assert hurried(connection) == [1, 1] and 12 < connection.asked[1].bit_count() < 20
 
 
+def test_a_crawling_connection_spends_no_cells_on_hurrying(connect, peer):
+    table, scheduler = wanting(100, chunks=8)
+    scheduler.assign([connection := connect(2, peer(parity=True))], NOW)
+    for seconds in 4, 7.5:
+        scheduler.assign([connection], NOW + seconds)
+    assert not hurried(connection) and connection.asked[0].bit_count() > 8
+
+
 def test_a_draining_connection_gives_back_what_is_not_yet_on_its_way(connect):
     _, scheduler = wanting(100)
     scheduler.assign([connection := connect(30)], NOW)
