@@ -183,8 +183,6 @@ class SealedLink(Link):
                 self._answer_ping(now)
         elif kind == CellKind.CLOSE:
             self._end(now)
-        elif kind == CellKind.GRANT:
-            self.grant.accept(cell[_BODY_AT:], now)
         elif kind != CellKind.PONG:
             self._on_control(kind, cell[_BODY_AT:], now)
 
@@ -205,9 +203,6 @@ class SealedLink(Link):
         if now - self._pinged_at >= PING_AFTER_SILENCE_S:
             self._pinged_at = now
             self._host.timer(lambda now: self._control.push(CellKind.PING, b"", now), now)
-
-    def send_grant(self, body: bytes, now: float) -> None:
-        self._control.push(CellKind.GRANT, body, now)
 
     def close(self, now: float) -> None:
         if self.is_open:
