@@ -7,8 +7,8 @@ little](bugs/an_arriving_crowd_outruns_the_downlink_limit.md), [lengthened the g
 provoked](bugs/one_flood_slows_a_relay_for_minutes.md). Gentler gains had failed too, so the congestion controller is unchanged.
 
 **The experiment** is backpressure. The relay tells each neighbour a rate, and the excess waits in that neighbour's fair queue.
-**It is not merged**, because it failed one scene that passes without it, and most slow tests were never run on it. The fair queue can
-already obey a grant (`link/pace.py`), but no relay sends one. The rest is in `lab/experiments/grants.patch`.
+**It is not merged.** [Its latest version](#the-latest-version) holds every scene, but has never run on real processes. All of it is
+in `lab/experiments/grants.patch`.
 
 ## Results
 
@@ -26,8 +26,28 @@ These are the scenes of `tests/promises/test_provoked_crowds.py`, in the simulat
 The last version passed the first five, with little margin. In an earlier one, a download of 20 MB took 0.3 to 0.5 s longer on
 `single-hidden`, and 0.6 and 2.7 s longer on `worst-links`. One seed of the cost budget's full network lost nothing.
 
-Gaps at 5/20 are near their bound with or without grants, and most long ones span three or more lost cells. In one run each, keeping four
-extra cells queued instead of two gave 2.6 s for 3.1, and draining at three quarters of the rate gave 2.8. Those are the next things to try.
+### The latest version
+
+The gaps at 5/20 had [another cause](crawling-connections.md#the-cause-was-waste), and without it grants gave 1.8 s there. Three more
+changes are in the patch: a link starts at a tenth of its relay's listed rate, acknowledgements wait while a confirmation is overdue,
+and users are granted no more than brings the arrivals to 1.5 times the uplink. The last took seed 2 of the second row from 74 ms to 15,
+and only the second and third rows ran with it.
+
+| scene, with Mbit/s up/down | seeds | p99 |
+|---|---|---|
+| the start of one download, 50/50 | 1, 2 | 25, 34 ms |
+| 400 circuits at once, 10/20 | 1, 2, and the untuned 4, 5 | 19, 15, 33, 18 ms |
+| established users at once, 10/40 | 1 | 28 ms |
+| an arriving crowd, 5/5 | 1, 2 | 46, 37 ms |
+| a full crowd's gaps, 5/5 | 1, 2 | 2.81, 2.79 s |
+
+Three things stand between it and a merge:
+
+- `peak` and the lone downloads must run under the judge. A user's long turns may look like the 12 ms of queue at which a relay takes
+  its downlink for full, and that relay would then give up 12% of its rate.
+- The last two rows have little margin. At 75% of 5 Mbit/s, each of 200 circuits gets about 1.2 cells a second.
+- Three of about 840 quick tests failed narrowly with one version or another, and the long tests were not run. In one, a user filled 93%
+  of its uplink, where 96% is required.
 
 ## Decisions
 
@@ -63,7 +83,7 @@ tight state a minute after the last queue let the crowd fill the line again, and
 
 ## What remains
 
-- A user's link starts at 1.6 Mbit/s. Several fast seeders that start within a round trip at a slow symmetric relay still fill its
+- When a user's link started at 1.6 Mbit/s, several fast seeders that started together at a slow symmetric relay still filled its
   downlink, for about two seconds. At 5 Mbit/s with eight seeders that added about 500 ms. The test of an arriving crowd begins after it.
 - Other relays are limited only once the downlink has been seen full, so a middle relay is open to the first round trips of a download.
 - A downlink that is slower than `--upload`, or that the household is using, is not followed below the uplink's rate.

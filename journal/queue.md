@@ -75,8 +75,8 @@ Many quiet circuits that send in the same instant still delay each other, by the
 
 ## One rule: least noise first
 
-The ranks, the probation, the demotion for life and the adaptive credit above are now [one number for each
-circuit](../docs/architecture.md#the-priority-rule), and the credit is always eight cells. The old rules measured a circuit's rate, and a
+The ranks, the probation, the demotion for life and the adaptive credit above became one number for each
+circuit, and the credit is always eight cells. The old rules measured a circuit's rate, and a
 slowed download has the rate of a quiet circuit, so they had to remember its past for ever. But a download that meets no queue speeds up,
 so its cells come close together at any average rate. Noise counts only that, and can therefore fade.
 
@@ -99,3 +99,25 @@ second behind a starting crowd's first cells. The table gives the delay that thi
 
 The first rank has twice that lead. While it shared one with the slow downloads, which keep theirs spent, one user's bursts on a hundred
 idle circuits added 107 ms.
+
+## Noise and surplus
+
+One number was too few. [The present rule](../docs/architecture.md#the-priority-rule) answers four faults of it.
+
+| fault | change |
+|---|---|
+| Each idle circuit put three cells of a burst into the first rank, and their echoes as many. | A cell within 0.25 s of the last ranks just behind. |
+| A burst of four every five seconds was no noisier than a keepalive that closely follows a ping. | From its third cell, a burst counts threefold. |
+| A stall of ten seconds kept a quiet circuit out of the first rank for 50 s. | Noise fades in 17 s and stops at 10. The cube replaces the fourth power, so steady rates keep their noise. |
+| A fair queue spaces a crawling download's cells evenly. Its noise faded, and it went ahead of the other downloads. | A surplus of cells demotes a circuit, and keeps a busy one busy. |
+
+An idle relay's shaper also let 12 ms of cells into its modem at once, and an echo crosses six modems. It now lets in 2 ms.
+
+The table gives the delay added in the simulator, in ms: the 99th percentile, and in brackets the longest.
+
+| scene | noise alone | the first change, 17 s, and a surplus that counts as a noise of 4 | every change |
+|---|---|---|---|
+| one user's bursts on a hundred circuits, seed 1 | 38 (73), and 54 a few commits earlier | 32 (158) | 20 (66) |
+| `crowding.py`, seed 3, starting; running | | 42; 26 | 35; 11 |
+
+The middle design let slowed downloads into the second rank, and a full crowd's gaps reached 3.9 s.

@@ -9,10 +9,11 @@ circuit after a long silence. The earlier priority rule ranked all three the oth
 **Cause.** Noise counts only how closely cells follow each other. Cells that a stall has bunched look like a burst, and
 even spacing adds little. Noise also fades, which is deliberate: nothing that a circuit once did counts for ever.
 
-**Fix.** Open.
+**Fix.** Noise fades sooner, and [a circuit's surplus of cells demotes it](../queue.md#noise-and-surplus) for a minute. A once busy
+circuit still ranks first after a long silence, because otherwise [a stranger could demote it for
+life](a_burst_demotes_introduction_circuits.md).
 
-**Test.** In `tests/link/test_quiet.py`, these are strict expected failures:
-`test_a_download_that_was_never_fast_enough_to_be_busy_ranks_lower_too`, and one case each of
+**Test.** In `tests/link/test_quiet.py`: `test_a_download_that_was_never_fast_enough_to_be_busy_ranks_lower_too`,
 `test_a_quiet_circuit_whose_cells_were_once_held_up_is_still_quiet` and
 `test_a_circuit_ranks_lower_if_it_was_busy_after_its_opening`.
 
