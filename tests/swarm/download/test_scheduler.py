@@ -46,7 +46,7 @@ def test_a_download_that_verifies_nothing_hurries_its_nearest_parcel_and_then_in
 
 
 def test_a_crawling_connection_spends_no_cells_on_hurrying(connect, peer):
-    table, scheduler = wanting(100, chunks=8)
+    _, scheduler = wanting(100, chunks=8)
     scheduler.assign([connection := connect(2, peer(parity=True))], NOW)
     for seconds in 4, 7.5:
         scheduler.assign([connection], NOW + seconds)
