@@ -6,14 +6,16 @@ import pytest
 
 from lanternfish.daemon import catalogues
 from lanternfish.runtime import Refused
+from lanternfish.swarm.upload import piece_reader
 from tests.store.rig import put
 
 PATIENCE_S = 10
 
 
 @pytest.fixture
-def link(owner, reader):
+def link(owner, reader, monkeypatch):
     """Returns the link of an edition that takes the reader several times its patience to fetch."""
+    monkeypatch.setattr(piece_reader, "IS_PACKING_ON", False)  # Packing would halve these names.
     random = Random(0)
     boxes = [
         put(owner.folder / f"box{box}", {random.randbytes(100).hex(): b"x" for _ in range(1000)})
