@@ -1,9 +1,8 @@
 """The interface through which a seeder reads pieces, and reading and hashing helpers for all stores."""
 
 import errno
-from collections import deque
+import threading
 from collections.abc import Callable, Iterable, Set
-from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Protocol
 
@@ -21,8 +20,8 @@ REPAIR_FOLDER_PREFIX = "repair-"  # A repair collects its pieces in such a folde
 # The subfolder of the staging folder that keeps the old versions of files that were repaired or replaced.
 REPLACED_FILES_FOLDER = "replaced"
 
-HASHING_BATCH_BYTES = 4 * PIECE_SIZE  # What one thread hashes at a time.
-MAX_HASHING_THREADS = 8  # More would only wait for the thread that reads.
+MIN_BYTES_PER_HASHING_THREAD = 8 * PIECE_SIZE  # Less would not repay starting the thread.
+MAX_HASHING_THREADS = 8  # More would only wait for their turn to read.
 
 # These errors mean that one file is missing or unreadable. Any other error concerns the whole machine, and
 # may be temporary.
@@ -85,27 +84,37 @@ def read_or_empty_if_damaged(disk: Disk | RetryingReader, path: Path, offset: in
 def hash_pieces(disk: Disk | RetryingReader, path: Path, size: int) -> bytes:
     """Returns the concatenated hashes of a file's pieces, from which its `MerkleTree` is built.
 
-    The calling thread reads the file in order, which suits every disk. Other threads hash a large one.
+    Several threads hash a large file. They take turns to read it in order, which suits every disk.
     """
+    offsets, turn = range(0, size, PIECE_SIZE), threading.Lock()
+    hashes, errors = dict[int, bytes](), list[BaseException]()
+    pieces = ((at, read_exactly(disk, path, at, min(PIECE_SIZE, size - at))) for at in offsets)
 
-    def read(start: int) -> list[bytes]:
-        offsets = range(start, min(size, start + HASHING_BATCH_BYTES), PIECE_SIZE)
-        return [read_exactly(disk, path, at, min(PIECE_SIZE, size - at)) for at in offsets]
+    def hash_the_rest() -> None:
+        while True:
+            try:
+                with turn:
+                    if not (piece := next(pieces, None)):
+                        return
+            except BaseException as error:  # It has ended `pieces`, and so stops the other threads too.
+                errors.append(error)
+                return
+            hashes[piece[0]] = merkle.piece_hash(merkle.leaf_hashes(piece[1]), size)
+            del piece  # The next piece then reuses its memory.
 
-    def hashed(pieces: list[bytes]) -> bytes:
-        return b"".join([merkle.piece_hash(merkle.leaf_hashes(piece), size) for piece in pieces])
-
-    batches = map(read, range(0, size, HASHING_BATCH_BYTES))
-    if size < 2 * HASHING_BATCH_BYTES:
-        return b"".join(map(hashed, batches))
-    threads = min(MAX_HASHING_THREADS, system.usable_cores())
-    done, pending = [], deque[Future[bytes]]()
-    with ThreadPoolExecutor(threads) as pool:
-        for batch in batches:
-            pending.append(pool.submit(hashed, batch))
-            if len(pending) > 2 * threads:
-                done.append(pending.popleft().result())
-        return b"".join([*done, *(one.result() for one in pending)])
+    helpers = []
+    if size >= 2 * MIN_BYTES_PER_HASHING_THREAD:
+        threads = min(MAX_HASHING_THREADS, system.usable_cores(), size // MIN_BYTES_PER_HASHING_THREAD)
+        # Like the workers that call this, they must not delay the program's exit.
+        helpers = [threading.Thread(target=hash_the_rest, daemon=True) for _ in range(threads - 1)]
+    for helper in helpers:
+        helper.start()
+    hash_the_rest()
+    for helper in helpers:
+        helper.join()
+    if errors:
+        raise errors.pop()
+    return b"".join([hashes[at] for at in offsets])
 
 
 def matches_merkle_root(disk: Disk, path: Path, size: int, root: bytes) -> bool:
