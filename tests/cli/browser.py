@@ -153,6 +153,10 @@ def visit(page, person, *options):
     return daemon
 
 
+def traffic(reader):
+    return reader.ask("list")["month"]["used_bytes"]
+
+
 def open_link(page, link):
     click(page, "Open a link")
     page.get_by_label("Paste a link").fill(link)

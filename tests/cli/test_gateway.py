@@ -25,6 +25,7 @@ from tests.cli.browser import (
     pdf,
     picture,
     recording,
+    traffic,
     wait_until_played,
 )
 from tests.cli.conftest import free_addresses
@@ -38,7 +39,8 @@ pytestmark = pytest.mark.slow
 def serve(reader, archivist, collections, *options):
     """Publishes collections, and returns a gateway that follows their catalogue, with its URL."""
     folders = [put(archivist.folder / name, files) for name, files in collections.items()]
-    catalogue = archivist.start("catalogue", "publish", *folders, "--title=Harbour").wait_for("published")
+    archivist.seeder = archivist.daemon()
+    catalogue = archivist.ask("catalogue", "publish", *folders, "--title=Harbour")
     gateway = reader.start("gateway", "--listen", *free_addresses(1), *options)
     url = gateway.wait_for("ready")["gateway"]
     reader.ask("catalogue", "subscribe", catalogue["link"])
@@ -111,11 +113,12 @@ def test_a_visitor_reaches_the_listed_files_and_nothing_else(reader, archivist, 
     assert capfd.readouterr() == ("", "")
 
 
-def test_fifty_browsers_at_once_get_the_right_bytes_for_the_price_of_one(reader, archivist):
+@pytest.mark.parametrize("seeder_dies", [False, True])
+def test_fifty_browsers_at_once_get_the_right_bytes_for_the_price_of_one(reader, archivist, seeder_dies):
     tape = os.urandom(8_000_000)
     boxes = {f"box{box}": {f"{n}.jpg": os.urandom(300_000) for n in range(4)} for box in range(10)}
     _, url = serve(reader, archivist, boxes | {"voices": {"tape.wav": tape}})
-    before = reader.ask("list")["month"]["used_bytes"]
+    before = traffic(reader)
 
     async def find(session, name):
         [listed] = (await ask(session, "search", words=name))["collections"]
@@ -142,11 +145,17 @@ def test_fifty_browsers_at_once_get_the_right_bytes_for_the_price_of_one(reader,
             start = Random(number).randrange(len(tape)) * (number >= 20)
             await asyncio.gather(view(session, f"box{number % 10}"), listen(session, start))
 
+    def restart_the_seeder():
+        reader.wait_for(lambda: traffic(reader) - before > 6_000_000)
+        archivist.seeder.kill()
+        archivist.daemon()
+
     async def crowd():
-        await asyncio.gather(*map(visit, range(50)))
+        faults = [asyncio.to_thread(restart_the_seeder)] if seeder_dies else []
+        await asyncio.gather(*map(visit, range(50)), *faults)
 
     asyncio.run(crowd())
-    cost = reader.ask("list")["month"]["used_bytes"] - before
+    cost = traffic(reader) - before
     print(f"20 MB of files cost {cost / 1e6:.1f} MB")
     assert cost < 1.5 * 20_000_000 + 11 * 1_000_000
 

@@ -17,6 +17,7 @@ from tests.cli.browser import (
     page,  # noqa: F401
     picture,
     recording,
+    traffic,
     visit,
     wait_until_played,
 )
@@ -27,10 +28,6 @@ pytestmark = pytest.mark.slow
 
 # The red of two pixels, one in each half of a canvas.
 HALVES = "c => [1, 3].map(n => c.getContext('2d').getImageData(n * c.width / 4, 9, 1, 1).data[0])"
-
-
-def traffic(reader):
-    return reader.ask("list")["month"]["used_bytes"]
 
 
 def scan(kind, mode, size=(1001, 600), **options):
