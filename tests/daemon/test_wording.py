@@ -9,7 +9,7 @@ from lanternfish.daemon.page.wording import for_the_page
 
 PACKAGE = Path(lanternfish.__file__).parent
 HAS_A_CONTROL = re.compile(
-    r" --(monthly-limit|accept|exclude|without|skip-bad-names|hidden|title)\b"
+    r" --(monthly-limit|accept|exclude|without|skip-bad-names|hidden|title|update|subfolders)\b"
     r"|[` ]lanternfish (list|remove|resume|verify|share|home confirm)\b"
 )
 
