@@ -1,0 +1,67 @@
+# What viewing costs, and the gateway
+
+## Figures
+
+`python -m lab.benchmarks.viewing`, on the playground's network. Traffic is both ways, from the reader's own meter. The
+network, the seeder, the reader and Chromium shared two cores of a machine with a load of 40 to 145, so the times are
+upper bounds, and the second trial, at the highest load, also paid for needless retransmissions.
+
+| | before, at a3da0ba0 | after, first trial | after, second trial |
+|---|---|---|---|
+| A photograph of 0.7 MB, followed in its folder by one of 13.6 MB | 27.7 MB | 1.2 MB | 1.2 MB |
+| Page one of a linearised PDF of 94 MB | 171 s, 137 MB | 8.6 s, 1.2 MB | 22.4 s, 1.9 MB |
+| A photograph of 13.6 MB | 29.3 MB | 19.9 MB | 21.8 MB |
+| Downloading that afterwards | 33.9 MB | 0.5 MB | 0.4 MB |
+| Ten seconds of sound, which are 1.8 MB | 60.5 MB | 14.2 MB | 19.7 MB |
+
+Those two trials had no limit on the growth of a recording's lead.
+
+## Redundant requests
+
+Every piece that a reader waited for was asked for with parity, on all circuits. Our first remedy was to do so only for a
+reader who lacked at most four pieces. That was wrong, since a crowd consists of such readers. Redundancy saves a round
+trip on an idle path, and only lengthens the queue on a busy one. It is now used only while the whole node awaits at most
+four pieces.
+
+| traffic for each byte viewed | each reader decides | **the node decides** | never redundant |
+|---|---|---|---|
+| 12 photographs of 3 collections at once, simulated, 50 Mbit/s | 2.05, in 8.5 s | 1.47, in 7.9 s | not run |
+| The same at 1 Mbit/s, counting what the line drops | 7.14, in 63 s | 2.22, in 44 s | 1.94, in 44 s |
+| 50 browsers and 20 MB, real processes (`tests/cli/test_gateway.py`) | 4.84 | 1.45 | not run |
+
+Each is one run. The last row also gained from remembering which links are listed, since searching the catalogues for each
+request took a quarter of the gateway's processor time.
+
+## Recordings
+
+An open-ended response fills the sockets' buffers, and the lead grew by a piece for each piece sent. The page's player now
+gets half a megabyte at a time, and the lead follows what it took in the last six seconds. Since a player first fills its own buffer
+at full speed, the lead of sound also grows by only a quarter of a piece for each piece. Chromium still keeps about 3 MB
+ahead of what it plays. Only Media Source Extensions could change that, and they cannot play WAV. Firefox and Safari were
+not measured.
+
+## Where viewed pieces are kept
+
+In memory, in one cache for the node. A cache on disk would outlive a restart, but would be a record of what was read. A
+gateway's operator who wants copies on disk can mirror the catalogue.
+
+## PDFs
+
+PDF.js checks the last page before it shows the first, and to find any page of a flat page tree it fetches every page's
+dictionary. Those are spread over the whole file, linearised or not. `pdf.html` therefore patches one loop as it loads the
+library. The patch would pick a wrong page in a node that mixes empty and larger subtrees so that its count still equals its
+number of children. Text is not stored apart from scans, so a search costs the pages that it passes.
+
+## TIFF and JPEG 2000
+
+| option | for | against |
+|---|---|---|
+| Pillow, in a process with limits (not built) | It reads the most variants, and a phone would get small pictures. | Native parsers would run with the rights of the user who holds the keys. Visitors could use up a gateway's processor. |
+| **UTIF and the OpenJPEG of PDF.js, in a sandboxed frame** | It adds no dependency to any installer. | A phone receives the whole scan. BigTIFF is not read, and colour profiles are ignored. |
+
+## The gateway
+
+The owner's tab uses one WebSocket, which is never reopened, and the daemon remembers its routes. Both would be wrong for
+visitors: phones drop connections, and the routes would be shared. So visitors make plain requests, and keep their routes
+in session storage. The gateway has its own shell and its own table of routes, so that nothing which is added to the
+owner's page reaches visitors by default.
