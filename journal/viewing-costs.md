@@ -32,6 +32,14 @@ four pieces.
 Each is one run. The last row also gained from remembering which links are listed, since searching the catalogues for each
 request took a quarter of the gateway's processor time.
 
+## Circuits
+
+Each collection's viewer opened six circuits, whose handshakes and acknowledgements cost as much on a slow line as on a fast
+one. Viewers beyond the fourth now start with two. For the 12 photographs from a seeder of 0.7 Mbit/s, two circuits cost 1.63
+times the bytes instead of 1.90, in the same time. With the dialler, the 50 browsers' 20 MB cost 29.1 MB instead of 37.8, and
+34.6 instead of 47.7 when the seeder is killed on the way. Those are single runs on a machine whose load varied. We first
+suspected the requests for overdue parcels, but turning them off changed nothing.
+
 ## Recordings
 
 An open-ended response fills the sockets' buffers, and the lead grew by a piece for each piece sent. The page's player now

@@ -79,6 +79,17 @@ def test_viewing_more_collections_cuts_off_no_read(owner, reader):
     assert len(player._viewers) <= MAX_ON_DEMAND_FETCHERS
 
 
+def test_a_gateways_further_collections_take_fewer_circuits(owner, reader):
+    reader.api.player.make_room(128 * PIECE_SIZE, 32)
+    for n in range(MAX_ON_DEMAND_FETCHERS + 1):
+        owner.do("share", path=str(put(owner.folder / f"box{n}", {"note": b"x"})))
+    for link in [task.link for task in owner.client.transfers.values()]:
+        read(reader, link, 0)
+    reader.sim.run(3)
+    *_, fourth, fifth = (len(owner.call("show", id=id)["circuits"]) for id in owner.client.transfers)
+    assert 0 < fifth <= fourth / 2
+
+
 def test_looking_says_what_it_waits_for(reader):
     link = str(ShareUri(bytes(32), 100))
     for _ in range(10):

@@ -42,6 +42,9 @@ from lanternfish.transport import DownlinkAllocator
 
 # A side that was not asked for counts as in use for this long after a path was last chosen on it.
 SIDE_IN_USE_S = 60.0
+# Viewers beyond this many, as at a gateway, start with two circuits. They share one line, so more would
+# mostly add handshakes and acknowledgements.
+FULL_SIZED_VIEWERS = 4
 
 SAVED_SEEDER_SECRET_KEY = "seeder secret"
 SAVED_USER_SIDE_KEY = "side last used"
@@ -206,10 +209,12 @@ class UserNode:
     def open_on_demand_fetcher(
         self, uri: ShareUri, now: float, on_news: Callable[[float], object], manifest: Manifest | None = None
     ) -> OnDemandFetcher:
+        is_one_of_many = len(self.viewed_pieces.awaited) >= FULL_SIZED_VIEWERS
+        tuning = MultipathParameters(initial_size=2) if is_one_of_many else DEFAULT_MULTIPATH_PARAMETERS
         return OnDemandFetcher(
             self.host,
             uri,
-            partial(self._pool_for, uri),
+            partial(self._pool_for, uri, tuning=tuning),
             self._throttle,
             self.viewed_pieces,
             now,
