@@ -8,7 +8,7 @@ import pytest
 
 from lab.path_model.model import Connection, Fifo, Station, Wire, World
 from lab.path_model.scenarios import AMPLE, between, watch
-from lanternfish.link.line import Reading
+from lanternfish.link.line import LineEstimator, Reading
 from lanternfish.transport import DownlinkAllocator
 
 LINE = 600
@@ -148,3 +148,11 @@ def test_a_budget_does_not_outlast_the_traffic_that_it_was_for():
     home.line.rate = 1e-6
     home.run(6)
     assert home.downlink.budget == math.inf
+
+
+def test_a_spell_of_jitter_leaves_a_line_with_room_unlimited():
+    line = LineEstimator(math.inf, yields=False)
+    for tenth in range(80):
+        jitter_s = 0.02 if tenth > 20 and not line.cuts else 0.0
+        line.update(Reading(tenth / 10 - 1, 1e6, jitter_s, 0), False, tenth / 10)
+    assert (line.cuts, line.rate) == (1, math.inf)

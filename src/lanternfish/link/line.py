@@ -368,9 +368,10 @@ class LineEstimator:
             is_seen = self._last.at > drain.began or drain.deepest_s > SHALLOW_QUEUE_S
             if is_seen and now > self._queued_at + MIN_EMPTY_S:
                 self._state = None
-                # A search overshoots, so a brief delay that interrupts it was only jitter.
-                if drain.is_deep or self._is_relay or self._is_downlink or self._climbed_s < math.inf:
+                if drain.is_deep or self._is_relay or math.inf not in (self._climbed_s, drain.unused_rate):
                     self._end_drain(drain, now)
+                else:  # A search or unlimited traffic would overshoot the line, so this was only jitter.
+                    self.rate = max(self.rate, drain.unused_rate)
         elif self._is_lossy:
             drain.omitted_s = 0.0  # An overflowing buffer stays full whoever fills it.
         elif was_tested and self._accept_flat_delay(now):
