@@ -8,7 +8,7 @@ from abc import abstractmethod
 from collections.abc import Callable, Collection, Iterator
 from functools import partial
 from pathlib import Path, PurePath
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from lanternfish.client.events import (
     Event,
@@ -42,6 +42,15 @@ UNRECORDED_REFUSAL_NOTICE = (
 )
 
 
+class _OwnLinks(NamedTuple):
+    """A task's links, with the choices and the transfer from which they were worked out."""
+
+    choices: LibrarySnapshot | None
+    transfer: Transfer
+    with_paths: list[tuple[str, str]]
+    alone: frozenset[str]
+
+
 class SeedingTask(TransferTask):
     """The base class for tasks that issue links for the user's own files: shares and publications."""
 
@@ -54,8 +63,7 @@ class SeedingTask(TransferTask):
         self._damage: dict[str, KnownDamage] = {}  # By the real path, for those that have corrupted files.
         self._outcome: Event | None = None
         self._unrecorded_refusal: str | None = None  # Why a request that is still stored as pending failed.
-        # The task's links, with the choices and the transfer from which they were last worked out.
-        self._own_links: tuple[LibrarySnapshot | None, Transfer, frozenset[str]] = None, transfer, frozenset()
+        self._links = _OwnLinks(None, transfer, [], frozenset())
 
     @abstractmethod
     async def _issue(self, transfer: Transfer, readings: dict[str, links.ScannedPath]) -> str | None:
@@ -232,7 +240,15 @@ class SeedingTask(TransferTask):
                     del watchers[root]
 
     def _main_links(self) -> list[tuple[str, str]]:
-        return self.client.choices.current_paths_and_links(self.transfer)
+        return self._own_links().with_paths
+
+    def _own_links(self) -> _OwnLinks:
+        """Each of a catalogue's collections causes news, so its links are not listed anew each time."""
+        choices, transfer = self.client.choices, self.transfer
+        if self._links.choices is not choices or self._links.transfer is not transfer:
+            pairs = choices.current_paths_and_links(transfer)
+            self._links = _OwnLinks(choices, transfer, pairs, frozenset(link for _, link in pairs))
+        return self._links
 
     @property
     def is_working_locally(self) -> bool:
@@ -294,12 +310,7 @@ class SeedingTask(TransferTask):
         announcing = isinstance(event, WaitingEvent) and event.stage == "announcing"
         if not (announcing or isinstance(event, SeededPiecesDamaged)):
             return False
-        # Each of a catalogue's collections reports such events, so its links are not listed anew for each.
-        choices, transfer, own = self._own_links
-        if choices is not self.client.choices or transfer is not self.transfer:
-            own = frozenset(own_link for _, own_link in self._main_links())
-            self._own_links = self.client.choices, self.transfer, own
-        return link in own
+        return link in self._own_links().alone
 
     def _activity(self) -> dict[str, Any]:
         if self.transfer.has_pending_request:
