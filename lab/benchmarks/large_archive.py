@@ -8,6 +8,7 @@ counted in both directions, with IP headers.
 """
 
 import argparse
+import json
 import shlex
 from collections.abc import Callable
 
@@ -42,12 +43,20 @@ def measure(net: judge.Network, options: argparse.Namespace) -> None:
     if options.bare:
         archive.argv = ["share", *(originals / name for name in names)]
         run_until(net, archive, "Shared", lambda: len(archive.said("sharing")) == len(names))
+        events = archive.said("sharing")
     else:
-        archive.argv = ["catalogue", "publish", "--subfolders", originals, "--title", "Archive"]
-        run_until(net, archive, "Published", lambda: archive.said("published"))
-        catalogue = archive.said("published")[0]["link"]
-    net.links = {event["name"]: event["link"] for event in archive.said("sharing")}
-    readers = [net.add_downloader(AMPLE | {"start_s": 0}, name) for name in net.random.sample(names, READERS)]
+        archive.argv = ["daemon"]
+        run_until(net, archive, "Started", lambda: archive.said("ready"))
+        began, publish = net.now(), ["catalogue", "publish", "--subfolders", originals, "--title", "Archive"]
+        output = archive.host.run([*net.command, *publish, "--json"], env=net.environment(archive)).stdout
+        print(f"Published: {net.now() - began:.1f} s, {megabytes(archive):.1f} MB", flush=True)
+        events = [*map(json.loads, output.splitlines())]
+        catalogue = next(event["link"] for event in events if event["event"] == "published")
+    net.links = {event["name"]: event["link"] for event in events if event["event"] == "sharing"}
+    readers = [
+        net.add_downloader(AMPLE | {"start_s": 0}, name)
+        for name in net.random.sample([name for name in names if name in net.links], READERS)
+    ]
     starts, net.agenda = net.agenda, []
     if not options.bare:
         list(net.checker.map(lambda reader: net.ask(reader, "catalogue", "subscribe", catalogue), readers))
