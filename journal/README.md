@@ -61,6 +61,7 @@ If you read only a few entries, read these five:
 |---|---|
 | [Rendezvous](rendezvous.md) | How few round trips are needed to get from a share URI to a connection? |
 | [Floods](floods.md) | How does a real seeder stay findable among fake announcements? |
+| [Finding a large archive](finding-large-archives.md) | How are ten thousand collections found within seconds of a restart, and what breaks past the target? |
 | [Honest crowds](honest-crowds.md) | How do hundreds of seeders share one topic, and thousands of newcomers one authority? |
 
 ## Downloading
