@@ -1,5 +1,7 @@
 """A seeder with many collections is found through its old descriptors after a restart."""
 
+import re
+
 import pytest
 
 from lab.rigs.rendezvous import Downloader, Seeder, uri_for
@@ -90,6 +92,19 @@ def test_repeated_restarts_do_not_let_the_descriptors_expire(scene):
         sim.run(2)
         renewed.update(announced(offers))
     assert renewed == set(COLLECTIONS)
+
+
+def test_expired_records_are_erased_at_the_next_start(scene):
+    def saved_pages():
+        return [
+            key for key, rows in seeder.host._memory.items() if rows and re.match(r"standing \w+ \d", key)
+        ]
+
+    seeder = scene[1]
+    assert saved_pages()
+    seeder.host.unix_offset += 86_400
+    seeder._listen()
+    assert not saved_pages()
 
 
 def test_a_new_relay_list_reaches_every_descriptor_a_few_at_a_time(scene, monkeypatch):

@@ -74,6 +74,8 @@ class StandingDescriptors:
             {name: StandingDescriptor(*rest) for name, *rest in _ROW.iter_unpack(self._load(page))}
             for page in range(STANDING_PAGES)
         ]
+        for page in range(STANDING_PAGES):  # An expired record would only show what was once seeded.
+            self._save_page(page, host.now)
         self._changed_pages: set[int] = set()
         self._timer = host.timer(self._save)
         points: dict[int, list[IntroPointClaim]] = {}
@@ -114,11 +116,15 @@ class StandingDescriptors:
         if (value := b"".join(rows)) != self._load(part):
             self._host.save_value(f"{self._key} {part}", value)
 
+    def _save_page(self, page: int, now: float) -> None:
+        self._pages[page] = {
+            name: each for name, each in self._pages[page].items() if self._is_current(each, now)
+        }
+        self._store(page, [_ROW.pack(name, *each) for name, each in self._pages[page].items()])
+
     def _save(self, now: float) -> None:
         for page in sorted(self._changed_pages):
-            records = self._pages[page].items()
-            self._pages[page] = {name: each for name, each in records if self._is_current(each, now)}
-            self._store(page, [_ROW.pack(name, *each) for name, each in self._pages[page].items()])
+            self._save_page(page, now)
         self._changed_pages.clear()
         if sets := self._list_points():  # A seeder that is stopping has none left.
             self._store("points", [_POINT.pack(at, *point) for at, each in enumerate(sets) for point in each])
