@@ -72,6 +72,15 @@ def test_an_answer_counts_only_while_a_turn_is_asked_for(connect):
     assert connection.takes_requests
 
 
+@pytest.mark.parametrize(("rate", "waits"), [(10, True), (25, False)])
+def test_a_large_download_on_relays_that_are_merely_full_joins_no_line(connect, rate, waits):
+    turns, peer = TurnTaking(0), (connection := connect(rate)).peer
+    connection.outstanding = 10
+    turns.review([connection], True, 0)
+    turns.on_answer(peer, 60, 1)
+    assert connection.takes_requests != waits
+
+
 def test_a_download_that_is_never_called_takes_turns_of_its_own(connect):
     turns, peer = TurnTaking(0), (connection := connect(5)).peer
     connection.outstanding, running = 10, 0
