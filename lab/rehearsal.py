@@ -25,7 +25,11 @@ class Rehearsal:
     """One simulated run of a workload, with its faults and its measurements."""
 
     def __init__(
-        self, cast: Cast, *taps: Tap, tuning: MultipathParameters = DEFAULT_MULTIPATH_PARAMETERS
+        self,
+        cast: Cast,
+        *taps: Tap,
+        tuning: MultipathParameters = DEFAULT_MULTIPATH_PARAMETERS,
+        kind: type[Machine] = Machine,
     ) -> None:
         """Builds and starts the network, up to the moment before the first download."""
         self.cast = cast
@@ -35,6 +39,7 @@ class Rehearsal:
             cast.seed, dataclasses.replace(weather, garble=0, duplicate=0), relays=0, taps=taps
         )
         self.sim = world.sim
+        self.sim.kind = kind
         self.originals = {name: Original.make(name, sizes) for name, sizes in cast.files.items()}
         self.machines = dict(zip(cast.of("directory"), world.authorities, strict=True))
         self.users: dict[Member, User] = {}

@@ -1,8 +1,8 @@
-"""The cost budget: what two small simulated networks may cost, so that no change slows them unnoticed.
+"""The cost budget: what small simulated networks may cost, so that no change slows them unnoticed.
 
 `budget.json` holds each figure on many seeds. A change is over the budget if its mean on the first few is
 worse than the recorded mean by more than the recorded spread. Any change draws the random numbers afresh, so
-a single seed's figure cannot be compared with its own past.
+a single seed's figure cannot be compared with its own past. The machines rest between turns, as processes do.
 """
 
 import json
@@ -13,13 +13,14 @@ from statistics import fmean
 from unittest.mock import patch
 
 from lab.internet import MBIT
+from lab.processor import PacedMachine
 from lab.rehearsal import Rehearsal
 from lab.workload import Cast, Workload
 from lanternfish.onion import CircuitManager
 
 FOLDER = Path(__file__).parent
 RECORD = FOLDER / "budget.json"
-WORKLOADS = "full", "overload"
+WORKLOADS = "roomy", "full", "overload"
 RECORDED_SEEDS, CHECKED_SEEDS = range(1, 9), range(1, 3)
 # For each figure, 1 if more is worse, and -1 if less is.
 WORSE = {"relayed_bytes_per_byte": 1, "circuits_per_download": 1, "goodput_mbit": -1}
@@ -30,7 +31,7 @@ Runs = dict[str, list[float]]
 def play(name: str, seed: int) -> dict[str, float]:
     """Returns the figures of one run. An unfinished download makes the goodput zero."""
     cast = Cast(Workload.load(FOLDER / f"{name}.json"), seed)
-    rehearsal, build, circuits = Rehearsal(cast), CircuitManager.build, 0
+    rehearsal, build, circuits = Rehearsal(cast, kind=PacedMachine), CircuitManager.build, 0
 
     def count(*arguments: object, **options: object) -> object:
         nonlocal circuits
