@@ -5,6 +5,7 @@ import pytest
 from lab import MBIT
 from lab.lines.scenes import play
 from lab.rigs.link import LinkTestbed, neighbours
+from lanternfish.link.line import LineEstimator, Reading
 
 
 @pytest.mark.parametrize("tcp", ["cubic", "bbr"])
@@ -28,3 +29,11 @@ def test_another_programs_deep_bursts_leave_a_lightly_loaded_relay_its_minimum(s
             assert relay.node.links.uplink.rate > 4 * MBIT
     rig.run(5)
     assert relay.node.links.uplink.rate > 0.8 * 40 * MBIT
+
+
+def test_a_drain_that_has_reached_the_lowest_rate_still_turns_into_a_contest():
+    line = LineEstimator(4 * MBIT, yields=False)
+    for tenth in range(150):
+        now = tenth / 10
+        line.update(Reading(now - 0.5, 0.14 * MBIT, 0.15 + now % 4 / 40, 0), True, now)
+    assert line.rate > 2 * MBIT

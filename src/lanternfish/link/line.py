@@ -56,6 +56,7 @@ RESUME_FRACTION, RESUME_FRACTION_AFTER_LOSS = 0.98, 0.93  # A climb starts at th
 DRAIN_LAGS = 2.0  # A drain aims to remove the queue in this many lags, and then deepens by so much a lag.
 DEEPENING_PER_LAG = 0.1
 MIN_DRAIN_FRACTION = 0.5
+MAX_DRAIN_S = 10.0  # At the lowest rate nothing can be left out, so a drain also fails after about this long.
 # A queue of our own stays within a quarter of its depth, plus so many lags, of what a drain explains.
 SLACK_LAGS = 0.03
 RATE_TOLERANCE = 0.04  # Two rates agree if they differ by less than this fraction.
@@ -153,6 +154,10 @@ class _Drain:
             self.overflowed, self.unused_rate = True, 0.0
         unexplained_s = queue_s - max(0, self.deepest_s - self.omitted_s)
         self.is_explained &= abs(unexplained_s) <= SLACK_LAGS * lag_s + self.deepest_s / 4
+
+    def has_failed(self, lag_s: float, now: float) -> bool:
+        is_overdue = now > self.began + MAX_DRAIN_S + 4 * self.deepest_s
+        return is_overdue or self.omitted_s > 1.5 * self.deepest_s + 0.15 * lag_s
 
     @property
     def is_ours(self) -> bool:
@@ -376,7 +381,7 @@ class LineEstimator:
             drain.omitted_s = 0.0  # An overflowing buffer stays full whoever fills it.
         elif was_tested and self._accept_flat_delay(now):
             self.rate = max(self.rate, drain.unused_rate)
-        elif drain.omitted_s > 1.5 * drain.deepest_s + 0.15 * self.lag_s:
+        elif drain.has_failed(self.lag_s, now):
             self._state = _Contest(now, min(RETURN_FRACTION, self.rate / self.peak))
 
     def _follow_delivery(self, drain: _Drain, seconds: float, now: float) -> None:

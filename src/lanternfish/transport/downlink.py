@@ -26,9 +26,6 @@ MAX_RTT_RISE_S = 0.002  # That round trip rises by at most this much in each upd
 # A slow connection acknowledges seconds apart, so a budget that changes by this factor is announced at once.
 ANNOUNCED_CHANGE_FACTOR = 1.25
 
-# Random loss comes in bursts, so until a budget binds, moderate loss counts only if it averages this much.
-SUSTAINED_LOSS = 0.08
-
 # Allowances make up for the cells that are lost before the downlink. That estimate rises by at most this much
 # in each update while the downlink itself drops cells, because more cells would only add to those drops.
 MAX_PATH_LOSS_RISE = 0.0005
