@@ -6,7 +6,7 @@ journal/packing.md has the measurements.
 
 import sys
 from array import array
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from functools import cache
 from importlib import import_module
 from typing import Any
@@ -31,6 +31,8 @@ FIRST_ORDER_FILTERS = (
     *(Filter(size, (size,), across=True) for size in (3, 4)),
 )
 NEAR_TIE_RATIO = 1.02  # The earlier of two filters that are this close wins.
+# These are always tried by compressing, because roughness misjudges a scan with few distinct colours.
+COLOUR_FILTERS = Filter(3, (3,)), Filter(3, (3,), across=True)
 COMMON_RECORD_MULTIPLE = 48
 MAX_PIXEL_SIZE = 6
 # Filters are compared on this many windows of the parcel.
@@ -44,7 +46,6 @@ _CLIPPED_DIFFERENCE = bytes(min(max(value - 123, 0), 10) for value in range(256)
 
 # What a filter leaves is mostly noise, on which a longer search for repeats only loses.
 LEVEL_FOR_NOISE, LEVEL_FOR_REPEATS = 1, 3
-NOISE_HASH_LOG = 7
 # The sample shows neither distant repeats nor rows. So if its sizes with and without a filter are this close,
 # both are tried on the whole parcel.
 CLOSE_SIZE_RATIO = 1.25
@@ -67,12 +68,10 @@ def pack(parcel: bytes) -> bytes:
 
 
 def pack_with(chosen: Filter, level: int, parcel: bytes) -> bytes:
-    lags = b"".join(lag.to_bytes(3) for lag in chosen.lags)
-    return (
-        bytes([chosen.planes, chosen.across, len(chosen.lags)])
-        + lags
-        + _compress(chosen.apply(parcel), level)
-    )
+    planes, lags = chosen.apply(parcel), b"".join(lag.to_bytes(3) for lag in chosen.lags)
+    # Noise has only chance repeats, which cost more than they save. No sample shows whether it has others.
+    frame = min(_compress(planes, level), _compress(planes, LEVEL_FOR_NOISE, seeks_repeats=False), key=len)
+    return bytes([chosen.planes, chosen.across, len(chosen.lags)]) + lags + frame
 
 
 def unpack(packed: bytes, size: int) -> bytes:
@@ -100,11 +99,11 @@ def _zstd() -> Any:
     return import_module("compression.zstd" if sys.version_info >= (3, 14) else "backports.zstd")
 
 
-def _compress(planes: list[bytes], level: int) -> bytes:
+def _compress(planes: list[bytes], level: int, seeks_repeats: bool = True) -> bytes:
     """Returns one frame in which each plane begins a block, and so gets a Huffman table of its own."""
     names = _zstd().CompressionParameter
-    narrow_search = {names.hash_log: NOISE_HASH_LOG, names.min_match: 7} if level == LEVEL_FOR_NOISE else {}
-    compressor = _zstd().ZstdCompressor(options={names.compression_level: level, **narrow_search})
+    search = {} if seeks_repeats else {names.hash_log: 6, names.min_match: 7}  # The least that it allows.
+    compressor = _zstd().ZstdCompressor(options={names.compression_level: level, **search})
     compressor.set_pledged_input_size(sum(map(len, planes)))
     blocks = [compressor.compress(plane, compressor.FLUSH_BLOCK) for plane in planes[:-1]]
     return b"".join([*blocks, compressor.compress(planes[-1], compressor.FLUSH_FRAME)])
@@ -122,7 +121,7 @@ def _sample(data: bytes) -> bytes:
     return b"".join(data[at : at + SAMPLE_WINDOW_BYTES] for at in places) or data
 
 
-def _roughness(planes: Iterable[bytes]) -> int:
+def _roughness(planes: list[bytes]) -> int:
     """Returns how many significant bits the differences have, which is much cheaper than compressing them."""
     return int.from_bytes(b"".join(planes).translate(_ONE_BIT_PER_SIGNIFICANT_BIT)).bit_count()
 
@@ -131,14 +130,16 @@ def _finalists(parcel: bytes) -> Iterator[tuple[Filter, int]]:
     """Yields the filters, with their levels of compression, that are worth trying on the whole parcel."""
     sample = _sample(parcel)
     roughness = cache(lambda candidate: _roughness(candidate.apply(sample)))
+    compressed_size = cache(lambda candidate: len(_compress(candidate.apply(sample), LEVEL_FOR_NOISE)))
     good_enough = NEAR_TIE_RATIO * min(map(roughness, FIRST_ORDER_FILTERS))
-    first_order = best = next(each for each in FIRST_ORDER_FILTERS if roughness(each) <= good_enough)
+    smoothest = next(each for each in FIRST_ORDER_FILTERS if roughness(each) <= good_enough)
+    first_order = best = min(smoothest, *COLOUR_FILTERS, key=compressed_size)
     size = best.planes
     while len(best.lags) < MAX_LAGS and roughness(more := best._replace(lags=(*best.lags, size))) < roughness(
         best
     ):
         best = more
-    filtered, unfiltered = (len(_compress(each.apply(sample), LEVEL_FOR_NOISE)) for each in (best, Filter()))
+    filtered, unfiltered = compressed_size(best), compressed_size(Filter())
     if unfiltered < CLOSE_SIZE_RATIO * filtered:
         yield Filter(), LEVEL_FOR_REPEATS
     if filtered > CLOSE_SIZE_RATIO * unfiltered:
@@ -148,7 +149,8 @@ def _finalists(parcel: bytes) -> Iterator[tuple[Filter, int]]:
     elif len(best.lags) <= 2 and (row := size * _row_pixels(parcel, size)):
         above, below = _sample(parcel[:-row]), _sample(parcel[row:])
         both = first_order._replace(lags=(size, len(above))).apply(above + below)
-        if _roughness(plane[len(plane) // 2 :] for plane in both) < _roughness(best.apply(below)):
+        with_rows = _compress([plane[len(plane) // 2 :] for plane in both], LEVEL_FOR_NOISE)
+        if len(with_rows) < len(_compress(best.apply(below), LEVEL_FOR_NOISE)):
             best = first_order._replace(lags=(size, row))
     yield best, LEVEL_FOR_NOISE
 
