@@ -68,16 +68,16 @@ With either estimator, senders at first delivered as little as a tenth of the bu
   neighbour's old clock. [A throttled guard](going-round-trouble.md) is one too, and so is the loss of two throttled guards of three.
 - **A video ratchets the rate down** if a repeated level counts as the capacity. A seeder stayed at an eighth of its line. A level
   now counts only after a climb has passed it.
-- **Bursts of random loss set a budget** on a line with room, and cost up to 14% on the worst links. Until a budget binds, loss
-  must now be heavy or sustained.
+- **Bursts of random loss set a budget** on a line with room, and cost up to 14% on the worst links. Loss without a queue now needs
+  three times the evidence, until the line has shown that it drops early.
 - **The least delay of a contest is no floor.** CUBIC's troughs then looked like an empty queue, and a background download took 37%.
 
 ## Costs
 
 - **Fast, deep swings are not followed.** Feedback takes 1.4 s, which is half of a swing. A sender that reacted perfectly would reach
   about 1.4 with a quarter dropped, or about 2 with a seventh. Returning fast after such dips gave 2.6-3.2 with 38-43% dropped, so
-  we return cautiously: 3.5-3.7 with 18-24%. Letting guards pace their links to the user would cut the feedback to 0.2 s.
-- Beside a video that needs a quarter of a full line, the ratio is 1.3-1.65.
+  we return cautiously: 3.1-3.6 with 19-28%. Letting guards pace their links to the user would cut the feedback to 0.2 s.
+- Beside a video that needs a quarter of a full line, the ratio is 1.2-1.4.
 - The first seconds of a download overshoot a slow line, since nothing is known of it yet. Beside bulk TCP, a person's download
   overflows the line again every 90 s to measure it.
 - A download that is held below the line's rate elsewhere never learns that rate, and may leave TCP less than a third.
