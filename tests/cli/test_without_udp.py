@@ -10,9 +10,11 @@ import threading
 from pathlib import Path
 
 import pytest
+from playwright.sync_api import expect
 
 from lanternfish.host.budget import MIB
 from lanternfish.runtime.streams.listener import MAX_SILENT_CONNECTIONS, MAX_STREAMS
+from tests.cli.browser import TIMEOUT_MS, visit, watched_tab
 from tests.cli.conftest import Person, free_addresses
 
 pytestmark = pytest.mark.slow
@@ -99,6 +101,12 @@ def test_a_download_goes_on_when_udp_is_blocked_halfway(reader, firewall, link):
     firewall.touch()
     getting.wait_for("saved")
     assert reader.has("out/talks") == FILES and reader.ask("list")["transport"] == "tcp"
+
+
+def test_the_page_says_that_tcp_is_in_use(reader, firewall):
+    with watched_tab() as page:
+        visit(page, reader)
+        expect(page.get_by_text("Using TCP")).to_be_visible(timeout=TIMEOUT_MS)
 
 
 @pytest.fixture
