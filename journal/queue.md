@@ -117,7 +117,7 @@ The table gives the delay added in the simulator, in ms: the 99th percentile, an
 
 | scene | noise alone | the first change, 17 s, and a surplus that counts as a noise of 4 | every change |
 |---|---|---|---|
-| one user's bursts on a hundred circuits, seed 1 | 38 (73), and 54 a few commits earlier | 32 (158) | 20 (66) |
+| one user's bursts on a hundred circuits, seed 1 | 38 (73) when sampled like the others, and 54 in the test | 32 (158) | 20 (66) |
 | `crowding.py`, seed 3, starting; running | | 42; 26 | 35; 11 |
 
 The middle design let slowed downloads into the second rank, and a full crowd's gaps reached 3.9 s.
