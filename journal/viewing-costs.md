@@ -14,7 +14,9 @@ upper bounds, and the second trial, at the highest load, also paid for needless 
 | Downloading that afterwards | 33.9 MB | 0.5 MB | 0.4 MB |
 | Ten seconds of sound, which are 1.8 MB | 60.5 MB | 14.2 MB | 19.7 MB |
 
-Those two trials had no limit on the growth of a recording's lead.
+Those two trials had no limit on the growth of a recording's lead. With that limit and the dialler, the sound cost 13.1 MB in
+one run on loopback. We had expected 9: Chromium asks for 4.7 MB in that time, and the lead adds under 2. The rest is not
+explained, though redundant requests while the browser fills its buffer are the first suspect.
 
 ## Redundant requests
 
