@@ -25,7 +25,7 @@ test: .venv/installed-dev
 check: .venv/installed-dev
 	$(MAKE) $(if $(findstring -j,$(MAKEFLAGS)),,-j3) --output-sync lint test budget
 
-## Fails if two small simulated networks have become slower, or cost their relays more.
+## Fails if three small simulated networks have become slower, or cost their relays more.
 budget: .venv/installed-dev
 	$(BIN)/python -m lab.budget
 

@@ -24,6 +24,12 @@ each seed draws different guards to avoid.
 
 To play an old commit, copy `lab/budget` into its checkout.
 
+## Relays with room
+
+Neither workload noticed when [seeders stayed near their first rate](peak-with-the-dialler.md#the-causes), because relays were always
+the limit, and simulated machines never rested between turns. They now rest, and in `roomy` the seeders' lines are the limit. A run takes
+under 35 s of processor time. Seeds 1 to 8 give 5.8 to 6.3 Mbit/s. With that fault put back, seeds 1 and 2 give 2.3 and 2.7.
+
 ## The limit
 
 Any change draws the random numbers afresh, so comparing a seed with its own past would fail harmless changes. The worst of eight

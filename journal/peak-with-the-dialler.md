@@ -18,11 +18,45 @@ seeders' line, the priority rule and the first line estimator. No run had a viol
 The host was contended during seed 823.
 
 **Together, the changes lost ground.** [One queue of peers](one-queue-of-peers.md#under-the-judge) alone had given a p95 of 2.16
-to 2.22 and 5.9 relayed bytes, on other seeds. Each change had gained in small simulations, which therefore miss something. The
-cause has not been traced. The suspects, in order:
+to 2.22 and 5.9 relayed bytes, on other seeds. Each change had gained in small simulations, which therefore miss something.
 
-1. Long turns and batched reports add delay that the estimator may take for a queue. The simulator has neither by default.
-2. The seeders' line may act at the peak, where it was never measured.
-3. The retuned controller opens more connections.
+## The causes
 
-Later fixes to the dialler, the line and the estimator have not been timed on `peak`.
+1. **A seeder hardly climbed from its first rate.** A user counted 2 ms of each 5 ms turn as a wait for the shaper, so the estimator seldom
+   saw demand for more (fixed in 62056905). The fault hides on a busy machine, and in a simulator whose machines never rest.
+2. **[The seeders' line](waiting-line.md#wrong-guesses) acted on relays that were merely full.** What that cost was not measured apart.
+
+## After the fixes
+
+Each row is one run under the judge on 32 cores, with a lateness of zero. Where a row has two figures, the build without the dialler comes first.
+That is b7eba615 for `peak`, 406d7938 for seed 812, and a3da0ba0 for seed 841, where both ran side by side. Seed 841 ran at 31ef2e0a, and the others
+before the estimator's last corrections.
+
+| | time ÷ ideal, p50 | p95 | relayed bytes | longest stall, s | first piece, p95, s |
+|---|---|---|---|---|---|
+| `peak`, seed 811 | 1.45, 1.33 | 2.22, 2.15 | 5.93, 5.87 | 28, 12 | 6.2, 6.4 |
+| `duel-roomy`, 841 | 1.02, 1.00 | 1.18, 1.16 | 5.89, 5.76 | 7, 5 | 5.0, 5.3 |
+| `duel-busy`, 812 | 1.97, 1.86 | 2.55, 2.55 | 5.81, 5.53 | 17, 14 | 6.3, 5.9 |
+| `duel-busy`, 841 | 1.86, 1.80 | 3.50, 2.65 | 6.79, 5.52 | 37, 10 | 6.4, 6.3 |
+| `overload`, 841 | 1.81 | 2.90 | 8.93 | 275 | 399 |
+
+`duel-busy` was stopped at 240 s on seed 841, when the older build had one download left. On eight cores and other seeds, 406d7938 gave `overload`
+3.1 / 3.5-3.8, with stalls of 110-127 s and first pieces after 151-167 s. So the line finishes downloads sooner, but some see nothing for far longer.
+The largest client of `peak` still reaches 135 MiB.
+
+## Runs that were short of processors
+
+When other runs or the host's other tenants took processor time, relays stood idle, although the lateness could be as low as 0.001.
+
+| | p50 / p95 | relays busy | when undisturbed |
+|---|---|---|---|
+| `peak`, 811, twice | 1.67 / 2.44, 1.73 / 2.46 | 79%, 78% | 91% |
+| `peak`, 811, with the controller's earlier values | 2.13, and unfinished at 470 s | 70% | |
+| `duel-roomy`, 821, twice | 1.10 / 1.31, 1.51 / 2.34 | 38%, 41% | |
+| `duel-busy`, 811 | 1.97 / 2.96 | 80% | 87%, on other seeds |
+| `overload`, 811, on seven cores | 2.82, and unfinished at 500 s | 66% | 89% |
+
+## What is not known
+
+What the retuned controller gains by itself. In the first 60 s of `peak` it verified 803 MB, and the earlier values 814, so it costs little
+capacity. Its purpose is the order of downloads, and the one whole run without it was spoiled. `peak-patient` has not been judged.

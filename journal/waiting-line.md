@@ -40,9 +40,13 @@ Seed 3 was not used for tuning. With the real limits on handshakes it gave 2.16 
 is about 1.65 times the ideal. The pace pointed to a p95 near 3.2, so **the line gains at the median, and little or nothing at
 p95.** Relays sent 7.6 to 10.3 bytes for each useful one after the first 80 s. Towards the end only 15 of 90 downloads were
 running, on relays that were 80% busy. We therefore gave seeders more places: 120 replaced 200 in their formula, and turns may
-average 20 chunks a second, not 40. Seed 3 above has the first of those changes. The second has not been measured.
+average 20 chunks a second, not 40. Seed 3 above has the first of those changes. [The judge](peak-with-the-dialler.md#after-the-fixes) has since run both.
+
 ## Wrong guesses
 
+- **Forty chunks a second is no proof of overload.** On merely full relays the controller leaves a large download two connections,
+  which can give less. In a contended run of `duel-busy`, 4 of 40 downloads were told to wait, and downloads could not grow in 19% of
+  their reviews, against none without the line. A download now first asks below 16, and none was told to wait in later runs of `duel-busy` or `peak`.
 - **The first line lost.** A download that was called still had its optimistic first estimates, opened six connections at
   100 cells a second, and flooded the relays that the line had just relieved.
 - **With one connection each, the places gather on the slowest paths,** because turns on fast paths end sooner. A third of
@@ -58,7 +62,9 @@ average 20 chunks a second, not 40. Seed 3 above has the first of those changes.
 
 - **The cold start.** In `overload`, the first minute delivers 3% of the content, and is over a tenth of the whole run. Each
   download builds about 35 circuits in it, and seeders send most of their first cells blind. The free queue never paid
-  this, which is much of the gap to it.
+  this, which is much of the gap to it. In the simulator, 200 downloads begin 2,900 rendezvous circuits and 1,650 for introductions in 30 s, and
+  get 440 connections. Making no trials would save about 7 s there, and then leave relays idler. Starting with two connections showed no gain
+  under the judge (81 MB after 190 s, against 101), but that run was short of processors.
 - **Every waiting download tries each other seeder once,** so that a hostile WAIT cannot hold it.
 - A collection with one reader never waits, so the line does not help when rare collections overload the network.
 
