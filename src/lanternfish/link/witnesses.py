@@ -133,7 +133,8 @@ class Witnesses:
             # Idle links cannot measure loss. A user's guards gain nothing by a lie, so the busy ones decide.
             longest_s = agreed.queue_s + self.max_private_queue_s
             losses = [each.loss for each in voters.values() if each.loss and each.queue_s < longest_s]
-            return agreed._replace(loss=median_low(losses)) if len(losses) > 1 else agreed
+            needed = 1 if agreed.queue_s > MIN_QUEUE_DELAY_S else 2  # An agreed queue bears one witness out.
+            return agreed._replace(loss=median_low(losses)) if len(losses) >= needed else agreed
         if 0 < len(relays) < len(voters):
             # However few the relays are, half of them must see the trouble. If only they do, more are asked.
             relayed = _ranked(relays.values(), len(relays) // 2)
