@@ -181,7 +181,8 @@ class Witnesses:
             case.withheld = None
             return withheld
         if now > case.agreed_at + MEDIAN_AFTER_S:
-            agreed = _ranked(voters.values(), (len(voters) - 1) // 2)
+            median = _ranked(voters.values(), (len(voters) - 1) // 2)
+            agreed = median._replace(loss=median.loss or agreed.loss)  # Most of the links may be idle.
         if relays and not any(each.loss for each in relays.values()):  # They carry too little to measure it.
             losses = [each.loss for each in _testimony(self._others, now).values()]
             return agreed._replace(loss=min(MAX_UNLISTED_LOSS, median_low(losses or [0.0])))
