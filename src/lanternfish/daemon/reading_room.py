@@ -44,6 +44,9 @@ class ReadingRoom:
         # The links that have been found in the catalogues, for as long as those stay as they were.
         self._listed: dict[str, None] = {}
         self._shelves: object = None
+        # The links that have no excluded file, with their copies, for as long as the home's choices last.
+        self._cleared: dict[str, list[str]] = {}
+        self._cleared_under = client.choices
         self._host.spawn(self._keep_up_to_date())
 
     async def answer(self, method: str, params: Any) -> Any:
@@ -71,10 +74,15 @@ class ReadingRoom:
         """Refuses a collection that is not listed, or that holds a file which the operator has excluded."""
         manifest = await self.player.fetch_manifest(await self._require_listed(link))
         copies = [path for task in self.player.downloads_of_link(link) for path in task.collection_paths]
-        if await self._host.await_blocking_job(
-            "playback", partial(self._client.choices.find_withdrawn_file, manifest, copies or None)
-        ):
-            raise NotOffered
+        if (choices := self._client.choices) is not self._cleared_under:
+            self._cleared_under, self._cleared = choices, {}
+        if (cleared := self._cleared).get(link) != copies:
+            if await self._host.await_blocking_job(
+                "playback", partial(choices.find_withdrawn_file, manifest, copies or None)
+            ):
+                raise NotOffered
+            cleared[link] = copies
+            evict_oldest_entries(cleared, MAX_REMEMBERED_LINKS)
         return manifest
 
     async def _require_listed(self, link: str) -> str:
@@ -98,9 +106,9 @@ class ReadingRoom:
         """
         own = self._client.choices.published_edition
         requests = (task.transfer.request for task in self._client.transfers.values() if task.is_running)
-        if not own or any(isinstance(one, PublishCatalogueRequest) and one.public for one in requests):
-            return None
-        return own.link
+        is_seeded_publicly = any(isinstance(one, PublishCatalogueRequest) and one.public for one in requests)
+        # Until a public request has been signed, the last edition may still be a hidden one.
+        return None if not own or (own.public and is_seeded_publicly) else own.link
 
     async def _keep_up_to_date(self) -> None:
         while True:

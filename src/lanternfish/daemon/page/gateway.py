@@ -113,6 +113,8 @@ class GatewayServer:
     async def _content(self, request: web.Request) -> web.StreamResponse:
         async def send(response: web.StreamResponse, content: memoryview) -> None:
             await self._visitors.of(request).wait_to_receive(len(content))
+            # A response can last for hours, and must end once its collection is no longer offered.
+            await self._on_node(self._room.fetch_manifest(link))
             await asyncio.wait_for(response.write(content), STALLED_AFTER_S)
 
         link, file = request.match_info["link"], int(request.match_info["file"])
