@@ -4,6 +4,7 @@ from random import Random
 
 import pytest
 
+from lanternfish.library.lineage import last_published_catalogue
 from lanternfish.runtime import Refused
 from tests.client.test_newer_editions import publish
 from tests.client.test_reconciling import served
@@ -49,6 +50,49 @@ def test_a_mirror_serves_an_older_edition_only_while_the_catalogue_allows_it(wor
     assert mirrored(exclude=["names"]) == {"tape"}
     with pytest.raises(Refused, match="can be allowed only if"):
         mirrored(allow_editions=[old])
+
+
+def allowed_after(owner, **terms):
+    owner.do("publish", keep=True, **terms)
+    [entry] = last_published_catalogue(owner.client.library).collections
+    return [edition.link for edition in entry.earlier or ()]
+
+
+@pytest.fixture
+def old(owner):
+    """The link of an older edition that the owner's catalogue allows."""
+    folder = put(owner.folder / "Manuals", {"tape": b"tape", "notes": b"notes", "names": b"names"})
+    owner.do("publish", paths=[str(folder)], title="Harbour")
+    link = owner.client.choices.published_edition.listings[0].link
+    (folder / "names").unlink()
+    assert allowed_after(owner, allow_editions=[link]) == [link]
+    return link
+
+
+@pytest.mark.parametrize("allows_again", [False, True])
+def test_an_ended_edition_stays_ended_when_a_failed_publication_is_tried_again(owner, old, allows_again):
+    def fail(*_):
+        raise FileNotFoundError("The disk has gone")
+
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(Refused):
+        patch.setattr("lanternfish.library.editions.draft_edition", fail)
+        allowed_after(owner, end_editions=[old], title="Redacted")
+    assert allowed_after(owner, allow_editions=[old] * allows_again) == [old] * allows_again
+    assert owner.client.choices.published_edition.title == "Redacted"
+
+
+def test_only_an_older_edition_can_be_ended_but_that_more_than_once(owner, old):
+    unlisted = owner.do("share", path=str(put(owner.folder / "other", {"a": b"a"})))["link"]
+    for mistaken in owner.client.choices.published_edition.listings[0].link, unlisted:
+        with pytest.raises(Refused, match="not an older edition"):
+            allowed_after(owner, end_editions=[mistaken])
+    assert allowed_after(owner, end_editions=[old]) == allowed_after(owner, end_editions=[old]) == []
+
+
+def test_an_exclusion_takes_effect_even_if_the_edition_to_end_is_mistaken(owner, old):
+    current = owner.client.choices.published_edition.listings[0].link
+    with pytest.raises(Refused, match=r"no longer served.*not an older edition"):
+        allowed_after(owner, end_editions=[current], exclude=["notes"])
 
 
 def test_what_is_served_is_counted_coarsely_across_editions_and_restarts(world, owner, reader):

@@ -113,6 +113,9 @@ def expand_publish_request(
         if objection := description.validation_error():
             raise Refused(f"In the description of {shown(path)}, {objection}.")
         descriptions[listed_as(path)] = description
+    allowed = [*map(normalise_share_link, request.allow_editions)]
+    ended = {_require_older_edition(link, choices) for link in request.end_editions}
+    ended.update(link for link in (unsigned.end_editions if unsigned else ()) if link not in allowed)
     return replace(
         request,
         paths=paths,
@@ -125,8 +128,8 @@ def expand_publish_request(
             *(str(_root_of(path)) for path in (*request.left_out, *request.without)),
             *sorted(str(root) for root in map(_root_of, still_out) if root not in by_root),
         ],
-        allow_editions=[*map(normalise_share_link, request.allow_editions)],
-        end_editions=[*map(normalise_share_link, request.end_editions)],
+        allow_editions=allowed,
+        end_editions=sorted(ended),
         keep=False,
         subfolders=[],
         without=[],
@@ -140,6 +143,22 @@ def paths_dropped_by(choices: LibrarySnapshot, paths: Collection[str]) -> list[s
     if others := [one for one in listings if one.path not in named]:
         named.update(map(os.path.realpath, paths))
     return [shown(one.path) for one in others if one.root not in named]
+
+
+def _require_older_edition(link: str, choices: LibrarySnapshot) -> str:
+    """Normalises the link of an edition to end, which may have ended already.
+
+    Any other link is refused, because the edition that the user meant to end would still be served.
+    """
+    key = hashed_record_key(link := normalise_share_link(link))
+    for listing in choices.published_edition.listings if choices.published_edition else ():
+        record = choices.paths.get(hashed_record_key(listing.root))
+        if record and key in record.past_links and link != listing.link:
+            return link
+    raise Refused(
+        f"{link} is not an older edition of a collection in your catalogue, so it cannot be ended."
+        " Give the link that you allowed."
+    )
 
 
 def _root_of(path: str) -> Path:

@@ -162,6 +162,7 @@ class Library:
             if isinstance(request, PublishCatalogueRequest):
                 from lanternfish.library.descriptions import expand_publish_request
 
+                request = replace(request, allow_editions=[], end_editions=[])  # They may be what is wrong.
                 request = expand_publish_request(request, self.database.read_snapshot())
                 request = self.with_rules_resolved(request)
             else:
