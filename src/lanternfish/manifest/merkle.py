@@ -9,7 +9,6 @@ HASH_SIZE = 32
 MERKLE_BLOCK_SIZE = 16384
 PIECE_HEIGHT = 4
 PIECE_SIZE = MERKLE_BLOCK_SIZE << PIECE_HEIGHT
-_MAX_BYTES_HASHED_UNDER_LOCK = 2047  # As hashlib documents.
 
 # The root hash of a subtree that lies entirely past the end of a file, indexed by the subtree's height.
 _PADDING = [bytes(HASH_SIZE)]
@@ -31,20 +30,6 @@ def leaf_hashes(content: bytes | memoryview) -> bytes:
     return b"".join(
         [sha256(view[at : at + MERKLE_BLOCK_SIZE]).digest() for at in range(0, len(view), MERKLE_BLOCK_SIZE)]
     )
-
-
-def leaf_hashes_in_turn(content: bytes | memoryview) -> bytes:
-    """Returns `leaf_hashes` without giving up the interpreter's lock, for threads beside a busy event loop.
-
-    Getting the lock back from the loop takes twenty times as long as hashing a block.
-    """
-    view, row = memoryview(content), []
-    for at in range(0, len(view), MERKLE_BLOCK_SIZE):
-        block, leaf = view[at : at + MERKLE_BLOCK_SIZE], sha256()
-        for start in range(0, len(block), _MAX_BYTES_HASHED_UNDER_LOCK):
-            leaf.update(block[start : start + _MAX_BYTES_HASHED_UNDER_LOCK])
-        row.append(leaf.digest())
-    return b"".join(row)
 
 
 def piece_hash(row: bytes, file_size: int) -> bytes:

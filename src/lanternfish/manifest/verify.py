@@ -29,7 +29,7 @@ def verify_piece(manifest: Manifest, piece: int, parcel: bytes) -> list[range]:
         row = bytes(parcel[row_at:row_end]) or file.root
         if not _proves(manifest, span, row, proof):
             wrong.append(range(row_at - len(proof), row_end))
-        elif (found := merkle.leaf_hashes_in_turn(content)) != row:
+        elif (found := merkle.leaf_hashes(content)) != row:
             for block, at in enumerate(range(0, span.size, MERKLE_BLOCK_SIZE)):
                 leaf = slice(block * HASH_SIZE, (block + 1) * HASH_SIZE)
                 if found[leaf] != row[leaf]:
@@ -54,7 +54,7 @@ def build_verified_parcel(
     """Builds a piece's parcel from the contents of its spans, or returns None if they fail verification."""
     rows = []
     for span, content in zip(manifest.file_spans(piece), contents, strict=True):
-        row = merkle.leaf_hashes_in_turn(content)
+        row = merkle.leaf_hashes(content)
         if len(content) != span.size or not _proves(manifest, span, row, proof):
             return None
         if manifest.files[span.file].size > MERKLE_BLOCK_SIZE:
@@ -64,7 +64,7 @@ def build_verified_parcel(
 
 def verify_span(manifest: Manifest, span: FileSpan, content: bytes, proof: bytes) -> bool:
     """Whether this is what one file contributes to the piece that has this proof."""
-    return len(content) == span.size and _proves(manifest, span, merkle.leaf_hashes_in_turn(content), proof)
+    return len(content) == span.size and _proves(manifest, span, merkle.leaf_hashes(content), proof)
 
 
 def _proves(manifest: Manifest, span: FileSpan, row: bytes, proof: bytes) -> bool:
