@@ -76,6 +76,8 @@ If you read only a few entries, read these five:
 | [Taking turns](waiting-line.md) | How do downloads queue under overload, and give way in the background? |
 | [Gaps of crawling connections](crawling-connections.md) | How many cells should a very slow connection keep queued? |
 | [The peak, with the dialler and the cell plane](peak-with-the-dialler.md) | What did those changes give together, under the judge? |
+| [Holding those changes back](dialler-lines-and-plane-held-back.md) | Why were they first taken out again? |
+| [Tests that ran out of time](crowded-tests.md) | Why did correct tests fail when all ran together? |
 | [Ordinary days](ordinary-days.md) | What slows steady arrivals of mixed sizes, and how was the controller tuned for them? |
 | [The retry budget](retry-budget.md) | Why did overload cause a collapse, and what prevents it? |
 | [Switching rules off](rules-off.md) | Which of the download heuristics measurably help? |

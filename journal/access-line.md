@@ -113,6 +113,13 @@ Of the 33 held-out scenes on the link layer, these changed by more than 0.1, apa
 | fourfold swings every 8 s: downlink | 1.30 | **1.74** |
 | a mobile trace with a call: downlink; relay | 1.88; 1.34 | 1.44; **1.51** |
 
+## One busy link among idle ones
+
+A public seeder on a line of 1 Mbit/s, with a single rendezvous point, sent 1.1 to 1.5 Mbit/s for half a minute in the simulator. Its idle links
+confirmed the queue but could measure no loss, so they outvoted the busy link, and the full buffer passed for another program's. Now one
+witness's loss counts once the queue is agreed. That cured one of two such scenes. The other also needed the median, which judges a standing
+queue, to keep that loss. Both now settle at 1.00 Mbit/s. We first blamed late reports, but counting those changed nothing.
+
 ## Known limits
 
 - A tenfold swing drops 15 to 28% of packets. Most are sent before any report of the fall can arrive.
