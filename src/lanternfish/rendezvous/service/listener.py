@@ -414,7 +414,7 @@ class OfferedCollection:
         directory_client = self._listener._directory_client
         if directory_client.current is None or directory_client.wait_reason:
             return directory_client.wait_reason
-        if self._is_findable:
+        if self.is_findable:
             return None
         if not self._intro_circuits.is_open:
             circuits = self._listener._circuits
@@ -535,14 +535,14 @@ class OfferedCollection:
         records.put(self._uri, standing, now + STANDING_SAVE_DELAY_S)
 
     @property
-    def _is_findable(self) -> bool:
+    def is_findable(self) -> bool:
         if self._intro_circuits.is_open and (
             (self.descriptor and self._published.is_stored) or self._standing_for_s(self._listener._host.now)
         ):
             return True
-        return self._catalogue is not None and self._catalogue._is_findable
+        return self._catalogue is not None and self._catalogue.is_findable
 
     def _check_findable(self, now: float) -> None:
-        if self._on_findable is not None and self._is_findable:
+        if self._on_findable is not None and self.is_findable:
             on_findable, self._on_findable = self._on_findable, None
             on_findable(now)

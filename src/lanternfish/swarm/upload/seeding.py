@@ -241,7 +241,7 @@ class Seeding:
         self._chunks_of_closed = 0
         self._damaged_pieces = 0
         self._damage_report = self._host.timer(self._report_damage)
-        self._trouble: str | None = None
+        self._was_in_trouble = False
         self._waiting: WaitReason | None = None
         # Problems with announcing are reported only for a complete collection, because an unfinished download
         # reports its own status.
@@ -324,14 +324,14 @@ class Seeding:
 
     def _watch(self, now: float) -> None:
         self._watch_timer.set(now + ANNOUNCE_CHECK_INTERVAL_S)
-        before, self._trouble = self._trouble, self._offer.wait_reason
+        cause = self._offer.wait_reason
+        is_in_trouble = bool(cause) or not self._offer.is_findable  # An outage's cause takes time to learn.
         self._has_been_complete |= self.is_complete
-        if not self._has_been_complete and self._trouble not in (
-            SEEDING_WAITS_MESSAGE,
-            UNWRITABLE_HOME_MESSAGE,
-        ):
-            self._trouble = None  # The download reports whatever trouble it shares with its seeding.
-        waiting = WaitReason("announcing", self._trouble) if before and self._trouble else None
+        if not self._has_been_complete and cause not in (SEEDING_WAITS_MESSAGE, UNWRITABLE_HOME_MESSAGE):
+            # The download reports whatever trouble it shares with its seeding.
+            cause, is_in_trouble = None, False
+        waiting = WaitReason("announcing", cause) if self._was_in_trouble and cause else None
+        self._was_in_trouble = is_in_trouble
         if waiting and waiting != self._waiting:
             self._report("waiting", **asdict(waiting))
         self._waiting = waiting
