@@ -1,5 +1,7 @@
 """People choose which of their downloads go first, and which nobody is waiting for."""
 
+from random import Random
+
 import pytest
 
 from lanternfish.runtime import Refused
@@ -41,7 +43,7 @@ def test_others_give_way_to_the_first_download_only_while_it_moves(owner, reader
     reader.call("configure", download_limit=20_000)
     ids = []
     for name in "abc":
-        put(owner.folder / name, {"tape": name.encode() * 1_000_000})
+        put(owner.folder / name, {"tape": Random(name).randbytes(1_000_000)})
         link = owner.do("share", path=str(owner.folder / name))["link"]
         ids.append(reader.call("get", link=link, to=str(reader.folder / "room"))["id"])
     a, b, c = ids
