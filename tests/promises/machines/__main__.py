@@ -70,6 +70,7 @@ class Storm(Rivals, Ordeals, People, Faults):
         people += [(self.share_letters, self.sharer), (self.publish_again, self.publisher)]
         people += [(self.try_withdrawn, self.prober), (self.edit_catalogue, self.editor)]
         people += [(self.borrow, self.household), *((self.compete, node) for node in self.cast("rival"))]
+        people += [(self.study, self.student), (self.study, self.sleeper)]
         working = [
             stage.thread(self.repeat, work, node, Random(self.random.random())) for work, node in people
         ]

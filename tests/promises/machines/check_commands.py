@@ -33,7 +33,7 @@ def forge_delay(what):
     return forge
 
 
-@check("P4 P9 P15 P50 P59 P71", forge_delay("get"))
+@check("P4 P9 P15 P50 P59 P71 P99 P112", forge_delay("get"))
 def work_finishes(r):
     yield from finishing(r, other_than=("link is served", "mirror follows", "mirror stands in", *ORDEALS))
 

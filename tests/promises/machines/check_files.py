@@ -7,7 +7,7 @@ from pathlib import Path
 from tests.promises.machines.record import at, check, last, last_words, spoil
 
 
-@check("P1 P25 P29", lambda r: spoil(r.all("look", why="saved")[0]["files"]))
+@check("P1 P25 P29 P96", lambda r: spoil(r.all("look", why="saved")[0]["files"]))
 def saved_is_right(r):
     for look in r.all("look", why="saved"):
         wants = [e for e in r.all("want", folder=look["folder"]) if e["t"] <= look["t"]]
@@ -129,7 +129,7 @@ def forge_falls(r):
             one["verified_bytes"] = 10**6 - e["daemon"]
 
 
-@check("P3 P4", forge_falls)
+@check("P3 P4 P96", forge_falls)
 def progress_never_falls(r):
     yield from falls(r, across_old_homes=False)
 

@@ -36,6 +36,7 @@ DISASTERS = [
 FURTHER_FAULT_EVERY_S = 6
 FURTHER_FAULTS = ["wrong clock", "wrong clock", "lies", "flood", "usual", "usual"]
 FURTHER_VICTIMS = ["rival", "household", "editor", "lender"]
+OWN_FAULT_EVERY_S = 50  # For a machine that has a plan of its own.
 # An unconfirmed home has this long to say why it waits, and is then watched for this much longer.
 UNCONFIRMED_PATIENCE_S, UNCONFIRMED_WATCH_S = 20, 2
 HOUR_S = 3600
@@ -56,10 +57,10 @@ class Faults(Town):
                 random.uniform(0.2, 0.7) * self.seconds,
             )
             plan += [(at, kind, node, random.uniform(15, 45)) for node in self.cast(*roles)]
-        plan += self.further_plan()
+        plan += self.further_plan() + self.plan_for(self.student) + self.plan_for(self.sleeper)
         self.stage.sleep(8)
         # Every home gets a first backup, for a later "old home".
-        for node in self.cast(*VICTIMS, *FURTHER_VICTIMS):
+        for node in *self.cast(*VICTIMS, *FURTHER_VICTIMS), self.student, self.sleeper:
             with node.lock:
                 node.signal(signal.SIGSTOP)
                 self.stage.sleep(0.02)
@@ -211,6 +212,12 @@ class Faults(Town):
             at = random.uniform(0.5, 0.8) * self.seconds
             plan += [(at, "clock a year ahead", node, 15) for node in self.cast("directory")[:2]]
         return plan
+
+    def plan_for(self, node):
+        """The usual faults for a machine that the other plans leave alone."""
+        random = Random(f"{self.seed} {node.name}")
+        kinds = random.choices(list(FAULTS), FAULTS.values(), k=int(self.seconds / OWN_FAULT_EVERY_S))
+        return [(random.uniform(0, self.seconds), kind, node, duration(random)) for kind in kinds]
 
     def busiest_relay(self, side):
         """The relay with a stated side to which that side's users have sent the most."""

@@ -62,6 +62,12 @@ class People(Town):
                     self.get(node, self.links[label], folder, "--update")
                     self.note_keepsakes(node, folder)
 
+    def study(self, node, random):
+        """Mostly fetches files that travel packed, and always in the background or without UDP."""
+        label = random.choice(["scans", "scans", "photos"])
+        with self.fresh_folder(node, label) as folder:
+            self.get(node, self.links[label], folder, *["--background"] * (node is self.sleeper))
+
     def get_and_seed(self, node, link, folder):
         self.stage.note("want", node=node.name, folder=folder, link=link, only=None)
         with self.stage.task(node, "get", folder=folder, link=link):

@@ -20,6 +20,16 @@ class GaveUp(Exception):
     """A person stops trying. The record already says why."""
 
 
+def packable_files(random):
+    """Files that keep from none to all of the bits of each byte, and so shrink by every amount."""
+    masks = [bytes(value % 2**kept for value in range(256)) for kept in range(9)]
+    return {
+        f"{kept}-bits.{kind}": random.randbytes(size + kept).translate(mask)
+        for kept, mask in enumerate(masks)
+        for kind, size in (("tif", 2 * MB), ("txt", 40_000))
+    }
+
+
 class Town:
     def __init__(self, stage, seed, minutes):
         self.stage, self.seed, self.seconds = stage, seed, minutes * 60
@@ -109,6 +119,9 @@ class Town:
         self.tricksters = [Node(stage, f"trickster{n}", "hostile", 10) for n in range(4)]
         self.guests = [Node(stage, f"guest{n}", "guest", 20, seeds=True) for n in range(4)]
         self.traders = [Node(stage, f"trader{n}", "trader", 3, downloads=True, seeds=True) for n in range(2)]
+        self.student = Node(stage, "student", "visitor", 10, downloads=True)
+        self.student.host.hide("no-udp")
+        self.sleeper = Node(stage, "sleeper", "visitor", 10, downloads=True)  # It fetches in the background.
         for node in self.cast("relay")[:2] + self.cast("daemon")[:1]:
             node.never_killed = True  # So that a leak has time to show.
         stage.wan.mangle(garble_pct=0.1, duplicate_pct=0.3)
@@ -181,17 +194,19 @@ class Town:
             self.write(shelf / f"minutes{n}/minutes", {f"{n}-{page}.txt": 100 for page in range(400)}, random)
         for name, size in ("songs", 12 * MB), ("loans", 6 * MB), ("notes", 4 * MB):
             self.write(shelf / name / name, {"first.wav": size, "list.txt": 900}, random)
+        self.write(shelf / "scans/scans", packable_files(Random(f"{self.seed} scans")), random)
         self.originals = {path.parent.name: path for path in shelf.glob("*/*")}
         self.write_private(self.originals["maps"], ".hidden-notes", random)
         offers = [
-            ["recording", "atlas0", "minutes0"],
+            ["recording", "atlas0", "minutes0", "scans"],
             ["maps", "atlas1", "minutes1"],
-            ["maps", "photos", "atlas2"],
+            ["maps", "photos", "atlas2", "scans"],
         ]
         offers = dict(zip(self.cast("seeder"), offers, strict=True))
         offers |= {self.singer: ["songs"], self.lender: ["loans"], self.household: ["notes"]}
         for n, node in enumerate(self.bad_seeders):
-            node.serve("share", self.originals["songs"], *["--public"] * (n % 2))
+            labels = ["songs", "scans"] if node.name.startswith("forger") else ["songs"]
+            node.serve("share", *map(self.originals.get, labels), *["--public"] * (n % 2))
         for node, labels in offers.items():
             for label in labels:
                 self.stage.note(
