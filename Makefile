@@ -31,7 +31,7 @@ budget: .venv/installed-dev
 
 ## The tests that `make test` leaves out for their processor time.
 long-test: .venv/installed-dev
-	$(BIN)/pytest -q -n auto --maxprocesses 14 --dist worksteal -m "long and not slow"
+	$(BIN)/pytest -q -n auto --maxprocesses 18 --dist worksteal -m "long and not slow and not longest"
 
 ## Times both of those sets, and divides them anew. Run it on a quiet machine.
 tiers: .venv/installed-dev
@@ -39,7 +39,7 @@ tiers: .venv/installed-dev
 
 ## The tests that start real processes, or run for long.
 slow-test: .venv/installed-dev
-	$(BIN)/pytest -q -n auto --maxprocesses 16 -m "slow and longest" --durations 10
+	$(BIN)/pytest -q -n auto --maxprocesses 18 -m longest --durations 10
 	$(BIN)/pytest -q -n auto --maxprocesses 20 --dist worksteal -m "slow and not longest" --durations 10
 
 ## Builds the source archive, a wheel for every system, a compiled wheel for this one, the Windows installer and

@@ -3,7 +3,7 @@
 `make test` runs each file's quickest tests until they add up to `FILE_ALLOWANCE_S`, and every test that is
 quicker than `QUICK_S`. A new test is in that tier until `make tiers` has timed it.
 
-The slow tests that `longest.txt` names get the marker `longest`. Each takes minutes on one core, and several
+The tests that `longest.txt` names get the marker `longest`. Each takes minutes on one core, and several
 times as long on a crowded machine, so `make slow-test` runs them with nothing else beside them.
 """
 
@@ -49,7 +49,7 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 
 
 def pytest_configure(config: pytest.Config) -> None:
-    config.addinivalue_line("markers", "longest: a slow test that needs a core to itself")
+    config.addinivalue_line("markers", "longest: a test that needs a core to itself")
 
 
 @pytest.hookimpl(tryfirst=True)

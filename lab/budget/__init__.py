@@ -2,7 +2,7 @@
 
 `budget.json` holds each figure on many seeds. A change is over the budget if its mean on the first few is
 worse than the recorded mean by more than the recorded spread. Any change draws the random numbers afresh, so
-a single seed's figure cannot be compared with its own past. The machines rest between turns, as processes do.
+a single seed's figure cannot be compared with its own past.
 """
 
 import json
@@ -15,6 +15,7 @@ from unittest.mock import patch
 from lab.internet import MBIT
 from lab.processor import PacedMachine
 from lab.rehearsal import Rehearsal
+from lab.simulator import Machine
 from lab.workload import Cast, Workload
 from lanternfish.onion import CircuitManager
 
@@ -31,7 +32,9 @@ Runs = dict[str, list[float]]
 def play(name: str, seed: int) -> dict[str, float]:
     """Returns the figures of one run. An unfinished download makes the goodput zero."""
     cast = Cast(Workload.load(FOLDER / f"{name}.json"), seed)
-    rehearsal, build, circuits = Rehearsal(cast, kind=PacedMachine), CircuitManager.build, 0
+    # Machines that rest between turns, as processes do, take several times as long to simulate.
+    kind = PacedMachine if name == "roomy" else Machine
+    rehearsal, build, circuits = Rehearsal(cast, kind=kind), CircuitManager.build, 0
 
     def count(*arguments: object, **options: object) -> object:
         nonlocal circuits
