@@ -4,10 +4,14 @@ import csv
 import io
 
 import pytest
+from playwright.sync_api import expect
 
 from lanternfish.api import Lanternfish, Refused
 from lanternfish.manifest import Manifest
+from tests.cli.browser import button, click, open_link, page, visit  # noqa: F401
 from tests.store.rig import contents, put, rot
+
+# ruff: noqa: F811
 
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(300)]
 
@@ -70,6 +74,43 @@ def test_get_follows_a_lasting_link_to_one_file_and_tells_of_a_replaced_edition(
         "replaced"
     )
     assert told["newer_link"] == reader.ask("catalogue", "browse")["link"]
+
+
+def test_the_page_cites_a_file_follows_that_link_and_tells_of_a_replaced_edition(page, archivist, reader):
+    archivist.daemon()
+    voices = put(archivist.folder / "voices", VOICES)
+    archivist.ask("catalogue", "publish", voices, "--title", "Harbour")
+    first = archivist.ask("catalogue", "browse")
+    page.context.grant_permissions(["clipboard-read", "clipboard-write"])
+    visit(page, reader)
+    open_link(page, f"{first['lasting_link']}/side%20a")
+    expect(page.get_by_label("Find a file")).to_have_value("side a")
+    page.get_by_text("notes.txt").click()
+    expect(page.get_by_text("wrong", exact=True)).to_be_visible()
+    button(page, "Copy lasting link").last.click()
+    expect(button(page, "Copied")).to_be_visible()
+    cited = page.evaluate("navigator.clipboard.readText()")
+    assert cited == f"{first['lasting_link']}/side%20a/notes.txt"
+
+    put(voices, {"side a/notes.txt": b"right!"})
+    archivist.ask("catalogue", "publish", "--keep")
+    open_link(page, cited)
+    expect(page.get_by_text("right!", exact=True)).to_be_visible()
+    open_link(page, f"{first['link']}/side%20a/notes.txt")
+    click(page, "Open the newer edition")
+    expect(page.get_by_text("right!", exact=True)).to_be_visible()
+
+
+def test_the_publish_page_is_searched_and_exported(page, archivist):
+    visit(page, archivist)
+    a, b = (put(archivist.folder / name, {"tape": name.encode()}) for name in "ab")
+    archivist.ask("catalogue", "publish", a, b, "--title", "Harbour", "--set", b, "creator", "Zoë Quayle")
+    click(page, "Publish")
+    page.get_by_label("Find a collection").fill("quayle")
+    expect(page.locator("#altered h3 bdi")).to_have_text(["b"])
+    with page.expect_download() as saving:
+        click(page, "Export descriptions")
+    assert saving.value.path().read_bytes().decode() == archivist.ask("catalogue", "export")["csv"]
 
 
 def test_a_person_is_asked_before_other_collections_are_withdrawn_and_a_script_is_not(archivist):

@@ -3,7 +3,8 @@
 // or a transfer's `id`.
 
 import { call, POLL_MS, useAction, useQuery } from "./api.js";
-import { go, open, updateRoute, useRetainedState } from "./navigation.js";
+import { Cite, ReplacedNotice } from "./cite.js";
+import { go, open, placeIn, updateRoute, useRetainedState } from "./navigation.js";
 import { Connections, FixityPanel, isCatalogue, isFolderMissing, Status } from "./transfers.js";
 import { buildTree, matching, SelectionCheckbox, Tree } from "./tree.js";
 import { html, useMemo, useState } from "./vendor/preact.js";
@@ -36,7 +37,7 @@ export function CollectionPage({ here, node }) {
   const [count, bytes] = [looked?.file_count ?? listed?.files, looked?.total_bytes ?? listed?.bytes];
   function contents() {
     if (looked?.name) {
-      return html`<${Contents} key=${link} looked=${looked} here=${here} transfer=${transfer} waiting=${waiting} download=${download} />`;
+      return html`<${Contents} key=${link} looked=${looked} listed=${listed} here=${here} transfer=${transfer} waiting=${waiting} download=${download} />`;
     }
     if (error) return html`<${Notice} bad>${sentence(error)}<//>`;
     // If there is a transfer, its status panel already says what it is waiting for.
@@ -49,9 +50,12 @@ export function CollectionPage({ here, node }) {
     <${Description} title=${title} listed=${listed}>
       ${link && !isWhole && html`<button class="primary" onClick=${download.begin(null)}>${t("collection.download")}</button>`}
       ${(link ?? transfer?.link) && html`<${CopyButton} text=${link ?? transfer.link} />`}
+      <${Cite} link=${link} listed=${listed} />
       ${listed?.news && html`<span class="pill" data-tone="warm">${t(`news.${listed.news}`)}</span>`}
       ${count !== undefined && html`<small>${filesAndSize(count, bytes)}</small>`}
     <//>
+    ${here.notice && html`<${Notice}>${here.notice}<//>`}
+    ${link && !transfer && html`<${ReplacedNotice} link=${link} here=${here} />`}
     ${download.prompts}
     ${transfer && html`<${Status} transfer=${transfer} />`}
     ${contents()}
@@ -130,14 +134,16 @@ function useDownload(link, name, transfer, node) {
 }
 
 // Without `download`, as at a gateway, the browser saves files itself.
-export function Contents({ looked: { link, content, file_count, yours }, here, transfer, waiting, download }) {
+export function Contents({ looked: { link, content, file_count, yours }, listed, here, transfer, waiting, download }) {
   const [whole, setWhole] = useRetainedState("tree", link, null);
-  const [filter, setFilter] = useRetainedState("filter", link, "");
+  const [typed, setFilter] = useRetainedState("filter", link, null);
   const [selection, setSelection] = useRetainedState("selection", link, null);
   const { result: listing, error } = useQuery(!whole && "files", { id: link, limit: file_count }, { every: null });
   if (listing && !whole) setWhole(buildTree(listing.files));
-  const root = useMemo(() => (whole && filter.trim() ? buildTree(matching(whole.files, filter)) : whole), [whole, filter]);
   const file = useMemo(() => whole?.files.find((one) => one.path === here.file), [whole, here.file]);
+  // A link may name a folder, or a file that this edition lacks. That name is then searched for.
+  const filter = typed ?? (whole && !file && here.file ? here.file : "");
+  const root = useMemo(() => (whole && filter.trim() ? buildTree(matching(whole.files, filter)) : whole), [whole, filter]);
   if (!root) return error ? html`<${Notice} bad>${error}<//>` : html`<${Busy}>${t("collection.fetching")}<//>`;
 
   const address = ({ index }) => `${content}/${index}`;
@@ -153,6 +159,7 @@ export function Contents({ looked: { link, content, file_count, yours }, here, t
       ${file && html`
         <${Viewer} link=${link} file=${file} files=${root.files} address=${address} start=${here.start} waiting=${waiting}
           onTurn=${(other) => updateRoute({ file: other.path })} onClose=${close}>
+          ${download && html`<${Cite} link=${link} listed=${listed} file=${file} start=${() => placeIn(link, file)} />`}
           ${canDownload && html`<${DownloadOne} key=${file.index} link=${link} file=${file} download=${download} />`}
           ${!download && html`<a class="button" href=${address(file)} download=${nameOf(file)}>${t("gateway.save")}</a>`}
         <//>`}

@@ -3,7 +3,7 @@
 import { call, useAction, useQuery } from "./api.js";
 import { open, updateRoute } from "./navigation.js";
 import { html, useRef } from "./vendor/preact.js";
-import { DefinitionList, Field, Notice } from "./widgets.js";
+import { Busy, DefinitionList, Field, Notice } from "./widgets.js";
 import { encodingOf, t } from "./words.js";
 
 const MAX_INVITATION_BYTES = 16_384; // Only this many bytes of an invitation file are read.
@@ -25,12 +25,12 @@ export async function follow(text) {
     const { link } = await call("subscribe", { link: text });
     return open({ page: "library", catalogue: link });
   }
-  const { link } = await call("look", { link: text, patience: 0 });
-  open({ page: "collection", link });
+  const { link, path, start, notice } = await call("resolve", { link: text });
+  open({ page: "collection", link, file: path, start, notice });
 }
 
 export function LinkForm({ label = t("link.label"), onText = follow }) {
-  const { act, errorMessage } = useAction();
+  const { act, busy, errorMessage } = useAction();
   const chooser = useRef();
   async function read({ target }) {
     const bytes = new Uint8Array(await target.files[0].slice(0, MAX_INVITATION_BYTES).arrayBuffer());
@@ -41,7 +41,7 @@ export function LinkForm({ label = t("link.label"), onText = follow }) {
   return html`
     <form class="stack" onSubmit=${act(({ target }) => onText(target.elements.link.value))}>
       <${Field} label=${label} name="link" required />
-      ${errorMessage}
+      ${errorMessage} ${busy && onText === follow && html`<${Busy}>${t("common.working")}<//>`}
       <div class="actions">
         <button class="primary">${t("link.open")}</button>
         <button type="button" onClick=${() => chooser.current.click()}>${t("link.file")}</button>
@@ -76,13 +76,13 @@ const leave = () => updateRoute({ page: "library", link: null });
 // Asks for confirmation before opening a clicked link. Any website can make the browser open a link, and even
 // fetching the file list tells the seeder that somebody clicked.
 function ClickedLink({ link }) {
-  const { act, errorMessage } = useAction();
+  const { act, busy, errorMessage } = useAction();
   return html`
     <section class="sheet stack">
       <h1>${t("link.ask")}</h1>
       <p><code>${link}</code></p>
       <p>${t("link.warning")}</p>
-      ${errorMessage}
+      ${errorMessage} ${busy && html`<${Busy}>${t("common.working")}<//>`}
       <div class="actions">
         <button class="primary" onClick=${act(() => follow(link))}>${t("link.open")}</button>
         <button onClick=${leave}>${t("common.cancel")}</button>

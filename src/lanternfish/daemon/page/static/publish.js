@@ -7,10 +7,11 @@ import { go, open, updateRoute, useRetainedState } from "./navigation.js";
 import { Status } from "./transfers.js";
 import { html, useRef, useState } from "./vendor/preact.js";
 import { Busy, Check, Collapsible, CopyButton, DefinitionList, Dialog, Field, FolderPicker, Notice } from "./widgets.js";
-import { decodeText, filesAndSize, joinWithDots, size, t } from "./words.js";
+import { decodeText, filesAndSize, foldCase, joinWithDots, size, t } from "./words.js";
 
 // A CSV file larger than this many bytes is refused, since it would not fit in an API request.
 const MAX_CSV_BYTES = 8_000_000;
+const EXPORT_LIFETIME_MS = 60_000; // The browser has this long to begin saving an export.
 const ROWS_PER_PAGE = 20;
 const STATUS_COLOURS = { new: "good", changed: "warm", removed: "bad" };
 const ANSWER_LABELS = { damage_question: "review.vouch", question: "review.confirm" };
@@ -101,6 +102,8 @@ function Edition({ publication, hasEdition }) {
   }
   const isBegun = hasEdition || Object.keys(draft).length > 0;
   const { result: preview, error, isStale } = useQuery(isBegun && "preview_edition", request(), { every: null, version: publication?.state });
+  const { result: usage } = useQuery(hasEdition && "usage", {}, { every: null });
+  const [words, setWords] = useState("");
   const { questions, confirm, isUnanswered } = useQuestions(isBegun ? preview : null);
 
   // Validates a change with the daemon, and adds it to the draft only if it is accepted. The user may make
@@ -159,6 +162,7 @@ function Edition({ publication, hasEdition }) {
 
   function row(one) {
     const { path, name, status, about, trouble } = one;
+    const used = usage?.[path];
     const button = (verb, onClick) => html`
       <button aria-label=${t(`publish.${verb}Named`, { name })} onClick=${onClick}>${t(`publish.${verb}`)}</button>`;
     const describe = () => setDialog(html`
@@ -174,7 +178,8 @@ function Edition({ publication, hasEdition }) {
           ${status === "removed" && button("restore", act(() => change(restoring(path))))}
         </div>
         <small>${joinWithDots(path, status !== "removed" && filesAndSize(one.files, one.bytes), status === "new" && !one.cover && t("publish.noCover"),
-          ...changes, status === "changed" && one.described && t("publish.described"))}</small>
+          ...changes, status === "changed" && one.described && t("publish.described"),
+          used?.served_bytes && t("publish.served", { size: size(used.served_bytes), count: used.downloads }))}</small>
         ${one.withdrawn > 0 && html`<p class="error">${t("publish.withdrawn", { count: one.withdrawn })}</p>`}
         ${trouble && html`<p class="error">${trouble.includes("--skip-bad-names") ? t("publish.badNames") : trouble}</p>`}
       </li>`;
@@ -183,6 +188,7 @@ function Edition({ publication, hasEdition }) {
   const collections = (isBegun && preview?.collections) || [];
   const [altered, unchanged] = [false, true].map((is) => collections.filter(({ status, trouble }) => is === (status === "unchanged" && !trouble)));
   const listed = collections.filter(({ status }) => status !== "removed");
+  const found = collections.length > 1 && words.trim() ? withWords(collections, words) : null;
   const field = (name) => ({ value: terms[name], onInput: ({ target }) => setHeading({ ...heading, [name]: target.value }) });
   return html`
     <section class="panel stack" aria-labelledby="edition">
@@ -191,6 +197,7 @@ function Edition({ publication, hasEdition }) {
         <button onClick=${pick(t("publish.addTitle"), add, true)}>${t("publish.add")}</button>
         <button onClick=${pick(t("publish.addAllTitle"), (path) => change(adding("subfolders", path)))}>${t("publish.addAll")}</button>
         <button disabled=${listed.length === 0} onClick=${() => chooser.current.click()}>${t("publish.csv")}</button>
+        ${hasEdition && html`<button onClick=${act(exportCsv)}>${t("publish.export")}</button>`}
         <input ref=${chooser} type="file" accept=".csv,text/csv" hidden onChange=${act(importCsv)} />
       </div>
       <small>${t("publish.hint")}</small>
@@ -201,8 +208,12 @@ function Edition({ publication, hasEdition }) {
           ${altered.length ? joinWithDots(...Object.keys(STATUS_COLOURS).map((kind) => preview.counts[kind] && t(`news.${kind}Count`, { count: preview.counts[kind] }))) : t("publish.same")}
         </p>`}
       ${isBegun && preview?.skipped.length > 0 && html`<p id="skipped" dir="auto">${t("publish.skipped", { names: preview.skipped.join(", ") })}</p>`}
-      <${Rows} id="altered" collections=${altered} row=${row} />
-      ${unchanged.length > 0 && html`
+      ${collections.length > 1 && html`
+        <input type="search" value=${words} aria-label=${t("publish.search")} placeholder=${t("publish.search")}
+          autocomplete="off" spellcheck=${false} dir="auto" onInput=${({ target }) => setWords(target.value)} />`}
+      ${found?.length === 0 && html`<p role="status">${t("publish.nothing")}</p>`}
+      <${Rows} id="altered" collections=${found ?? altered} row=${row} />
+      ${!found && unchanged.length > 0 && html`
         <${Collapsible} summary=${t("publish.unchanged", { count: unchanged.length })}><${Rows} collections=${unchanged} row=${row} /><//>`}
       <form class="stack" onSubmit=${act(publish)}>
         <div class="pair">
@@ -220,6 +231,19 @@ function Edition({ publication, hasEdition }) {
       </form>
     </section>
     ${dialog}`;
+}
+
+async function exportCsv() {
+  const href = URL.createObjectURL(new Blob([await call("export")], { type: "text/csv" }));
+  Object.assign(document.createElement("a"), { href, download: t("publish.exportName") }).click();
+  setTimeout(() => URL.revokeObjectURL(href), EXPORT_LIFETIME_MS);
+}
+
+// Returns the collections that have all these words in their path or their description.
+function withWords(collections, text) {
+  const words = split(foldCase(text), /\s+/);
+  const folded = (one) => (one.folded ??= foldCase([one.path, ...Object.values(one.about)].join(" ")));
+  return collections.filter((one) => words.every((word) => folded(one).includes(word)));
 }
 
 // Adds to `descriptions` every field that a preview has from a CSV file, so that the file is treated like

@@ -59,10 +59,13 @@ export function Collapsible({ summary, open = false, children }) {
     </details>`;
 }
 
+// `text` may be a function that fetches it. Safari writes to the clipboard only during the click, so it is
+// given a promise.
 export function CopyButton({ text, label = t("common.copyLink") }) {
   const [copied, setCopied] = useState(false);
   async function copy() {
-    await navigator.clipboard.writeText(text);
+    const promised = () => new ClipboardItem({ "text/plain": text().then((got) => new Blob([got], { type: "text/plain" })) });
+    await (typeof text === "function" ? navigator.clipboard.write([promised()]) : navigator.clipboard.writeText(text));
     setCopied(true);
     setTimeout(() => setCopied(false), COPIED_MS);
   }
