@@ -60,3 +60,21 @@ When other runs or the host's other tenants took processor time, relays stood id
 
 What the retuned controller gains by itself. In the first 60 s of `peak` it verified 803 MB, and the earlier values 814, so it costs little
 capacity. Its purpose is the order of downloads, and the one whole run without it was spoiled. `peak-patient` has not been judged.
+
+## Where relays have room
+
+3331745e and 028f5fb7 ran in turn on a quiet machine of 32 cores, with these workloads side by side. Each cell has seeds 851, 852 and 853.
+No run had a violation, or any lateness.
+
+| | 3331745e | 028f5fb7 |
+|---|---|---|
+| `single-hidden`, time ÷ ideal | 1.07, 1.07, 1.07 | 1.07, 1.06, 1.07 |
+| `single-public` | 0.99, 1.00, 0.99 | 0.99, 0.99, 1.00 |
+| `worst-links` | 1.17, 1.16, 1.15 | 1.16, 1.15, 1.15 |
+| `no-udp` | | 1.08, 1.08, 1.09 |
+| `duel-roomy`, p50 | 1.10, 1.08, 1.03 | 1.10, 1.08, 1.01 |
+| `duel-roomy`, p95 | 1.38, 1.25, 1.08 | 1.50, 1.27, 1.07 |
+| `sprint`, Mbit/s | 177, 167, 182 | 226, 222, 232 |
+| `sprint`, relays' processor seconds for a GB | 75, 79, 73 | 36, 37, 37 |
+
+The first piece comes 0.1-0.5 s later than it did on most runs. Without UDP it takes 8.4-8.6 s, and relays carry 1.5% more bytes.
