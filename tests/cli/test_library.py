@@ -375,7 +375,12 @@ def test_warnings_and_each_kind_of_wait_are_put_plainly(page, reader):
             "The network is busy, or its relays do not answer. It will go on by itself.",
         ),
         ("downloading", "blocked", "UDP may be blocked", "UDP may be blocked."),
-        ("waiting", "monthly limit", "the month's limit is reached", "The month's limit is reached."),
+        (
+            "waiting",
+            "monthly limit",
+            "the month's limit is reached",
+            "This month\u2019s data is used up. It will go on by itself.",
+        ),
         (
             "failed",
             "failed",
