@@ -14,6 +14,8 @@ CONGESTION_CONTROL = b"bbr"
 MAX_UNSENT_BYTES = 16 * 1024
 # Where the kernel does not say how much a socket holds, its whole send buffer is limited instead.
 UNMEASURED_SEND_BUFFER_BYTES = 128 * 1024
+# This keeps packets within 1,280 bytes, as cells are, because some paths silently drop larger ones.
+MAX_SEGMENT_BYTES = 1220
 
 _SEGMENT_HEADER_BYTES = {socket.AF_INET: 52, socket.AF_INET6: 72}  # IP and TCP, with timestamps.
 # Linux's `tcp_info`, as far as `bytes_sent`: `bytes_received`, `segs_out` and `segs_in` come before that.
@@ -35,6 +37,8 @@ def tune_for_cells(sock: socket.socket) -> None:
     options: list[tuple[int, int | bytes]] = [(socket.TCP_NODELAY, True)]
     if hasattr(socket, "TCP_NOTSENT_LOWAT"):
         options.append((socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES))
+    if hasattr(socket, "TCP_MAXSEG"):
+        options.append((socket.TCP_MAXSEG, MAX_SEGMENT_BYTES))
     if sys.platform == "linux":
         options.append((socket.TCP_CONGESTION, CONGESTION_CONTROL))
     for option, value in options:
