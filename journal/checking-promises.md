@@ -302,3 +302,9 @@ has anything newer for it, it still serves its old list, which misleads only [a 
   that day comes. Downloads go on with the last one.
 - A peer can name piece four million in its holdings, and so make each operation on them handle half a megabyte. It is
   bounded, and we did not measure what it costs.
+
+## A storm with packing, TCP and background downloads
+
+Storm 50006 ran once on 70ea21fb, with 226 faults, at a mean load of 67. Forty checks held, and `work_finishes` broke: the reader without UDP
+got nothing in 837 s, because its path silently dropped TCP's full-size packets. Streams now use segments of 1,220 bytes. That reader also kept the
+storm from its last stages, so seven checks were not tried, the 50 ms of the third promise among them. No storm has run since the fix.

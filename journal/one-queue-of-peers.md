@@ -64,7 +64,7 @@ rejected at once: a long download would come to claim all of the home's guards, 
 It had two costs. In a network of 16 relays, a share whose primary guards all failed during a download found at most one reserve unclaimed. And storm 50004 broke
 `own_guard_meets_no_seeder`: a download met a public seeder at a relay through which a share of the same home had seeded until it was killed, 32 s earlier. Claims end with their
 process, but the relay still had its link to that address. The three packets that the check saw were probably the kernel's answers to its pings, and the relay was probably a
-reserve guard. Neither was proved. That storm also added 58 ms in its siege, at a load of 34 to 40. No storm has run since.
+reserve guard. Neither was proved. That storm also added 58 ms in its siege, at a load of 34 to 40.
 
 Downloads therefore avoid all six again. A safe version would save which reserves have been used, and avoid those too. The rare fallback to the sample, when no other relay
 works, has the same gap. [The safe version](waste.md#seeding-guards) has since been built.
