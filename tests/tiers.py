@@ -3,8 +3,8 @@
 `make test` runs each file's quickest tests until they add up to `FILE_ALLOWANCE_S`, and every test that is
 quicker than `QUICK_S`. A new test is in that tier until `make tiers` has timed it.
 
-The tests that `longest.txt` names get the marker `longest`. Each takes minutes on one core, and several
-times as long on a crowded machine, so `make slow-test` runs them with nothing else beside them.
+The tests that `longest.txt` names get the marker `longest`. Each takes minutes on one core, or counts traffic
+that a crowded machine inflates, so `make slow-test` runs them with nothing else beside them.
 """
 
 from collections import Counter
