@@ -43,6 +43,20 @@ while True:
                 time.sleep(0.05)
 """
 
+# Lists the daemon's transfers, or kills it, for each line of input. On a busy machine a command takes
+# twenty seconds to start under Wine, so the downloads would be over before the first kill.
+OPERATOR = """
+import json, os, sys, time
+from lanternfish.daemon.remote import DaemonClient
+from lanternfish.runtime import Home
+print("null", flush=True)
+for line in sys.stdin:
+    daemon = DaemonClient(Home())
+    answer = os.kill(daemon.call("status")["pid"], 9) if "kill" in line else daemon.call("list")
+    print(json.dumps(answer), flush=True)
+    time.sleep(0.5)
+"""
+
 
 def windows_path(path):
     return "Z:" + str(path).replace("/", "\\")
@@ -81,6 +95,20 @@ class WindowsUser(Person):
         """With no warning, as the Task Manager does. Wine tells Linux a status of 0 all the same."""
         self.wine(self.python, "-c", f"import os; os.kill({self.ask('status')['pid']}, 9)")
         running.process.wait(TIMEOUT)
+
+    def start_operator(self):
+        """Returns a function that takes "list" or "kill", and does that without starting a process."""
+        command, pipe = [*self.command[:-2], "-c", OPERATOR], subprocess.PIPE
+        process = subprocess.Popen(command, env=self.environment, stdin=pipe, stdout=pipe, text=True)
+        self.enter_context(process)
+        self.callback(process.kill)
+        assert process.stdout.readline()
+
+        def operate(order):
+            print(order, file=process.stdin, flush=True)
+            return json.loads(process.stdout.readline())
+
+        return operate
 
     def set_browser(self):
         """Gives Windows a browser that only writes down the address. Returns a function that takes it."""
@@ -200,11 +228,15 @@ def test_a_busy_daemon_is_killed_again_and_again_while_a_scanner_holds_its_files
     links = [archivist.offer(name, files) for name, files in originals.items()]
     (out := user.drive / "out").mkdir()
     user.environment["LANTERNFISH_NETWORK"] = windows_path(network_file)
-    told = {}
+    told, operate = {}, user.start_operator()
+
+    def kill(daemon):
+        operate("kill")
+        daemon.process.wait(TIMEOUT)
 
     def look():
         """How much is verified in all. No figure ever falls, and whatever is in view is whole."""
-        for one in user.ask("list")["transfers"]:
+        for one in operate("list")["transfers"]:
             assert not one["error"]
             assert one["verified_bytes"] >= told.get(one["link"], 0)
             told[one["link"]] = one["verified_bytes"]
@@ -216,17 +248,18 @@ def test_a_busy_daemon_is_killed_again_and_again_while_a_scanner_holds_its_files
     daemon = user.daemon("--download-limit", "2Mbit")
     for link in links:
         user.start("get", link, "--to", r"C:\out", "--seed")
-    user.wait_for(lambda: look() and len(told) == len(links))
     scanner = Running([*user.command[:-2], "-c", SCANNER], user.environment, user.folder / "scanner")
+    user.wait_for(lambda: look() and len(told) == len(links))
     for _ in range(3):
         user.wait_for(lambda before=look(): look() > before)  # noqa: B008
-        user.terminate(daemon)
+        kill(daemon)
         daemon = user.daemon("--download-limit", "2Mbit")
-    user.terminate(daemon)
+    kill(daemon)
     user.daemon()
     assert scanner.process.poll() is None
     user.wait_for(lambda: look() and all((out / name).exists() for name in originals))
     assert all(user.has(out / name) == files for name, files in originals.items())
+    assert {one["link"] for one in user.ask("list")["transfers"] if not one["error"]} == {*links}
 
 
 def test_a_double_click_on_a_federations_bundle_opens_a_page_that_needs_only_a_link(
