@@ -245,7 +245,8 @@ class Dialler:
         )
         peer.on_invited(now)
         self.progress.on_tried(peer, now)
-        self._multipath.on_new_path(now)
+        if not self._leaves_dearer_connections(peer):
+            self._multipath.on_new_path(now)
         rendezvous.invite(
             peer.descriptor,
             self._uri,
@@ -262,6 +263,13 @@ class Dialler:
             pending = [each for each in carrier.carried_invitations if each.is_invitation_pending]
             carrier.carried_invitations = [*pending, rendezvous]
         return True
+
+    def _leaves_dearer_connections(self, invited: PeerState) -> bool:
+        """Whether inviting a public peer replaces none of the hidden ones that burden full relays."""
+        multipath = self._multipath
+        is_growing = len(self._connections) + len(self.calls) <= multipath.size
+        has_hidden = any(not each.peer.descriptor.public for each in self._connections)
+        return invited.descriptor.public and is_growing and has_hidden and not multipath.relays_have_room
 
     def _withdraw_surplus_invitations(self, now: float) -> None:
         """While relays are refusing circuits, surplus invitations would compete with the necessary ones."""
