@@ -40,6 +40,9 @@ PROMETHEUS_GAUGES = {
     ),
     "month_used_bytes": ("month.used_bytes", "Bytes sent and received in this calendar month."),
     "month_limit_bytes": ("month.limit_bytes", "The monthly quota."),
+}
+# Only a directory has these.
+NETWORK_GAUGES = {
     "network_stable_relays": ("census.stable_relays", "Listed relays that can be entry relays."),
     "network_outbound_only_relays": ("census.outbound_only_relays", "Listed relays that accept no links."),
 }
@@ -107,7 +110,7 @@ class PrometheusExporter(Collector):
     def collect(self) -> Iterator[Metric]:
         status = self._status()
         for family, table in (
-            (GaugeMetricFamily, PROMETHEUS_GAUGES),
+            (GaugeMetricFamily, PROMETHEUS_GAUGES | NETWORK_GAUGES),
             (CounterMetricFamily, PROMETHEUS_COUNTERS),
         ):
             for name, (place, meaning) in table.items():
