@@ -62,6 +62,11 @@ dictionary. Those are spread over the whole file, linearised or not. `pdf.html` 
 library. The patch would pick a wrong page in a node that mixes empty and larger subtrees so that its count still equals its
 number of children. Text is not stored apart from scans, so a search costs the pages that it passes.
 
+A search used to await each batch of pages before asking for the next, so the end of every batch was fetched redundantly.
+After its first megabyte, it now stays at least 2 MB ahead. Searching all of 8.1 MB cost 12.1 MB before, 11.8 and 11.9 with
+larger batches alone, and 11.3 now. Those are single runs, and the last had the lowest load (30 against 45 to 50). Beside the
+whole test suite the old way cost 13.6 and 14.0 MB, and the new one has not been measured there.
+
 ## TIFF and JPEG 2000
 
 | option | for | against |
