@@ -171,7 +171,11 @@ class CircuitManager:
         first_hop = circuit.path[0]
         if why is CloseReason.GUARD_LOST:
             self.budget.on_first_hop_timeout(first_hop.id)
-        elif why is not CloseReason.REFUSED and circuit.failed_at != LAST_HOP_INDEX:
+        elif why is CloseReason.REFUSED:
+            # The path had room. Otherwise false invitations, which never succeed, would prolong a backoff.
+            if self.budget.is_backing_off(now):
+                self.budget.on_circuit_opened(first_hop.id, now)
+        elif circuit.failed_at != LAST_HOP_INDEX:
             charge = (
                 self.budget.on_circuit_refused
                 if why in (CloseReason.BUSY, CloseReason.TIMED_OUT)

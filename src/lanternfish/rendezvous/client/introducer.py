@@ -54,7 +54,7 @@ class Introducer:
             list(dict.fromkeys(descriptor.intro_circuits)), len(set(descriptor.intro_circuits))
         )
         self._attempts: dict[IntroCircuitAddress, Circuit | ProofOfWorkSearch] = {}
-        self._accepted_at = -math.inf
+        self._accepted_at, self._first_accepted_at = -math.inf, math.inf
         self._bid = 0
 
     def has_room_for(self, introduction: bytes) -> bool:
@@ -163,15 +163,18 @@ class Introducer:
         if price is None:
             self._give_up_on(intro_circuit, now)
         elif delivery == IntroduceStatus.ACCEPTED and price.score <= bid:
-            self._accepted_at = now
+            self._accepted_at, self._first_accepted_at = now, min(now, self._first_accepted_at)
         else:
             self._raise_bid(intro_circuit, price, now)
 
     def _raise_bid(self, intro_circuit: IntroCircuitAddress, price: ProofOfWorkQuote, now: float) -> None:
         # We bid only if no copy of the introduction is in flight or was recently accepted. A crowd of honest
         # downloaders can also fill an introduction circuit, and should not raise the price merely to deliver
-        # duplicates.
-        if self._attempts or now < self._accepted_at + ACCEPTED_INTRODUCTION_WAIT_S:
+        # duplicates. But a free copy can be accepted and then starve, so once others are paying, free copies
+        # put off our first bid only once.
+        has_starved = not self._bid and now > self._first_accepted_at + ACCEPTED_INTRODUCTION_WAIT_S
+        may_arrive = self._attempts or now < self._accepted_at + ACCEPTED_INTRODUCTION_WAIT_S
+        if may_arrive and not (has_starved and price.score):
             return
         self._bid = min(MAX_INTRODUCTION_BID, max(MIN_INTRODUCTION_BID, 2 * price.score, 2 * self._bid))
         subject, target = (
