@@ -39,8 +39,8 @@ tiers: .venv/installed-dev
 
 ## The tests that start real processes, or run for long.
 slow-test: .venv/installed-dev
-	$(BIN)/pytest -q -n auto --maxprocesses 19 -m longest --durations 10
-	$(BIN)/pytest -q -n auto --maxprocesses 20 --dist worksteal -m "slow and not longest" --durations 10
+	$(BIN)/pytest -q -n auto --maxprocesses 8 --dist worksteal -m longest --durations 10
+	$(BIN)/pytest -q -n auto --maxprocesses 14 --dist worksteal -m "slow and not longest" --durations 10
 
 ## Builds the source archive, a wheel for every system, a compiled wheel for this one, the Windows installer and
 ## bundle, and their checksums. Needs NSIS, and MinGW to compile for Windows.

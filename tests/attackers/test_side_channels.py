@@ -1,6 +1,8 @@
 """Each attack in `side_channels/` works without its fix, and not with it. Its command runs it at length."""
 
 from contextlib import nullcontext
+from functools import partial
+from multiprocessing import get_context
 
 import pytest
 
@@ -25,6 +27,11 @@ from tests.attackers.side_channels.both_addresses import shares
 from tests.attackers.side_channels.rig import Setting
 
 SEEDS = 1, 2, 3
+PROCESSES = 3
+
+
+def hits_among_3000_relays(attack, seconds: float, fixed: bool, seed: int) -> int:
+    return attack(Setting(seed, 3000, seconds, fixed=fixed)).hits
 
 
 @pytest.mark.parametrize(
@@ -63,14 +70,14 @@ def test_guards_are_found_only_without_the_fix(attack, side, relays, seconds):
     ids=lambda value: getattr(value, "__name__", str(value)).rpartition(".")[2],
 )
 def test_an_adapted_attack_finds_a_guard_only_without_its_fix(attack, seconds):
-    def hits(seed: int, fixed: bool) -> int:
-        return attack.attack(Setting(seed, 3000, seconds, fixed=fixed)).hits
-
+    unfixed, fixed = (partial(hits_among_3000_relays, attack.attack, seconds, each) for each in (False, True))
     # The weakest of these attacks wins one run in four without its fix, so the fix is tried where it won.
-    first = next(seed for seed in range(1, 13) if hits(seed, fixed=False))
-    assert hits(first, fixed=True) == 0
-    if attack is loss_rates:  # Chance alone makes it name a guard in about one run of twenty.
-        assert sum(hits(seed, fixed=True) for seed in range(first + 1, first + 5)) <= 1
+    with get_context("fork").Pool(PROCESSES) as pool:
+        first = next(seed for seed, hits in enumerate(pool.imap(unfixed, range(1, 13)), 1) if hits)
+    # Chance alone makes `loss_rates` name a guard in about one run of twenty.
+    with get_context("fork").Pool(PROCESSES) as pool:
+        where_it_won, *later = pool.map(fixed, range(first, first + (5 if attack is loss_rates else 1)), 1)
+    assert where_it_won == 0 and sum(later) <= 1
 
 
 @pytest.mark.slow
