@@ -16,3 +16,12 @@ longer notices if real processes begin to sync more often.
 We expected Debian's optimised Python to save a quarter of the simulations' time. Sharing one core with the plain build, it saved under a tenth.
 
 Each request still costs a daemon time in proportion to its number of transfers.
+
+## What the whole suite then found
+
+| test | cause | change |
+|---|---|---|
+| A newcomer under a flood of introductions took 103 s. | The seeder's backoff never ended, since false invitations gave it no successes. The reader never bid, since one introduction point accepted free copies that then starved. | With only the first mended, the reader had no connection after 39 s. With both, it finished in 9 s. |
+| A public seeder carried 1.5 times what two hidden ones did, on full relays. | Each added connection postponed resampling. | It now carries 3.3 times as much. |
+
+Both are single seeds of the simulator.
