@@ -25,3 +25,9 @@ Each request still costs a daemon time in proportion to its number of transfers.
 | A public seeder carried 1.5 times what two hidden ones did, on full relays. | Each added connection postponed resampling. | It now carries 3.3 times as much. |
 
 Both are single seeds of the simulator.
+
+The flood's two changes have costs. Any hop's refusal now shortens a backoff, so a guard or a middle can do that without forwarding. And a hostile
+introduction point can make a reader compute one bid by accepting a copy and then quoting a price, which shows the speed of its processor.
+
+The cost budget's `full` and `overload` run without turns, as their figures were recorded. With turns, `overload` had not ended after seven minutes.
+Faults of pacing on full relays therefore go unnoticed there.
