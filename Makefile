@@ -37,9 +37,12 @@ long-test: .venv/installed-dev
 tiers: .venv/installed-dev
 	$(BIN)/pytest -q -n auto --dist worksteal -m "not slow" --write-tiers
 
-## The tests that start real processes, or run for long.
+## The tests that start real processes, or run for long. The processes of the solitary ones mostly wait for each other,
+## so they suffer most from a crowd.
+SOLITARY := tests/cli/test_many_collections.py tests/promises/test_brimming.py tests/promises/test_siege.py
 slow-test: .venv/installed-dev
-	$(BIN)/pytest -q -n auto --maxprocesses 8 --dist worksteal -m longest --durations 10
+	$(BIN)/pytest -q -n auto --maxprocesses 3 -m longest $(SOLITARY) --durations 3
+	$(BIN)/pytest -q -n auto --maxprocesses 8 --dist worksteal -m longest $(SOLITARY:%=--ignore %) --durations 10
 	$(BIN)/pytest -q -n auto --maxprocesses 14 --dist worksteal -m "slow and not longest" --durations 10
 
 ## Builds the source archive, a wheel for every system, a compiled wheel for this one, the Windows installer and

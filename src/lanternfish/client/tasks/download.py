@@ -93,6 +93,7 @@ class DownloadTask(TransferTask):
         self._copy = SavedCopyWatcher(self.host, self.staging, self._on_copy_checked)
         # A cache for `find_excluded_file`: the exclusion rules' hash and the real paths, and their result.
         self._excluded: tuple[object, str | None] = None, None
+        self._grounds_for_only_seeding: object = None
         self._playback_store = PlaybackStore(self._uri)
         self._playback_timer = self.host.timer(self._close_playback_store)
         self._look_for_replaced_editions()
@@ -471,10 +472,17 @@ class DownloadTask(TransferTask):
         return not self.request.seed and self.goal_reached
 
     def is_only_seeding(self) -> bool:
-        download, request = self._download, self.request
-        if not (download and download.saved and request.seed) or request.replace or self.transfer.paused:
+        if not (self._download and self._download.saved and self.is_running) or self.failure:
             return False
-        return self.is_running and self.goal_reached and not (self.failure or self.find_excluded_file())
+        # Every request asks this of every download. The rest of the answer depends only on these records.
+        grounds = self.transfer, self.resume_data, self._copy.found, self.client.choices.exclusions_version
+        if grounds != self._grounds_for_only_seeding:
+            request = self.request
+            is_settled = request.seed and self.goal_reached and not (request.replace or self.transfer.paused)
+            if not (is_settled and self._manifest) or self.find_excluded_file():
+                return False
+            self._grounds_for_only_seeding = grounds
+        return True
 
     @property
     def is_seeding_unsaved_files(self) -> bool:
