@@ -28,6 +28,7 @@ from lanternfish.onion.unknown_circuits import UnknownCircuitResponder
 from lanternfish.rendezvous.client import IntroductionBatcher
 from lanternfish.rendezvous.introduction import Invitation, collection_label, initiate_handshake
 from lanternfish.rendezvous.messages import RENDEZVOUS_COOKIE_SIZE, ServiceRequest
+from lanternfish.rendezvous.service.join import INITIAL_GREETING_RETRANSMIT_S
 from lanternfish.rendezvous.topic import topic_day_number
 from lanternfish.wire import sizes
 from tests.attackers.side_channels.rig import Hunt, Net, Prober, Result, Setting, running
@@ -145,7 +146,7 @@ def attack(setting: Setting) -> Result:
         sim.run(2.5)
         middle = max(hunt.spy.round_trips, key=lambda m: len(gatekeeper.waiting[m]) / part_of_one_link(m))
         sim.run(10)
-        greeted_after = min(hunt.spy.round_trips[middle]) + 0.5
+        greeted_after = min(hunt.spy.round_trips[middle]) + INITIAL_GREETING_RETRANSMIT_S
         to_middle = distance(net, setting, hunt.spy.relay, middle) / 2
         part = part_of_one_link(middle)
         candidates = [relay for relay in net.candidates(Side.SEED) if relay not in (middle, hunt.spy.relay)]
