@@ -84,7 +84,9 @@ def has_hidden_flag(found: os.stat_result) -> bool:
 
 def usable_cores() -> int:
     """Returns the number of processor cores on which this process may run."""
-    return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
+    if sys.platform == "linux":
+        return len(os.sched_getaffinity(0))
+    return os.cpu_count() or 1
 
 
 def ensure_owner_only_file(path: Path) -> None:
