@@ -42,7 +42,7 @@ tiers: .venv/installed-dev
 SOLITARY := tests/cli/test_many_collections.py tests/promises/test_brimming.py tests/promises/test_siege.py
 slow-test: .venv/installed-dev
 	$(BIN)/pytest -q -n auto --maxprocesses 3 -m longest $(SOLITARY) --durations 3
-	$(BIN)/pytest -q -n auto --maxprocesses 8 --dist worksteal -m longest $(SOLITARY:%=--ignore %) --durations 10
+	$(BIN)/pytest -q -n auto --maxprocesses 5 --dist worksteal -m longest $(SOLITARY:%=--ignore %) --durations 10
 	$(BIN)/pytest -q -n auto --maxprocesses 14 --dist worksteal -m "slow and not longest" --durations 10
 
 ## Builds the source archive, a wheel for every system, a compiled wheel for this one, the Windows installer and
@@ -63,7 +63,7 @@ dist-test: dist
 	$(BIN)/mypy --platform win32 --cache-dir .mypy_cache/win32 -p lanternfish.system
 	$(BIN)/mypy --platform darwin --cache-dir .mypy_cache/darwin -p lanternfish.system
 	cd dist && sha256sum --check --quiet SHA256SUMS
-	DIST=dist setarch -R $(BIN)/pytest -q -n 8 --dist worksteal tests/installed --durations 6
+	DIST=dist setarch -R $(BIN)/pytest -q -n 4 --dist worksteal tests/installed --durations 6
 
 ## Fuzz every decoder and state machine for FUZZ_S seconds each. Atheris has wheels for few platforms, so it comes here.
 FUZZ_S ?= 10

@@ -7,7 +7,7 @@ runs on a crowded virtual machine, which lost a third of its processor time to i
 |---|---|---|
 | A saved download looked for seeders whenever it started. | The daemon took on 625 downloads in 345 s. With this change alone, it took 937 in 180 s. | It looks only once it lacks a piece. |
 | Hundreds of processes shared one filesystem's journal. | A process made 60 syncs a second, against 1,140 alone. | Tests with real processes keep their files in memory. |
-| Tests of several minutes ran three to five times slower in a crowd. | | The longest run apart from the rest, three or eight at a time. |
+| Tests of several minutes ran three to five times slower in a crowd. | | The longest run apart from the rest, three or five at a time. |
 | Python's collector took 5-18% of three large simulations. | | The tests collect less often. |
 
 A filesystem in memory reuses no inode numbers and makes syncs free. The quick and the simulated tests therefore stay on the real disk, but CI no
@@ -32,3 +32,7 @@ introduction point can make a reader compute one bid by accepting a copy and the
 
 The cost budget's `full` and `overload` run without turns, as their figures were recorded. With turns, `overload` had not ended after seven minutes.
 Faults of pacing on full relays therefore go unnoticed there.
+
+Two attacks had stopped winning even without their fixes, since a seeder now repeats its greeting after 1 s and not 0.5 s. `stray_answers` had
+its own copy of the old delay. `lost_handshakes` won on none of twelve seeds, and ranked a guard fourth on the first. Its peer now waits 8 s for
+each meeting, and ranks that guard second; 5.5 s changed nothing. With the fix, no guard ranks above 400 either way.

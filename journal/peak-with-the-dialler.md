@@ -78,3 +78,19 @@ No run had a violation, or any lateness.
 | `sprint`, relays' processor seconds for a GB | 75, 79, 73 | 36, 37, 37 |
 
 The first piece comes 0.1-0.5 s later than it did on most runs. Without UDP it takes 8.4-8.6 s, and relays carry 1.5% more bytes.
+
+## The peak again, and packing
+
+3331745e and 70ea21fb ran in turn on that machine. Each cell has seeds 851 and 852. The host was contended during the first run of 3331745e.
+
+| `peak` | 3331745e | 70ea21fb |
+|---|---|---|
+| time ÷ ideal, p50 | 2.01, 1.89 | 1.42, 1.41 |
+| time ÷ ideal, p95 | 2.95, 2.56 | 1.99, 1.90 |
+| relayed bytes for each verified one | 6.40, 6.36 | 5.83, 5.69 |
+| longest stall, s | 24, 22 | 17, 12 |
+| relays' processor seconds for a GB | 489, 463 | 254, 267 |
+| largest client, MiB | 120, 130 | 147, 142 |
+
+On seed 851, packing took the median download of `real-content` from 92 to 64 s, and its relayed bytes from 4.94 to 3.34. It took `single-tiff`
+from 108 to 52 s. It added 32-44 MiB to the largest client.

@@ -72,11 +72,16 @@ def test_guards_are_found_only_without_the_fix(attack, side, relays, seconds):
 def test_an_adapted_attack_finds_a_guard_only_without_its_fix(attack, seconds):
     unfixed, fixed = (partial(hits_among_3000_relays, attack.attack, seconds, each) for each in (False, True))
     # The weakest of these attacks wins one run in four without its fix, so the fix is tried where it won.
-    with get_context("fork").Pool(PROCESSES) as pool:
-        first = next(seed for seed, hits in enumerate(pool.imap(unfixed, range(1, 13)), 1) if hits)
-    # Chance alone makes `loss_rates` name a guard in about one run of twenty.
-    with get_context("fork").Pool(PROCESSES) as pool:
-        where_it_won, *later = pool.map(fixed, range(first, first + (5 if attack is loss_rates else 1)), 1)
+    # The runs with the fix are started early, for the seeds on which it may prove to have won.
+    new_pool = partial(get_context("fork").Pool, PROCESSES)
+    with new_pool() as with_fix:
+        started = {seed: with_fix.apply_async(fixed, [seed]) for seed in range(1, PROCESSES + 1)}
+        with new_pool() as without:
+            first = next(seed for seed, hits in enumerate(without.imap(unfixed, range(1, 13)), 1) if hits)
+        # Chance alone makes `loss_rates` name a guard in about one run of twenty.
+        seeds = range(first, first + (5 if attack is loss_rates else 1))
+        runs = [started.get(seed) or with_fix.apply_async(fixed, [seed]) for seed in seeds]
+        where_it_won, *later = (run.get() for run in runs)
     assert where_it_won == 0 and sum(later) <= 1
 
 

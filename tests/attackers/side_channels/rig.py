@@ -193,6 +193,8 @@ class Hunt:
     with the spy as its introduction point, and never answers, so that the downloader asks again.
     """
 
+    patience_s = 5  # The peer gives up each meeting after this long.
+
     def __init__(self, net: Net, side: Side, spy_capacity: float = 0) -> None:
         self._sim = net.sim
         self.victim = Seeder(net) if side is Side.SEED else Downloader(net)
@@ -213,7 +215,9 @@ class Hunt:
         self._sim.run(times * gap + settle)
 
     def _meet(self, now: float) -> None:
-        self._downloader.host.timer(self._downloader.meet(self._offer.descriptor).close, now + 5)
+        self._downloader.host.timer(
+            self._downloader.meet(self._offer.descriptor).close, now + self.patience_s
+        )
 
 
 class Prober(SimulatedUser):
