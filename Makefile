@@ -37,12 +37,11 @@ long-test: .venv/installed-dev
 tiers: .venv/installed-dev
 	$(BIN)/pytest -q -n auto --dist worksteal -m "not slow" --write-tiers
 
-## The tests that start real processes, or run for long. The processes of the solitary ones mostly wait for each other,
-## so they suffer most from a crowd.
-SOLITARY := tests/cli/test_many_collections.py tests/promises/test_brimming.py tests/promises/test_siege.py
+## The tests that start real processes, or run for long. The solitary ones come nearest to their time limits.
+SOLITARY := many_collections or brimming or siege or stray_answers
 slow-test: .venv/installed-dev
-	$(BIN)/pytest -q -n auto --maxprocesses 3 -m longest $(SOLITARY) --durations 3
-	$(BIN)/pytest -q -n auto --maxprocesses 5 --dist worksteal -m longest $(SOLITARY:%=--ignore %) --durations 10
+	$(BIN)/pytest -q -n auto --maxprocesses 4 -m longest -k "$(SOLITARY)" --durations 4
+	$(BIN)/pytest -q -n auto --maxprocesses 5 --dist worksteal -m longest -k "not ($(SOLITARY))" --durations 10
 	$(BIN)/pytest -q -n auto --maxprocesses 14 --dist worksteal -m "slow and not longest" --durations 10
 
 ## Builds the source archive, a wheel for every system, a compiled wheel for this one, the Windows installer and

@@ -12,9 +12,7 @@ import json
 import multiprocessing
 import re
 import sys
-from itertools import filterfalse
 from multiprocessing.connection import Connection
-from operator import attrgetter
 from pathlib import Path
 from random import Random
 from types import SimpleNamespace
@@ -85,10 +83,17 @@ class Attackers:
             self.listed += [Relay(key.public, address, Side.SEED, 10**6)] * (number < LISTED)
         self._turns = list(self.bots.values())
         self._held: list[Circuit] = []
+        self._held_set, self._ended = set(), set()
+        self._owner = SimpleNamespace(
+            on_circuit_opened=no_op_callback, on_circuit_ended=lambda circuit, *_: self._ended.add(circuit)
+        )
         self._count = 0
 
     def step(self, now: float, flooding: bool) -> None:
-        self._held = [*filterfalse(attrgetter("closed"), self._held)]
+        for circuit in self._ended & self._held_set:
+            self._held.remove(circuit)
+            self._held_set.remove(circuit)
+        self._ended.clear()
         for _ in range(6):
             self._count += 1
             if len(self._held) < MAX_CIRCUITS_PER_RELAY - 400 and self._count % 3 == 0:
@@ -97,6 +102,7 @@ class Attackers:
                         [VICTIM], ServiceRequest.LISTEN, self.random.randbytes(CLAIM_SECRET_SIZE), now
                     )
                 )
+                self._held_set.add(self._held[-1])
             elif self._count % 12 == 1:  # so that it opens a link to every listed relay
                 self._build(
                     [VICTIM, self.listed[1 + self._count // 12 % LISTED]], ServiceRequest.LISTEN, b"", now
@@ -123,7 +129,7 @@ class Attackers:
         link = links.connect(VICTIM.address, VICTIM.key, now)
         return Circuit(
             links.host,
-            NOBODY,
+            self._owner,
             link,
             path,
             bytes([request]) + body,

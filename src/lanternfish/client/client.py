@@ -52,6 +52,8 @@ LIBRARY_POLL_INTERVAL_S = 1
 # `reconcile_tasks` examines every transfer, so changes are batched before it runs. The batching delay is this
 # long for each hundred transfers.
 RECONCILE_DELAY_PER_100_TRANSFERS_S = 0.01
+# Checking the saved files and storing the progress cost more, so they are likewise spaced further apart.
+UPKEEP_DELAY_PER_100_TRANSFERS_S = 0.25
 
 WAITING_FOR_NETWORK = WaitingEvent("network", "no invitation has been accepted yet", None)
 WAITING_FOR_CONFIRMATION = WaitingEvent(
@@ -123,7 +125,7 @@ class Client:
         self._closed = False
         self._reason_to_suspend: WaitingEvent | None = None
         self._suspended_at = now
-        self._full_disk_reported_at = -math.inf
+        self._full_disk_reported_at = self._upkeep_at = -math.inf
         # The tasks that are not allowed to run, each with the `stage` of its `WaitingEvent` event.
         self._wait_stages: dict[Task, str] = {}
         self._queue = DownloadQueue(DownloadTask.is_stalled, precedence=DownloadTask.precedence)
@@ -616,6 +618,11 @@ class Client:
 
     def _periodic_reconcile(self, now: float) -> None:
         self._timer.set(now + RECONCILE_INTERVAL_S)
+        if now < self._upkeep_at:
+            self._timer.set_no_later_than(self._upkeep_at)
+            self.reconcile_tasks(now)
+            return
+        self._upkeep_at = now + len(self.transfers) // 100 * UPKEEP_DELAY_PER_100_TRANSFERS_S
         for task in self.transfers.values():
             if task.failure and now >= task.failed_at + FAILED_TRANSFER_RETRY_S and not task.transfer.paused:
                 task.failure = None
