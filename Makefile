@@ -41,8 +41,8 @@ tiers: .venv/installed-dev
 SOLITARY := many_collections or brimming or siege or stray_answers
 slow-test: .venv/installed-dev
 	$(BIN)/pytest -q -n auto --maxprocesses 4 -m longest -k "$(SOLITARY)" --durations 4
-	$(BIN)/pytest -q -n auto --maxprocesses 5 --dist worksteal -m longest -k "not ($(SOLITARY))" --durations 10
-	$(BIN)/pytest -q -n auto --maxprocesses 14 --dist worksteal -m "slow and not longest" --durations 10
+	$(BIN)/pytest -q -n auto --maxprocesses 10 --dist worksteal -m longest -k "not ($(SOLITARY))" --durations 10
+	$(BIN)/pytest -q -n auto --maxprocesses 18 --dist worksteal -m "slow and not longest" --durations 10
 
 ## Builds the source archive, a wheel for every system, a compiled wheel for this one, the Windows installer and
 ## bundle, and their checksums. Needs NSIS, and MinGW to compile for Windows.

@@ -7,7 +7,7 @@ runs on a crowded virtual machine, which lost a third of its processor time to i
 |---|---|---|
 | A saved download looked for seeders whenever it started. | The daemon took on 625 downloads in 345 s. With this change alone, it took 937 in 180 s. | It looks only once it lacks a piece. |
 | Hundreds of processes shared one filesystem's journal. | A process made 60 syncs a second, against 1,140 alone. | Tests with real processes keep their files in memory. |
-| Tests of several minutes ran three to five times slower in a crowd. | | The longest run apart from the rest, four or five at a time. |
+| Tests of several minutes ran three to five times slower in a crowd. | | The longest run apart from the rest, four or ten at a time. |
 | Python's collector took 5-18% of three large simulations. | | The tests collect less often. |
 
 A filesystem in memory reuses no inode numbers and makes syncs free. The quick and the simulated tests therefore stay on the real disk, but CI no
