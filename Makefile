@@ -3,6 +3,9 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
+# The tests start thousands of processes. With this set, each would compile the source anew.
+unexport PYTHONDONTWRITEBYTECODE
+
 .PHONY: compiled demo playground test check budget long-test slow-test tiers dist dist-test fuzz mutations coverage lint pins clean
 
 ## Download through a small network on this machine, and lose a relay on the way.

@@ -1,6 +1,7 @@
 """Each attack in `side_channels/` works without its fix, and not with it. Its command runs it at length."""
 
-from contextlib import nullcontext
+import gc
+from contextlib import ExitStack, nullcontext
 from functools import partial
 from multiprocessing import get_context
 
@@ -73,15 +74,22 @@ def test_an_adapted_attack_finds_a_guard_only_without_its_fix(attack, seconds):
     unfixed, fixed = (partial(hits_among_3000_relays, attack.attack, seconds, each) for each in (False, True))
     # The weakest of these attacks wins one run in four without its fix, so the fix is tried where it won.
     # The runs with the fix are started early, for the seeds on which it may prove to have won.
-    new_pool = partial(get_context("fork").Pool, PROCESSES)
-    with new_pool() as with_fix:
-        started = {seed: with_fix.apply_async(fixed, [seed]) for seed in range(1, PROCESSES + 1)}
-        with new_pool() as without:
+    new_pool = partial(get_context("fork").Pool, initializer=partial(gc.set_threshold, 1_000_000))
+    with ExitStack() as stack:
+
+        def start_with_fix(seed: int):
+            pool = stack.enter_context(new_pool(1))
+            return pool, pool.apply_async(fixed, [seed])
+
+        started = {seed: start_with_fix(seed) for seed in range(1, PROCESSES + 1)}
+        with new_pool(PROCESSES) as without:
             first = next(seed for seed, hits in enumerate(without.imap(unfixed, range(1, 13)), 1) if hits)
         # Chance alone makes `loss_rates` name a guard in about one run of twenty.
         seeds = range(first, first + (5 if attack is loss_rates else 1))
-        runs = [started.get(seed) or with_fix.apply_async(fixed, [seed]) for seed in seeds]
-        where_it_won, *later = (run.get() for run in runs)
+        runs = [started.pop(seed, None) or start_with_fix(seed) for seed in seeds]
+        for needless, _ in started.values():
+            needless.terminate()
+        where_it_won, *later = (run.get() for _, run in runs)
     assert where_it_won == 0 and sum(later) <= 1
 
 

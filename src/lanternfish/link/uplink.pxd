@@ -37,6 +37,8 @@ cdef class Uplink:
     cdef readonly QuietQueue _quiet
     cdef readonly Timer _stats_timer, _timer
     cdef bint claim_timestamp(self, double now) except -1
+    @cython.locals(claimants=Py_ssize_t, left=double, rate=double)
+    cpdef fair_rate(self, double now)
     cpdef count_departure(self, double now)
     @cython.locals(queued_at=double)
     cpdef _enqueue(self, FlowQueue flow_queue, long long head, bytes body, double now)
