@@ -21,6 +21,7 @@ from lab.layout import Layout, address
 from lab.records import RACK, SAMPLE_INTERVAL, Recorder
 from lab.resident import Resident, Site
 from lab.workload import Member
+from lanternfish.compiled import COMPILED
 from lanternfish.store import SharedPath
 from lanternfish.wire import Address
 
@@ -74,7 +75,7 @@ class Rack:
             member.name: _Slot(member, address(hosts[index], n)) for n, member in enumerate(members)
         }
         self._sampled_s = -math.inf
-        self.recorder.write(RACK, event="started", index=index)
+        self.recorder.write(RACK, event="started", index=index, compiled=not COMPILED.why_unused)
         for member in members:
             self.recorder.write(
                 member.name,

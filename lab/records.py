@@ -57,6 +57,8 @@ class Life:
     online_s: float | None = None  # The time at which a user first had the consensus.
     peak_mib: float = 0
     most_circuits: int = 0
+    most_cores: float = 0  # The most processor time for each second, between any two samples.
+    most_missed_lists: int = 0  # The most periods in a row for which an authority had no new list.
     verified: int = 0
     first_verified_s: float | None = None
     longest_stall_s: float = 0
@@ -73,6 +75,7 @@ class Digest:
     """The summary of one machine's part in a distributed run, small enough to collect from every machine."""
 
     index: int = 0
+    compiled: bool = False
     end_s: float = 0
     lives: dict[str, Life] = field(default_factory=dict)
     # Each time series, as sums over the sampling intervals, keyed by the interval's start.
@@ -155,7 +158,7 @@ class _Summary:
 
     def _hear_rack(self, event: Event) -> None:
         if event["event"] == "started":
-            self.digest.index = event["index"]
+            self.digest.index, self.digest.compiled = event["index"], event["compiled"]
             return
         before, self._samples[RACK] = self._samples.get(RACK, event), event
         for counter in "ticks", "idle_ticks":
@@ -168,6 +171,10 @@ class _Summary:
         for reason, count in event["drops"].items():
             self.drops[f"{life.role} {reason}"] += count - before.get("drops", {}).get(reason, 0)
         life.peak_mib = max(life.peak_mib, round(event["peak_mib"], 1))
+        if before and (elapsed := event["t"] - before["t"]) >= 1:
+            life.most_cores = max(life.most_cores, round((event["cpu_s"] - before["cpu_s"]) / elapsed, 2))
+        if life.role == "directory":
+            life.most_missed_lists = max(life.most_missed_lists, event["status"]["periods_without_list"])
         if life.role == "relay":
             life.most_circuits = max(life.most_circuits, event["status"]["circuits"])
         if uploaded := _content_sent(event) - _content_sent(before):

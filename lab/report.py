@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from statistics import fmean
 from typing import Any
 
 from lab.internet import MBIT
@@ -14,6 +15,9 @@ from lab.workload import Member, Outage, percentile, rounded
 
 RELAY_MEMORY_MIB = 256
 VIOLATIONS_SHOWN = 20
+BASELINE_S = 60  # The goodput before a disaster is averaged over this long.
+# The network has recovered once its goodput is this share of what the live relays can carry, for this long.
+RECOVERED_SHARE, RECOVERED_FOR_S = 0.9, 30
 
 
 @dataclass(frozen=True)
@@ -86,14 +90,30 @@ class Report:
                 counts.append((t, count))
         return counts
 
+    def goodput_after_faults(self) -> dict[int, float]:
+        """Goodput in each interval after the first fault, as a share of what the live relays can carry.
+
+        They are taken to carry as much for each Mbit/s of their uplinks as all relays did before the fault.
+        """
+        start_s = min(fault.start_s for fault in self.faults)
+        before = 0.0
+        for digest in self.digests:  # A destroyed machine's digest ends some time before the fault.
+            end = int(min(start_s, digest.end_s)) // SAMPLE_INTERVAL * SAMPLE_INTERVAL
+            verified = digest.series.get("verified", {})
+            before += fmean(verified.get(t, 0) for t in range(end - BASELINE_S, end, SAMPLE_INTERVAL))
+        relays = self.cast.of("relay")
+        for_each_mbit = before / _uplinks_mbit(relays, start_s - 1)
+        return {
+            t: amount / max(1, for_each_mbit * _uplinks_mbit(relays, t + SAMPLE_INTERVAL / 2))
+            for t, amount in self.series("verified").items()
+            if t >= start_s
+        }
+
     def figures(self) -> dict[str, Any]:
         relays, downloads = self._lives("relay"), self._lives("downloader")
         gigabytes = max(1, sum(life.verified for life in downloads)) / 1e9
-        firsts = [
-            (self.lives[member.name].first_verified_s or math.inf) - member.start_s
-            for member in self.judged
-            if member.name in self.lives
-        ]
+        heard = [member for member in self.judged if member.name in self.lives]
+        firsts = [(self.lives[member.name].first_verified_s or math.inf) - member.start_s for member in heard]
         list_waits = [life.online_s - life.starts[0] for life in downloads if life.online_s is not None]
         resumed = [pair for life in downloads for pair in life.resumed]
         roles = "relay", "seeder", "downloader"
@@ -103,6 +123,7 @@ class Report:
             "seed": self.cast.seed,
             "scale": self.cast.scale,
             "machines": self.machines,
+            "compiled": all(digest.compiled for digest in self.digests),
             "relays": len(relays),
             "relays_listed": sum(life.ready_s is not None for life in relays),
             "users_online": sum(life.online_s is not None for life in self.lives.values()),
@@ -114,8 +135,11 @@ class Report:
             "verified_gb": gigabytes,
             **{f"ratio_p{p}": percentile(self.ratios, p) for p in (50, 95, 100)},
             **{f"seconds_p{p}": percentile(list(self.took.values()), p) for p in (50, 95)},
+            "by_kind": {kind: self._times(members) for kind, members in self._kinds().items() if members},
+            **({"recovery_s": self._recovery_s()} if self.faults else {}),
             "first_verified_s_p95": percentile(firsts, 95),
             "longest_stall_s_p95": percentile([life.longest_stall_s for life in downloads], 95),
+            "longest_stall_s": max((self.lives[member.name].longest_stall_s for member in heard), default=0),
             "resumed": len(resumed),
             "resumed_with_less": sum(after < before for before, after in resumed),
             "relay_peak_mib": max((life.peak_mib for life in relays), default=0),
@@ -124,6 +148,11 @@ class Report:
                 (life.peak_mib for life in self._lives("seeder", "downloader")), default=0
             ),
             "directory_peak_mib": max((life.peak_mib for life in self._lives("directory")), default=0),
+            "most_missed_lists": max((life.most_missed_lists for life in self.lives.values()), default=0),
+            **{
+                f"{role}_most_cores": max((life.most_cores for life in self._lives(role)), default=0)
+                for role in ("directory", *roles)
+            },
             "all_relays_cpu_s_per_gb": self._since_zero("relay cpu_s") / gigabytes,
             "relay_bytes_per_verified_byte": self._since_zero("relay sent") / 1e9 / gigabytes,
             "public_share": self._since_zero("public content")
@@ -140,6 +169,37 @@ class Report:
     def drops(self) -> Counter[str]:
         return sum((Counter(digest.drops) for digest in self.digests), Counter())
 
+    def _kinds(self) -> dict[str, list[Member]]:
+        """The timed downloads, divided once by their collection's seeders and once by its size."""
+        public = {name for seeder in self.cast.of("seeder") if seeder.public for name in seeder.collections}
+        sizes = {
+            member: self.cast.size(member.collections[0]) for member in self.judged if not member.patient
+        }
+        middle = percentile(list(sizes.values()), 50)
+        return {
+            "some public seeders": [member for member in sizes if member.collections[0] in public],
+            "only hidden seeders": [member for member in sizes if member.collections[0] not in public],
+            "smaller half": [member for member, size in sizes.items() if size <= middle],
+            "larger half": [member for member, size in sizes.items() if size > middle],
+        }
+
+    def _times(self, members: list[Member]) -> dict[str, Any]:
+        columns = {
+            "ratio": [self.took[member] / self.ideal[member] for member in members],
+            "seconds": [self.took[member] for member in members],
+        }
+        times = {f"{name}_p{p}": percentile(column, p) for name, column in columns.items() for p in (50, 95)}
+        return rounded({"downloads": len(members)} | times)
+
+    def _recovery_s(self) -> float:
+        """The seconds from the first fault until the network had recovered."""
+        shares = self.goodput_after_faults()
+        for start in shares:
+            span = range(start, start + RECOVERED_FOR_S, SAMPLE_INTERVAL)
+            if all(shares.get(t, 0) >= RECOVERED_SHARE for t in span):
+                return start - min(fault.start_s for fault in self.faults)
+        return math.inf
+
     def _violations(self) -> list[str]:
         found = [f"{name}: {what}" for name, life in self.lives.items() for what in life.violations]
         if late := sum(seconds == math.inf for seconds in self.took.values()):
@@ -151,7 +211,7 @@ class Report:
     def _relays_busy(self) -> float:
         """The part of the live relays' uplinks that was used at the peak."""
         relays = [relay for relay in self.cast.of("relay") if relay.name in self.lives]
-        mbit = sum(relay.capacity(t)[0] for t in self._peak_intervals for relay in relays)
+        mbit = sum(_uplinks_mbit(relays, t) for t in self._peak_intervals)
         return self._at_peak("relay sent") / max(1, mbit * MBIT * SAMPLE_INTERVAL)
 
     @cached_property
@@ -171,6 +231,10 @@ class Report:
 
     def _since_zero(self, *names: str) -> float:
         return sum(amount for t, amount in self.series(*names).items() if t >= 0)
+
+
+def _uplinks_mbit(relays: list[Member], t: float) -> float:
+    return sum(relay.capacity(t)[0] for relay in relays)
 
 
 def _survives(member: Member) -> bool:

@@ -27,7 +27,7 @@ def verdict(folder, story, *, spoil=None, away=(), machines=17):
         spoil(copy / originals.file_path(0))
     record = records.Recorder(folder, 0)
     record.now = lambda: 0
-    record.write(records.RACK, event="started", index=16)
+    record.write(records.RACK, event="started", index=16, compiled=True)
     cast = {"event": "cast", "role": "downloader", "collections": ["recording"]}
     for t, event in enumerate([cast, *story], -1):
         record.now = lambda t=t: 100 * t
@@ -44,6 +44,23 @@ def test_a_clean_run_is_timed_against_the_ideal(tmp_path):
     assert figures["violations"] == []
     assert figures["ratio_p95"] == pytest.approx(400 / 110.4, rel=0.01)
     assert (figures["downloads_checked"], figures["resumed"]) == (1, 1)
+    assert figures["compiled"]
+    assert list(figures["by_kind"]) == ["only hidden seeders", "smaller half"]
+    assert figures["by_kind"]["only hidden seeders"]["seconds_p95"] == 400
+
+
+@pytest.mark.parametrize(
+    ("shares", "seconds"),
+    [([0.2, 0.5, 0.91, 0.91, 0.91], 20), ([1, 0.5, 0.5, 1, 1, 1], 30), ([0.89] * 6, None)],
+)
+def test_recovery_is_lasting_goodput_in_proportion_to_the_live_relays(shares, seconds):
+    layout = Layout(Cast(WORKLOAD, 1), 3)
+    uplinks = [sum(each.up_mbit for each in members if each.role == "relay") for members in layout.machines]
+    left = 1 - uplinks[2] / sum(uplinks)
+    verified = {10 * n: 1e6 * share for n, share in enumerate([1] * 10 + [left * each for each in shares])}
+    lives = {member.name: records.Life(member.role) for member in layout.machines[1]}
+    digest = records.Digest(1, end_s=200, lives=lives, series={"verified": verified})
+    assert Report(layout, [digest], [MachineFault.parse("2@100")]).figures()["recovery_s"] == seconds
 
 
 @pytest.mark.parametrize(
