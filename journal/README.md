@@ -156,4 +156,5 @@ If you read only a few entries, read these five:
 | [Attacking the application](attacking-the-store.md) | Which bugs did each round of attacks find in the application layer, and what caused them? |
 | [Many machines](many-machines.md) | What broke with 3,000 relays and 40,000 users as real processes? |
 | [A fifth of the peak](fifth-of-the-peak.md) | What kept relays idle when 2,000 large downloads ran on real machines, and what would the whole peak give? |
+| [The whole peak](whole-peak.md) | What do relays at their real speeds give on real machines, and how soon does a disaster pass? |
 | [Overload at scale](overload-at-scale.md) | With limited processors, do 3,000 relays survive a rush of newcomers, and the loss of half of the relays? |
