@@ -41,10 +41,10 @@ tiers: .venv/installed-dev
 	$(BIN)/pytest -q -n auto --dist worksteal -m "not slow" --write-tiers
 
 ## The tests that start real processes, or run for long. The solitary ones come nearest to their time limits.
-SOLITARY := many_collections or brimming or siege or stray_answers
+SOLITARY := many_collections or brimming or siege or stray_answers or (on_a_mesh and rations)
 slow-test: .venv/installed-dev
-	$(BIN)/pytest -q -n auto --maxprocesses 4 -m longest -k "$(SOLITARY)" --durations 4
-	$(BIN)/pytest -q -n auto --maxprocesses 10 --dist worksteal -m longest -k "not ($(SOLITARY))" --durations 10
+	$(BIN)/pytest -q -n auto --maxprocesses 5 -m longest -k "$(SOLITARY)" --durations 5
+	$(BIN)/pytest -q -n auto --maxprocesses 15 -m longest -k "not ($(SOLITARY))" --durations 10
 	$(BIN)/pytest -q -n auto --maxprocesses 18 --dist worksteal -m "slow and not longest" --durations 10
 
 ## Builds the source archive, a wheel for every system, a compiled wheel for this one, the Windows installer and

@@ -8,10 +8,14 @@ runs on a crowded virtual machine, which lost a third of its processor time to i
 | A saved download looked for seeders whenever it started. | The daemon took on 625 downloads in 345 s. With this change alone, it took 937 in 180 s. | It looks only once it lacks a piece. |
 | Hundreds of processes shared one filesystem's journal. | A process made 60 syncs a second, against 1,140 alone. | Tests with real processes keep their files in memory. |
 | Tests of several minutes ran three to five times slower in a crowd. | | The longest run apart from the rest, four or ten at a time. |
+| The environment set `PYTHONDONTWRITEBYTECODE`, so every process compiled the source anew. We looked everywhere else first. | Importing a node took 1.7 s of processor time, against 0.9 s with bytecode. | `make` unsets it. |
 | Python's collector took 5-18% of three large simulations. | | The tests collect less often. |
 
 A filesystem in memory reuses no inode numbers and makes syncs free. The quick and the simulated tests therefore stay on the real disk, but CI no
 longer notices if real processes begin to sync more often.
+
+We also expected to halve the test that fills every table of a relay, by passing it each datagram at once so that both processes work together.
+The results were the same, and it cost 47 processor seconds in place of 34, so it was undone.
 
 We expected Debian's optimised Python to save a quarter of the simulations' time. Sharing one core with the plain build, it saved under a tenth.
 
