@@ -117,6 +117,7 @@ ifneq ($(TYPES),$(shell cat .venv/installed 2>/dev/null))
 .PHONY: .venv/installed
 endif
 .venv/installed: .venv/required setup.py $(wildcard src/lanternfish/*/*.c) $(TYPES) $(TYPES:.pxd=.py)
+	@echo "Compiling. The first time, this takes some minutes."
 	LANTERNFISH_PURE= $(BIN)/python setup.py -q build_ext --inplace --build-lib build/in-place
 	@echo $(TYPES) > $@
 
