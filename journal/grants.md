@@ -7,8 +7,9 @@ little](bugs/an_arriving_crowd_outruns_the_downlink_limit.md), [lengthened the g
 provoked](bugs/one_flood_slows_a_relay_for_minutes.md). Gentler gains had failed too, so the congestion controller is unchanged.
 
 **The experiment** is backpressure. The relay tells each neighbour a rate, and the excess waits in that neighbour's fair queue.
-**It is not merged.** [Its latest version](#the-latest-version) holds every scene, but has never run on real processes. All of it is
-in `lab/experiments/grants.patch`.
+**It is not merged.** [Its latest version](#the-latest-version) holds every scene, but [gives attackers two new
+powers](#why-it-is-not-merged), and has never run on real processes. Its code and tests are in `lab/experiments/grants.patch`, which
+applies to 46e45ce0.
 
 ## Results
 
@@ -41,13 +42,57 @@ and only the second and third rows ran with it.
 | an arriving crowd, 5/5 | 1, 2 | 46, 37 ms |
 | a full crowd's gaps, 5/5 | 1, 2 | 2.81, 2.79 s |
 
-Three things stand between it and a merge:
+The last two rows have little margin. At 75% of 5 Mbit/s, each of 200 circuits gets about 1.2 cells a second. With the whole patch, the
+file's five expected failures pass, and so do three of its other tests. Its three longest were not run.
 
-- `peak` and the lone downloads must run under the judge. A user's long turns may look like the 12 ms of queue at which a relay takes
-  its downlink for full, and that relay would then give up 12% of its rate.
-- The last two rows have little margin. At 75% of 5 Mbit/s, each of 200 circuits gets about 1.2 cells a second.
-- Three of about 840 quick tests failed narrowly with one version or another, and the long tests were not run. In one, a user filled 93%
-  of its uplink, where 96% is required.
+### What it costs
+
+These are simulations of 31185487, without and with the patch, before it had the floor described below. Lone downloads were cut to 15 MB,
+or 60 MB in `sprint`, which magnifies the cost of a start.
+
+| scene | seeds | without grants | with them | change of the mean |
+|---|---|---|---|---|
+| `single-public`, s | 1 to 3 | 13.2, 12.9, 12.6 | 12.3, 12.5, 12.2 | -4.4% |
+| `single-hidden`, s | 1 to 3 | 14.2, 15.2, 14.8 | 14.1, 16.3, 15.2 | +3.4% |
+| `worst-links`, s | 1 to 3 | 20.2, 21.6, 23.8 | 21.5, 22.1, 21.3 | -1.1% |
+| `sprint`, s | 1 to 3 | 3.89, 3.97, 3.88 | 3.91, 4.17, 3.78 | +1.0% |
+| the cost budget's `roomy`, Mbit/s | 1 to 4 | 6.16, 6.18, 6.02, 5.87, as recorded earlier | 6.10, 6.32, 6.00, 6.08 | +1.1% |
+| its `full`, Mbit/s | 1 | 1.255 | 1.259 | +0.3% |
+| its `overload`, Mbit/s | 1 | 0.036 | 0.040 | about +10% |
+
+The budget's relayed bytes and circuits were at most 1% worse. With so few seeds, none of these changes is known to be real.
+
+## Why it is not merged
+
+Five listed relays send to a busy relay with an uplink of 5 Mbit/s. The figure is the Mbit/s of their cells that it can forward. The patch has
+these scenes in its `test_ignored_grants.py`, whose three cases all pass without grants. With them, those of the last two rows fail.
+
+| attack | without grants | with them | with a floor as well |
+|---|---|---|---|
+| On a symmetric line, a stranger ignores its grant and sends 3.8 Mbit/s beside their 1 (three seeds) | 0.97 | **0.07 to 0.08** | 0.97 |
+| It also holds 100 nearly idle circuits (three seeds) | 0.96 to 0.97 | not run | **0.15 to 0.16** |
+| They send 5 Mbit/s to an ample downlink, and all feign a queue for 3 s. Six minutes later (one seed) | 4.76 | **3.35** | **3.4** |
+
+- **The common rate punishes only those who obey it.** It falls until the arrivals fit the budget, so a stranger who fills the budget drives it
+  to its minimum, although the line has room for everybody. The floor, which is in the patch, keeps it at an equal share for each circuit.
+  But circuits are cheap, so the stranger dilutes that share.
+- **A tight downlink never ends under load.** Only arrivals prove a faster line, and obedient neighbours never send enough to prove one.
+  The limit of 60% is deeper, but ends after five minutes. Ending the tight state by a timer [filled the line again](#what-each-step-gained).
+
+Five of 664 quick tests also failed, before the floor was added:
+
+| test | what was found |
+|---|---|
+| Two in which two relays of three deepen a cut | They fail on 8 and 4 of ten seeds with grants, and [on 3 and 6 without](bugs/many_addresses_hide_or_deepen_a_queue.md). |
+| A stalled process is not taken for a queue | It fails on two of ten seeds with grants, on one if an idle relay keeps its longer burst, and on none without grants. |
+| A user is soon granted more than the relay's uplink | It got 4.9 Mbit/s, where 5 is required. |
+| A home without room keeps a share and a download apart | A public seeder sent a relay 104 datagrams in 40 s, and the test takes 100 for a rendezvous. What they carried was not traced. |
+
+The patch deletes the downlink meter but keeps the transport's loss cap, and the source grows by about 280 lines.
+
+**What to try next.** Divide the budget among sources before circuits, and count no source for more than it was granted. Let a tight relay
+raise its budget for a few cells at a time, too few to delay a quiet circuit, so that an ample line proves itself. Then run the crowd and
+`peak` under the judge, where a user's long turns may look like the 12 ms of queue at which a relay takes its downlink for full.
 
 ## Decisions
 

@@ -47,8 +47,9 @@ the same figures as before.
 
 [The line estimator](../access-line.md) replaced that rule. The mildest reports now set the first cut, the median counts only
 once the queue has stood, and loss is ignored while the queue falls. Two relays of three then no longer deepen a cut where no users
-contradict them, or where the line has slowed to a fifth. One case is open: they still do so if they deny the queue for a few seconds
-before they claim the loss.
+contradict them. Two cases are open, although their tests pass on the seed that they use. On seeds 0 to 9 at 31185487, the liars
+deepened the cut three times where the line had slowed to a fifth, at worst to 1.4 of 4 Mbit/s. If they denied the queue for a few seconds
+before they claimed the loss, they did so six times, at worst to 5.5 of 12.
 
 While fewer than three relays report often, a few addresses can hide a real queue for seconds at a
 time, or for good if there are only two. They can then also deepen a cut or hide a full downlink. And a party that runs over three quarters of the reporting relays can invent a queue, while one that
