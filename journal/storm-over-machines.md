@@ -235,6 +235,12 @@ Seeds 40028, 40030 and 40031 then missed the bound again, while two storms and o
 0.29 to 0.30 ms for a processor at each turn. The same sieges without the faults, one at a time, waited 0.08 to 0.13 ms, and added 26
 to 30 ms. Those are controls and not reruns, so they do not rule out that a network adds more after it has been through faults.
 
+## Is the delay the product's or the machine's?
+
+Seeds 50001 to 50005 all missed the bound of 50 ms. They shared a machine whose 32 cores did the work of about 14, so they cannot tell
+whether the dialler, the line estimator or the cell plane has added delay. That machine is never idle for long enough to find out.
+A storm cannot be spread over machines and needs ten cores, so the smallest test is one borrowed machine that runs nothing else.
+
 ## Long runs in the simulator
 
 At 10e3a503, all 1,000 seeds of `tests/swarm/test_late_honest_seeder.py` passed, and 199 of 200 of
