@@ -5,10 +5,10 @@
 
 Every node is a machine of its own on the yardstick's emulated internet (80-300 ms, 1-5% loss), with its own
 ext4 disk. People download, update, verify, share, exclude, publish and mirror, sometimes with two commands at
-once, and beside hostile and slow seeders. For M minutes, nodes of every kind are meanwhile killed, paused,
-cut off, deprived of power, given an old or an empty home or a wrong clock, and left with a full disk. Relays
-are also lied to, flooded, and set up again on the other side. Then the faults end, all work has to finish,
-and the links that were given out are tried.
+once, and beside hostile and slow seeders. Others read at a gateway. For M minutes, nodes of every kind are
+meanwhile killed, paused, cut off, deprived of power, given an old or an empty home, a wrong clock or a slow
+line, and left with a full disk. Relays are also lied to, flooded, and set up again on the other side. Then
+the faults end, all work has to finish, and the links that were given out are tried.
 
 It prints one line for each check. It exits with 1 if a promise was broken, and with 2 if the storm itself
 went wrong. The record of a run that did not pass is always kept. A seed fixes the network, the files and the
@@ -38,10 +38,11 @@ from tests.promises.machines.record import FINISH_WITHIN_S
 from tests.promises.machines.report import report
 from tests.promises.machines.rivals import Rivals
 from tests.promises.machines.stage import Over, Stage, sh
+from tests.promises.machines.visitors import Visitors
 from yardstick.wan import Wan
 
 
-class Storm(Rivals, Ordeals, People, Faults):
+class Storm(Rivals, Ordeals, People, Visitors, Faults):
     def play(self, only=None):
         stage = self.stage
         self.found_network()
@@ -50,7 +51,7 @@ class Storm(Rivals, Ordeals, People, Faults):
         for node in stage.nodes:
             stage.thread(stage.watch_status, node)
         self.within(180, self.start_network)
-        self.within(180, self.start_seeders, self.start_publisher, self.start_strangers)
+        self.within(180, self.start_seeders, self.start_publisher, self.start_strangers, self.start_gateway)
         with contextlib.suppress(Over):
             if only:
                 stage.note("calm")
@@ -71,6 +72,7 @@ class Storm(Rivals, Ordeals, People, Faults):
         people += [(self.try_withdrawn, self.prober), (self.edit_catalogue, self.editor)]
         people += [(self.borrow, self.household), *((self.compete, node) for node in self.cast("rival"))]
         people += [(self.study, self.student), (self.study, self.sleeper)]
+        people += [(self.visit_gateway, self.gateway)]
         working = [
             stage.thread(self.repeat, work, node, Random(self.random.random())) for work, node in people
         ]

@@ -303,7 +303,7 @@ def logs_name_nobody(r):
     for kind, field in ("event", "event"), ("status", "status"), ("stderr", "text"):
         for e in r.all(kind):
             if r.role(e) in ("relay", "directory") or (
-                kind == "stderr" and r.runs[e["run"]]["argv"][0] == "daemon"
+                kind == "stderr" and r.runs[e["run"]]["argv"][0] in ("daemon", "gateway")
             ):
                 found = secret.search(text := json.dumps(e[field]))
                 yield found and f"{at(e)}: its {kind} has {found[0]}: {text[:200]}"

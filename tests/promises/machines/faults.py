@@ -37,6 +37,7 @@ FURTHER_FAULT_EVERY_S = 6
 FURTHER_FAULTS = ["wrong clock", "wrong clock", "lies", "flood", "usual", "usual"]
 FURTHER_VICTIMS = ["rival", "household", "editor", "lender"]
 OWN_FAULT_EVERY_S = 50  # For a machine that has a plan of its own.
+SLOW_LINE_EVERY_S = 15
 # An unconfirmed home has this long to say why it waits, and is then watched for this much longer.
 UNCONFIRMED_PATIENCE_S, UNCONFIRMED_WATCH_S = 20, 2
 HOUR_S = 3600
@@ -57,10 +58,12 @@ class Faults(Town):
                 random.uniform(0.2, 0.7) * self.seconds,
             )
             plan += [(at, kind, node, random.uniform(15, 45)) for node in self.cast(*roles)]
-        plan += self.further_plan() + self.plan_for(self.student) + self.plan_for(self.sleeper)
+        loners = self.student, self.sleeper, self.gateway
+        plan += self.further_plan() + [fault for node in loners for fault in self.plan_for(node)]
+        plan += self.plan_slow_lines()
         self.stage.sleep(8)
         # Every home gets a first backup, for a later "old home".
-        for node in *self.cast(*VICTIMS, *FURTHER_VICTIMS), self.student, self.sleeper:
+        for node in *self.cast(*VICTIMS, *FURTHER_VICTIMS), *loners:
             with node.lock:
                 node.signal(signal.SIGSTOP)
                 self.stage.sleep(0.02)
@@ -219,6 +222,22 @@ class Faults(Town):
         kinds = random.choices(list(FAULTS), FAULTS.values(), k=int(self.seconds / OWN_FAULT_EVERY_S))
         return [(random.uniform(0, self.seconds), kind, node, duration(random)) for kind in kinds]
 
+    def plan_slow_lines(self):
+        random = Random(f"{self.seed} slow lines")
+        nodes = self.cast(*VICTIMS)
+        victims = random.sample(nodes, min(len(nodes), int(self.seconds / SLOW_LINE_EVERY_S)))
+        return [(random.uniform(0, self.seconds), "slow line", node, duration(random)) for node in victims]
+
+    def slow_line(self, node, seconds, random):
+        """The line falls to a part of its rates, behind a buffer that may be short or bloated."""
+        host, part = node.host, random.choice([0.05, 0.1, 0.3])
+        usual = host.up_mbit, host.down_mbit, host.buffer_ms
+        self.stage.note("fault", node=node.name, fault="slow line", part=part)
+        host.shape(part * host.up_mbit, part * host.down_mbit, random.choice([30, 250, 1000]))
+        self.calm.wait(seconds + 10)
+        host.shape(*usual)
+        self.stage.note("healed", node=node.name, fault="slow line")
+
     def busiest_relay(self, side):
         """The relay with a stated side to which that side's users have sent the most."""
         users = self.cast("reader") if side == "download" else self.cast("seeder")
@@ -276,6 +295,8 @@ class Faults(Town):
     def strike(self, kind, node, seconds, random):
         if kind == "other side":
             self.return_on_the_other_side(node, seconds)
+        elif kind == "slow line":
+            self.slow_line(node, seconds, random)
         elif "clock" in kind:
             error_s = random.choice(CLOCK_ERRORS_S) if kind == "wrong clock" else CLOCK_ERRORS_S[-1]
             with self.wrong_clock(node, error_s):

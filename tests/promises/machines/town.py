@@ -122,6 +122,7 @@ class Town:
         self.student = Node(stage, "student", "visitor", 10, downloads=True)
         self.student.host.hide("no-udp")
         self.sleeper = Node(stage, "sleeper", "visitor", 10, downloads=True)  # It fetches in the background.
+        self.gateway = Node(stage, "gateway", "visitor", 10, downloads=True)
         for node in self.cast("relay")[:2] + self.cast("daemon")[:1]:
             node.never_killed = True  # So that a leak has time to show.
         stage.wan.mangle(garble_pct=0.1, duplicate_pct=0.3)
