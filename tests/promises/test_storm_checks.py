@@ -123,3 +123,19 @@ def test_an_unconfirmed_home_may_only_wait(sent, said, status, is_broken):
         run | {"kind": "unconfirmed", "sent": sent},
     ]
     assert any(unconfirmed_home_does_nothing(Record(entries))) == is_broken
+
+
+@pytest.mark.parametrize(
+    ("id", "t", "is_broken"), [("802590", 1, False), ("802590", 3, True), ("b17927", 1, True)]
+)
+def test_an_unconfirmed_home_may_report_only_a_pause_that_is_in_its_backup(id, t, is_broken):
+    run, waiting = {"node": "a", "run": 0, "t": 5}, {"event": "waiting", "cause": "resume 802590"}
+    entries = [
+        request(t, "pause", None, id),
+        {"kind": "rollback", "node": "a", "t": 4, "to": 2},
+        run | {"kind": "start", "argv": ["daemon"]},
+        *(run | {"kind": "event", "event": waiting | {"stage": stage}} for stage in ("home", "paused")),
+        run | {"kind": "exit", "status": -9},
+        run | {"kind": "unconfirmed", "sent": 0},
+    ]
+    assert any(unconfirmed_home_does_nothing(Record(entries))) == is_broken

@@ -125,12 +125,23 @@ def catalogue_is_newest(r):
         yield is_older(r, e, earlier) and f"{at(e)}: an older edition was called published"
 
 
+def recalls_a_pause(r, e):
+    """Whether an event says only that a transfer waits, which its owner had paused before the backup."""
+    return (e["event"].get("event"), e["event"].get("stage")) == ("waiting", "paused") and any(
+        pause["params"]["id"] in e["event"]["cause"]
+        and not r.forgot(e["node"], pause["began"], pause["began"], e["t"])
+        for pause in r.all("request", node=e["node"], method="pause")
+        if pause["began"] < e["t"]
+    )
+
+
 @check("P12", lambda r: r.all("unconfirmed")[0].update(sent=1))
 def unconfirmed_home_does_nothing(r):
     """It contacts nobody, and so serves nothing. It claims no success, and waits, saying why."""
     for e in r.all("unconfirmed"):
         run = r.runs[e["run"]]
-        said = {(one["event"].get("event"), one["event"].get("stage")) for one in run["events"]}
+        events = [one["event"] for one in run["events"] if not recalls_a_pause(r, one)]
+        said = {(event.get("event"), event.get("stage")) for event in events}
         yield e["sent"] and f"{at(e)}: an unconfirmed home tried {e['sent']} times to contact somebody"
         yield (
             said - {("ready", None)} != {("waiting", "home")} or run["exit"]["status"] != KILLED

@@ -159,7 +159,8 @@ class Faults(Town):
         if kind == "old home":
             node.replace_home(random.randint(1, len(node.backups)) if node.backups else 0)
             if node.role not in ("directory", "relay") and (node.home / "library.db").exists():
-                self.confirm_old_home(node)
+                with node.browser:
+                    self.confirm_old_home(node)
         else:
             self.set_up_again(node, random)
         sh("sync", "--file-system", node.disk)

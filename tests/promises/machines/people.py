@@ -160,7 +160,7 @@ class People(Town):
 
     def listen(self, node, transfer, random):
         at, url = random.randrange(35 * MB), self.request(node, "page")["url"]
-        with contextlib.suppress(subprocess.TimeoutExpired):
+        with node.browser, contextlib.suppress(subprocess.TimeoutExpired):
             argv = [sys.executable, "-c", READ_RANGE, url, transfer, f"{at}-{at + 599_999}"]
             if heard := bytes.fromhex(node.host.run(argv, timeout=60).stdout):
                 with open(self.originals["recording"], "rb") as original:

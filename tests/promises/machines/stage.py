@@ -225,6 +225,8 @@ class Node:
         self.up.set()
         self.has_room.set()
         self.lock = threading.RLock()  # Held while a process is started or signalled.
+        # Held while the storm's own browser runs here, since the machine counts its connections too.
+        self.browser = threading.Lock()
         self.under_fault = {part: threading.Lock() for part in ("processes", "line", "disk", "clock")}
         self.runs, self.service, self.service_argv = set(), None, None
         self.backups = []  # (time, folder), oldest first.

@@ -41,7 +41,8 @@ class Visitors(Town):
                 self.insist(node, "catalogue", "subscribe", self.catalogue, to_daemon=True)
                 url = self.stage.until(lambda: node.said("ready"))[0]["gateway"]
                 script = sys.executable, "-c", VISIT, url, random.randrange(100), self.links[UNLISTED]
-                visit = node.host.run(["timeout", VISIT_S, *script])
+                with node.browser:
+                    visit = node.host.run(["timeout", VISIT_S, *script])
                 for kind, fields in map(json.loads, visit.stdout.splitlines()):
                     self.stage.note(kind, node=node.name, **fields)
                 self.stage.note("left", node=node.name, status=visit.returncode, why=visit.stderr[-200:])
