@@ -3,7 +3,7 @@
 Each entry records one design decision: the problem, the options that were tried, their measurements with the commands
 that produced them, and what went wrong. An entry's figures are from the commit on which it was written, and later
 entries sometimes replace its design. [docs/performance.md](../docs/performance.md) has the current figures, and [the
-glossary](../docs/architecture.md#words) defines the terms.
+glossary](../docs/architecture.md#words) defines the terms. The authors, reviewers and testers that the entries mention are all language models.
 
 [The record of bugs](bugs/README.md) has a short file for each bug: how it showed, its cause, its fix and its test.
 
@@ -20,6 +20,7 @@ If you read only a few entries, read these five:
 | entry | the question that it answers |
 |---|---|
 | [Links](links.md) | How does a link resist handshake floods, and detect a dead neighbour without constant keepalives? |
+| [Our policies](policies.md) | Which retries, timeouts and limits did we choose, where the protocol leaves a choice? |
 | [Narrow paths](narrow-paths.md) | Should all cells be small, or should large cells be fragmented where the path MTU is low? |
 | [The post-quantum handshake](hybrid-handshake.md) | How does a hybrid handshake fit into one 1,280-byte packet? |
 | [The fair queue](queue.md) | In which order should a relay send cells, so that bulk circuits do not delay quiet ones? |
@@ -88,6 +89,7 @@ If you read only a few entries, read these five:
 
 | entry | the question that it answers |
 |---|---|
+| [The record of attacks](attacks.md) | Which experiments support the threat model, and what did each run give? |
 | [Users remember sides](users-remember-sides.md) | What stops a relay from changing sides after the authorities have lost their disks? |
 | [Side channels](side-channels.md) | How is a guard hidden from a peer who measures round trips and handshake times? |
 | [Dead guards](dead-guards.md) | How does a user recover when all of its guards are dead, without being herded? |
