@@ -1,7 +1,7 @@
 # Checking the promises
 
 The authors' tests share the authors' blind spots. So someone who had written none of the code listed
-[the promises](../docs/promises.md), built a check that looks only from outside, and then read the code for ways to
+[the promises](../docs/promise-list.md), built a check that looks only from outside, and then read the code for ways to
 break them.
 
 ## The check
@@ -278,6 +278,59 @@ of 20 ms shortens one direction of a route by that much, and lengthens the other
 each time. One patches internals that have been renamed, and passes with the new names. The other damages a file in a
 way that changes its date, and expects a plain `verify` to undo that, which `verify` now deliberately refuses. Two
 variants replace it: one keeps the date, and one adds `--repair`. Both pass, and both still show the defect at c5145e2.
+
+## The runs up to 31185487, in brief
+
+**The storm over whole machines** broke promises on 7 of 8 seeds at e2e0ed49. On the commits that fixed those bugs it
+found two more: a download that stopped for good after the list of relays had shrunk to one, and a `get` that did not
+wait for a full disk. At be7f61bf it found a download that did not say why it stood still, and a first start that did not
+wait for a full disk. [The journal](storm-over-machines.md#the-runs) has every run with its commit, and
+[those that missed the bound on delay](storm-over-machines.md#the-delay-in-the-siege).
+
+**Its latest three seeds, 50001 to 50003, all missed the bound on delay,** by adding 60 to 729 ms, on three to six cores of an overloaded machine.
+The first also found [a download that stayed with slow seeders](storm-over-machines.md#one-queue-for-turns), which has been fixed. Every other check held.
+
+The nine seeds before those, 40037 to 40045, held every check, at commits from 1bdab2c8 to c980967f. Seeds 40035 and 40036 failed checks that
+[were themselves wrong](storm-over-machines.md#mistakes-in-the-checks). Seed 41006 of its first form showed
+[a bug](bugs/mirror_hides_a_newer_edition_that_it_knows_of.md) that broke P46 and P51, and has since been fixed. Independent testers went on finding bugs
+outside the storms until the last changes, so more probably remain than the README lists.
+
+Of the 22 seeds before those, 40013 to 40034, 19 held every check that they tried, at commits from 373fba53 to c1f479bf. The other three missed the bound on
+delay, by adding 57 to 63 ms to the median, while two storms shared ten cores. One of them also showed a mistake in a check. With ten cores to itself,
+the siege added 23 to 40 ms. Its 99th percentile, which the storm does not judge, was then 38 to 100 ms on a busy or overloaded machine.
+[Further checks](storm-over-machines.md#other-checks-from-373fba53-to-16b3b791) by an independent tester broke P16, P18, P23, P24, P67,
+P77 and P94, and `everyday` failed once. What is left of those bugs is in the [known issues](../docs/known-issues.md). P69 [does not hold as it is worded](bugs/a_seeders_last_hop_can_repeat_a_relay.md): a
+hidden seeder accepts whichever last hop the downloader names, even its own guard or middle, as the protocol has always required.
+
+The rest of this section is about the older storms, at earlier commits.
+
+**Four promises held in every run. The third failed while a large crowd of circuits started at once,** and 442350a fixed
+most of that ([what remains](../docs/promise-list.md)). None of these seeds had been used by the code's authors. "Held" means
+that every check passed. [The journal](checking-promises.md#the-runs-of-the-third-check) has the earlier
+runs.
+
+| run | seeds, at 7290eac | repeated after later fixes | result |
+|---|---|---|---|
+| `processes` | 6101 to 6103 | 7101 to 7103 at 5656115; 8101 and 8102 at 8b8895c | held, through 232 faults |
+| `simulated` | 61001 to 61060 | 71001 to 71020 at 5656115; 81001 to 81009 at 8b8895c; 91001 and 91002 at f72c568 | held, through 3,228 faults |
+| `simulated`, on 30 relays | 63001 to 63008 | | held, through 290 faults |
+| `simulated`, with 8 relays behind NAT | 62001 to 62012 | | held, through 451 faults |
+| `everyday`; `updating`; `mirroring` | | 6101, 6101 and one run, at ec0389e | held |
+| `crowding` | 6101 to 6104 | 7101 at 5656115; 8101 to 8104 at 8b8895c; 9101 to 9103 at f72c568 | A running crowd added 21 to 38 ms. A starting crowd added **150 ms** at 5656115, and 45 to 48 ms since the fix |
+| `crowding`, 50 circuits | 6106 to 6108 | | held, with gaps of at most 123 ms (p99) |
+| `crowding`, 2,000 circuits on 50 Mbit/s | 6111 to 6113 | 6111 and 8111 at 8b8895c | A running crowd added **352**, 13 and 24 ms before the fix, and 12 ms twice after it. A starting crowd added **3.4 and 1.2 s** before (two seeds measured), and **140 and 289 ms** after. Gaps were at most 1.1 s (p99). Only about half of the requested circuits were open |
+| `brimming`; `siege` | one run each | | held, with 164 and 170 MiB |
+| the planted bugs in `promises/` and `model/` | all | those in `model/` at ec0389e, and those in real processes at 5656115 | every bug was caught |
+
+### The five promises: planted bugs and figures
+
+| promise | test | planted bug | latest figure |
+|---|---|---|---|
+| **1. Saved means right.** Whatever is visible under `DIR/NAME` is a whole file of the collection, and after `saved` all of them are there | storms; `store/test_crashes.py` cuts the power at every disk operation; `swarm/download/test_liars.py`; rot before `saved`, `swarm/download/test_downloads.py` | stores a flipped bit; shows its drafts; leaves a file out | no wrong file in 18,096 looks that saw one, over the 83 storms at 7290eac |
+| **2. Verified pieces survive**, and the download resumes | storms; `promises/test_disasters.py`, where every node fails at once; `swarm/download/test_downloads.py` | never syncs; forgets its pieces; never replaces a connection | no verified byte lost in those storms' 2,925 faults, 164 of them power cuts. Every download finished, at most 28 s after the last outage |
+| **3. One circuit's trouble delays others by a bounded time:** 50 ms at the 99th percentile, for a quiet circuit. A busy circuit's gaps are at most 250 ms among 50 circuits, and 3 s among 2,000 | `promises/crowding.py`; `yardstick/judge.py crowd` | plain round robin | 21 to 38 ms added by 96 circuits on 10 Mbit/s relays, a quarter of them at 30% loss (simulated). With 2,000 circuits on real processes, 28 to 37 ms, and 81 to 936 ms in six trial runs, two of them unexplained ([those runs](performance-history.md#beside-tor-and-tribler)). At 2c8f69c, on machines that paused, 15 of 24 runs met the bound, and the worst added 1,046 ms ([journal](pauses.md)). At dc9b1fd3, 10 of 18 runs met it in every phase, and six of the others ran while the machine stalled ([every run](provoked-crowds.md)). At b4449f90 and babf283f, 15 of 18 did, including all ten plain ones. The others added 53, 62 and 165 ms while the crowd started |
+| **4. A relay's memory is bounded:** 256 MiB under any load | storms; `promises/brimming.py` fills every table at once; `promises/siege.py` makes each table entry heavy, in the real command; `relay/test_budget.py` | queues without a limit | Since [the budget](relay-memory.md): 190 MiB under siege, with old lists, introductions and a full socket, and 173 MiB in the siege on real sockets. A lighter siege reached 307 before the budget. It was 164 MiB with 7,736 links, 6,144 circuits, 16,384 announcements and a full queue. At most 76 MiB in a storm |
+| **5. No single relay is next to both ends of a transfer** ([the exact words](../docs/threat-model.md#any-one-relay)) | storms: who sent datagrams to whom; `attackers/test_one_relay.py`: all that relays decrypt, by role and by address; `attackers/test_side_channels.py` for shared guards | enters on the wrong side; no sides at all | no relay next to both in any storm, or in [10,000 audited transfers](../docs/threat-model.md#any-one-relay) |
 
 ## The archivist's guide, followed literally
 
