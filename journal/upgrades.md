@@ -57,3 +57,28 @@ that `run/` is idle.
 
 The first attempt stamped a home as soon as anything asked for its folder. That left a file behind a refused command,
 which `tests/cli/test_refusals.py` caught.
+
+## Not done: one protocol, and a clear refusal
+
+Packing and the dialler changed what readers and seeders send, but the protocol's number stayed, so an earlier build fails
+without saying why. Raising the number alone would only make it find no relays. The refusal that it can put into words is
+the list's required release. So the release must rise with the protocol, and authorities must require it by default.
+
+In a trial of that on one machine, a relay and a seeder of 3331745e both said that the network needs the new release. One
+seeded simulation (`smoke`, seed 2) sent the same 200,200 datagrams, compared by sender, receiver, size and time.
+
+Three old forms cannot go without changes to tests. The sieges send ASK without its signers, the replayed CREATE's
+experiment leaves out the `deferred` byte, and a test of unknown refusals sends RULING without its addresses.
+
+## Not done: one process for a home's node
+
+Without a daemon, each command runs a node of its own. This outline of the alternative has not been tried.
+
+1. The first command takes a lock in the home, runs the node, and serves the daemon's API. It never detaches.
+2. Every command, that one too, sends its request through the API. The second path in `cli/work.py` then goes.
+3. A request must end with the command that made it, even if that is killed, so it is tied to its connection.
+4. When the node's process ends, the others race for the lock and send their requests again. They lose their circuits, so
+   the cost of that needs measuring. A suspended process keeps the lock and serves nobody, which needs a rule of its own.
+5. Commands may name different networks and limits. One node must refuse or reconcile them.
+6. Only then can `runtime/other_commands.py` and the polling of the database go, and the claims of
+   `onion/relay_claims.py` move into memory. The fifth promise needs a test across a takeover first.
