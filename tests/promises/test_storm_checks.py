@@ -126,12 +126,19 @@ def test_an_unconfirmed_home_may_only_wait(sent, said, status, is_broken):
 
 
 @pytest.mark.parametrize(
-    ("id", "t", "is_broken"), [("802590", 1, False), ("802590", 3, True), ("b17927", 1, True)]
+    ("requests", "is_broken"),
+    [
+        ([(0, "pause", "802590")], False),
+        ([(3, "pause", "802590")], True),
+        ([(0, "pause", "b17927")], True),
+        ([(0, "pause", "802590"), (1, "resume", "802590")], True),
+        ([(0, "pause", "802590"), (3, "resume", "802590")], False),
+    ],
 )
-def test_an_unconfirmed_home_may_report_only_a_pause_that_is_in_its_backup(id, t, is_broken):
+def test_an_unconfirmed_home_may_report_only_a_pause_that_is_in_its_backup(requests, is_broken):
     run, waiting = {"node": "a", "run": 0, "t": 5}, {"event": "waiting", "cause": "resume 802590"}
     entries = [
-        request(t, "pause", None, id),
+        *(request(t, method, None, id) for t, method, id in requests),
         {"kind": "rollback", "node": "a", "t": 4, "to": 2},
         run | {"kind": "start", "argv": ["daemon"]},
         *(run | {"kind": "event", "event": waiting | {"stage": stage}} for stage in ("home", "paused")),

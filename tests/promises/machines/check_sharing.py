@@ -125,11 +125,20 @@ def catalogue_is_newest(r):
         yield is_older(r, e, earlier) and f"{at(e)}: an older edition was called published"
 
 
+def was_resumed(r, pause, by):
+    return any(
+        "result" in (e["reply"] or {}) and not r.forgot(e["node"], e["began"], e["t"], by)
+        for e in r.all("request", node=pause["node"], method="resume")
+        if e["params"]["id"] == pause["params"]["id"] and pause["began"] < e["began"] and e["t"] < by
+    )
+
+
 def recalls_a_pause(r, e):
-    """Whether an event says only that a transfer waits, which its owner had paused before the backup."""
+    """Whether an event says only that a transfer waits, which its owner had left paused in the backup."""
     return (e["event"].get("event"), e["event"].get("stage")) == ("waiting", "paused") and any(
         pause["params"]["id"] in e["event"]["cause"]
         and not r.forgot(e["node"], pause["began"], pause["began"], e["t"])
+        and not was_resumed(r, pause, e["t"])
         for pause in r.all("request", node=e["node"], method="pause")
         if pause["began"] < e["t"]
     )
