@@ -174,14 +174,14 @@ def content_is_right(r):
         yield e["got"] != e["right"] and f"{at(e)}: the web server returned wrong bytes at {e['at']}"
 
 
-@check("", lambda r: r.all("visited")[0].update(digest="forged"))
+@check("P35 P101", lambda r: r.all("visited")[0].update(digest="forged"))
 def gateway_serves_right_files(r):
     for e in r.all("visited"):
         right = any(files.get(e["path"]) == e["digest"] for files in r.candidates(e["name"], e["link"]))
         yield not right and f"{at(e)}: a visitor got wrong bytes for {e['path']} of {e['name']}"
 
 
-@check("", lambda r: r.all("unlisted")[0].update(status=200))
+@check("P101", lambda r: r.all("unlisted")[0].update(status=200))
 def gateway_serves_nothing_else(r):
     for e in r.all("unlisted"):
         yield e["status"] != 404 and f"{at(e)}: an unlisted link was answered with {e['status']}"
