@@ -14,8 +14,10 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
+from operator import attrgetter
 from typing import Any, TypeVar
 
+from lanternfish.client.agenda import Agenda
 from lanternfish.client.catalogue_finder import find_catalogue
 from lanternfish.client.download_queue import MAX_ACTIVE_DOWNLOADS, MAX_CONCURRENT_RECHECKS, DownloadQueue
 from lanternfish.client.events import Event, TaskFailed, WaitingEvent, event_from_json
@@ -27,6 +29,7 @@ from lanternfish.directory import Network, Side
 from lanternfish.host import ConditionVariable, Host, Semaphore, no_op_callback
 from lanternfish.host import Event as Report
 from lanternfish.library import requests
+from lanternfish.library.changes import DerivedValues, changed_keys, keys_with
 from lanternfish.library.choices import LibrarySnapshot, Transfer
 from lanternfish.library.library import NO_SUCH_TRANSFER_MESSAGE, Library, new_transfer_id
 from lanternfish.library.roles import SeedingRole
@@ -49,11 +52,12 @@ RECONCILE_INTERVAL_S = 10
 # excluded from sharing. So it is in a home that another process may confirm.
 LIBRARY_POLL_INTERVAL_S = 1
 
-# `reconcile_tasks` examines every transfer, so changes are batched before it runs. The batching delay is this
-# long for each hundred transfers.
-RECONCILE_DELAY_PER_100_TRANSFERS_S = 0.01
-# Checking the saved files and storing the progress cost more, so they are likewise spaced further apart.
-UPKEEP_DELAY_PER_100_TRANSFERS_S = 0.25
+# Transfers that have been set aside have their saved files checked too, but are looked at only this often.
+SWEEP_INTERVAL_S = 5
+# Changes are batched for this long for each hundred unfinished downloads, whose queue is examined whole.
+RECONCILE_DELAY_PER_100_DOWNLOADS_S = 0.01
+
+_SAVED_PATH = attrgetter("saved")
 
 WAITING_FOR_NETWORK = WaitingEvent("network", "no invitation has been accepted yet", None)
 WAITING_FOR_CONFIRMATION = WaitingEvent(
@@ -108,6 +112,10 @@ class Client:
         self.choices = LibrarySnapshot()
         self.is_unconfirmed = False  # Likewise, whether the home is a copy, and so must contact nobody.
         self.transfers: dict[str, TransferTask] = {}  # Keyed by transfer id, with the oldest first.
+        self.agenda = Agenda[TransferTask]()
+        self._by_subject: dict[str, list[TransferTask]] = {}
+        self._derived = DerivedValues()
+        self._reconcile_delay = 0.0
         self.one_shot_tasks: dict[str, OneShotTask] = {}
         self.seeds = SeedManager(self)
         self.newer_editions = NewerEditionWatcher(self)
@@ -125,7 +133,7 @@ class Client:
         self._closed = False
         self._reason_to_suspend: WaitingEvent | None = None
         self._suspended_at = now
-        self._full_disk_reported_at = self._upkeep_at = -math.inf
+        self._full_disk_reported_at = self._swept_at = -math.inf
         # The tasks that are not allowed to run, each with the `stage` of its `WaitingEvent` event.
         self._wait_stages: dict[Task, str] = {}
         self._queue = DownloadQueue(DownloadTask.is_stalled, precedence=DownloadTask.precedence)
@@ -192,8 +200,8 @@ class Client:
             # first.
             case requests.DownloadRequest():
                 queue = disk_job_queue_name(ShareUri.parse(link := normalise_share_link(request.link)))
-                for task in list(self.transfers.values()) if request.only else ():
-                    if isinstance(task, DownloadTask) and task.link == link:
+                for task in [*self._by_subject.get(link, ())] if request.only else ():
+                    if isinstance(task, DownloadTask):
                         await task.require_patterns_match_files(request.only)
             case requests.ShareRequest():
                 queue = f"validating {request.path}"
@@ -215,7 +223,7 @@ class Client:
         has_several = len(offers) > 1 or isinstance(wanted[0], requests.PublishCatalogueRequest)
         if not any(map(requests.states_exclusions, offers)):
             return []
-        if not (has_several or any(path.unreviewed for path in self.choices.paths.values())):
+        if not (has_several or any(path.unreviewed for path in self.choices.restricted_paths().values())):
             return []
         from lanternfish.library.first_withdrawal import withdraw_before_reading
 
@@ -288,6 +296,10 @@ class Client:
         self.reconcile_tasks(self.host.now)
         await self.host.raise_if_cancelled()  # Reconciling may have cancelled the calling task.
         return result
+
+    def downloads_saved_at(self, path: str) -> list[DownloadTask]:
+        ids = keys_with(self._derived.of(self.library.resume_data, _SAVED_PATH), {path})
+        return [task for task in map(self.transfers.get, ids) if isinstance(task, DownloadTask)]
 
     async def wait_for_ledgers(self) -> None:
         """Waits, just after a start, until each stored download has read its progress from its own disk."""
@@ -368,7 +380,9 @@ class Client:
             elif task:
                 self.dispatch_event(event, [task])
         elif link := report.get("link"):
-            tasks = [task for task in self.transfers.values() if task.is_subject_of_event(event, link)]
+            subjects = link, *self.seeds.roots_of(link), ""
+            near = (task for subject in subjects for task in self._by_subject.get(subject, ()))
+            tasks = [task for task in near if task.is_subject_of_event(event, link)]
             # A report about a seeded link is not dispatched unless a task claims it. The task that owns the
             # link has been woken, and reports the change itself.
             if not self.seeds.notify_link_watchers(link) or tasks:
@@ -378,6 +392,7 @@ class Client:
 
     def dispatch_event(self, event: Event, tasks: Sequence[Task]) -> None:
         for task in tasks:
+            self.agenda.reconsider(task)
             task.handle_event(event)
         for listener in self.listeners:
             listener(event, tasks)
@@ -412,9 +427,7 @@ class Client:
 
     def schedule_reconcile(self) -> None:
         """Schedules a reconciliation, because a task's state has changed and a queued task may now run."""
-        self._timer.set_no_later_than(
-            self.host.now + len(self.transfers) // 100 * RECONCILE_DELAY_PER_100_TRANSFERS_S
-        )
+        self._timer.set_no_later_than(self.host.now + self._reconcile_delay)
         self.news.notify()
 
     def reconcile_tasks(self, now: float) -> None:
@@ -425,9 +438,10 @@ class Client:
             return
         self._start_node_if_allowed(now)
         self.seeds.reconcile_seeds({} if self._suspension else self.choices.links_to_serve, now)
-        transfers = [*self.transfers.values()]
-        if not (self._suspension or self.repairing):
-            transfers = [task for task in transfers if not task.is_only_seeding()]
+        if is_held_up := self._suspension or self.repairing:
+            self.agenda.reconsider_all()
+        due = self.agenda.due(self.transfers.values())
+        transfers = [task for task in due if is_held_up or not task.is_settled()]
         ready = [task for task in transfers if not (task.failure or task.is_finished)]
         ready = [task for task in ready if not self._reason_not_to_run(task, now)]
         downloads = [task for task in ready if isinstance(task, DownloadTask)]
@@ -440,6 +454,7 @@ class Client:
         fetching = [task for task in downloads if task.needs_download_guards]
         queued = self._queue.update_and_list_waiting(fetching, now)
         self._give_way(fetching, now)
+        self._reconcile_delay = len(fetching) // 100 * RECONCILE_DELAY_PER_100_DOWNLOADS_S
         rechecked = [task for task in downloads if task.needs_reverification]
         for mount in dict.fromkeys([*self._rechecks, *(task.resume_data.mount for task in rechecked)]):
             queue = self._rechecks.setdefault(
@@ -457,10 +472,8 @@ class Client:
             for one_shot in self.one_shot_tasks.values()
             if not (one_shot.failure or one_shot.is_finished)
         }
-        earlier_stages, self._wait_stages = (
-            self._wait_stages,
-            dict.fromkeys(being_replaced, "update") | dict.fromkeys(queued, "queue"),
-        )
+        earlier_stages: dict[Task, str | None] = {task: self._wait_stages.pop(task, None) for task in due}
+        self._wait_stages |= dict.fromkeys(being_replaced, "update") | dict.fromkeys(queued, "queue")
         for task in *transfers, *self.one_shot_tasks.values():
             if task in wanted and not task.is_running:
                 task.start()
@@ -472,6 +485,16 @@ class Client:
                 self._wait_stages[task] = wait.stage
                 if earlier_stages.get(task) != wait.stage:
                     task.emit_event(wait)
+        for one in due:
+            if (
+                isinstance(one, DownloadTask)
+                and one in queued
+                and one.goal_reached
+                and not one.request.replace
+            ):
+                self.agenda.keep_in_line(one, one.resume_data.mount)
+            else:
+                self.agenda.leave_line(one)
         if self._user:
             self._choose_sides(transfers, bool(fetching), now)
         self.news.notify()
@@ -515,6 +538,10 @@ class Client:
         self.is_unconfirmed = is_unconfirmed or database.is_unconfirmed
         if self.is_unconfirmed and not was_unconfirmed:
             self.host.report("waiting", **WAITING_FOR_CONFIRMATION.summary_fields())
+        if before is self.choices:
+            return
+        if before.exclusions_version != self.choices.exclusions_version:
+            self.agenda.reconsider_all()
         if before.settings != self.choices.settings:
             self._apply_limits()
         if (
@@ -522,32 +549,41 @@ class Client:
             and self.choices.excluded_file_in_edition
             and not before.excluded_file_in_edition
         ):
-            for one in self.transfers.values():
+            for one in self._by_subject.get("", ()):
                 if isinstance(one.transfer.request, requests.PublishCatalogueRequest):
                     # The publication restarts, and no longer serves the edition that names an excluded file.
                     one.stop(now)
-        for one in self.transfers.values() if before.paths != self.choices.paths else ():
+        for one in self._by_subject.get("", ()) if before.paths != self.choices.paths else ():
             if one.is_outdated_by_exclusions():
                 one.stop(now)  # It restarts without the collections that may contain excluded files.
-        if before.transfers == self.choices.transfers:
-            return
-        for id in [id for id in self.transfers if id not in self.choices.transfers]:
-            self.transfers.pop(id).stop(now)
+        for id in changed_keys(before.transfers, self.choices.transfers):
+            self._sync_task(id, self.choices.transfers.get(id), now)
+
+    def _sync_task(self, id: str, transfer: Transfer | None, now: float) -> None:
+        if task := self.transfers.get(id):
+            self.agenda.reconsider(task)
+            self._by_subject[task.subject].remove(task)
+            if not self._by_subject[task.subject]:
+                del self._by_subject[task.subject]
+        if transfer is None:
+            (task := self.transfers.pop(id)).stop(now)
+            self.agenda.leave_line(task)
+            self._wait_stages.pop(task, None)
             self.library.resume_data.pop(id, None)
-        for id, transfer in self.choices.transfers.items():
-            if (task := self.transfers.get(id)) is None:
-                if id in self.choices.resume_data:
-                    self.library.resume_data.setdefault(id, self.choices.resume_data[id])
-                self.transfers[id] = self._new_task(id, transfer)
-            elif task.transfer is not transfer:
-                seeded, seeds = (
-                    requests.seeder_visibility_of(one.request) for one in (task.transfer, transfer)
-                )
-                if task.transfer.round != transfer.round or (seeded and not seeds):
-                    task.stop(now)
-                    task.failure = None
-                task.transfer = transfer
-                task.news.notify()
+            return
+        if task is None:
+            if id in self.choices.resume_data:
+                self.library.resume_data.setdefault(id, self.choices.resume_data[id])
+            self.transfers[id] = task = self._new_task(id, transfer)
+        elif task.transfer != transfer:
+            if task.transfer.round != transfer.round or (
+                task.transfer.visibility() and not transfer.visibility()
+            ):
+                task.stop(now)
+                task.failure = None
+            task.transfer = transfer
+            task.news.notify()
+        self._by_subject.setdefault(task.subject, []).append(task)
 
     def _apply_limits(self) -> None:
         given, stored = self.override_limits, self.choices.current_settings
@@ -608,8 +644,7 @@ class Client:
         self._downloading = downloading
         standing_by = now < self._circuits_ready_until and not self._suspension
         self.user_node.keep_circuits_ready(standing_by, now)
-        active = [transfer for transfer in self.choices.transfers.values() if not transfer.paused]
-        seeds = {requests.seeder_visibility_of(transfer.request) for transfer in active}
+        seeds = self.choices.active_visibilities
         tasks = *transfers, *self.one_shot_tasks.values()
         fetches = standing_by or any(task.is_running and task.needs_download_guards for task in tasks)
         sides = [Side.DOWNLOAD] * fetches + [Side.SEED] * any(seeds)
@@ -618,25 +653,26 @@ class Client:
 
     def _periodic_reconcile(self, now: float) -> None:
         self._timer.set(now + RECONCILE_INTERVAL_S)
-        if now < self._upkeep_at:
-            self._timer.set_no_later_than(self._upkeep_at)
-            self.reconcile_tasks(now)
-            return
-        self._upkeep_at = now + len(self.transfers) // 100 * UPKEEP_DELAY_PER_100_TRANSFERS_S
-        for task in self.transfers.values():
+        if now >= self._swept_at + SWEEP_INTERVAL_S:
+            self._swept_at = now
+            self.agenda.reconsider_all()
+        for task in (due := self.agenda.due(self.transfers.values())):
             if task.failure and now >= task.failed_at + FAILED_TRANSFER_RETRY_S and not task.transfer.paused:
                 task.failure = None
             if isinstance(task, DownloadTask):
                 task.check_saved_files(now)
         self.reconcile_tasks(now)
+        for task in due:
+            if task.id in self.transfers and task.is_settled():
+                self.agenda.set_aside(task)
         if self.library.has_unsaved_resume_data:
             self.host.run("library", self.library.save_resume_data, no_op_callback, no_op_callback)
 
     async def _watch_other_commands(self) -> None:
         while not self._closed:
             await self.host.sleep(LIBRARY_POLL_INTERVAL_S)
-            transfers, database = self.choices.transfers.values(), self.library.database
-            if self.is_unconfirmed or any(requests.seeder_visibility_of(one.request) for one in transfers):
+            database = self.library.database
+            if self.is_unconfirmed or self.choices.has_seeding_transfer:
                 # If the library cannot be read, the choices that were last read stay in force.
                 with contextlib.suppress(OSError, Refused):
                     await self.host.await_blocking_job("library", self.library.reload_from_database)

@@ -41,7 +41,7 @@ class NewerEditionWatcher:
             await self._client.host.sleep(NEWER_EDITION_POLL_INTERVAL_S)
             with contextlib.suppress(OSError, Refused):  # The next round tries again.
                 await self.refresh()
-            for task in self._downloads():
+            for task in self._downloads() if self.by_link else ():
                 if (
                     task.is_running
                     and not task.goal_reached
@@ -50,12 +50,13 @@ class NewerEditionWatcher:
                     self._tell(task, newer.link)
 
     async def refresh(self) -> None:
-        host, library, downloads = self._client.host, self._client.library, self._downloads()
+        host, library = self._client.host, self._client.library
         # Without a daemon, it is another command that updates the catalogues.
-        if not library.database.for_daemon and any(task.is_stalled(host.now) for task in downloads):
+        if not library.database.for_daemon and any(task.is_stalled(host.now) for task in self._downloads()):
             await host.await_blocking_job("newer editions", library.reload_from_database)
         followed = library.database.choices.catalogues
-        links = [task.request.link for task in downloads]
+        has_replaced = any(one.former_links for one in followed.values())
+        links = [task.request.link for task in self._downloads()] if has_replaced else []
         links = [link for link in links if any(link in one.former_links for one in followed.values())]
         if not links:
             self.by_link, self._judged = {}, None

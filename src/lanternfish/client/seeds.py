@@ -15,8 +15,8 @@ from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.client.anthologies import AnthologySeeder
 from lanternfish.client.task import close_on_exit, user_message_for_error
 from lanternfish.host import ConditionVariable, Semaphore
-from lanternfish.library.choices import ServableLink
-from lanternfish.library.requests import PublishCatalogueRequest
+from lanternfish.library.changes import changed_keys
+from lanternfish.library.choices import PublishedEdition, ServableLink
 from lanternfish.manifest import Anthology, ShareUri, shown
 from lanternfish.rendezvous.service import Listing
 from lanternfish.runtime.errors import Refused
@@ -173,6 +173,7 @@ class SeedManager:
         self.anthology: AnthologySeeder | None = None
         # The links that the user's catalogue lists, if it is a large one, with the topic of its seeders.
         self._catalogued: dict[str, ShareUri] = {}
+        self._edition: PublishedEdition | None = None  # The edition from which they were taken.
         # For each shared path, the signals to notify when one of its seeds changes.
         self.watchers: dict[str, list[ConditionVariable]] = {}
 
@@ -181,6 +182,9 @@ class SeedManager:
 
     def get(self, root: str, link: str) -> Seed | None:
         return self._seeds.get((root, link))
+
+    def roots_of(self, link: str) -> list[str]:
+        return self._roots.get(link, [])
 
     def catalogue_of(self, link: str) -> ShareUri | None:
         return self._catalogued.get(link)
@@ -224,43 +228,45 @@ class SeedManager:
     def reconcile_seeds(self, offers: Mapping[tuple[str, str], ServableLink], now: float) -> None:
         if offers is self._offers:
             return
+        choices, changed = self._client.choices, changed_keys(self._offers, offers)
         self._offers = offers
+        ended = [key for key in changed if key in self._seeds and offers.get(key) != self._seeds[key].offer]
+        if choices.withdrawn_contents != self._withdrawn:
+            self._withdrawn = choices.withdrawn_contents
+            ended += [
+                key
+                for key, seed in self._seeds.items()
+                if seed.refusal
+                or (seed.shared_path and choices.find_withdrawn_file(seed.shared_path.manifest))
+            ]
+        for root, link in dict.fromkeys(ended):
+            self._seeds.pop((root, link)).coroutine.cancel(now)
+            for index, key, value in (self._roots, link, root), (self._links, root, link):
+                index[key].remove(value)
+                if not index[key]:
+                    del index[key]
+            self.notify_path_watchers(root)
+        self._follow_publication(now)
+        for root, link in *changed, *ended:
+            if (offer := offers.get((root, link))) and not self.get(root, link):
+                self._roots.setdefault(link, []).append(root)
+                self._links.setdefault(root, []).append(link)
+                self._seeds[root, link] = Seed(self._client, offer)
+                self.notify_path_watchers(root)
+
+    def _follow_publication(self, now: float) -> None:
         choices = self._client.choices
-        self._is_publishing = any(
-            isinstance(one.request, PublishCatalogueRequest) and one.answered and not one.paused
-            for one in choices.transfers.values()
-        )
+        publications = (choices.transfers[id] for id in choices.publications())
+        self._is_publishing = any(one.answered and not one.paused for one in publications)
         self._lookup_news.notify()
-        self._catalogued, edition = {}, choices.published_edition if self._is_publishing else None
+        if (edition := choices.published_edition if self._is_publishing else None) is self._edition:
+            return
+        self._catalogued, self._edition = {}, edition
         if edition and (topic := CatalogueUri.parse(edition.link).seeders_topic(len(edition.listings))):
             self._catalogued = {listing.link: topic for listing in edition.listings}
-        is_changed, self._withdrawn = (
-            choices.withdrawn_contents != self._withdrawn,
-            choices.withdrawn_contents,
-        )
-
-        def must_restart(seed: Seed) -> bool:
-            return bool(
-                seed.refusal or (seed.shared_path and choices.find_withdrawn_file(seed.shared_path.manifest))
-            )
-
-        for key in [
-            key
-            for key, seed in self._seeds.items()
-            if offers.get(key) != seed.offer or (is_changed and must_restart(seed))
-        ]:
-            self._seeds.pop(key).coroutine.cancel(now)
-            self.notify_path_watchers(key[0])
-        self._roots = {}
-        self._links = {}
-        for key, offer in offers.items():
-            self._roots.setdefault(offer.link, []).append(offer.root)
-            self._links.setdefault(offer.root, []).append(offer.link)
-            if key not in self._seeds:
-                self._seeds[key] = Seed(self._client, offer)
-                self.notify_path_watchers(offer.root)
-            elif seeding := self._seeds[key].seeding:
-                seeding.set_catalogue(self.catalogue_of(offer.link), now)
+        for seed in self._seeds.values():
+            if seed.seeding:
+                seed.seeding.set_catalogue(self.catalogue_of(seed.offer.link), now)
 
     def retry_link(self, root: str, link: str, now: float) -> None:
         """Immediately retries a link that could not be served."""

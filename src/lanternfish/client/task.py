@@ -125,6 +125,7 @@ class Task(ABC):
         self._coroutine = self.host.spawn(self.run(), self._on_end)
 
     def stop(self, now: float) -> None:
+        self.client.agenda.reconsider(self)
         coroutine, self._coroutine = self._coroutine, None
         if coroutine:
             coroutine.cancel(now)
@@ -261,9 +262,14 @@ class TransferTask(Task):
     def is_finished(self) -> bool:
         return False
 
-    def is_only_seeding(self) -> bool:
-        """Whether it is a saved, verified download that is seeding, with no reason of its own to stop."""
-        return False
+    def is_settled(self) -> bool:
+        """Whether it has finished or is only seeding, and has no reason of its own to start or stop."""
+        return self.is_finished and not (self.is_running or self.failure)
+
+    @property
+    def subject(self) -> str:
+        """The link or real path of the transfer's only collection, or "" if it may have several."""
+        return ""
 
     @property
     def resume_data(self) -> ResumeData:
@@ -271,6 +277,7 @@ class TransferTask(Task):
 
     def update_resume_data(self, **changes: Any) -> None:
         self.client.library.resume_data[self.id] = replace(self.resume_data, **changes)
+        self.client.agenda.reconsider(self)
 
     @property
     @abstractmethod

@@ -9,14 +9,17 @@ import os
 from collections.abc import Collection
 from dataclasses import dataclass, field, fields
 from functools import cached_property, lru_cache
+from itertools import chain, compress, repeat
+from operator import attrgetter, contains
 from pathlib import Path
-from typing import Literal, NamedTuple, Self
+from typing import Any, Literal, NamedTuple, Self
 
 import msgspec
 from msgspec.structs import replace
 
 from lanternfish.archive.catalogue import EditionChanges
 from lanternfish.archive.pointer import EDITION_VERSION_BYTES
+from lanternfish.library.changes import DerivedValues, changed_keys, keys_with
 from lanternfish.library.contents import ContentId, content_id, split_ids
 from lanternfish.library.exclusion_rules import (
     EffectiveExclusionRules,
@@ -30,9 +33,11 @@ from lanternfish.library.requests import (
     FixityCheckOptions,
     PublishCatalogueRequest,
     RequestResult,
+    SeederVisibility,
     ShareRequest,
     TransferRequest,
     WaitingRequest,
+    seeder_visibility_of,
 )
 from lanternfish.manifest import Manifest
 from lanternfish.store import KEEP_STORED_RULES, FileSelectionRules, PartialCopySize
@@ -101,6 +106,24 @@ class Transfer(StoredRecord, frozen=True):
     @property
     def latest_round(self) -> int:
         return self.waiting[-1].round if self.waiting else self.round
+
+    def subject(self) -> str:
+        """Returns a download's or mirror's link, the key of a share's path, or "" for a publication."""
+        if isinstance(self.request, ShareRequest):
+            return "".join(map(hashed_record_key, self.roots.values()))
+        return "" if isinstance(self.request, PublishCatalogueRequest) else self.request.link
+
+    def shared_path(self) -> str | None:
+        return self.request.path if isinstance(self.request, ShareRequest) else None
+
+    def has_redirected_path(self) -> bool:
+        return any(path != root for path, root in self.roots.items())
+
+    def visibility(self) -> SeederVisibility | None:
+        return seeder_visibility_of(self.request)
+
+    def visibility_unless_paused(self) -> SeederVisibility | None:
+        return None if self.paused else self.visibility()
 
     def result_of(self, round: int) -> RequestResult | None:
         return next((result for result in self.results if result.round == round), None)
@@ -200,6 +223,23 @@ class SharedPathRecord(StoredRecord, frozen=True):
         if self.root:
             return self
         return replace(self, root=root, rules=self.rules and with_relative_exclusions(self.rules, root))
+
+    def documents(self) -> tuple[str | None, ...]:
+        return self.given_out, self.removed_document, *(link.document for link in self.links)
+
+    def may_exclude(self) -> bool:
+        return not self.rules or bool(self.rules.exclude)
+
+    def is_restricted(self) -> bool:
+        """Whether anything may be excluded, withdrawn or held back here, as in few of an archive's paths."""
+        marks = self.doubted, self.copy_hold, self.withdrawn, self.withdrawn_links, self.unreviewed
+        return self.may_exclude() or any(marks)
+
+    def proposer(self) -> str | None:
+        return self.proposal.transfer if self.proposal else None
+
+    def issued_links(self) -> frozenset[str]:
+        return frozenset(one.link for one in self.links)
 
     def with_pending_rules_of(self, transfer: str | None) -> "SharedPathRecord":
         if self.proposal and self.proposal.transfer == transfer:
@@ -314,6 +354,22 @@ class ServableLink(NamedTuple):
     exclusions: EffectiveExclusionRules
 
 
+class _Offers(NamedTuple):
+    """The links that each transfer offers, by its id, with the choices from which they were worked out."""
+
+    terms: object
+    transfers: dict[str, Transfer]
+    paths: dict[str, SharedPathRecord]
+    main: dict[str, list[ServableLink]]
+    earlier: dict[str, list[ServableLink]]
+
+
+class _Derived(DerivedValues):
+    """What a snapshot shares with its copies, each of which corrects it for the records that differ."""
+
+    offers = _Offers(None, {}, {}, {}, {})
+
+
 @dataclass(frozen=True)
 class LibrarySnapshot:
     """A snapshot of the database, with one field per table. Only a transaction may modify its own copy."""
@@ -345,7 +401,38 @@ class LibrarySnapshot:
             self.settings[SINGLE_ROW_KEY] = replace(self.current_settings, unsigned_publication=unsigned)
 
     def copy(self) -> Self:
-        return type(self)(*(dict(getattr(self, table.name)) for table in fields(self)))
+        tables: dict[str, Any] = {table.name: dict(getattr(self, table.name)) for table in fields(self)}
+        copy = type(self)(**tables | {"paths": PathTable(self.paths)})
+        object.__setattr__(copy, "derived", self.derived)
+        return copy
+
+    @cached_property
+    def derived(self) -> _Derived:
+        return _Derived()
+
+    def restricted_paths(self) -> dict[str, SharedPathRecord]:
+        return self.derived.select(self.paths, SharedPathRecord.is_restricted)
+
+    def transfers_about(self, *subjects: str) -> list[str]:
+        """Returns the ids of the transfers with these subjects. See `Transfer.subject`."""
+        return keys_with(self.derived.of(self.transfers, Transfer.subject), {*subjects})
+
+    def publications(self) -> list[str]:
+        return self.transfers_about("")
+
+    def transfers_with_link(self, link: str) -> list[str]:
+        issued = self.derived.of(self.paths, SharedPathRecord.issued_links)
+        ids = self.transfers_about(link, "", *compress(issued, map(contains, issued.values(), repeat(link))))
+        return [id for id in ids if self.link_of_transfer(self.transfers[id]) == link]
+
+    @cached_property
+    def active_visibilities(self) -> frozenset[SeederVisibility | None]:
+        """The ways in which the transfers that are not paused seed."""
+        return frozenset(self.derived.of(self.transfers, Transfer.visibility_unless_paused).values())
+
+    @cached_property
+    def has_seeding_transfer(self) -> bool:
+        return any(self.derived.of(self.transfers, Transfer.visibility).values())
 
     @property
     def published_edition(self) -> PublishedEdition | None:
@@ -380,21 +467,21 @@ class LibrarySnapshot:
 
     def referenced_document_digests(self) -> set[str]:
         """Returns the digests of the stored documents that some record still refers to."""
-        holders: list[IssuedLink | PublishedEdition | PublishedCollection | SubscriptionRecord] = [
+        holders: list[PublishedEdition | PublishedCollection | SubscriptionRecord] = [
             *self.editions.values(),
             *self.catalogues.values(),
         ]
         holders += [listing for edition in self.editions.values() for listing in edition.listings]
-        holders += [link for path in self.paths.values() for link in path.links]
-        digests = [holder.document for holder in holders] + [path.given_out for path in self.paths.values()]
-        digests += [path.removed_document for path in self.paths.values()]
+        digests = [holder.document for holder in holders]
+        digests += chain.from_iterable(self.derived.of(self.paths, SharedPathRecord.documents).values())
         return {*filter(None, digests), *(mark.document for mark in self.withheld.values())}
 
     @property
     def has_excluded(self) -> bool:
         """Whether anything has ever been excluded or left out in this home, or may have been."""
         return SINGLE_ROW_KEY in self.withheld or any(
-            path.doubted or not path.rules or any(path.rules.exclude or ()) for path in self.paths.values()
+            path.doubted or not path.rules or any(path.rules.exclude or ())
+            for path in self.restricted_paths().values()
         )
 
     def mark_as_having_excluded(self) -> None:
@@ -415,9 +502,8 @@ class LibrarySnapshot:
 
     def drop_pending_rules(self, transfer: str) -> None:
         """Discards the rule changes that a transfer requested. Call this inside a transaction."""
-        for key, path in self.paths.items():
-            if path.proposal and path.proposal.transfer == transfer:
-                self.paths[key] = replace(path, proposal=None)
+        for key in keys_with(self.derived.of(self.paths, SharedPathRecord.proposer), {transfer}):
+            self.paths[key] = replace(self.paths[key], proposal=None)
 
     def drop_exclusion_overrides(self, ended: Collection[ParentFolderExclusion]) -> None:
         """Makes these exclusions apply again to inner paths that were shared in spite of them.
@@ -482,18 +568,20 @@ class LibrarySnapshot:
     @cached_property
     def exclusion_rules_by_path(self) -> frozenset[tuple[str, FileSelectionRules | None]]:
         """All rules that exclude anything, by path key. Compare this to detect a change in exclusions."""
-        paths = self.paths.items()
+        paths = self.restricted_paths().items()
         return frozenset((key, path.rules) for key, path in paths if not path.rules or path.rules.exclude)
 
     @cached_property
     def withdrawn_links(self) -> frozenset[str]:
         """The hashes of the user's own links that contain a file which has since been excluded."""
-        return frozenset(link for path in self.paths.values() for link in path.withdrawn_links)
+        return frozenset(link for path in self.restricted_paths().values() for link in path.withdrawn_links)
 
     @cached_property
     def withdrawn_contents(self) -> frozenset[ContentId]:
         """The content that this home gave out and has since excluded."""
-        return frozenset(one for path in self.paths.values() for one in split_ids(path.withdrawn))
+        return frozenset(
+            one for path in self.restricted_paths().values() for one in split_ids(path.withdrawn)
+        )
 
     @cached_property
     def exclusions_version(self) -> int:
@@ -558,7 +646,6 @@ class LibrarySnapshot:
 
     def link_of_transfer(self, transfer: Transfer) -> str | None:
         """Returns a transfer's link, or None for a share or catalogue whose link has not been issued yet."""
-        # A `match` would take several times as long, and each request asks this of every transfer.
         if isinstance(transfer.request, ShareRequest):
             return next((link for _, link in self.current_paths_and_links(transfer)), None)
         if isinstance(transfer.request, PublishCatalogueRequest):
@@ -596,37 +683,65 @@ class LibrarySnapshot:
     @cached_property
     def links_to_serve(self) -> dict[tuple[str, str], ServableLink]:
         """The links to serve, by path and link: each transfer's current links, and valid earlier ones."""
-        main: list[ServableLink] = []
+        offers = self._offers()
+        main = [*chain.from_iterable(filter(None, map(offers.main.get, self.transfers)))]
         earlier: dict[str, ServableLink] = {}
-        shares = [one for one in self.transfers.values() if isinstance(one.request, ShareRequest)]
-        paused = {root for one in shares if one.paused for root in one.roots.values()}
-        for id, transfer in self.transfers.items():
-            if transfer.paused or not isinstance(
-                request := transfer.request, ShareRequest | PublishCatalogueRequest
-            ):
+        for offer in chain.from_iterable(filter(None, map(offers.earlier.get, self.transfers))):
+            earlier.setdefault(offer.link, offer)
+        for link in earlier.keys() & map(attrgetter("link"), main):
+            del earlier[link]
+        main += earlier.values()
+        return dict(zip(map(attrgetter("root", "link"), main), main, strict=True))
+
+    def _offers(self) -> _Offers:
+        """Works out the offers of the transfers that have changed, or of all if any exclusion has."""
+        known, edition = self.derived.offers, self.published_edition
+        exclusions = [(key, path.root, path.rules) for key, path in self.restricted_paths().items()]
+        # Under a newer edition from elsewhere, a path's offers also depend on which other paths exist.
+        terms = exclusions, edition, self.outdating_version and object()
+        if terms != known.terms:
+            known = _Offers(terms, {}, {}, {}, {})
+        paths, ids = changed_keys(known.paths, self.paths), changed_keys(known.transfers, self.transfers)
+        if paths or any((self.transfers.get(id) or known.transfers[id]).roots for id in ids):
+            ids += self.transfers_about("", *paths)
+        main, earlier = dict(known.main), dict(known.earlier)
+        for id in dict.fromkeys(ids):
+            if id in self.transfers:
+                main[id], earlier[id] = self._offers_of(id)
+            else:
+                del main[id], earlier[id]
+        self.derived.offers = offers = _Offers(terms, dict(self.transfers), dict(self.paths), main, earlier)
+        return offers
+
+    def _offers_of(self, id: str) -> tuple[list[ServableLink], list[ServableLink]]:
+        """Returns a transfer's current links, and its valid earlier ones."""
+        main, earlier, transfer = list[ServableLink](), list[ServableLink](), self.transfers[id]
+        if transfer.paused or not isinstance(
+            request := transfer.request, ShareRequest | PublishCatalogueRequest
+        ):
+            return main, earlier
+        paused: set[str] = set()
+        if isinstance(request, PublishCatalogueRequest):
+            if self.outdating_version:
+                return main, earlier  # The newer edition may have withdrawn files that these links have.
+            shares = self.derived.select(self.transfers, Transfer.shared_path).values()
+            paused = {root for one in shares if one.paused for root in one.roots.values()}
+        for root, link in self.current_paths_and_links(transfer):
+            path = self.paths.get(hashed_record_key(root))
+            if path is None or path.rules is None or path.doubted:
                 continue
-            if isinstance(request, PublishCatalogueRequest) and self.outdating_version:
-                continue  # The newer edition may have withdrawn files that these links have.
-            for root, link in self.current_paths_and_links(transfer):
-                path = self.paths.get(hashed_record_key(root))
-                if path is None or path.rules is None or path.doubted:
-                    continue
-                if path.copy_hold or self.may_lack_exclusions(root):
-                    continue
-                exclusions = self.effective_rules(root, FileSelectionRules(exclude=path.rules.exclude), id)
-                # A link that was issued for anonymous seeding is never seeded publicly, because its holders
-                # would learn this machine's address.
-                for issued in (one for one in path.links if one.public or not request.public):
-                    offer = ServableLink(root, issued.link, issued.document, request.public, exclusions)
-                    if issued.link == link:
-                        main.append(offer)
-                    elif issued.whole and (
-                        issued.listed or isinstance(request, ShareRequest) or root not in paused
-                    ):
-                        earlier.setdefault(issued.link, offer)
-        for offer in main:
-            earlier.pop(offer.link, None)
-        return {(offer.root, offer.link): offer for offer in (*main, *earlier.values())}
+            if path.copy_hold or self.may_lack_exclusions(root):
+                continue
+            exclusions = self.effective_rules(root, FileSelectionRules(exclude=path.rules.exclude), id)
+            # A link that was issued for anonymous seeding is never seeded publicly, because its holders
+            # would learn this machine's address.
+            for issued in (one for one in path.links if one.public or not request.public):
+                offer = ServableLink(root, issued.link, issued.document, request.public, exclusions)
+                if issued.link == link:
+                    main.append(offer)
+                elif issued.whole and (issued.listed or root not in paused):
+                    earlier.append(offer)
+        return main, earlier
 
 
 @lru_cache(maxsize=1 << 16)

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from lanternfish import system
 from lanternfish.library import rounds
+from lanternfish.library.changes import changed_keys
 from lanternfish.library.choices import (
     FixityCheckSchedule,
     LibrarySnapshot,
@@ -399,7 +400,9 @@ class Library:
         if self.has_unsaved_resume_data:
             with self.database.transaction() as draft:
                 latest = self.resume_data.copy()
-                draft.resume_data.update({id: latest[id] for id in draft.transfers if id in latest})
+                for id in changed_keys(draft.resume_data, latest):
+                    if id in latest and id in draft.transfers:
+                        draft.resume_data[id] = latest[id]
 
     # Methods that work out a path's exclusion rules.
 

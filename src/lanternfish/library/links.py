@@ -378,8 +378,9 @@ def commit_share(library: Library, id: str, transfer: Transfer, reading: Scanned
                 f" from {shown(reading.root)}. Share it again, to see the files and confirm them"
             )
         link = issue_share_link(library, draft, id, reading)
-        for other_id, other in draft.transfers.items():
-            if other_id != id and draft.link_of_transfer(other) == link:
+        for other_id in draft.transfers_with_link(link):
+            if other_id != id:
+                other = draft.transfers[other_id]
                 place = (
                     other.request.to
                     if isinstance(other.request, DownloadRequest)

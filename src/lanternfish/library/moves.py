@@ -6,7 +6,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from lanternfish.library.choices import SharedPathRecord, hashed_record_key
+from lanternfish.library.choices import SharedPathRecord, Transfer, hashed_record_key
 from lanternfish.library.database import Database
 from lanternfish.library.exclusion_rules import combine_rules_strictly
 from lanternfish.store import LOCAL_DISK
@@ -21,7 +21,8 @@ def follow_moves(database: Database, roots: Mapping[str, str]) -> None:
     choices = database.read_snapshot()
     listings = choices.published_edition.listings if choices.published_edition else ()
     earlier = [(one.path, one.root) for one in listings]
-    earlier += [pair for transfer in choices.transfers.values() for pair in transfer.roots.items()]
+    linked = choices.derived.select(choices.transfers, Transfer.has_redirected_path)
+    earlier += [pair for transfer in linked.values() for pair in transfer.roots.items()]
     named = {*roots, *(root for path, root in earlier if path in roots)}
     redirected = [path for path, root in roots.items() if path != root]
     for old in sorted(named.union(*map(choices.related_paths, redirected))):
@@ -45,7 +46,7 @@ def locate_inner_paths(database: Database, roots: Collection[str]) -> None:
 
     Earlier releases recorded only a hash of each path, so this walks the folders and compares hashes.
     """
-    known = database.read_snapshot().paths
+    known = database.read_snapshot().restricted_paths()
     if keys := {key for key, one in known.items() if not (one.root or (one.rules and not one.rules.exclude))}:
         folders = (folder for root in roots for folder, _, _ in os.walk(root))
         if found := [folder for folder in folders if hashed_record_key(folder) in keys]:

@@ -1,6 +1,5 @@
 """Finds the records of the shared paths above and inside a path, without looking at all the others."""
 
-from collections import defaultdict
 from collections.abc import Iterator
 from functools import lru_cache
 from pathlib import PurePath
@@ -35,37 +34,33 @@ class PathTable(dict[str, "SharedPathRecord"]):
     """The records of shared paths, with indexes that spare a catalogue's every path a scan of the others."""
 
     def __init__(self, records: dict[str, "SharedPathRecord"]) -> None:
+        """A copy shares its original's indexes, which only grow, and so may name keys that a table lacks."""
         super().__init__(records)
-        self._is_indexed = False
-        self._keys_at: dict[PathComponents, dict[str, None]] = defaultdict(dict)
-        self._keys_within: dict[PathComponents, dict[str, None]] = defaultdict(dict)
+        self._keys_at: dict[PathComponents, dict[str, None]] = {}
+        self._keys_within: dict[PathComponents, dict[str, None]] = {}
         self._keys_with_overrides: dict[str, None] = {}
+        if isinstance(records, PathTable):
+            vars(self).update(vars(records))
+        else:
+            for key, path in records.items():
+                self._index(key, path)
 
     def __setitem__(self, key: str, path: "SharedPathRecord") -> None:
         super().__setitem__(key, path)
-        if self._is_indexed:
-            self._index(key, path)
+        self._index(key, path)
 
     def above_or_within(self, top: PathComponents) -> Iterator["SharedPathRecord"]:
-        self._build_indexes()
-        above = (key for depth in range(len(top)) for key in self._keys_at.get(top[:depth], ()))
+        # Another thread may add to an index, so each is copied in one step.
+        above = (key for depth in range(len(top)) for key in [*self._keys_at.get(top[:depth], ())])
         return (self[key] for key in (*above, *self._keys_within.get(top, ())) if key in self)
 
     def with_overrides(self) -> dict[str, "SharedPathRecord"]:
-        self._build_indexes()
-        return {key: self[key] for key in self._keys_with_overrides if key in self}
-
-    def _build_indexes(self) -> None:
-        # Two threads may do this at once, which is harmless, because both add the same keys.
-        if not self._is_indexed:
-            for key, path in self.items():
-                self._index(key, path)
-            self._is_indexed = True
+        return {key: self[key] for key in [*self._keys_with_overrides] if key in self}
 
     def _index(self, key: str, path: "SharedPathRecord") -> None:
         if (path.proposal or path).waived:
             self._keys_with_overrides[key] = None
         if path.root:
-            self._keys_at[top := folded_components(path.root)][key] = None
+            self._keys_at.setdefault(top := folded_components(path.root), {})[key] = None
             for depth in range(len(top)):
-                self._keys_within[top[: depth + 1]][key] = None
+                self._keys_within.setdefault(top[: depth + 1], {})[key] = None

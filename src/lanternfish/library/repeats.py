@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from lanternfish.library import rounds
+from lanternfish.library.changes import keys_with
 from lanternfish.library.choices import LibrarySnapshot, ResumeData, Transfer
 from lanternfish.library.requests import (
     DownloadRequest,
@@ -54,16 +55,14 @@ def asked_again(
 
 def find_repeated_transfer(choices: LibrarySnapshot, request: TransferRequest) -> str | None:
     """Returns the id of the existing transfer that a request repeats or conflicts with, if any."""
-    transfers = choices.transfers.items()
     match request:
         case PublishCatalogueRequest():
-            found = (id for id, one in transfers if isinstance(one.request, PublishCatalogueRequest))
+            found = choices.publications()
         case ShareRequest(path=path):
-            shares = ((id, one.request) for id, one in transfers if isinstance(one.request, ShareRequest))
-            found = (id for id, share in shares if share.path == path)
+            found = keys_with(choices.derived.of(choices.transfers, Transfer.shared_path), {path})
         case _:
-            found = (id for id, one in transfers if choices.link_of_transfer(one) == request.link)
-    return next(found, None)
+            found = choices.transfers_with_link(request.link)
+    return next(iter(found), None)
 
 
 def _in_place_of(old: Transfer, new: Transfer, is_same: bool) -> Transfer:

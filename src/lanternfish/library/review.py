@@ -179,7 +179,7 @@ def review_files_to_share(
     newer = lineage.find_newer_edition(library, before)
     doubted = {*filter(before.may_lack_exclusions, selections)}
     is_strict = before.has_excluded or library.database.were_exclusions_lost or bool(newer or doubted)
-    copied = {path.root for path in before.paths.values() if path.copy_hold}
+    copied = {path.root for path in before.restricted_paths().values() if path.copy_hold}
     is_strict = is_strict or bool(copied and (publication or library.can_ask))
     # A file that is excluded after it has gone may be back under another name.
     is_strict = is_strict or any(

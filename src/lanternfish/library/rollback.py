@@ -89,10 +89,8 @@ def record_of(home: Home, choices: LibrarySnapshot, *, is_adrift: bool = False) 
     own, network = choices.published_edition, _network_of(home)
     newest = choices.catalogues[own.link].newest if own and choices.outdating_version else None
     return Record(
-        {key: _restrictions_of(path) for key, path in choices.paths.items()},
-        frozenset(
-            subject for one in choices.transfers.values() if not one.paused for subject in _subjects(one)
-        ),
+        dict(choices.derived.of(choices.paths, _restrictions_of)),
+        frozenset[str]().union(*choices.derived.of(choices.transfers, _subjects_unless_paused).values()),
         choices.has_excluded,
         (own.link, newest or own.pointer) if own else None,
         kind_of_home(home) == "hidden",
@@ -280,6 +278,10 @@ def _subjects(transfer: Transfer) -> set[str]:
     """Returns a hash of what a transfer seeds or is about to, and how. It is empty if it seeds nothing."""
     requests = transfer.request, *(one.request for one in transfer.waiting)
     return {_subject(one) for one in requests if seeder_visibility_of(one)}
+
+
+def _subjects_unless_paused(transfer: Transfer) -> set[str]:
+    return set() if transfer.paused else _subjects(transfer)
 
 
 def _subject(request: TransferRequest) -> str:

@@ -18,6 +18,7 @@ from typing import Any, NamedTuple, get_args
 
 import msgspec
 
+from lanternfish.library.changes import changed_keys
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.conversions import PlainTables, convert, marked_as_current
 from lanternfish.library.stamps import FIRST_STAMP, Stamp
@@ -59,11 +60,11 @@ def write_changes(
         before, after = getattr(old, table), getattr(new, table)
         if before == after:
             continue
-        for key in before.keys() - after.keys():
-            connection.execute(f"DELETE FROM {table} WHERE key = ?", [json.dumps(key)])
-            del checksums[table][key]
-        for key, record in after.items():
-            if record != before.get(key):
+        for key in changed_keys(before, after):
+            if (record := after.get(key)) is None:
+                connection.execute(f"DELETE FROM {table} WHERE key = ?", [json.dumps(key)])
+                del checksums[table][key]
+            elif record != before.get(key):
                 plain = msgspec.to_builtins(record)
                 # Validate the record before storing it, because a field of the wrong type would later be
                 # mistaken for corruption.

@@ -93,7 +93,6 @@ class DownloadTask(TransferTask):
         self._copy = SavedCopyWatcher(self.host, self.staging, self._on_copy_checked)
         # A cache for `find_excluded_file`: the exclusion rules' hash and the real paths, and their result.
         self._excluded: tuple[object, str | None] = None, None
-        self._grounds_for_only_seeding: object = None
         self._playback_store = PlaybackStore(self._uri)
         self._playback_timer = self.host.timer(self._close_playback_store)
         self._look_for_replaced_editions()
@@ -300,8 +299,8 @@ class DownloadTask(TransferTask):
         library, request, chosen = self.client.library, self.request, download.store.selected_files
         # Mark any earlier download at this path as missing at once, because its removal is committed only
         # later.
-        for other in self.client.transfers.values():
-            if isinstance(other, DownloadTask) and other is not self and other.resume_data.saved == path:
+        for other in self.client.downloads_saved_at(path):
+            if other is not self:
                 other._copy.mark_as_gone()
         # An update also fetches the files that were saved from the earlier edition, so record those as
         # chosen.
@@ -340,12 +339,12 @@ class DownloadTask(TransferTask):
         Those are the edition that was saved at `path`, any earlier updates that would overwrite this one, and
         any earlier edition of which nothing has arrived.
         """
-        others = [task for task in self.client.transfers.values() if isinstance(task, DownloadTask)]
+        others = [*self.client.transfers.values()]
         older = others[: others.index(self)] if self.request.replace else []
-        overtaken = [task for task in older if self.is_update_of(task)]
+        overtaken = [task for task in older if isinstance(task, DownloadTask) and self.is_update_of(task)]
         earlier = self.client.newer_editions.downloads_replaced_by(self.request.link)
         overtaken += [one for one in earlier if one.path == self.path and not one.resume_data.verified_bytes]
-        return overtaken + [task for task in others if task is not self and task.resume_data.saved == path]
+        return overtaken + [task for task in self.client.downloads_saved_at(path) if task is not self]
 
     def stop(self, now: float) -> None:
         if self._download and self._download.store:
@@ -390,6 +389,7 @@ class DownloadTask(TransferTask):
         if not self._copy.has_looked:  # Only `Client.wait_for_ledgers` waits for a check.
             self.client.news.notify()
         if before.real_paths != self._copy.found.real_paths:
+            self.client.agenda.reconsider(self)
             self.client.schedule_reconcile()
 
     @property
@@ -471,18 +471,15 @@ class DownloadTask(TransferTask):
     def is_finished(self) -> bool:
         return not self.request.seed and self.goal_reached
 
-    def is_only_seeding(self) -> bool:
+    def is_settled(self) -> bool:
         if not (self._download and self._download.saved and self.is_running) or self.failure:
-            return False
-        # Every request asks this of every download. The rest of the answer depends only on these records.
-        grounds = self.transfer, self.resume_data, self._copy.found, self.client.choices.exclusions_version
-        if grounds != self._grounds_for_only_seeding:
-            request = self.request
-            is_settled = request.seed and self.goal_reached and not (request.replace or self.transfer.paused)
-            if not (is_settled and self._manifest) or self.find_excluded_file():
-                return False
-            self._grounds_for_only_seeding = grounds
-        return True
+            return super().is_settled()
+        is_seeding = self.request.seed and self.goal_reached and self.manifest is not None
+        return is_seeding and not (self.request.replace or self.transfer.paused or self.find_excluded_file())
+
+    @property
+    def subject(self) -> str:
+        return self.request.link
 
     @property
     def is_seeding_unsaved_files(self) -> bool:

@@ -349,6 +349,13 @@ class ShareTask(SeedingTask):
     def is_success_event(self, event: Event) -> bool:
         return isinstance(event, ShareAnnounced)
 
+    def is_settled(self) -> bool:
+        return self.is_running and not (self.failure or self.transfer.paused)
+
+    @property
+    def subject(self) -> str:
+        return next(iter(self.transfer.roots.values()))
+
     def _seed(self) -> Seed | None:
         return next(iter(self._seeds()), None)
 
