@@ -3,13 +3,14 @@
 import contextlib
 import shutil
 import sqlite3
+from unittest.mock import patch
 
 import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.library import editions, links
 from lanternfish.library.library import Library
-from lanternfish.library.requests import PublishCatalogueRequest
+from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import FileSelectionRules
 from tests.library.rig import change_kind, share, with_whole_paths
@@ -309,3 +310,11 @@ def test_pausing_a_share_stops_the_links_that_the_catalogue_never_listed(owner, 
     put(owner.folder / "holdings" / "voices", {"draft": b"new"})
     owner.call("pause", id=owner.do("share", path=voices)["id"])
     assert settle(owner) == {"tape", "notes", "names.csv"}
+
+
+def test_a_transfer_gets_its_task_although_the_first_attempt_to_make_one_failed(owner, voices):
+    client = owner.client
+    client.library.add_transfers(ShareRequest(voices))
+    with patch.object(client, "_new_task", side_effect=OSError("no descriptors")), pytest.raises(OSError):
+        client.reconcile_tasks(owner.sim.now)
+    assert settle(owner) == {"tape", "names.csv", "notes"}

@@ -110,6 +110,8 @@ class Client:
         self.receive: Callable[[bytes, Address, float], None] = self._receive_once_connected
         # The stored choices as they were when the tasks and seeds were last reconciled.
         self.choices = LibrarySnapshot()
+        # The last choices whose transfers all got their tasks. After an error, the rest are tried again.
+        self._synced = self.choices
         self.is_unconfirmed = False  # Likewise, whether the home is a copy, and so must contact nobody.
         self.transfers: dict[str, TransferTask] = {}  # Keyed by transfer id, with the oldest first.
         self.agenda = Agenda[TransferTask]()
@@ -538,8 +540,13 @@ class Client:
         self.is_unconfirmed = is_unconfirmed or database.is_unconfirmed
         if self.is_unconfirmed and not was_unconfirmed:
             self.host.report("waiting", **WAITING_FOR_CONFIRMATION.summary_fields())
-        if before is self.choices:
-            return
+        if before is not self.choices:
+            self._apply_settings_and_exclusions(before, now)
+        for id in changed_keys(self._synced.transfers, self.choices.transfers):
+            self._sync_task(id, self.choices.transfers.get(id), now)
+        self._synced = self.choices
+
+    def _apply_settings_and_exclusions(self, before: LibrarySnapshot, now: float) -> None:
         if before.exclusions_version != self.choices.exclusions_version:
             self.agenda.reconsider_all()
         if before.settings != self.choices.settings:
@@ -556,8 +563,6 @@ class Client:
         for one in self._by_subject.get("", ()) if before.paths != self.choices.paths else ():
             if one.is_outdated_by_exclusions():
                 one.stop(now)  # It restarts without the collections that may contain excluded files.
-        for id in changed_keys(before.transfers, self.choices.transfers):
-            self._sync_task(id, self.choices.transfers.get(id), now)
 
     def _sync_task(self, id: str, transfer: Transfer | None, now: float) -> None:
         if task := self.transfers.get(id):
@@ -566,9 +571,10 @@ class Client:
             if not self._by_subject[task.subject]:
                 del self._by_subject[task.subject]
         if transfer is None:
-            (task := self.transfers.pop(id)).stop(now)
-            self.agenda.leave_line(task)
-            self._wait_stages.pop(task, None)
+            if task := self.transfers.pop(id, None):
+                task.stop(now)
+                self.agenda.leave_line(task)
+                self._wait_stages.pop(task, None)
             self.library.resume_data.pop(id, None)
             return
         if task is None:
@@ -652,10 +658,10 @@ class Client:
         self.user_node.keep_guards_only_for(sides, now, public=public)
 
     def _periodic_reconcile(self, now: float) -> None:
-        self._timer.set(now + RECONCILE_INTERVAL_S)
         if now >= self._swept_at + SWEEP_INTERVAL_S:
             self._swept_at = now
             self.agenda.reconsider_all()
+        self._timer.set(self._swept_at + RECONCILE_INTERVAL_S)
         for task in (due := self.agenda.due(self.transfers.values())):
             if task.failure and now >= task.failed_at + FAILED_TRANSFER_RETRY_S and not task.transfer.paused:
                 task.failure = None

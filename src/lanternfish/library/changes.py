@@ -14,11 +14,16 @@ RecordT = TypeVar("RecordT")
 ValueT = TypeVar("ValueT")
 
 
+def _keeps_keys(old: Mapping[KeyT, object], new: Mapping[KeyT, object]) -> bool:
+    """Returns whether `new` begins with the keys of `old`, in which case none needs to be looked up."""
+    return [*old] == [*islice(new, len(old))]
+
+
 def changed_keys(old: Mapping[KeyT, object], new: Mapping[KeyT, object]) -> list[KeyT]:
     """Returns the keys of the removed records, and then those of the added or replaced ones, in order."""
     if old is new:
         return []
-    if [*old] == [*new][: len(old)]:  # If none was removed, no key needs to be looked up.
+    if _keeps_keys(old, new):
         return [*compress(new, map(is_not, new.values(), old.values())), *islice(new, len(old), None)]
     return [*filterfalse(new.__contains__, old), *compress(new, map(is_not, new.values(), map(old.get, new)))]
 
@@ -41,7 +46,10 @@ class DerivedValues:
         """Returns `derive(record)` by key, and calls it only for records that have changed since."""
         records, values = self._known.get(derive, ({}, {}))
         if changed := changed_keys(records, table):
-            values = dict(zip(table, map(values.get, table), strict=True))
+            if _keeps_keys(records, table):
+                values = values.copy()
+            else:
+                values = dict(zip(table, map(values.get, table), strict=True))
             values.update((key, derive(table[key])) for key in changed if key in table)
             self._known[derive] = dict(table), values
         return values

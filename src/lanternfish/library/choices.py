@@ -402,7 +402,8 @@ class LibrarySnapshot:
 
     def copy(self) -> Self:
         tables: dict[str, Any] = {table.name: dict(getattr(self, table.name)) for table in fields(self)}
-        copy = type(self)(**tables | {"paths": PathTable(self.paths)})
+        tables["paths"] = PathTable(self.paths)
+        copy = type(self)(**tables)
         object.__setattr__(copy, "derived", self.derived)
         return copy
 

@@ -1,6 +1,6 @@
 """Finds the records of the shared paths above and inside a path, without looking at all the others."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, MutableMapping
 from functools import lru_cache
 from pathlib import PurePath
 from typing import TYPE_CHECKING
@@ -48,6 +48,9 @@ class PathTable(dict[str, "SharedPathRecord"]):
     def __setitem__(self, key: str, path: "SharedPathRecord") -> None:
         super().__setitem__(key, path)
         self._index(key, path)
+
+    # A dict's own versions of these would bypass the indexes.
+    update, setdefault = MutableMapping.update, MutableMapping.setdefault
 
     def above_or_within(self, top: PathComponents) -> Iterator["SharedPathRecord"]:
         # Another thread may add to an index, so each is copied in one step.
