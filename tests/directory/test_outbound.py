@@ -15,7 +15,6 @@ from lab.world import Original, World
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import RelayList, Side, relay_id
 from lanternfish.directory.anchors import TARGET_ANCHOR_GUARDS_PER_RELAY, AnchorGuardAssignment
-from lanternfish.directory.client import client
 from lanternfish.directory.client.lanes import MAX_SECRET_DELAY_S
 from lanternfish.directory.client.outbound_middles import OutboundMiddles
 from lanternfish.directory.client.weights import MIDDLE_TRAFFIC_FRACTION
@@ -133,14 +132,6 @@ def test_a_last_hop_gives_an_outbound_relay_the_ration_of_a_relay():
         if hop._link.neighbour_key and not isinstance(hop, ForwardingHop)
     ]
     assert rations and set(rations) == {PER_RELAY_CIRCUIT_LIMITS}
-
-
-def test_a_user_of_the_first_protocol_does_not_see_outbound_relays_and_finds_the_same_ring(monkeypatch):
-    world, hidden = world_with_outbound_relays()
-    monkeypatch.setattr(client, "SUPPORTED_PROTOCOL_VERSIONS", ProtocolVersionRange(1, 1))
-    reader = world.downloader(TALK)
-    world.sim.run_until(lambda: reader.saved_at, 120)
-    assert not directory_client(reader.machine).current.outbound and not any(map(admitted, hidden))
 
 
 def test_after_an_address_change_an_outbound_relay_carries_cells_within_a_minute():
@@ -293,7 +284,7 @@ def test_anchors_are_few_and_a_relay_holds_all_that_an_older_list_names():
     )
 
 
-def test_a_guard_of_the_first_protocol_is_nobodys_anchor():
+def test_a_guard_of_another_protocol_is_nobodys_anchor():
     old = fake_relay(0, Side.DOWNLOAD, protocols=ProtocolVersionRange(1, 1))
     outbound = as_outbound_only(fake_relay(1))
     anchors = AnchorGuardAssignment(RelayList(0, [old, fake_relay(2, Side.DOWNLOAD), outbound]))

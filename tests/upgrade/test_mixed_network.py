@@ -71,10 +71,10 @@ def test_downloads_go_on_while_the_network_upgrades_and_an_authority_fails(seed)
     readers = [world.downloader(TALK, down=MBIT / 4) for _ in range(3)]
     upgrade_authority(first)
     for relay in world.relays[::3]:
-        upgrade_relay(relay, ProtocolVersionRange(1, 3))
+        upgrade_relay(relay, ProtocolVersionRange(3, 4))
     world.sim.run(15)
     listed = listing(world.relays[0], readers[0].machine)
-    assert (listed.protocols, listed.extensions[CLAIM], listed.unknown_flags) == ((1, 3), b"new", 0)
+    assert (listed.protocols, listed.extensions[CLAIM], listed.unknown_flags) == ((3, 4), b"new", 0)
 
     upgrade_authority(second)
     world.sim.run(15)
@@ -97,7 +97,7 @@ def test_no_circuit_goes_through_a_relay_with_no_protocol_in_common():
     world = World(1)
     strangers = [world.relay(up=60 * MBIT) for _ in range(4)]
     for relay in strangers:
-        upgrade_relay(relay, ProtocolVersionRange(3, 4))
+        upgrade_relay(relay, ProtocolVersionRange(4, 5))
     world.settle()
     world.seeder(TALK)
     reader = world.downloader(TALK)
@@ -108,7 +108,7 @@ def test_no_circuit_goes_through_a_relay_with_no_protocol_in_common():
 
 
 def test_a_seeder_with_no_protocol_in_common_is_passed_over_and_the_reader_is_told(monkeypatch):
-    monkeypatch.setattr(descriptors, "SUPPORTED_PROTOCOL_VERSIONS", ProtocolVersionRange(3, 3))
+    monkeypatch.setattr(descriptors, "SUPPORTED_PROTOCOL_VERSIONS", ProtocolVersionRange(4, 4))
     world = World(1)
     world.seeder(TALK)
     world.settle()

@@ -17,7 +17,7 @@ from lanternfish.directory.client import DirectoryClient
 from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.manifest import ShareUri
-from lanternfish.runtime import ControlServer, Home, Refused, home
+from lanternfish.runtime import Home, Refused, home
 from lanternfish.store import STAGING_FOLDER, DownloadDestination, StoreError, saved, staging_folder_name
 from lanternfish.wire.stamps import (
     FORMAT_VERSION_FILE_NAME,
@@ -220,18 +220,3 @@ def test_network_files_of_every_age(old, tmp_path):
     assert network == Network.parse(network.to_toml() + 'motto = "unknown keys do no harm"\n')
     with pytest.raises(ValueError, match="newer Lanternfish"):
         Network.parse("format = 2\ndirectories = 7")
-
-
-def test_beside_an_old_daemon_a_command_says_to_restart_it_and_migrates_nothing(old, owner, tmp_path):
-    def answer(method, params):
-        if method != "network":
-            raise Refused("Bad parameters.")
-        return (tmp_path / "network.toml").read_text()
-
-    person = owner("daemon")
-    (tmp_path / "tape").write_bytes(b"side A")
-    with contextlib.closing(ControlServer(Home(tmp_path / "daemon"), "daemon", answer)):
-        for command in ["share", tmp_path / "tape"], ["catalogue", "list"]:
-            refusal = person.refusal(*command)
-            assert "earlier release" in refusal and "lanternfish stop" in refusal
-    assert (tmp_path / "daemon" / "library.json").exists()

@@ -23,7 +23,7 @@ from lanternfish.directory.versions import (
     UpgradeAdvice,
 )
 from lanternfish.manifest import ShareUri
-from lanternfish.rendezvous.descriptors import DESCRIPTOR_RESERVED_BYTES, SeederDescriptor, SeederKeys
+from lanternfish.rendezvous.descriptors import OWNER_TAG_SIZE, SeederDescriptor, SeederKeys
 from lanternfish.wire import Extensions, Malformed, Reader
 
 CLAIM, VERDICT = FIRST_AUTHORITY_EXTENSION_TYPE - 1, 255
@@ -137,7 +137,7 @@ def test_a_descriptor_may_use_its_reserved_bytes_and_flags():
     keys = SeederKeys(bytes(32), ShareUri(bytes(32), 1))
     body = bytearray(keys.sign(True, False, []).encode()[:-SIGNATURE_SIZE])
     body[70] |= 128
-    body[-DESCRIPTOR_RESERVED_BYTES:] = b"\xff" * DESCRIPTOR_RESERVED_BYTES
+    body[-OWNER_TAG_SIZE:] = b"\xff" * OWNER_TAG_SIZE
     encoded = bytes(body) + SigningKey(derive_key(keys.secret, b"signing")).sign(b"lanternfish peer" + body)
     descriptor = SeederDescriptor.decode(encoded)
     assert (descriptor.public, descriptor.complete, descriptor.encode()) == (True, False, encoded)

@@ -494,16 +494,9 @@ def fetch_newest_editions(
         elif event["event"] == "waiting" and "link" not in event:
             print_event(event, now)
 
-    def run(only_followed: bool) -> bool:
-        request = UpdateCatalogues([*map(str, links)], patience, only_followed)
-        return run_one_shot_request(common, "catalogue", request, limits, show)
-
+    request = UpdateCatalogues([*map(str, links)], patience, only_followed)
     try:
-        done = run(only_followed)
-    except Refused as refusal:
-        if "unknown field `only_followed`" not in str(refusal):
-            raise
-        done = run(only_followed=False)  # The daemon is of an earlier release.
+        done = run_one_shot_request(common, "catalogue", request, limits, show)
     finally:
         for known in filter(None, map(_subscriptions(common).get, links)):
             _show_heading(common, known)

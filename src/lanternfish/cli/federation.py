@@ -21,7 +21,7 @@ from lanternfish.cli.process import NodeProcess
 from lanternfish.cli.tcp import listen_on_tcp, tcp_options
 from lanternfish.directory import Network, public_key_text
 from lanternfish.directory.keys import SAVED_SINCE_KEYGEN_KEY
-from lanternfish.directory.versions import ReleaseVersion, UpgradeAdvice
+from lanternfish.directory.versions import OLDEST_COMPATIBLE_RELEASE, ReleaseVersion, UpgradeAdvice
 from lanternfish.runtime import Refused
 from lanternfish.runtime.network_file import require_network
 from lanternfish.wire import Address
@@ -73,7 +73,8 @@ def keygen(common: CommonOptions) -> None:
 @configurable_option(
     "--require",
     type=RELEASE_PARAM_TYPE,
-    default="0.0.0",
+    default=str(OLDEST_COMPATIBLE_RELEASE),
+    show_default=True,
     help="Vote that older releases stop using the network.",
 )
 @tcp_options

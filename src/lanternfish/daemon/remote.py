@@ -10,7 +10,6 @@ from typing import TYPE_CHECKING, Any
 from lanternfish.runtime import Home, Refused, call_api_method
 from lanternfish.runtime.control_socket import call_streaming_api_method, daemon_socket_path
 from lanternfish.runtime.errors import Interrupted
-from lanternfish.runtime.home import FIRST_FORMAT_WITH_LIBRARY
 
 if TYPE_CHECKING:
     from lanternfish.client.events import Event
@@ -99,17 +98,7 @@ class DaemonClient:
 
     def send_request(self, request: "Request") -> Any:
         method, params = _encoded(request)
-        try:
-            return self.change(method, **params)
-        except Refused as refusal:
-            # A daemon of this release updates the home's format version, so an old version means that the
-            # daemon is older.
-            if self._home.check_format() >= FIRST_FORMAT_WITH_LIBRARY or self.get_network_file_text() is None:
-                raise
-            raise Refused(
-                f"The daemon is of an earlier release, and said: {refusal} Restart it, with"
-                " `lanternfish stop` and `lanternfish open`, and try again."
-            ) from None
+        return self.change(method, **params)
 
     def stream_transfer_events(self, id: str, round: int | None = None) -> Iterator["Event"]:
         """Yields a transfer's events until it has done what was requested. Raises Refused if it fails."""

@@ -12,7 +12,7 @@ moves few anchors, and a downloader needs to examine only the pairs that include
 import hashlib
 
 from lanternfish.directory.relays import Relay, RelayList, Side
-from lanternfish.directory.versions import MIN_PROTOCOL_FOR_OUTBOUND_RELAYS
+from lanternfish.directory.versions import SUPPORTED_PROTOCOL_VERSIONS
 
 # This value sets how many guards are assigned to each outbound-only relay as its anchors, on average. The
 # relay keeps a link open to each of them, at the cost of one cell per link and keepalive interval.
@@ -60,4 +60,4 @@ def _can_anchor(relay: Relay) -> bool:
     The stable flag is not required, because users also accept unstable guards on a network that has few
     stable relays.
     """
-    return relay.side is Side.DOWNLOAD and relay.protocols.newest >= MIN_PROTOCOL_FOR_OUTBOUND_RELAYS
+    return relay.side is Side.DOWNLOAD and relay.protocols.overlaps(SUPPORTED_PROTOCOL_VERSIONS)

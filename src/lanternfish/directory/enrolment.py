@@ -14,12 +14,7 @@ from lanternfish.directory.records import (
     self_declared_fields,
 )
 from lanternfish.directory.relays import OUTBOUND_ONLY_ADDRESSES, RELEASE_EXTENSION_TYPE, Relay
-from lanternfish.directory.versions import (
-    CURRENT_RELEASE,
-    MIN_PROTOCOL_FOR_OUTBOUND_RELAYS,
-    ProtocolVersionRange,
-    ReleaseVersion,
-)
+from lanternfish.directory.versions import CURRENT_RELEASE, ReleaseVersion
 from lanternfish.wire import Address, Extensions, Malformed, Reader
 from lanternfish.wire.reader import length_prefixed
 
@@ -78,14 +73,8 @@ def _family_membership_statement(relay: Relay) -> bytes:
 
 
 def as_outbound_only(relay: Relay) -> Relay:
-    """Returns the record that a relay is listed with while it cannot accept incoming links.
-
-    The record's protocol range hides the relay from users of older releases.
-    """
-    protocols = ProtocolVersionRange(
-        max(relay.protocols.oldest, MIN_PROTOCOL_FOR_OUTBOUND_RELAYS), relay.protocols.newest
-    )
-    return replace(relay, address=OUTBOUND_ONLY_ADDRESSES[relay.side], address6=None, protocols=protocols)
+    """Returns the record that a relay is listed with while it cannot accept incoming links."""
+    return replace(relay, address=OUTBOUND_ONLY_ADDRESSES[relay.side], address6=None)
 
 
 def encode_relay_description(relay: Relay, family_phrase: str | None) -> bytes:

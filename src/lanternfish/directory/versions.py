@@ -92,9 +92,8 @@ class UpgradeAdvice(NamedTuple):
         )
 
 
-SUPPORTED_PROTOCOL_VERSIONS = ProtocolVersionRange(1, 2)
-# The first protocol version that supports outbound-only relays. Users of version 1 must not choose those
-# relays.
-MIN_PROTOCOL_FOR_OUTBOUND_RELAYS = 2
+SUPPORTED_PROTOCOL_VERSIONS = ProtocolVersionRange(3, 3)
+# The first release that speaks that protocol. Authorities require it, which tells earlier ones to upgrade.
+OLDEST_COMPATIBLE_RELEASE = ReleaseVersion(0, 2, 0)
 CURRENT_RELEASE = ReleaseVersion.parse(__version__)
 NO_UPGRADE_ADVICE = UpgradeAdvice()

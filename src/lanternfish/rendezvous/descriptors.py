@@ -17,9 +17,7 @@ from lanternfish.wire import Malformed, Reader, parity
 INTRO_CIRCUITS_PER_DESCRIPTOR = 3
 INTRO_CIRCUIT_ID_SIZE = 12
 DESCRIPTOR_VERSION_SIZE = 6
-# These bytes were reserved in advance, because ring relays store descriptors of only one size. They now hold
-# the owner tag, which earlier releases send as zeros and ignore.
-DESCRIPTOR_RESERVED_BYTES = 4
+OWNER_TAG_SIZE = 4
 _INTRO_CIRCUITS_SIZE = INTRO_CIRCUITS_PER_DESCRIPTOR * (RELAY_ID_SIZE + INTRO_CIRCUIT_ID_SIZE)
 DESCRIPTOR_SIZE = (
     2 * KEY_SIZE
@@ -27,14 +25,14 @@ DESCRIPTOR_SIZE = (
     + 1
     + _INTRO_CIRCUITS_SIZE
     + len(SUPPORTED_PROTOCOL_VERSIONS)
-    + DESCRIPTOR_RESERVED_BYTES
+    + OWNER_TAG_SIZE
     + SIGNATURE_SIZE
 )
 
-_PUBLIC, _COMPLETE, _PARITY, _BUNDLES = 1, 2, 4, 8
+_PUBLIC, _COMPLETE, _PARITY = 1, 2, 4
 _SIGNATURE_CONTEXT = b"lanternfish peer"
 _NO_RELAY = bytes(RELAY_ID_SIZE)
-_NO_OWNER_TAG = bytes(DESCRIPTOR_RESERVED_BYTES)
+_NO_OWNER_TAG = bytes(OWNER_TAG_SIZE)
 
 
 class Descriptor(Protocol):
@@ -83,7 +81,6 @@ class SeederDescriptor:
     protocols: ProtocolVersionRange = SUPPORTED_PROTOCOL_VERSIONS
     # The seeder serves parity chunks, and accepts a first request for data inside the downloader's hello.
     has_parity: bool = False
-    takes_bundles: bool = False  # The seeder accepts several introductions bundled in one message.
 
     def encode(self) -> bytes:
         """Returns the signed descriptor, which is always `DESCRIPTOR_SIZE` bytes long."""
@@ -92,8 +89,8 @@ class SeederDescriptor:
     @property
     def owner_tag(self) -> bytes:
         """What a complete seeder's descriptors have in common across restarts, so that it is counted once."""
-        tag = self._encoded[:-SIGNATURE_SIZE][-DESCRIPTOR_RESERVED_BYTES:]
-        return self.key[:DESCRIPTOR_RESERVED_BYTES] if tag == _NO_OWNER_TAG else tag
+        tag = self._encoded[:-SIGNATURE_SIZE][-OWNER_TAG_SIZE:]
+        return self.key[:OWNER_TAG_SIZE] if tag == _NO_OWNER_TAG else tag
 
     @classmethod
     def decode(cls, encoded: bytes) -> "SeederDescriptor":
@@ -105,7 +102,7 @@ class SeederDescriptor:
             IntroCircuitAddress(reader.take(RELAY_ID_SIZE), reader.take(INTRO_CIRCUIT_ID_SIZE))
             for _ in range(INTRO_CIRCUITS_PER_DESCRIPTOR)
         ]
-        protocols, _ = ProtocolVersionRange.read(reader), reader.take(DESCRIPTOR_RESERVED_BYTES)
+        protocols, _ = ProtocolVersionRange.read(reader), reader.take(OWNER_TAG_SIZE)
         signature = reader.take(SIGNATURE_SIZE)
         signed = _SIGNATURE_CONTEXT + encoded[: DESCRIPTOR_SIZE - SIGNATURE_SIZE]
         if not verify_signature(key, signed, signature):
@@ -115,9 +112,9 @@ class SeederDescriptor:
         )
         public, complete = bool(flags & _PUBLIC), bool(flags & _COMPLETE)
         encoded = encoded[:DESCRIPTOR_SIZE]
-        offers = bool(flags & _PARITY), bool(flags & _BUNDLES)
+        has_parity = bool(flags & _PARITY)
         return cls(
-            key, connection_key, version, public, complete, intro_circuits, encoded, protocols, *offers
+            key, connection_key, version, public, complete, intro_circuits, encoded, protocols, has_parity
         )
 
 
@@ -125,13 +122,9 @@ def _connection_key(secret: bytes, key: bytes) -> PrivateKey:
     return PrivateKey(derive_key(secret, b"lanternfish channel" + key))
 
 
-def is_signed_with_secret(descriptor: SeederDescriptor, secret: bytes, uri: ShareUri) -> bool:
+def is_signed_with_secret(descriptor: SeederDescriptor, secret: bytes) -> bool:
     """Whether a descriptor's keys come from this secret, for whichever copy. Only its owner can tell."""
-    # Earlier releases derive the connection key differently, and have one signing key for all copies.
-    return (
-        descriptor.connection_key == _connection_key(secret, descriptor.key).public
-        or descriptor.key == SeederKeys(secret, uri).key
-    )
+    return descriptor.connection_key == _connection_key(secret, descriptor.key).public
 
 
 class SeederKeys:
@@ -147,10 +140,9 @@ class SeederKeys:
         self._signer = SigningKey(derive_key(self.secret, b"signing"))
         self.key = self._signer.public
         self.connection_key = _connection_key(secret, self.key)
-        # The tag begins the lasting key that earlier releases use, so it also matches their descriptors.
         lasting = SeederKeys(owner_secret or secret, uri) if nonce else self
         self.lasting_secret: bytes = lasting.secret
-        self._owner_tag = lasting.key[:DESCRIPTOR_RESERVED_BYTES]
+        self._owner_tag = lasting.key[:OWNER_TAG_SIZE]
         # Versions count from a secret number, so that equal counts do not link one seeder's collections.
         self._version = int.from_bytes(derive_key(self.secret, b"version", DESCRIPTOR_VERSION_SIZE - 1))
 
@@ -163,7 +155,7 @@ class SeederKeys:
             self.key
             + self.connection_key.public
             + self._version.to_bytes(DESCRIPTOR_VERSION_SIZE)
-            + bytes([public * _PUBLIC | complete * _COMPLETE | parity.AVAILABLE * _PARITY | _BUNDLES])
+            + bytes([public * _PUBLIC | complete * _COMPLETE | parity.AVAILABLE * _PARITY])
         )
         body = (
             body

@@ -20,7 +20,7 @@ RENDEZVOUS_COOKIE_SIZE = 16
 
 # A guard can record a CREATE cell and replay it, or deliver it days late, and then watch for the effect. A
 # request with a publicly visible effect therefore ends with this byte, which tells the relay to act only
-# after the originator has sent a cell on the open circuit. Earlier releases neither send nor read this byte.
+# after the originator has sent a cell on the open circuit.
 DEFER_UNTIL_CONFIRMED = b"\1"
 # After that byte, a LISTEN with a claim from before a restart has this one. The circuit then displaces no
 # other, because the seeder may be a copy of a home whose original is still listening.
@@ -147,7 +147,7 @@ class AnnouncementReceipt:
     hot: bool  # The topic is so popular that readers are being sent to further relays.
     price: ProofOfWorkQuote  # The current bid for a slot. Its score is 0 while there are free slots.
     alarm: bool = False  # A downloader has recently reported that none of the announced seeders serves it.
-    # The relay's store is so full that a flood could evict this slot. Earlier releases take it for `stored`.
+    # The relay's store is so full that a flood could evict this slot.
     exposed: bool = False
 
     def encode(self) -> bytes:
@@ -194,7 +194,7 @@ class DescriptorPage:
 class TopicTally:
     """One ring relay's counts of the seeders and the recent downloads of one collection."""
 
-    seeders: int  # The number of homes that have slots. Earlier releases count the slots themselves.
+    seeders: int  # The number of homes that have slots.
     public: int  # The number of those seeders that say they are public.
     # The number of downloads started in the last complete counting period, plus random noise that can make
     # the figure negative.

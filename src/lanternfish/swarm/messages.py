@@ -49,8 +49,7 @@ class DownloaderMessage(IntEnum):
     WANT = 1
     CANCEL = 2
     WATCH = 3  # Asks the seeder to report, on this connection, every change in the pieces that it has.
-    # Asks the seeder to open another connection. Earlier releases also send type 4, which is ignored.
-    INTRODUCE = 5
+    INTRODUCE = 5  # Asks the seeder to open another connection.
     QUEUE = 6  # Asks for a turn, because the download finds the relays overloaded.
     HURRY = 7  # Names parcels whose requests the seeder should serve before all others.
 
@@ -213,7 +212,7 @@ class DownloaderHello:
         fair_rate = reader.uint(2)
         tenths = reader.uint(2)
         flags = reader.uint(1)
-        piece, part = (reader.uint(3), reader.uint(1)) if reader.remaining >= 4 else (0, 0)
+        piece, part = reader.uint(3), reader.uint(1)
         share = FirstPieceShare(piece, part) if 1 <= part <= FIRST_PIECE_SHARES else None
         return cls(token, fair_rate, tenths / 10, bool(flags & 1), bool(flags & 2), bool(flags & 4), share)
 

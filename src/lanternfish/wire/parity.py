@@ -2,7 +2,7 @@
 
 A parcel is a piece together with the hashes that verify it, and has 256 parity chunks. The code is Leopard
 Reed-Solomon, from a library that has wheels for only some versions of Python. A node without the library
-neither offers nor requests parity chunks, exactly like a release that predates erasure coding.
+neither offers nor requests parity chunks.
 """
 
 from lanternfish.wire.sizes import CHUNK_SIZE

@@ -3,7 +3,6 @@
 from lab import Weather
 from lab.world import Original, World
 from lanternfish.onion import CircuitManager
-from lanternfish.rendezvous import descriptors
 from lanternfish.rendezvous.introduction import bundle_introductions, unbundle_introductions
 from lanternfish.rendezvous.messages import ServiceRequest
 from lanternfish.rendezvous.service.intro_circuits import _OwnIntroCircuit
@@ -32,11 +31,6 @@ def circuits_of_a_start(monkeypatch) -> dict[int, list]:
 
 def test_six_invitations_to_one_seeder_take_five_circuits(monkeypatch):
     assert len(circuits_of_a_start(monkeypatch)[ServiceRequest.INTRODUCE]) == 5
-
-
-def test_a_seeder_of_an_earlier_release_gets_each_introduction_alone(monkeypatch):
-    monkeypatch.setattr(descriptors, "_BUNDLES", 0)
-    assert len(circuits_of_a_start(monkeypatch)[ServiceRequest.INTRODUCE]) == 12
 
 
 def test_first_introductions_show_the_seeder_no_middle_but_those_of_the_lookups(monkeypatch):

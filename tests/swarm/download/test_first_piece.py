@@ -82,9 +82,8 @@ def test_the_shares_cover_a_piece_once(size):
     assert all(0 < share.bit_count() <= MAX_SHARE_CHUNKS for share in shares)
 
 
-def test_hellos_have_one_length_and_those_of_earlier_releases_are_read():
+def test_hellos_have_one_length():
     plain = DownloaderHello(bytes(8), 2, 0.5, False, False, False)
     asking = DownloaderHello(bytes(8), 2, 0.5, False, False, False, FirstPieceShare(7, 3))
     assert len(plain.encode()) == len(asking.encode())
     assert DownloaderHello.decode(asking.encode()) == asking
-    assert DownloaderHello.decode(asking.encode()[:13]) == plain

@@ -42,7 +42,6 @@ class Introducer:
         self.reached_intro_point = False
         self._host = host
         self._circuits = circuits
-        self._takes_bundles = descriptor.takes_bundles
         # The introduction or bundle to deliver. It does not change after the first send.
         self._introduction = b""
         # For each introduction, the callback to run if all the seeder's introduction circuits turn out to be
@@ -60,7 +59,7 @@ class Introducer:
     def has_room_for(self, introduction: bytes) -> bool:
         """Returns whether another introduction can still be added to the bundle before it is first sent."""
         size = len(bundle_introductions([*self._on_undeliverable, introduction]))
-        return self._first_send.armed and self._takes_bundles and size <= MAX_INTRODUCTION_BYTES
+        return self._first_send.armed and size <= MAX_INTRODUCTION_BYTES
 
     def add(self, introduction: bytes, on_undeliverable: Callable[[float], None]) -> None:
         self._on_undeliverable[introduction] = on_undeliverable

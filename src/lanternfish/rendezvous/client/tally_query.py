@@ -66,7 +66,7 @@ class SwarmSizeQuery:
         for uri in self._tallies:
             topic = Topic.for_day(uri, topic_day_number(uri, directory_client.clock.unix_time(now)))
             replicas = relays.ring_successors(topic.day, topic.position, DESCRIPTOR_REPLICAS)
-            # The further replica is a last resort, because earlier releases do not announce there.
+            # The further replica is asked only if no path leads to the usual ones.
             paths = self._circuits.paths
             further = topic.unrelated_replica(relays, paths.is_related)
             if further and not any(paths.choose_path(now, last=relay) for relay in replicas):

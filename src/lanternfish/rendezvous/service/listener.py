@@ -93,7 +93,7 @@ def _secret_for(secret: bytes, public: bool) -> bytes:
 
 def is_own_descriptor(descriptor: SeederDescriptor, secret: bytes, uri: ShareUri) -> bool:
     """Whether a listener with this secret, in any process, published the descriptor."""
-    return is_signed_with_secret(descriptor, _secret_for(secret, descriptor.public), uri)
+    return is_signed_with_secret(descriptor, _secret_for(secret, descriptor.public))
 
 
 class SeederListener:
