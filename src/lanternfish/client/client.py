@@ -56,6 +56,8 @@ LIBRARY_POLL_INTERVAL_S = 1
 SWEEP_INTERVAL_S = 5
 # Changes are batched for this long for each hundred unfinished downloads, whose queue is examined whole.
 RECONCILE_DELAY_PER_100_DOWNLOADS_S = 0.01
+# A transaction copies every table, so those that only store progress are likewise spaced apart.
+PROGRESS_DELAY_PER_100_TRANSFERS_S = 0.25
 
 _SAVED_PATH = attrgetter("saved")
 
@@ -135,7 +137,7 @@ class Client:
         self._closed = False
         self._reason_to_suspend: WaitingEvent | None = None
         self._suspended_at = now
-        self._full_disk_reported_at = self._swept_at = -math.inf
+        self._full_disk_reported_at = self._swept_at = self._progress_due_at = -math.inf
         # The tasks that are not allowed to run, each with the `stage` of its `WaitingEvent` event.
         self._wait_stages: dict[Task, str] = {}
         self._queue = DownloadQueue(DownloadTask.is_stalled, precedence=DownloadTask.precedence)
@@ -671,7 +673,10 @@ class Client:
         for task in due:
             if task.id in self.transfers and task.is_settled():
                 self.agenda.set_aside(task)
-        if self.library.has_unsaved_resume_data:
+        if now < self._progress_due_at:
+            self._timer.set_no_later_than(self._progress_due_at)
+        elif self.library.has_unsaved_resume_data:
+            self._progress_due_at = now + len(self.transfers) // 100 * PROGRESS_DELAY_PER_100_TRANSFERS_S
             self.host.run("library", self.library.save_resume_data, no_op_callback, no_op_callback)
 
     async def _watch_other_commands(self) -> None:
