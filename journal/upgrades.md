@@ -58,11 +58,11 @@ that `run/` is idle.
 The first attempt stamped a home as soon as anything asked for its folder. That left a file behind a refused command,
 which `tests/cli/test_refusals.py` caught.
 
-## Not done: one protocol, and a clear refusal
+## One protocol, and a clear refusal
 
-Packing and the dialler changed what readers and seeders send, but the protocol's number stayed, so an earlier build fails
+Packing and the dialler changed what readers and seeders send, but the protocol's number stayed, so an earlier build failed
 without saying why. Raising the number alone would only make it find no relays. The refusal that it can put into words is
-the list's required release. So the release must rise with the protocol, and authorities must require it by default.
+the list's required release. So the release rose to 0.2.0 with protocol 3, and authorities require it by default.
 
 In a trial of that on one machine, a relay and a seeder of 3331745e both said that the network needs the new release. One
 seeded simulation (`smoke`, seed 2) sent the same 200,200 datagrams, compared by sender, receiver, size and time.
