@@ -19,9 +19,26 @@ The results were the same, and it cost 47 processor seconds in place of 34, so i
 
 We expected Debian's optimised Python to save a quarter of the simulations' time. Sharing one core with the plain build, it saved under a tenth.
 
-Each request still costs a daemon time in proportion to its number of transfers. Beside 40 busy processes, it took on only 1,539 collections
-in twelve minutes, so that test still needs a quiet machine. Later it took on only three a second on a quiet but slow one, which
-is too few. A daemon with hundreds of transfers now stores their progress less often. That has not been timed.
+## What a request costs a daemon
+
+Every request and event used to examine every transfer. Beside 40 busy processes, a daemon took on only 1,539 collections in twelve minutes.
+The rule is now that a change costs what it changes. `library/changes.py` compares tables by the identity of their records, and keeps what is
+derived from each record. `client/agenda.py` sets settled transfers aside.
+
+We expected that to bring `tests/cli/test_many_collections.py` under 250 s, and were wrong: the test still needs a quiet machine. These are
+single runs on four cores of a busy machine. The old code has no run under the same conditions, so they do not show the gain.
+
+| build | other work on those cores | requests a second | end |
+|---|---|---|---|
+| uncompiled | two test workers | 4 at first, 2-3 near 1,500 collections | stopped at 500 s |
+| compiled | none at first, then three test workers | 6 at first, 4 near 500 collections, then 1.5-2 | stopped at 900 s, with all 2,000 shared but before the restart |
+
+Much of the cost is there from the first request. Each collection's announcements build circuits on the event loop, and the daemon uses a whole
+core while only about half of a profile's samples hold the interpreter's lock. We suspect the hand-overs of that lock between threads.
+
+Some costs still grow. Comparing identities took 18% of the samples above 1,100 collections, before it had a shortcut for tables that only
+grow. The rollback record is rewritten whole (5%), and each transfer's rate is sampled (4%) and its progress checked (3%) on timers. A daemon
+with hundreds of transfers still stores their progress less often.
 
 ## What the whole suite then found
 
