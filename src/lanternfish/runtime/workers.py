@@ -1,6 +1,7 @@
 """Runs blocking jobs on threads. Each job queue has its own thread, so a slow disk delays only one queue."""
 
 import threading
+import time
 from collections.abc import Callable
 from functools import partial
 from queue import Empty, SimpleQueue
@@ -8,6 +9,12 @@ from queue import Empty, SimpleQueue
 from lanternfish.host import BlockingJob
 
 WORKER_IDLE_TIMEOUT_S = 10  # A worker thread exits after it has been idle for this long.
+
+# Threads that wait for the GIL wake up thousands of times a second, and pass it on at every system call. With
+# more queues than this, jobs therefore run in turn, which is several times faster (journal/many-threads.md).
+MAX_INDEPENDENT_QUEUES = 32
+# A job that has run for this long is probably waiting for a disk, so the next one starts beside it.
+MAX_TURN_S = 0.05
 
 LoopCallback = Callable[[float], object]
 
@@ -20,6 +27,8 @@ class WorkerThreads:
         self._post = post
         self._queues: dict[str, SimpleQueue[BlockingJob]] = {}
         self._lock = threading.Lock()
+        self._line = threading.Lock()  # The first in line holds this, while the others sleep.
+        self._turn_done, self._turn_ends_at = threading.Event(), 0.0
 
     def submit(self, job: BlockingJob) -> None:
         with self._lock:
@@ -34,12 +43,25 @@ class WorkerThreads:
     def _serve(self, name: str, queue: SimpleQueue[BlockingJob]) -> None:
         while True:
             try:
-                self._post(_perform(queue.get(timeout=WORKER_IDLE_TIMEOUT_S)))
+                self._run(queue.get(timeout=WORKER_IDLE_TIMEOUT_S))
             except Empty:
                 with self._lock:
                     if queue.empty():
                         del self._queues[name]
                         return
+
+    def _run(self, job: BlockingJob) -> None:
+        done = self._take_turn() if len(self._queues) > MAX_INDEPENDENT_QUEUES else None
+        self._post(_perform(job))
+        if done:
+            done.set()
+
+    def _take_turn(self) -> threading.Event:
+        """Waits for the job ahead, and returns the event that lets the next one start."""
+        with self._line:
+            self._turn_done.wait(self._turn_ends_at - time.monotonic())
+            self._turn_done, self._turn_ends_at = threading.Event(), time.monotonic() + MAX_TURN_S
+            return self._turn_done
 
 
 def _perform(job: BlockingJob) -> LoopCallback:
