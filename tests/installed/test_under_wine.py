@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import sys
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 from urllib.request import Request, urlopen
@@ -91,9 +92,9 @@ class WindowsUser(Person):
         self.python = self.top / "program/python.exe"
         self.command = ["bash", "-c", THROUGH_PIPES, "wine", self.python, "-m", "lanternfish"]
 
-    def terminate(self, running):
+    def terminate(self, running, pid=None):
         """With no warning, as the Task Manager does. Wine tells Linux a status of 0 all the same."""
-        self.wine(self.python, "-c", f"import os; os.kill({self.ask('status')['pid']}, 9)")
+        self.wine(self.python, "-c", f"import os; os.kill({pid or self.ask('status')['pid']}, 9)")
         running.process.wait(TIMEOUT)
 
     def start_operator(self):
@@ -151,7 +152,7 @@ def user(dist, tmp_path):
         yield user
 
 
-STORE_PARTS = 7
+STORE_PARTS = 11
 
 
 @pytest.mark.parametrize(
@@ -177,8 +178,10 @@ def test_a_download_is_killed_resumed_verified_mended_and_shared_on(user, archiv
     saved, get = out / escape_windows_file_name("Tapes: 1984"), ("get", link, "--to", r"C:\out")
     first = user.start(*get, "--network", windows_path(network_file), "--download-limit", "2Mbit")
     first.wait_for("progress", lambda event: event["verified_bytes"] > 1 << 19)
-    assert "already being fetched" in user.refusal(*get)
-    user.terminate(first)
+    with ThreadPoolExecutor() as pool:  # In turn, two commands can take longer to start than the download.
+        status = pool.submit(user.ask, "status")
+        assert "already being fetched" in user.refusal(*get)
+    user.terminate(first, status.result()["pid"])
     assert first.said("progress")[-1]["verified_bytes"] < sum(map(len, FILES.values()))
     assert not saved.exists()
 
