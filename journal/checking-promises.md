@@ -360,4 +360,4 @@ has anything newer for it, it still serves its old list, which misleads only [a 
 
 Storm 50006 ran once on 70ea21fb, with 226 faults, at a mean load of 67. Forty checks held, and `work_finishes` broke: the reader without UDP
 got nothing in 837 s, because its path silently dropped TCP's full-size packets. Streams now use segments of 1,220 bytes. That reader also kept the
-storm from its last stages, so seven checks were not tried, the 50 ms of the third promise among them. No storm has run since the fix.
+storm from its last stages, so seven checks were not tried, the 50 ms of the third promise among them. [Later storms](storm-over-machines.md#the-runs) show that the fix holds.

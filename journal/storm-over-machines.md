@@ -9,9 +9,9 @@ write the code, to check [the list of promises](../docs/promise-list.md) without
 
 Every run up to the last commit in the table is here, and a seed was run again only after its bug was fixed. The **first** form of the storm had
 only crashes, pauses, cuts, power cuts, old and empty homes and full disks, on 16 relays. The **full** form added hostile
-nodes, wrong clocks and rival commands, and the **harsher** one is in the repository now. "Minutes" is how long the faults lasted, and "saved" counts downloads. Unless its row says otherwise, each run had four cores of a
-machine with 32, and "load" is that machine's load average over the run's last five minutes. The machine was busy with
-other work, so no time here is a measurement.
+nodes, wrong clocks and rival commands, and the **harsher** one [harder scenes](#can-the-checks-fail). The **widest**, which is in the repository now, adds a gateway and lines that slow down. "Minutes" is how long the faults lasted, and "saved" counts downloads. Unless its row says otherwise, each run had four cores of a
+machine with 32, and "load" is that machine's load average over the run's last five minutes. Unless its cores are called idle, the machine was busy with
+other work, so its times are no measurements.
 
 | commit | seed | form | minutes | load | faults | saved | result |
 |---|---|---|---|---|---|---|---|
@@ -102,6 +102,15 @@ other work, so no time here is a measurement.
 | b79343f2, with early forms of e9255262 and 7905f183 | 50001 | harsher, on three cores, beside other tests | 5 | 89 at the start | 195 | 74 | broke `work_finishes` ([a new bug](#one-queue-for-turns)), and `strangers_delay_nobody` by adding 514 ms. Relays waited 2.6 ms for a processor |
 | e1e39188 | 50002 | harsher, on six cores, beside other tests | 5 | 59 | 206 | 93 | broke `strangers_delay_nobody`, by adding 729 ms. Relays waited 1.5 ms for a processor |
 | e4c3d54d, with 74081549 | 50003 | harsher, on six cores | 5 | 42 | 236 | 117 | broke `strangers_delay_nobody`, by adding 60 ms. Relays waited 0.3 ms for a processor |
+| 001e7175 | 50004 | harsher, beside other tests | 5 | 34-57 | 285 | 135 | broke `strangers_delay_nobody`, by adding 58 ms, and `own_guard_meets_no_seeder` ([the cause](one-queue-of-peers.md#guards-tried-and-undone)) |
+| d29213eb | 50005 | harsher, beside other tests | 5 | | 243 | 105 | broke `strangers_delay_nobody`, by adding 454 ms, and `own_guard_meets_no_seeder`: an emptied home met a public seeder at its former guard ([a known issue](../docs/known-issues.md)) |
+| 70ea21fb | 50006 | harsher, beside other tests | 5 | 67 | 226 | 47 | broke `work_finishes`, since TCP's packets exceeded 1,280 bytes. 39ee8edb fixed that. It did not reach its end |
+| 31185487 | 51001 | harsher, on ten idle cores | 5 | | 340 | 177 | held, adding 33 ms (61 ms at the 99th percentile) |
+| 31185487 | 51002 | harsher, on ten idle cores | 5 | | 323 | 195 | held, adding 33 ms (59 ms at the 99th percentile) |
+| 31185487 | 51003 | harsher, on ten idle cores | 5 | | 319 | 179 | broke `unconfirmed_home_does_nothing`, by [two mistakes in the storm](#mistakes-in-the-checks). The siege added 30 ms (45 ms at the 99th percentile) |
+| 31ee1991 | 51004 | widest, on ten idle cores | 2 | | 163 | 117 | held, adding 32 ms (45 ms at the 99th percentile) |
+| 31ee1991 | 51005 | widest, on ten idle cores | 2 | | 168 | 106 | held, adding 30 ms (45 ms at the 99th percentile). `content_is_right` was not tried |
+| 31ee1991 | 51006 | widest, on ten idle cores | 2 | | 144 | 92 | held, adding 19 ms (38 ms at the 99th percentile) |
 
 At e2e0ed49 the first form showed three known bugs: `killed_update_hides_saved_copy`, `full_disk_makes_progress_fall`
 and `relay_changes_side_during_download`. It also showed a new one, in which `get` beside a daemon exited when the
@@ -241,6 +250,14 @@ Seeds 50001 to 50005 all missed the bound of 50 ms. They shared a machine whose 
 whether the dialler, the line estimator or the cell plane has added delay. That machine is never idle for long enough to find out.
 A storm cannot be spread over machines and needs ten cores, so the smallest test is one borrowed machine that runs nothing else.
 
+**It was the machine's.** On such a machine, with 32 cores and three storms at once, seeds 51001 to 51006 added 19 to 33 ms to the median.
+Seeds 40016 to 40045 had added 23 to 40 ms on ten cores. A relay waited 0.02 ms for a processor at each turn, against 0.3 to 2.6 ms in the misses,
+and the emulator was late for under 0.01% of its packets. A storm used about five cores during its faults. The commits that missed were not run
+there, so this clears today's code, and not each of them.
+
+The 99th percentile, which the storm does not judge, rose by 38 to 61 ms, and by more than 50 ms on two of the six. As before, ten echoes a second
+rank as busy, and there are only about 260 of them, so this neither shows nor rules out a breach of P5.
+
 ## Long runs in the simulator
 
 At 10e3a503, all 1,000 seeds of `tests/swarm/test_late_honest_seeder.py` passed, and 199 of 200 of
@@ -291,6 +308,10 @@ promises named were caught. The one for P34 was not caught by that promise's tes
   and still require a rising date unless the publisher's clock has been wrong. The record passes them. In the same scene on real processes, a reader with a
   planted bug that compares only dates breaks `catalogue_is_newest`, and the earlier checks did not blame that reader.
   [The page had made the same mistake](bugs/edition_falls_after_a_rekey.md).
+- **An unconfirmed home was blamed for two things that it may do or did not do,** in 51003. It reported a download as paused, which its backup
+  said it was. The check now allows that report only for a transfer that the storm had paused, and not resumed, before the backup. An independent
+  reader found that the first correction had ignored resumes. The machine also counted one connection. The storm's own browser had been started there 15 ms before
+  the crash, so it was very probably that, but the record cannot prove it, and still fails the check. The count now waits for the browser to end, and must still be zero.
 
 ## Tests that had become looser
 
