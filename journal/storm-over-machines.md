@@ -258,6 +258,23 @@ there, so this clears today's code, and not each of them.
 The 99th percentile, which the storm does not judge, rose by 38 to 61 ms, and by more than 50 ms on two of the six. As before, ten echoes a second
 rank as busy, and there are only about 260 of them, so this neither shows nor rules out a breach of P5.
 
+Whether the last changes keep that bound is the same question, since the usual machine is still busy. Its seven seeds get a machine of eight cores each,
+which takes no more processor time than running them in turn.
+
+## The scripts of old bugs at 31185487
+
+Of 169 scripts, 163 ran on a busy machine, and 158 held. None of the other five is a regression.
+
+| script | why it fails | what checks that now |
+|---|---|---|
+| `mirror_drops_catalogue_after_missed_edition` | The reader gets the catalogue, but `subscribe` now exits with 1 for an outdated edition | `client/test_other_editions.py`, in the simulator |
+| `repair_asks_for_dead_link`, `whole_disk_is_never_repaired`, `waiting_repair_undoes_accepted_edit` | A repair of a person's own files now waits until its plan is confirmed | `defects/test_repairs.py` has each scene |
+| `sim_old_list_requests_eat_processor` | It allows a ratio of 5 between two processor times, and measured 5.2. 3331745e measured 6.0 on the same machine | `directory/test_cache.py` counts the documents that are built |
+
+`sim_windows_wildcard_publishes_excluded_file` first lacked the Windows bundle, and held once it had one. Time ran out before
+`sim_large_archive_vanishes_after_four_hours`, `sim_staller_earns_hours_on_the_manifest`, `sim_two_liars_keep_a_download_for_ever`,
+`sim_two_slow_seeders_keep_a_download`, `sim_wrong_time_zone_hides_collections` and `twin_home_hides_the_seeder`.
+
 ## Long runs in the simulator
 
 At 10e3a503, all 1,000 seeds of `tests/swarm/test_late_honest_seeder.py` passed, and 199 of 200 of
