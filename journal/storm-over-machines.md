@@ -253,13 +253,14 @@ A storm cannot be spread over machines and needs ten cores, so the smallest test
 **It was the machine's.** On such a machine, with 32 cores and three storms at once, seeds 51001 to 51006 added 19 to 33 ms to the median.
 Seeds 40016 to 40045 had added 23 to 40 ms on ten cores. A relay waited 0.02 ms for a processor at each turn, against 0.3 to 2.6 ms in the misses,
 and the emulator was late for under 0.01% of its packets. A storm used about five cores during its faults. The commits that missed were not run
-there, so this clears today's code, and not each of them.
+there, so this clears 31185487, and not each of them.
 
 The 99th percentile, which the storm does not judge, rose by 38 to 61 ms, and by more than 50 ms on two of the six. As before, ten echoes a second
 rank as busy, and there are only about 260 of them, so this neither shows nor rules out a breach of P5.
 
-Whether the last changes keep that bound is the same question, since the usual machine is still busy. Its seven seeds get a machine of eight cores each,
-which takes no more processor time than running them in turn.
+No storm has run on the later changes, ce2d2b88 to 35ba478b, which brought protocol 3 and changed how a daemon tracks its transfers. Seven seeds
+were planned, but no machine could be borrowed any more. Of 2,000 planned seeds of `swarm/test_mayhem.py`, only about 60 tests from seeds 6,000 to 6,049
+ran, at 31185487. None failed.
 
 ## The scripts of old bugs at 31185487
 
