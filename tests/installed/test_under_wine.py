@@ -152,7 +152,7 @@ def user(dist, tmp_path):
         yield user
 
 
-STORE_PARTS = 11
+STORE_PARTS = 7
 
 
 @pytest.mark.parametrize(
