@@ -145,6 +145,7 @@ If you read only a few entries, read these five:
 | entry | the question that it answers |
 |---|---|
 | [The baseline](baseline.md) | How did the first working version perform? |
+| [The figures of version 0.2](figures-of-0.2.md) | Which runs are behind the published figures, and which failed? |
 | [Performance history](performance-history.md) | How did each later commit perform, and how did Tor, I2P and Tribler? |
 | [A cost budget](cost-budget.md) | Which tests and simulations are cheap enough to gate every merge, and still notice a slowdown? |
 | [One queue of peers](one-queue-of-peers.md) | How can every peer get a turn without slowing a busy network? |

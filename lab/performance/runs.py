@@ -82,7 +82,7 @@ class Results:
         for run in sorted(runs, key=lambda run: (run.workload, run.fields.get("seed", 0))):
             if "peer" in run.fields:
                 results.tor.append(run)
-            elif not run.fields["commit"].startswith(results.commit):
+            elif not run.fields.get("stands_for", run.fields["commit"]).startswith(results.commit):
                 results.earlier.append(run)
             elif "machines" in run.fields:
                 results.many_machines.append(run)

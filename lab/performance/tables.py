@@ -122,6 +122,9 @@ def summary(results: Results) -> str:
     folder = f"lab/results/{results.commit}"
     text = f"Every Lanternfish figure on this page is from commit **{results.commit}**. "
     text += f"The raw results of the {len(runs)} runs are in [{folder}](../{folder})."
+    if before := [run.fields["commit"] for run in runs if "stands_for" in run.fields]:
+        text += f"\nThe exceptions are {len(before)} runs made shortly before it, on "
+        text += f"{' and '.join(sorted(set(before)))}."
     if transcribed := sum(bool(run.fields.get("transcribed")) for run in runs):
         text += f"\nOf these, {transcribed} were transcribed from an earlier table, so some cells are empty."
     if results.earlier:
