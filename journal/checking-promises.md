@@ -361,3 +361,29 @@ has anything newer for it, it still serves its old list, which misleads only [a 
 Storm 50006 ran once on 70ea21fb, with 226 faults, at a mean load of 67. Forty checks held, and `work_finishes` broke: the reader without UDP
 got nothing in 837 s, because its path silently dropped TCP's full-size packets. Streams now use segments of 1,220 bytes. That reader also kept the
 storm from its last stages, so seven checks were not tried, the 50 ms of the third promise among them. [Later storms](storm-over-machines.md#the-runs) show that the fix holds.
+
+## What 0.2.0 promises less
+
+The README, the table of promises and the protocol at 820e43f4 were compared with those of 3331745e, sentence by sentence.
+These promise less by design. Each is stated where it applies.
+
+| promise | what is less | why |
+|---|---|---|
+| P9, P12, P38, P51 | A copied or restored home waits for its owner, instead of catching up by itself | [Restored homes](restored-homes.md) |
+| P55 | A person's own files are repaired only by a confirmed plan | [Repair plans](repair-plans.md) |
+| P61 | A failed request is tried again only while it is its transfer's last | [Requests in order](requests-in-order.md) |
+| P46, P47, and a MUST of section 9 | A reader may fetch an edition below the highest that it has heard of, shown as outdated | [A mirror that is behind](bugs/mirror_hides_a_newer_edition_that_it_knows_of.md) |
+| P68, and a MUST NOT of section 3 | Failures can add two guards in a term, where they could add none. A provider that blocks all other relays raises its chance of becoming a guard from 8% to 13% | [Dead guards](dead-guards.md) |
+| P74 | An update may also reveal unfinished editions, and one that the catalogue replaced | Their pieces are reused |
+| P75 | TCP retransmits between a reader without UDP and its guard | [Readers without UDP](readers-without-udp.md) |
+| P84 | 0.1.0 and 0.2.0 do not work together | [Upgrades](upgrades.md) |
+
+These had only been lost in the rewriting, and are back:
+
+- In the README, the third promise's bounds for busy circuits, and the limits of all five. Without them, the third and the fifth
+  claimed more than the known issues allow. Also that collections of one seeder can be linked, and that downloads are not encrypted.
+- All that P12 said about empty homes, stale figures, later work and old editions. Its checks had never changed.
+- Parts of P54, P55, P68 and P81, and three limits of P5.
+- The known issue that a snapshot's rollback serves files which were excluded since.
+
+P8, P18, P28, P47 and P81 lacked limits that the known issues already had.
