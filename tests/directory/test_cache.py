@@ -1,5 +1,6 @@
 """What requests for the relay list can cost a cache: in work, and in its uplink."""
 
+from dataclasses import replace
 from random import Random
 from unittest.mock import patch
 
@@ -61,7 +62,8 @@ class Mirror:
         self.whole = document_id(last.encode_document())
 
     def ask(self, asker, serial=0, digest=bytes(32), name=NO_DOCUMENT_ID, parts=()):
-        request = ConsensusRequest(serial, digest, name, tuple(parts)).encode()
+        usual = ConsensusRequest.from_holder(self.lists[-1], name, tuple(parts))
+        request = replace(usual, serial=serial, counter=serial, digest=digest).encode()
         self.links.message_handlers[MessageType.ASK](asker, request, self.now)
 
     def run(self, seconds):

@@ -35,8 +35,8 @@ class Glutton:
 
     def __init__(self, network, host, now):
         self.host, self._network, self._tables = host, network, [Links(host) for _ in range(8)]
-        self._ask = ConsensusRequest(
-            0, Consensus.empty(network).header.digest, NO_DOCUMENT_ID, (0,) * MAX_PARTS_PER_REQUEST
+        self._ask = ConsensusRequest.from_holder(
+            Consensus.empty(network), NO_DOCUMENT_ID, (0,) * MAX_PARTS_PER_REQUEST
         ).encode()
         self._timer = host.timer(self._ask_all, now)
 

@@ -143,7 +143,7 @@ def _catalogue(data: bytes) -> None:
 
 
 directory_formats = _formats(
-    (_stable(ConsensusRequest), ConsensusRequest(1, bytes(32), bytes(8), (1, 2)).encode()),
+    (_stable(ConsensusRequest), ConsensusRequest.from_holder(CONSENSUS, bytes(8), (1, 2)).encode()),
     (_stable(ConsensusPart), ConsensusPart(bytes(8), 1, bytes(8), 2, 1, b"data").encode()),
     (_stable(Network), NETWORK.encode()),
     (_stable(SignedHeader), HANDOVER.signed.encode()),

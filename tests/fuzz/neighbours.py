@@ -10,7 +10,7 @@ from lanternfish.directory import AuthoritySecret, Network, Relay, Side
 from lanternfish.directory.authority.gossip import _bytes_to_sign
 from lanternfish.directory.authority.votes import Vote
 from lanternfish.directory.client import client as following
-from lanternfish.directory.consensus import SignatureSubject, statement_to_sign
+from lanternfish.directory.consensus import Consensus, SignatureSubject, statement_to_sign
 from lanternfish.directory.enrolment import (
     authority_credential_to_sign,
     encode_any_address,
@@ -144,8 +144,8 @@ class Siege:
             link._end(self.loop.now)
 
     def ask(self) -> None:
-        held = self.script.pick(((CONSENSUS.serial, CONSENSUS.header.digest), (0, bytes(32))))
-        self.say(MessageType.ASK, ConsensusRequest(*held, NO_DOCUMENT_ID, (0, 1, 4)).encode())
+        held = self.script.pick((CONSENSUS, Consensus.empty(NETWORK)))
+        self.say(MessageType.ASK, ConsensusRequest.from_holder(held, NO_DOCUMENT_ID, (0, 1, 4)).encode())
 
     def answer_ask(self) -> None:
         script = self.script

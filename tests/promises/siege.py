@@ -165,10 +165,10 @@ class Siege:
     def ask(self) -> Iterator[object]:
         """Each stranger asks for the difference from an old list, and then for the whole list."""
         whole = document_id(self._lists[-1].encode_document())
-        question = ConsensusRequest(0, bytes(32), whole, tuple(range(32))).encode()
+        question = ConsensusRequest.from_holder(Consensus.empty(NETWORK), whole, tuple(range(32))).encode()
         for links, old in zip(list(self._bots.values())[:LINKS], itertools.cycle(self._lists)):
             link = links.connect(VICTIM.address, VICTIM.key, self.now)
-            first = ConsensusRequest(old.serial, old.header.digest, NO_DOCUMENT_ID, (0,)).encode()
+            first = ConsensusRequest.from_holder(old, NO_DOCUMENT_ID, (0,)).encode()
             for body in first, *[question] * 32:
                 yield link.send_message(MessageType.ASK, body, self.now)
 

@@ -80,7 +80,8 @@ class Victim:
         (home / "network.toml").write_text(network)
         (home / "relay.key").write_text((secret := os.urandom(32)).hex())
         self.relay = Relay(PrivateKey(secret).public, ADDRESS, Side.SEED, 10**6)
-        self.document = self._sign(Network.parse(network), [self.relay, *others])
+        self.network = Network.parse(network)
+        self.document = self._sign(self.network, [self.relay, *others])
         memory = SavedState(home / "relay.db")
         memory.queue_for_saving({"relay-list": self.document})
         memory.save()
@@ -189,8 +190,10 @@ class Siege:
             yield Deaf(links, ADDRESS, self._victim.relay.key, time.monotonic())
 
     def ask(self) -> Iterator[object]:
-        question = ConsensusRequest(
-            0, bytes(32), document_id(self._victim.document), tuple(range(32))
+        question = ConsensusRequest.from_holder(
+            consensus.Consensus.empty(self._victim.network),
+            document_id(self._victim.document),
+            tuple(range(32)),
         ).encode()
         for links in list(self._bots.values())[:LINKS]:
             link = links.connect(ADDRESS, self._victim.relay.key, time.monotonic())

@@ -23,6 +23,7 @@ from lab.rigs.onion import CircuitTestbed
 from lab.world import Original, World
 from lanternfish.crypto import CellDecryptor, CellEncryptor, PrivateKey
 from lanternfish.directory import Side
+from lanternfish.directory.consensus import Consensus
 from lanternfish.directory.messages import NO_DOCUMENT_ID, ConsensusRequest
 from lanternfish.directory.relay import DirectoryCache, cache
 from lanternfish.host import Host, budget
@@ -142,7 +143,8 @@ def test_a_mirror_keeps_documents_by_their_size(monkeypatch):
     authority_cache = DirectoryCache(reader.host, Links(reader.host), reader.directory_client)
     for serial in range(1, 20):
         authority_cache._keep(consensus := consensus_of(relays, serial), 0)
-        name = authority_cache._prepare(consensus, ConsensusRequest(0, bytes(32), NO_DOCUMENT_ID, ()))
+        request = ConsensusRequest.from_holder(Consensus.empty(NETWORK), NO_DOCUMENT_ID, ())
+        name = authority_cache._prepare(consensus, request)
         assert name in authority_cache._documents
         assert sum(len(parts) for _, parts in authority_cache._documents.values()) <= 30
 

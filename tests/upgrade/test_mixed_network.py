@@ -8,9 +8,11 @@ import pytest
 from lab.internet import MBIT, Weather
 from lab.rigs.directory import directory_client, key_of, listing
 from lab.world import Original, World
+from lanternfish.cli import federation
+from lanternfish.directory import versions
 from lanternfish.directory.authority.votes import Vote
 from lanternfish.directory.consensus import SignatureSubject
-from lanternfish.directory.enrolment import ListingRuling
+from lanternfish.directory.enrolment import ListingRuling, encode_any_address
 from lanternfish.directory.messages import MessageType
 from lanternfish.directory.records import decode_relay, encode_relay
 from lanternfish.directory.versions import (
@@ -171,8 +173,20 @@ def test_a_user_obeys_a_required_upgrade_even_while_relays_are_listed():
     assert not reader.verified and f"needs {NEXT} or later" in causes(reader.machine)
 
 
+def test_by_default_a_directory_tells_only_the_releases_of_earlier_protocols_to_upgrade(
+    monkeypatch, tmp_path
+):
+    words = ["--listen", "127.0.0.1:7400", "--home", str(tmp_path)]
+    options = federation.run.make_context("run", words).params
+    advice = UpgradeAdvice(options["recommend"], options["require"])
+    assert advice.warning is None
+    monkeypatch.setattr(versions, "CURRENT_RELEASE", ReleaseVersion(0, 1, 0))
+    assert "needs 0.2.0 or later" in advice.mandatory_upgrade_message
+
+
 def test_a_refusal_of_a_later_kind_is_still_a_refusal():
     publisher = World(1, relays=1).relays[0].node.publisher
     contact = next(iter(publisher._contacts.values()))
-    publisher._on_ruling(contact.knock_link, Reader(b"\xff"), 0)
+    addresses = 2 * encode_any_address(publisher._relay.address)
+    publisher._on_ruling(contact.knock_link, Reader(b"\xff" + addresses), 0)
     assert contact.ruling is ListingRuling.UNKNOWN

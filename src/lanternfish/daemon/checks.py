@@ -333,7 +333,7 @@ def _read_logs(
     paths: Sequence[Path], order_of_damaged_end: Callable[[Path], float] = lambda _: math.inf
 ) -> dict[str, dict[str, Any]]:
     results: dict[str, dict[str, Any]] = {}
-    # An earlier release may still be in use. Its entries rank first, but its damage stands by its date.
+    # Entries without a number rank first, but the damage that they report stands by its date.
     now, damaged_at = datetime.now(UTC).isoformat(), dict[str, str]()
     ranked = (_ranked_entries(path, order_of_damaged_end) for path in paths)
     for _, entry in heapq.merge(*ranked, key=itemgetter(0)):
@@ -356,7 +356,7 @@ def _ranked_entries(
 ) -> Iterator[tuple[tuple[float, str], FixityLogEntry]]:
     """Yields a log's entries, each with its place among those of all the logs.
 
-    Dates decide only among the entries of earlier releases. What cannot be read is placed as late as it may
+    Dates decide only among entries that have no number. What cannot be read is placed as late as it may
     have been written.
     """
     now, unreadable, is_damaged = datetime.now(UTC).isoformat(), {"event": UNREADABLE_EVENT}, False

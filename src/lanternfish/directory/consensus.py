@@ -115,7 +115,7 @@ class ConsensusHeader:
     def counter(self) -> int:
         """A number that is one higher than the previous consensus's.
 
-        Earlier releases sign no counter. The serial then stands in for it, and the count goes on from there.
+        A stored list may have none. The serial then stands in for it, and the count goes on from there.
         """
         counter = self.extensions.get(COUNTER_EXTENSION_TYPE)
         return self.serial if counter is None else int.from_bytes(counter[:8])

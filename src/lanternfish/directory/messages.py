@@ -71,11 +71,9 @@ class ConsensusRequest:
     digest: bytes
     name: bytes  # The id of the document being downloaded, or NO_DOCUMENT_ID in a first request.
     parts: tuple[int, ...]
-    # The start of the digest of the authorities that the requester trusts. Earlier releases send neither this
-    # field nor the following ones.
-    signers: bytes = b""
-    counter: int = 0
-    lacks_handovers: bool = False
+    signers: bytes  # The start of the digest of the authorities that the requester trusts.
+    counter: int
+    lacks_handovers: bool
 
     @classmethod
     def from_holder(
@@ -83,7 +81,7 @@ class ConsensusRequest:
     ) -> "ConsensusRequest":
         signers, header = held.next_signers.digest[:NETWORK_ID_SIZE], held.header
         return cls(
-            # Earlier releases ignore the flag, and send the handovers that are later than this serial.
+            # Serial 0 is answered with any consensus, even if that is older than the one held.
             0 if wants_history else held.serial,
             header.digest,
             name,
@@ -98,8 +96,6 @@ class ConsensusRequest:
         header = consensus.header
         if not consensus.serial or not self.serial:
             return bool(consensus.serial)
-        if not self.signers:
-            return (header.serial, header.digest) > (self.serial, self.digest)
         if not consensus.next_signers.digest.startswith(self.signers):
             return any(
                 signed.header.network.digest.startswith(self.signers) for signed in consensus.handovers
@@ -117,8 +113,7 @@ class ConsensusRequest:
     def encode(self) -> bytes:
         parts = b"".join(number.to_bytes(2) for number in self.parts)
         start = self.serial.to_bytes(8) + self.digest + self.name + bytes([len(self.parts)]) + parts
-        end = self.signers + self.counter.to_bytes(8) + bytes([self.lacks_handovers])
-        return start + end if self.signers else start
+        return start + self.signers + self.counter.to_bytes(8) + bytes([self.lacks_handovers])
 
     @classmethod
     def read(cls, reader: Reader) -> "ConsensusRequest":
@@ -129,8 +124,6 @@ class ConsensusRequest:
         if count > MAX_PARTS_PER_REQUEST:
             raise Malformed("ASK message requests too many parts")
         parts = tuple(reader.uint(2) for _ in range(count))
-        if reader.remaining < NETWORK_ID_SIZE + 9:
-            return cls(serial, digest, name, parts)
         return cls(
             serial, digest, name, parts, reader.take(NETWORK_ID_SIZE), reader.uint(8), reader.uint(1) > 0
         )

@@ -203,8 +203,9 @@ class UserNode:
     ) -> AvailabilityCheck:
         circuits = self.circuit_manager(Side.DOWNLOAD)
         new_pool = partial(ConnectionPool, self.host, circuits, self.directory_client, manifest.uri)
-        is_own_key = partial(self._is_own_key, manifest.uri)
-        return AvailabilityCheck(self.host, manifest, new_pool, self._throttle, now, is_own_key, on_verdict)
+        return AvailabilityCheck(
+            self.host, manifest, new_pool, self._throttle, now, self._is_own_key, on_verdict
+        )
 
     def open_on_demand_fetcher(
         self, uri: ShareUri, now: float, on_news: Callable[[float], object], manifest: Manifest | None = None
@@ -328,8 +329,8 @@ class UserNode:
     def _is_downloading(self, uri: Hashable | None) -> bool:
         return any(download.fetch and uri in (None, download.uri) for download in self._downloads)
 
-    def is_whole_copy_of_another_home(self, uri: ShareUri, descriptor: SeederDescriptor) -> bool:
-        return descriptor.complete and not self._is_own_key(uri, descriptor)
+    def is_whole_copy_of_another_home(self, descriptor: SeederDescriptor) -> bool:
+        return descriptor.complete and not self._is_own_key(descriptor)
 
     def count_whole_copies(self, uri: ShareUri) -> int:
         seedings = (seeding for (seeded, _), seeding in self._seedings.items() if seeded == uri)
@@ -347,10 +348,10 @@ class UserNode:
             f"{SAVED_SEEDER_SECRET_KEY} {slot}" if slot else SAVED_SEEDER_SECRET_KEY
         )
 
-    def _is_own_key(self, uri: ShareUri, descriptor: SeederDescriptor) -> bool:
+    def _is_own_key(self, descriptor: SeederDescriptor) -> bool:
         """Whether a seeder's key belongs to this node, or to another process with the same home folder."""
         slots = [0, *(slot for _, slot in self._listeners)]
-        return any(is_own_descriptor(descriptor, self._seeder_secret(slot), uri) for slot in slots)
+        return any(is_own_descriptor(descriptor, self._seeder_secret(slot)) for slot in slots)
 
     def _copy_label(self, source: PieceSource, pieces: int) -> bytes:
         """Returns what gives a stored copy its own ring slots, although other processes have the same secret.

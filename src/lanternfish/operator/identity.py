@@ -1,7 +1,7 @@
 """Loads a relay's identity key, and notices if the key has rotted on disk.
 
 Any 32 bytes are a valid key, so a flipped bit would silently make a new relay. The checksum is kept in a file
-of its own, so that the key's file stays as earlier releases and backups have it.
+of its own, so that the key's file never changes, and a backup of it stays valid.
 """
 
 import contextlib

@@ -30,8 +30,7 @@ MAX_UNSAVED_FRACTION = 0.01
 SAVED_TRAFFIC_KEY = "traffic"
 _MONTH_SIZE = 4
 
-# SQLite does not notice a flipped bit in a number. A trigger keeps each total's complement, so that the two
-# still agree after an earlier release has added to the total.
+# SQLite does not notice a flipped bit in a number. A trigger therefore keeps each total's complement.
 _SCHEMA = """
     CREATE TABLE IF NOT EXISTS usage (month INTEGER PRIMARY KEY, bytes INTEGER);
     CREATE TABLE IF NOT EXISTS complements (month INTEGER PRIMARY KEY, bytes INTEGER);

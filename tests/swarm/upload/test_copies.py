@@ -45,9 +45,9 @@ def test_whole_copies_have_keys_of_their_own_which_their_home_recognises(public)
     key = archive.seedings[0].key
     assert twin.seedings[0].key != key
     descriptors = [user.seedings[0]._offer.descriptor for user in (archive, twin, stranger)]
-    assert [archive.machine.node._is_own_key(MAPS.uri, each) for each in descriptors] == [True, True, False]
+    assert [archive.machine.node._is_own_key(each) for each in descriptors] == [True, True, False]
     archive.machine.restart()
-    assert archive.machine.node._is_own_key(MAPS.uri, descriptors[0])
+    assert archive.machine.node._is_own_key(descriptors[0])
 
 
 def keys_on_the_ring(world: World) -> set[bytes]:
@@ -67,7 +67,7 @@ def test_cloned_machines_are_both_found_and_a_restart_leaves_no_old_announcement
     archive.machine.restart()
     world.sim.run(8)
     keys = {user.seedings[0].key for user in (archive, clone)}
-    assert archive.machine.node._is_own_key(MAPS.uri, clone.seedings[0]._offer.descriptor)
+    assert archive.machine.node._is_own_key(clone.seedings[0]._offer.descriptor)
     assert len(keys) == 2 and keys_on_the_ring(world) == keys
 
 

@@ -161,7 +161,7 @@ async def _count_complete(user: UserNode, side: Side, uri: ShareUri, seeders: in
     lookup.counts_as_download = False
     with close_on_exit(host, lookup):
         await news.wait_until(has_read_everybody, DESCRIPTOR_COUNT_PATIENCE_S)
-    owners = {one.owner_tag for one in latest.values() if user.is_whole_copy_of_another_home(uri, one)}
+    owners = {one.owner_tag for one in latest.values() if user.is_whole_copy_of_another_home(one)}
     return user.count_whole_copies(uri) + len(owners) if lookup.answered else None
 
 

@@ -20,7 +20,7 @@ from lanternfish.host import SAVED_CONSENSUS_KEY, Host
 from lanternfish.link import Links
 from lanternfish.wire import Address, Malformed, Reader
 
-SAVED_NETWORKS_KEY = "first-network"
+SAVED_FIRST_NETWORK_KEY = "first-network"
 
 
 class Authority:
@@ -74,7 +74,7 @@ class Authority:
         return self.directory_client.status(now) | self.reachability.status(now) | self.voting.status(now)
 
     def _load_first_network(self, host: Host) -> Network:
-        reader = Reader(host.load_saved_value(SAVED_NETWORKS_KEY) or b"")
+        reader = Reader(host.load_saved_value(SAVED_FIRST_NETWORK_KEY) or b"")
         try:
             first = Network.read(reader)
         except Malformed:
@@ -85,8 +85,7 @@ class Authority:
             or first.testing != self._configured_network.testing
         ):
             first = self._configured_network
-        # Earlier releases expect the latest network file to follow.
-        host.save_value(SAVED_NETWORKS_KEY, first.encode() + self._configured_network.encode())
+        host.save_value(SAVED_FIRST_NETWORK_KEY, first.encode())
         return first
 
     def _successor(self) -> Network | None:

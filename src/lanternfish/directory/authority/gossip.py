@@ -133,8 +133,7 @@ class Gossip:
     def is_clock_outvoted(self, now: float) -> bool:
         """Whether some authority's clock disagrees with ours, and no majority is known to agree with it.
 
-        Just after our clock has jumped forwards, none may disagree. A list from the future would stop the
-        nodes of earlier releases, which order lists by their dates.
+        Just after our clock has jumped forwards, none may disagree, so that no list is dated in the future.
         """
         network, periods = self._directory_client.network, self._directory_client.periods
         agrees = [abs(lead) < periods.step + CLOCK_SLACK_S for lead in self._recent_leads(now)]

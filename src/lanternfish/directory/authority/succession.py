@@ -1,7 +1,7 @@
 """What a consensus says about its place in the sequence of consensuses: its serial, counter and history.
 
 Each of these follows from the previous consensus alone. The counter and the history are voted as extensions
-of the header, so authorities of earlier releases merge them without understanding them.
+of the header.
 """
 
 from lanternfish.directory.consensus import (

@@ -187,8 +187,6 @@ class GuardSample:
                 self._expiry_times[id] = reader.uint(8)
         except Malformed:
             pass  # No guards have been saved yet, so this is a first start.
-        # Each guard's history on the relay list is saved under a separate key, so that earlier releases can
-        # still read the list of guards.
         for id, *figures in _TENURE.iter_unpack(self._host.load_saved_value(f"tenures-{self._name}") or b""):
             self._tenures[id] = RelayListingHistory(*figures)
 

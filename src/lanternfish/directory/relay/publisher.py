@@ -337,11 +337,8 @@ class RelayPublisher:
         return believed >= self._directory_client.network.majority_size
 
     def _refusals(self, reasons: set[ListingRuling]) -> list[AuthorityContact]:
-        """Returns the authorities that refuse the relay's own address for one of `reasons`.
-
-        Authorities that run older releases are left out.
-        """
-        return [each for each in self._all_contacts() if each.ruling in reasons and each.sees_us_at]
+        """Returns the authorities that refuse the relay's own address for one of `reasons`."""
+        return [each for each in self._all_contacts() if each.ruling in reasons]
 
     def _knock(self, member: AuthorityInfo, listed: Relay | None, now: float) -> None:
         """Sends an authority a request to be listed, if one is due.
@@ -452,10 +449,6 @@ class RelayPublisher:
             return
         self._heard_at = now
         ruling = LISTING_RULINGS_BY_CODE[min(reader.uint(1), len(LISTING_RULINGS_BY_CODE) - 1)]
-        # An authority of an older release sends only the ruling, without the addresses.
-        if not reader.remaining:
-            contact.ruling = ruling
-            return
         subject = read_any_address(reader)
         contact.sees_us_at = read_any_address(reader)[0]
         if subject == self._outbound_address:

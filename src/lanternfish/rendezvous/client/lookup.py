@@ -193,10 +193,7 @@ class DescriptorLookup(Generic[DescriptorT]):
         return 0 if is_right else clock.error_s(now)
 
     def forget_signer(self, key: bytes) -> None:
-        """Forgets a signer's descriptors, so that the next one is reported even if its version is lower.
-
-        The versions of a seeder from an earlier release decrease if its clock is set back.
-        """
+        """Forgets a signer's descriptors, so that they are reported again if the ring still has them."""
         if self._versions.pop(key, None) is not None:
             self._descriptors = {
                 descriptor: signer for descriptor, signer in self._descriptors.items() if signer != key
@@ -484,8 +481,8 @@ class _RingReader:
             # While the network is congested, only the rotating reader builds circuits.
             self._timer.set(now + HOT_TOPIC_SHORT_PAUSE_S)
             return
-        # The local clock may be right after all, and seeders of earlier releases announce for no other day.
-        # Every other visit of the rotating reader therefore goes to that day, while seeders are wanted.
+        # The local clock may be right after all. Every other visit of the rotating reader therefore goes to
+        # that clock's day, while seeders are wanted.
         tries_other_day = self._rotates and lookup.wants_more_seeders and not self._by_local_clock
         self._topic = lookup._topic(now, tries_other_day)
         self._by_local_clock = self._topic != lookup._topic(now)

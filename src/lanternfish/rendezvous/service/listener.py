@@ -91,7 +91,7 @@ def _secret_for(secret: bytes, public: bool) -> bytes:
     return derive_key(secret, b"public" if public else b"hidden")
 
 
-def is_own_descriptor(descriptor: SeederDescriptor, secret: bytes, uri: ShareUri) -> bool:
+def is_own_descriptor(descriptor: SeederDescriptor, secret: bytes) -> bool:
     """Whether a listener with this secret, in any process, published the descriptor."""
     return is_signed_with_secret(descriptor, _secret_for(secret, descriptor.public))
 
