@@ -384,6 +384,9 @@ These had only been lost in the rewriting, and are back:
   claimed more than the known issues allow. Also that collections of one seeder can be linked, and that downloads are not encrypted.
 - All that P12 said about empty homes, stale figures, later work and old editions. Its checks had never changed.
 - Parts of P54, P55, P68 and P81, and three limits of P5.
+- Five rules that had left the protocol with its policies, although promises rest on them. They are now SHOULDs: storing a list before using it,
+  and reporting a double signature (P82); asking guards before authorities (P70); asking less after a refusal (P90); and blaming only the sender of wrong data (P31).
+  No MUST or SHOULD had been dropped.
 - The known issue that a snapshot's rollback serves files which were excluded since.
 
 P8, P18, P28, P47 and P81 lacked limits that the known issues already had.
