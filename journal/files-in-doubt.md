@@ -29,6 +29,41 @@ Records went by path alone, so renaming a folder gave its rot a link. A file wit
 number and either its name or its size and date, from its own collection or from the one whose top folder had the same inode number. Matching by size and date alone
 was rejected, since unpacked scans often share both. exFAT renumbers its inodes, so there this holds only until it is mounted again.
 
+## Files that are moved or copied
+
+Every record was found by a place: a path, an inode number, or the folder beside a download. So a rotten file that was copied,
+or moved to another disk or collection, passed for a new one, as did [a moved download](bugs/moved_download_is_shared_with_its_rot.md).
+
+Now the home knows a file wherever it is. `library/known_files.py` indexes what the home has shared, checked, downloaded or
+mirrored. A newly hashed file is a known one if it has that one's size and date, and its inode number or its name. If it then has
+none of the known contents, it gets no link and no baseline until its owner answers or gives it a new date.
+
+| question | decision | rejected |
+|---|---|---|
+| Where is the knowledge kept? | In the home. | Looking at the old place, whose disk may hang. An extended attribute, which FAT and most copies lose, and which would mark a file as ours wherever it is passed on. |
+| Does a copy take the recorded hashes, as a renamed file does? | No, it is refused. | Taking them. A wrong match would then cost a wrong link, and now costs a question. |
+| Volumes that were unpacked together, each with an `info.xml` of one size and date? | A mere namesake counts only if its change time is later than the record, or if one of up to eight sampled pieces is the same. | Name, size and date alone, which would ask about every volume. |
+| A disk or an archive that rounds dates? | A date that is a multiple of 100 ns, 1 µs, 1 ms, 10 ms, 1 s or 2 s matches any that rounds to it. | A fixed tolerance, under which a quick edit would be asked about. |
+| A lost or damaged index? | It is rebuilt from the hash caches, the latest links and one small file for each download. | Syncing it, at three syncs for each collection. |
+
+The price is that a home now has a trace of its past downloads, which [the threat model](../docs/threat-model.md#others-on-your-machine)
+states. Whatever can recognise a copy can also confirm that the file was there.
+
+### What cannot be known
+
+In each of these cases two histories leave the same bytes and metadata in everything that a request may read.
+
+| case | it looks exactly like | so it is |
+|---|---|---|
+| This home never had the sound file, and no download's record lies on the way to it. So it is too for a moved download, once the home's `hashes` folder is lost. | anybody's own file | taken for new |
+| The copy has a new date, as after a plain `cp`. | an edit | taken for new |
+| The copy has both a new name and a new inode number. | the next scan of a batch, with the same size, date and margins | taken for new |
+| The copy is older than the record, and has no sampled piece in common with it, as when the file has only one. | a sibling that was unpacked with it | taken for new |
+| An unrelated file arrives later with a known name, size and date. | a bad copy | asked about |
+
+Two further limits are choices. A mirror's copies are noted only in the index, again at each start, and only while that is
+below 256 MiB. And a rebuilt index has only each path's latest files, and dates each record by its cache's last change.
+
 ## Which files stay at home
 
 One list of names applies on every system, so that a NAS's folder makes the same link wherever it is mounted. The hidden

@@ -16,8 +16,18 @@ open. One could not be closed: a home and a working folder that are restored tog
 | How does the page choose files? | Each file also has its own code. | One code for all that was found. A file that keeps changing would then block the repair of every other. |
 | Does a plan need a flag? | No. Every check prints it. | Printing it only with `--repair`, which costs a third reading of the collection. |
 
-A confirmed repair that waits for a seeder does not notice that *another* home has accepted the edit meanwhile, as the marks did. It then does what was
-confirmed, and keeps the edit in `replaced`.
+## A repair that waits
+
+A confirmed repair that waited for a seeder looked only at its own home, and so undid an edit that another home had accepted meanwhile. Now the consent lies beside
+the files, as a note in the repair's working folder (`archive/consent.py`). Any home that accepts those files, or gives out a version that is new to it, deletes
+the note, and the repair goes ahead only if it is still there.
+
+This is the marks turned round. A mark forbade, so one that was lost, restored or could not be written let a repair through. A note permits, has a random name
+that only the running repair knows, and can be deleted on a full disk. Changing the accepted files' change times was rejected too, since a removed file has
+none, and neither has FAT.
+
+A home that may not write to that folder has no way of telling the other, so the repair then does what was confirmed, and keeps the edit in `replaced`. A
+confirmation that comes after the acceptance is the later decision, and stands.
 
 ## When publishing changes the record
 

@@ -19,11 +19,14 @@ A first `verify .` from inside a moved download used to record its rot as the ba
 shell's `PWD` leads through the link. `PWD` only ever causes that refusal, and never becomes the name of a path, unlike in the failed attempt
 below (`test_a_first_check_from_inside_a_moved_download_does_not_record_its_rot`).
 
-**Open.** A download that is named only by its new place is taken for the user's own folder. So is one that is shared as `.` from inside,
-because the system gives the working folder's real path. The strict expected failures
-`test_rot_in_a_moved_download_is_not_given_out_from_its_new_place` and `test_a_share_from_inside_a_moved_download_does_not_give_out_its_rot`
-show that. A move leaves the record behind, a symbolic link cannot be found from its target, and the home keeps no list of past
-downloads, which another home may have made. `verify` of the new place says that its first check proves nothing.
+A move leaves the record behind, and a symbolic link cannot be found from its target. So the home also keeps fingerprints of what it
+saves, and [recognises the files in any place](../files-in-doubt.md#files-that-are-moved-or-copied)
+(`test_rot_in_a_download_is_recognised_in_its_new_place`). `share .` first takes those of the download that `PWD` leads through
+(`test_a_share_from_inside_a_moved_download_does_not_give_out_its_rot`).
+
+**What cannot be known.** If another home made the download, this one never saw it, and it is named only by its new place, nothing
+tells it from the user's own folder. `test_rot_in_a_moved_download_is_not_given_out_from_its_new_place` stays an expected failure for
+that. `verify` of the new place says that its first check proves nothing.
 
 **Test.** `test_rot_in_a_moved_download_is_not_given_out_or_recorded_under_any_name`,
 `test_rot_in_a_moved_single_file_is_not_accepted_and_is_repaired`, `test_a_repair_of_a_moved_single_file_does_not_undo_a_later_edit`,

@@ -287,7 +287,6 @@ def test_rot_that_only_an_overlapping_share_covers_does_not_block_an_acceptance(
     assert accept(library, put(own / "inner", {"mine": b"edited"})) == ["mine"]
 
 
-@pytest.mark.xfail(strict=True, reason="The working folder's real path does not lead to the record.")
 @pytest.mark.parametrize(("entered", "typed"), [("maps", "."), ("maps", "b"), ("maps/b", "..")])
 def test_a_share_from_inside_a_moved_download_does_not_give_out_its_rot(
     tmp_path, library, monkeypatch, entered, typed
@@ -312,7 +311,7 @@ def test_a_share_from_inside_a_moved_download_does_not_give_out_its_rot(
     share_from_shell("--exclude", "./tape" if entered == "maps/b" else "./b/tape")
 
 
-@pytest.mark.xfail(strict=True, reason="Nothing leads to its record.")
+@pytest.mark.xfail(strict=True, reason="This home never saw the files, and nothing leads to their record.")
 @pytest.mark.parametrize("is_listed", [True, False])
 def test_rot_in_a_moved_download_is_not_given_out_from_its_new_place(tmp_path, library, is_listed):
     get(tmp_path / "room", TWO)

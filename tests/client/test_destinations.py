@@ -144,7 +144,7 @@ def test_an_old_home_does_not_call_a_partial_copy_whole(reader, get, folder, tmp
     assert reader.run(reader.api._summary(reader.client.transfers[id]))["saved"] is None
 
 
-def test_a_confirmed_repair_keeps_an_edit_that_another_home_accepts_and_that_home_notices(
+def test_a_confirmed_repair_does_not_undo_an_edit_that_another_home_accepts_while_it_waits(
     world, owner, voices, tmp_path
 ):
     def check_in_other_home(**terms):
@@ -163,8 +163,9 @@ def test_a_confirmed_repair_keeps_an_edit_that_another_home_accepts_and_that_hom
     friend.do("share", path=str(copy))
     world.sim.run_until(lambda: not owner.client.choices.schedules, 300)
     entry = [event for event in owner.events if event["event"] == "fixity"][-1]["entry"]
-    assert contents(Path(entry["kept_in"])) == {"voices/tape": b"the corrected transcript"}
-    assert check_in_other_home()["damaged"] == ["tape"]
+    assert "accepted, shared or updated meanwhile" in entry["message"]
+    assert Path(voices, "tape").read_bytes() == b"the corrected transcript"
+    assert check_in_other_home()["intact"]
 
 
 @pytest.mark.parametrize("decision", ["accept", "share"])

@@ -54,6 +54,8 @@ MAY_OVERWRITE = MAY_DELETE | {
     "store/pieces.py": "drafts, which have never been in view",
     "store/locations.py": "drafts, which have never been in view",
     "store/hashes.py": "the cache in the home",
+    "library/known_files.py": "its index in the home",
+    "archive/consent.py": "a note with a random name, in a working folder",
     "archive/copies.py": "a mirror's marks",
     "archive/edition_cache.py": "the pointer beside a mirror's copy of an edition",
     "archive/editions.py": "a mirror's notes",

@@ -226,11 +226,18 @@ def refuse_path_overlapping_download(path: Path) -> None:
             _refuse_if_contains_downloads(path.joinpath(*parts))
 
 
-def moved_download_entered_as(logical: Path, path: Path) -> LocalCollection | None:
-    """Returns the download that contains a path, if only its other name, `logical`, leads to the record."""
-    if LOCAL_DISK.resolve(logical) != LOCAL_DISK.resolve(path) or any(_downloads_containing(path)):
-        return None
-    return next(_downloads_containing(logical), None)
+def moved_download_entered_as(typed: str | Path) -> LocalCollection | None:
+    """Returns the download that contains a typed path, if only the shell's name for it leads to the record.
+
+    The system gives the working folder's real path, even if the shell came there through a symbolic link.
+    """
+    path = Path(os.path.abspath(typed))
+    logical = Path(os.path.abspath(os.path.join(os.environ.get("PWD", ""), typed)))
+    with contextlib.suppress(OSError, StoreError):  # Whoever uses the path reports these.
+        is_other_name = logical != path and LOCAL_DISK.resolve(logical) == LOCAL_DISK.resolve(path)
+        if is_other_name and not any(_downloads_containing(path)):
+            return next(_downloads_containing(logical), None)
+    return None
 
 
 def _refuse_if_record_damaged(place: Path) -> None:
@@ -263,10 +270,13 @@ def _looks_like(path: Path, manifest: Manifest) -> bool:
     return 2 * alike > len(manifest.files)
 
 
+def record_folder_of(collection: LocalCollection) -> Path:
+    return collection.path.parent / STAGING_FOLDER / staging_folder_name(collection.manifest.uri)
+
+
 def files_with_saved_size_and_mtime(download: LocalCollection) -> list[int]:
     """Returns the downloaded files whose size and date are unchanged. A wrong hash there means corruption."""
-    staging = download.path.parent / STAGING_FOLDER / staging_folder_name(download.manifest.uri)
-    dates = ModificationTimes(LOCAL_DISK, staging, download.manifest)
+    dates = ModificationTimes(LOCAL_DISK, record_folder_of(download), download.manifest)
     entries = ((file, LOCAL_DISK.stat(real_path_of(download, file))) for file in download.files)
     return [file for file, entry in entries if entry and not dates.looks_edited(file, entry)]
 

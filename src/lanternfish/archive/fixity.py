@@ -80,7 +80,7 @@ def load_expected_collection(
     is_shared_by_person: bool = False,
     earlier: Iterable[Manifest] = (),
     rules: FileSelectionRules | None = None,
-    before_accepting: Callable[[list[str]], object] = lambda _: None,
+    before_accepting: Callable[[SharedPath, list[str]], object] = lambda *_: None,
     before_first_record: Callable[[SharedPath], object] = lambda _: None,
     after_following_link: Callable[[list[str]], object] = lambda _: None,
 ) -> LocalCollection:
@@ -98,9 +98,9 @@ def load_expected_collection(
     restarts cannot hide a truncated or lost file.
 
     With `accept`, a new baseline is recorded that includes all edits, additions and removals. New files that
-    the `rules` exclude are not added to it. `before_accepting` is first given the names of the edited and
-    removed files, and may raise an error to keep the old baseline. `before_first_record` is likewise given
-    the present contents, before they become the baseline of a path that has no link.
+    the `rules` exclude are not added to it. `before_accepting` is first given the present contents and the
+    names of the edited and removed files, and may raise an error to keep the old baseline.
+    `before_first_record` may likewise refuse the contents of a path that has neither a baseline nor a link.
     """
     record, path = _baseline(path, baselines), as_spelled_on_disk(path)
     baseline, notes = LOCAL_DISK.stat(record), _load_notes(record)
@@ -203,7 +203,7 @@ def _accepted_baseline(
     cache: Path,
     new_files: Iterable[ManifestFile],
     rules: FileSelectionRules | None,
-    vet: Callable[[list[str]], object],
+    vet: Callable[[SharedPath, list[str]], object],
 ) -> Manifest:
     """Returns a baseline of a path's present contents, once `vet` has passed the names of the changed files.
 
@@ -216,7 +216,7 @@ def _accepted_baseline(
     if old:
         indices = old.files if old.downloaded else range(len(old.manifest.files))
         before |= {old.manifest.files[index].path: old.manifest.files[index] for index in indices}
-    vet(sorted("/".join(file.path) for file in {*before.values()}.difference(manifest.files)))
+    vet(found, sorted("/".join(file.path) for file in {*before.values()}.difference(manifest.files)))
     found.save_hashes()
     return manifest
 

@@ -16,7 +16,12 @@ from typing import NamedTuple
 
 from lanternfish import system
 from lanternfish.archive.bags import is_bag
-from lanternfish.archive.downloads import files_with_saved_size_and_mtime, find_download_at_path, real_path_of
+from lanternfish.archive.downloads import (
+    files_with_saved_size_and_mtime,
+    find_download_at_path,
+    real_path_of,
+    record_folder_of,
+)
 from lanternfish.manifest import MerkleTree, ShareUri, shown
 from lanternfish.store import (
     LOCAL_DISK,
@@ -64,14 +69,14 @@ def files_possibly_edited_by_user(
     """
     manifest = collection.manifest
     known = {} if collection.downloaded else load_cached_hashes(LOCAL_DISK, cache, collection.path)
-    dates = ModificationTimes(LOCAL_DISK, _record_of(collection), manifest)
+    dates = ModificationTimes(LOCAL_DISK, record_folder_of(collection), manifest)
     # A download that has a baseline still knows the dates of the files that it saved.
     saved = None if collection.downloaded else saved or download_saved_at_path(collection.path)
     unedited = (
         {saved.manifest.files[file] for file in files_with_saved_size_and_mtime(saved)} if saved else ()
     )
     # A missing file was not deleted on purpose if its download is repairing it, and so has a draft of it.
-    draft = replace(collection, path=_record_of(collection) / "draft")
+    draft = replace(collection, path=record_folder_of(collection) / "draft")
 
     def is_accident(index: int) -> bool:
         file, path = manifest.files[index], real_path_of(collection, index)
@@ -143,7 +148,7 @@ def _was_killed_between_renames(collection: LocalCollection, file: int) -> bool:
     def path_in(folder: Path) -> Path:
         return replace(collection, path=join_manifest_path(folder, collection.manifest.name)).path_of(file)
 
-    replaced = _working_folder_of(collection.path) / REPLACED_FILES_FOLDER
+    replaced = working_folder_of(collection.path) / REPLACED_FILES_FOLDER
     if not (fetched := LOCAL_DISK.stat(path_in(_scratch_of(collection)))):
         return False
     with contextlib.suppress(OSError):
@@ -160,7 +165,7 @@ def refresh_saved_mtimes(download: LocalCollection) -> None:
     Otherwise later corruption of that file would be taken for an edit. After a failure, for example on a
     read-only disk, the next check tries again.
     """
-    record, verified = _record_of(download), {}
+    record, verified = record_folder_of(download), {}
     with contextlib.suppress(OSError, StoreError):
         for file in sorted({*download.files}.difference(files_with_saved_size_and_mtime(download))):
             path, (_, size, root) = real_path_of(download, file), download.manifest.files[file]
@@ -214,7 +219,7 @@ class CollectionRepair:
             checked if checked and not _is_mounted_inside(self._root, checked.path) else collection
         )
         self._checked_root = LOCAL_DISK.resolve(self._checked.path) if checked else self._root
-        self._staging = _working_folder_of(self._checked.path)
+        self._staging = working_folder_of(self._checked.path)
         self.scratch = self._staging / _scratch_of(collection).name
 
     def salvage_intact_pieces(self) -> None:
@@ -275,7 +280,7 @@ class CollectionRepair:
             )
         for file in files:
             make_folders(LOCAL_DISK, real.path_of(file).parent, inside=self._staging.parent)
-        record, entries = _record_of(self._collection), {}
+        record, entries = record_folder_of(self._collection), {}
         for file in files:
             entries[file] = LOCAL_DISK.stat(mended.path_of(file))
             aside = replaced / real.path_of(file).relative_to(self._checked_root)
@@ -321,7 +326,7 @@ def locked_for_change(path: Path) -> Iterator[None]:
 
     Each of those makes the working folder first, so nothing is locked or written where there is none.
     """
-    folder = _working_folder_of(path)
+    folder = working_folder_of(path)
     with contextlib.ExitStack() as stack:
         try:
             if LOCAL_DISK.stat(folder):
@@ -338,7 +343,7 @@ def locked_for_change(path: Path) -> Iterator[None]:
 
 
 def _place_of(path: Path) -> Place:
-    root, folder = LOCAL_DISK.resolve(path), _working_folder_of(path)
+    root, folder = LOCAL_DISK.resolve(path), working_folder_of(path)
     name = root.name or "top"
     if folder.parent not in (root, root.parent):  # Folders in several bags may have the same name.
         name = hashlib.sha256(bytes(root.relative_to(folder.parent))).hexdigest()
@@ -370,7 +375,7 @@ def _replace_file(path: Path, new: Path, aside: Path) -> None:
     LOCAL_DISK.sync(path.parent)
 
 
-def _working_folder_of(path: Path) -> Path:
+def working_folder_of(path: Path) -> Path:
     """Returns the folder for a repair's files, which must be on the collection's own disk to be renamed."""
     root = LOCAL_DISK.resolve(path)
     beside = root.parent / STAGING_FOLDER
@@ -380,7 +385,7 @@ def _working_folder_of(path: Path) -> Path:
         return root / STAGING_FOLDER
     # Any new file in a bag's payload makes the bag invalid. A working folder that is there has its own users.
     if not LOCAL_DISK.stat(beside) and (bag := _bag_around(root)):
-        outside = _working_folder_of(bag)
+        outside = working_folder_of(bag)
         if LOCAL_DISK.permits(outside if LOCAL_DISK.stat(outside) else outside.parent, writing=True):
             return outside
     return beside
@@ -398,12 +403,8 @@ def _is_mounted_inside(root: Path, outer: Path) -> bool:
     return any(is_mount_point(one) for one in (root, *root.parents) if top in one.parents)
 
 
-def _record_of(collection: LocalCollection) -> Path:
-    return collection.path.parent / STAGING_FOLDER / staging_folder_name(collection.manifest.uri)
-
-
 def _scratch_of(collection: LocalCollection) -> Path:
-    return _working_folder_of(collection.path) / (
+    return working_folder_of(collection.path) / (
         REPAIR_FOLDER_PREFIX + staging_folder_name(collection.manifest.uri)
     )
 

@@ -150,10 +150,7 @@ def verify(
 
 
 def _refuse_first_check_inside_moved_download(common: CommonOptions, paths: Sequence[Path]) -> None:
-    """Keeps a download's rot from becoming a baseline, if the shell came into it through a symbolic link.
-
-    The system gives the working folder's real path, from which the download's record cannot be found.
-    """
+    """Keeps a download's rot from becoming a baseline, if the shell came into it through a symbolic link."""
     from lanternfish.archive.downloads import moved_download_entered_as
     from lanternfish.archive.fixity import has_fixity_record
     from lanternfish.manifest import shown
@@ -161,11 +158,9 @@ def _refuse_first_check_inside_moved_download(common: CommonOptions, paths: Sequ
 
     for typed in paths:
         path = Path(os.path.abspath(typed))
-        logical = Path(os.path.abspath(os.path.join(os.environ.get("PWD", ""), typed)))
         with contextlib.suppress(OSError, StoreError):  # The check itself reports these.
-            if logical == path or has_fixity_record(path, common.home.path / "fixity"):
-                continue
-            if download := moved_download_entered_as(logical, path):
+            download = moved_download_entered_as(typed)
+            if download and not has_fixity_record(path, common.home.path / "fixity"):
                 raise Refused(
                     f"{shown(path)} belongs to a download that has been moved, so nothing was checked. To"
                     f" check that download against its link, name {shown(download.path)}"

@@ -183,6 +183,7 @@ def share(
 
     Each PATH is one collection. It is seeded until you stop this command, or else by the daemon.
     """
+    from lanternfish.archive.downloads import moved_download_entered_as, record_folder_of
     from lanternfish.library.library import Library
     from lanternfish.library.requests import ShareRequest
 
@@ -191,6 +192,8 @@ def share(
     with withdrawing_first(library, typed, paths) as code:
         refuse_expanded_wildcards(paths)
         each = library.resolve_exclusion_patterns(places, rules, Path.cwd())
+    for download in filter(None, map(moved_download_entered_as, paths)):
+        library.known_files.note_download(record_folder_of(download))
     wanted = [
         ShareRequest(
             path,

@@ -4,7 +4,7 @@
 """
 
 import contextlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cache
 from pathlib import Path
@@ -12,6 +12,7 @@ from pathlib import Path
 from lanternfish.library.choices import LibrarySnapshot, SharedPathRecord, hashed_record_key
 from lanternfish.library.contents import ContentId, content_of_hashed, read_content
 from lanternfish.library.library import Library
+from lanternfish.library.questions import CODE_SEPARATOR, damage_question
 from lanternfish.manifest import MerkleTree, shown
 from lanternfish.store import LOCAL_DISK, SharedPath, join_manifest_path
 from lanternfish.store.hashes import (
@@ -25,6 +26,7 @@ from lanternfish.store.selection import FileSelection, join_truncated
 from lanternfish.store.source import matches_merkle_root
 
 MAX_NAMES_SHOWN = 3
+MAX_NAMES_ASKED = 100
 
 
 @dataclass(slots=True)
@@ -93,6 +95,21 @@ def contradicted_records(
                     and now.piece_hashes not in familiar
                 ):
                     yield place, top
+
+
+def describe_altered_copies(library: Library, found: SharedPath, answers: Sequence[str]) -> str | None:
+    """Asks about the files that the home knows with other content, unless that has been answered."""
+    if not (altered := library.known_files.find_altered(found)):
+        return None
+    codes = [code for answer in answers for code in answer.split(CODE_SEPARATOR) if code]
+    if (code := damage_question(altered).code) in codes:
+        return None
+    names = join_truncated(sorted(map(shown, altered)), MAX_NAMES_ASKED)
+    return (
+        f"{names} changed while the size and date did not, since this home saw it before a move or a copy."
+        " That usually means corruption, so put a sound copy there. If it is an edit, or another file,"
+        f" `touch` it, or repeat the command with --confirm {CODE_SEPARATOR.join([*codes, code])}"
+    )
 
 
 class KnownDamage:

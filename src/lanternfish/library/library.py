@@ -32,6 +32,7 @@ from lanternfish.library.choices import (
 from lanternfish.library.database import EXCLUSIONS_LOST_MARKER_FILE, Database
 from lanternfish.library.earlier_editions import with_earlier_edition
 from lanternfish.library.exclusion_rules import EffectiveExclusionRules, combine_rules_strictly
+from lanternfish.library.known_files import KnownFiles
 from lanternfish.library.moves import follow_moves, locate_inner_paths
 from lanternfish.library.priorities import prioritised
 from lanternfish.library.repeats import asked_again, find_repeated_transfer
@@ -125,6 +126,7 @@ class Library:
         # A program can be refused, but it too repeats its requests at every start.
         self.acts_for_person = for_daemon or at_terminal
         self.database = Database(home, for_daemon=for_daemon)
+        self.known_files = KnownFiles(home, self.database)
         self.roles = SeedingRoleLocks(self.database, self.snapshot_with_daemon_transfers)
         # The latest progress of each transfer, by id. Tasks update it in memory, and `save_resume_data`
         # writes it to the database.

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from lanternfish import system
 from lanternfish.archive.bags import open_shared_path_validating_bag
+from lanternfish.archive.consent import withdraw_consent_to_repair
 from lanternfish.archive.downloads import download_reached_by, refuse_to_share_corrupt_download
 from lanternfish.library import withdrawals
 from lanternfish.library.choices import (
@@ -30,7 +31,13 @@ from lanternfish.library.choices import (
     hashed_record_key,
 )
 from lanternfish.library.contents import content_id, content_of_hashed, split_ids
-from lanternfish.library.damage import KnownDamage, by_place, contradicted_records, hashes_of_latest_link
+from lanternfish.library.damage import (
+    KnownDamage,
+    by_place,
+    contradicted_records,
+    describe_altered_copies,
+    hashes_of_latest_link,
+)
 from lanternfish.library.database import Database
 from lanternfish.library.exclusion_rules import EffectiveExclusionRules
 from lanternfish.library.library import Library
@@ -177,11 +184,14 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
         library, shared_path, earlier.values(), vouched
     ):
         raise Refused(f"{shown(root)} was not given out: {corruption} and share it again")
+    if question := describe_altered_copies(library, shared_path, [transfer.request.confirm or ""]):
+        raise Refused(f"{shown(root)} was not given out: {question}")
     # Any sooner, and the cache would vouch for corruption that was refused. A path's first cache needs no
     # sync, because the link's own record replaces it if it is lost.
     shared_path.save_hashes(
         durably=bool(shared_path.in_doubt) or has_cached_hashes(LOCAL_DISK, cache, Path(root))
     )
+    library.known_files.note_hashed(Path(root))
     state = state_of_files(cache, Path(root), shared_path.listing)
     if library.can_ask and (in_doubt := by_place(Path(root), shared_path.in_doubt)):
         raise damage_question({at: content_of_hashed(one) for at, one in in_doubt.items()}).to_refusal_error()
@@ -193,6 +203,7 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
             require_files_unchanged_since_review(Path(root), shared_path.file_hashes(), approval)
     else:
         _require_nothing_new(choices.paths.get(hashed_record_key(root)), earlier.values(), shared_path)
+    withdraw_consent_to_repair(shared_path, earlier.get(links[0].link) if links else None)
     download = download_reached_by(Path(path))
     remarks = [*(lasting := _omissions(shared_path))]
     manifest = shared_path.manifest
@@ -359,9 +370,8 @@ def request_completion_transaction(
             latest, answered=latest.round, approvals={}, unchanged={}, released=b"", supersedes=0
         )
         yield draft
-    # The disk may have been full when the files were hashed.
     for reading in (one for one in readings if not one.kept):
-        with contextlib.suppress(OSError, Refused):
+        with contextlib.suppress(OSError, Refused):  # The disk may have been full when they were hashed.
             cache, hashes = library.home.ensure_folder("hashes"), reading.shared_path.file_hashes()
             restore_cached_hashes(LOCAL_DISK, cache, Path(reading.root), hashes)
     if readings:

@@ -13,10 +13,13 @@ from lanternfish.manifest import Manifest
 from lanternfish.store.disk import Disk, EntryKind, FileStat
 from lanternfish.store.source import read_or_empty_if_damaged
 
+DATES_FILE = "dates"
 _DATE = struct.Struct("<q")  # A modification time in nanoseconds. Zero means that no time has been recorded.
 _FAT_TIME_STEP_NS = 10_000_000
 _TIME_ZONE_STEP_NS = 15 * 60 * 10**9
 _MAX_TIME_ZONE_SHIFT_NS = 26 * 3600 * 10**9  # From UTC-12 to UTC+14.
+# The steps to which a copy's date may be rounded: by FAT and zip, tar, exFAT, some programs, and NTFS.
+_DATE_STEPS_NS = 2 * 10**9, 10**9, _FAT_TIME_STEP_NS, 10**6, 1000, 100, 1
 
 
 def is_same_date(one: int, other: int) -> bool:
@@ -26,6 +29,27 @@ def is_same_date(one: int, other: int) -> bool:
     """
     shift = abs(one - other)
     return shift % _TIME_ZONE_STEP_NS == 0 and shift <= _MAX_TIME_ZONE_SHIFT_NS
+
+
+def is_date_of_copy(copy: int, original: int) -> bool:
+    """Whether a modification time (ns) may be another, after a disk or an archive has rounded it."""
+    step = _step_of(copy)
+    return any(is_same_date(copy, one) for one in (original - original % step, original + -original % step))
+
+
+def phase_of(date: int) -> int:
+    """Returns the part of a date that is the same in every time zone."""
+    return date % _TIME_ZONE_STEP_NS
+
+
+def phases_of_original(copy: int) -> list[tuple[int, int]]:
+    """Returns the inclusive ranges in which the `phase_of` lies of any date that a copy's may stem from."""
+    phase, slack = phase_of(copy), _step_of(copy) - 1
+    return [(one - slack, one + slack) for one in ([phase] if phase else [0, _TIME_ZONE_STEP_NS])]
+
+
+def _step_of(date: int) -> int:
+    return next(step for step in _DATE_STEPS_NS if date % step == 0)
 
 
 def reports_writes(entry: FileStat, identity: tuple[int, int]) -> bool:
@@ -41,7 +65,7 @@ class ModificationTimes:
 
     def __init__(self, disk: Disk, staging: Path, manifest: Manifest) -> None:
         self._disk = disk
-        self._path = staging / "dates"
+        self._path = staging / DATES_FILE
         self._manifest = manifest
         size = _DATE.size * len(manifest.files)
         self._stored = read_or_empty_if_damaged(disk, self._path, 0, size).ljust(size, b"\0")

@@ -35,7 +35,7 @@ from lanternfish.store.saved import (
     staging_folder_name,
     unmark_other_saved_editions,
 )
-from lanternfish.store.source import REPLACED_FILES_FOLDER, STAGING_FOLDER, StoreError
+from lanternfish.store.source import CONSENT_NOTE_PREFIX, REPLACED_FILES_FOLDER, STAGING_FOLDER, StoreError
 from lanternfish.store.swap import EditionSwap
 from lanternfish.store.unjournaled import recover_unjournaled_update, unjournaled_updates
 from lanternfish.store.update import EditionUpdate
@@ -214,8 +214,9 @@ def settle_places_in(folder: Path, disk: Disk = LOCAL_DISK) -> None:
 
 
 def is_lock_or_mark(name: str) -> bool:
-    """Whether a file in a staging folder is a place's lock, or a mark that an earlier release left."""
-    return name.startswith("name-") and name.endswith((".lock", ".accepted"))
+    """Whether a file in a staging folder is a place's lock, or a mark that a crash or upgrade left."""
+    is_of_place = name.startswith("name-") and name.endswith((".lock", ".accepted"))
+    return is_of_place or name.startswith(CONSENT_NOTE_PREFIX)
 
 
 def delete_lock_files_in(folder: Path, disk: Disk) -> None:

@@ -227,13 +227,8 @@ def downloads_saved_in_folder(
             or read_staging_format_version(disk, record.path) > STAGING_FORMAT_VERSION
         ):
             continue
-        if manifest := record.manifest():
-            marks = record.saved_file_flags(manifest)
-            yield LocalCollection(
-                join_manifest_path(folder, manifest.name),
-                manifest,
-                [file for file, mark in enumerate(marks) if mark],
-            )
+        if collection := record.collection():
+            yield collection
 
 
 @dataclass(frozen=True, slots=True)
@@ -252,6 +247,13 @@ class DownloadRecord:
             if staging_folder_name(ShareUri.for_manifest(encoded)) == self.path.name
             else None
         )
+
+    def collection(self) -> LocalCollection | None:
+        """Returns the collection with those of its files that have been saved."""
+        if not (manifest := self.manifest()):
+            return None
+        files = [file for file, mark in enumerate(self.saved_file_flags(manifest)) if mark]
+        return LocalCollection(join_manifest_path(self.path.parent.parent, manifest.name), manifest, files)
 
     def saved_file_flags(self, manifest: Manifest) -> bytes:
         """Returns one byte for each file of the manifest, which is non-zero if the file was saved."""

@@ -129,6 +129,12 @@ class SharedPath:
         shared_path.in_doubt = in_doubt
         return shared_path
 
+    @property
+    def unsaved_hashes(self) -> HashesByPath:
+        """The collection's files as `open` found them, unless the cache has all of that already."""
+        unsaved = self._unsaved
+        return {key: unsaved[key] for key in map(self._key, self.manifest.files)} if unsaved else {}
+
     def save_hashes(self, *, durably: bool = True) -> None:
         """Writes what `open` has hashed to the cache."""
         if not self._cache:

@@ -16,6 +16,7 @@ FULL_DISK_ERRORS = errno.ENOSPC, errno.EDQUOT
 REFUSED_NAME_ERRORS = errno.EINVAL, errno.EILSEQ, errno.ENAMETOOLONG, errno.ENOENT
 # Unfinished downloads and their records live in a folder of this name, beside the finished ones.
 STAGING_FOLDER = ".lanternfish"
+CONSENT_NOTE_PREFIX = "consent-"
 REPAIR_FOLDER_PREFIX = "repair-"  # A repair collects its pieces in such a folder, which outlasts a failure.
 # The subfolder of the staging folder that keeps the old versions of files that were repaired or replaced.
 REPLACED_FILES_FOLDER = "replaced"

@@ -42,6 +42,7 @@ from lanternfish.store import (
     DownloadDestination,
     PartialCopySize,
     PieceSet,
+    PieceStore,
     StoreError,
     join_manifest_path,
     mount_point,
@@ -102,6 +103,8 @@ class DownloadTask(TransferTask):
             """It is a single job, so that it runs before the download locks its destination."""
             if is_superseded(transfer):
                 raise SupersededError
+            if was_saved:
+                self.client.library.known_files.note_download(self.staging)
             # A saved part may have grown since the home was written, but a whole collection cannot have.
             return None if was_saved and not part else stored_progress(self.request, was_saved=was_saved)
 
@@ -322,8 +325,8 @@ class DownloadTask(TransferTask):
         for task in superseded:  # Each must first have released its folder.
             await self.host.await_blocking_job(task._queue, no_op_callback)
         with contextlib.suppress(OSError, StoreError):  # A draft that stays only takes room.
-            discard = partial(destination.discard_drafts_taken_over, download.store)
-            for kept in await self.host.await_blocking_job(self._queue, discard):
+            conclude = partial(self._conclude, destination, download.store)
+            for kept in await self.host.await_blocking_job(self._queue, conclude):
                 message = (
                     f"Files of the unfinished edition that the new one changed or removed are kept in {kept}"
                 )
@@ -332,6 +335,11 @@ class DownloadTask(TransferTask):
             self.update_resume_data(saved=path, part=download.store.part)
             self._note_result(RequestResult(saved=path, part=download.store.part))
         self.client.schedule_reconcile()
+
+    def _conclude(self, destination: DownloadDestination, store: PieceStore) -> list[Path]:
+        """Returns the folders that keep the files of unfinished earlier editions. It runs as a job."""
+        self.client.library.known_files.note_download(self.staging)
+        return destination.discard_drafts_taken_over(store)
 
     def _superseded(self, path: str) -> list["DownloadTask"]:
         """Returns the downloads that this one replaces.

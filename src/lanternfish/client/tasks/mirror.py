@@ -44,6 +44,7 @@ from lanternfish.runtime.disks import MountCheckingDisk, missing_disk_message, r
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import (
     LOCAL_DISK,
+    STAGING_FOLDER,
     Disk,
     DownloadDestination,
     PieceStore,
@@ -51,6 +52,7 @@ from lanternfish.store import (
     disk_name,
     downloads_saved_in_folder,
     join_manifest_path,
+    staging_folder_name,
 )
 from lanternfish.store.selection import join_truncated
 
@@ -98,16 +100,19 @@ class CatalogueMirror:
         has_private_file: Callable[[Manifest], bool] = lambda manifest: False,
         make_room: Callable[[int], None] = lambda collections: None,
         shared_among: SharedCopyFinder | None = None,
+        note_copy: Callable[[Path], None] = lambda staging: None,
     ) -> None:
         """Collections whose links `is_private` accepts are neither downloaded nor seeded.
 
         Each manifest is shown to `has_private_file` before any of its pieces is seeded. `make_room` is given
-        the length of each edition before it is followed, and may raise to end the mirror.
+        the length of each edition before it is followed, and may raise to end the mirror. `note_copy` is
+        given the staging folder of each saved copy, in a job.
         """
         self.skipped: dict[str, str] = {}  # The names of those collections, by link.
         self._is_private = is_private
         self._has_private_file = has_private_file
         self._make_room = make_room
+        self._note_copy = note_copy
         self.links: frozenset[str] = frozenset()  # The links of all collections in the current edition.
         self.title: str | None = None
         self.public = public
@@ -382,15 +387,9 @@ class CatalogueMirror:
                 self.saved[uri] = self.places[uri] = path
                 self._unchecked.discard(uri)
                 self._news.notify()
-                # Record the copy as the latest edition, and hard-link its unchanged files. A failure wastes
-                # only disk space, and the next start tries again.
-                if uri not in self._earlier:
-                    host.run(
-                        self._deduplication_queue,
-                        partial(self._editions.record_and_deduplicate, path),
-                        no_op_callback,
-                        no_op_callback,
-                    )
+                # A failure wastes only disk space, and the next start tries again.
+                record = partial(self._record_copy, uri, path, is_latest=uri not in self._earlier)
+                host.run(self._deduplication_queue, record, no_op_callback, no_op_callback)
                 while not await fetching.news.wait_until(
                     lambda: download.closed or not download.saved, COPY_PRESENCE_CHECK_INTERVAL_S
                 ):
@@ -402,6 +401,12 @@ class CatalogueMirror:
                 self._unchecked.discard(uri)
                 await fetching.news.wait_until(lambda: download.closed or download.saved)
             return download.closed
+
+    def _record_copy(self, uri: ShareUri, path: Path, *, is_latest: bool) -> None:
+        """Notes a saved copy, after hard-linking the files that its edition has not changed. This blocks."""
+        if is_latest:
+            self._editions.record_and_deduplicate(path)
+        self._note_copy(path.parent / STAGING_FOLDER / staging_folder_name(uri))
 
 
 class MirrorTask(TransferTask):
@@ -480,6 +485,7 @@ class MirrorTask(TransferTask):
                 has_private_file=self._has_private_file,
                 make_room=self._make_room,
                 shared_among=self._shared_among,
+                note_copy=client.library.known_files.note_mirrored_copy,
             )
             with TaskGroup(self.host) as group:
                 group.spawn("counting", self._refresh_summary_periodically())

@@ -13,7 +13,8 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish.archive.bags import require_valid_bags
-from lanternfish.archive.downloads import as_spelled_on_disk, download_reached_by
+from lanternfish.archive.consent import RepairConsent, withdraw_consent_to_repair
+from lanternfish.archive.downloads import as_spelled_on_disk, download_reached_by, record_folder_of
 from lanternfish.archive.fixity import (
     baseline_version,
     check_fixity,
@@ -58,6 +59,7 @@ from lanternfish.client.tasks.one_shots import PatienceExhaustedError, fetch_cop
 from lanternfish.client.tasks.stored_download import match_patterns
 from lanternfish.directory import Side
 from lanternfish.host import Semaphore, no_op_callback
+from lanternfish.library.damage import describe_altered_copies
 from lanternfish.library.library import Library
 from lanternfish.library.links import (
     describe_corruption_known_to_other_shares,
@@ -231,6 +233,7 @@ class FixityCheck:
         self._recorded: set[FileVersion] = set()  # The versions that the baseline has of them.
         self._plan = RepairPlan([], None, "")
         self._confirmed: list[Restoration] = []
+        self._consent: RepairConsent | None = None
         self._unlinked: list[str] = []  # Damaged files that cannot be downloaded, because no link has them.
         self._superseded: list[int] = []  # Files that match the baseline, but not the latest link.
         self._uncovered: list[str] = []  # Damaged files of the latest link that the baseline cannot hold.
@@ -252,6 +255,8 @@ class FixityCheck:
         for place in as_spelled_on_disk(path), root:
             Place(LOCAL_DISK, place).settle()
             settle_places_in(place.parent)
+        if options.confirm and options.repair and not options.accept:
+            self._consent = RepairConsent(root)
         first = not (options.accept or has_fixity_record(path, baselines))
         shared, rules = last_shared_manifest_and_rules(self._library, as_spelled_on_disk(path))
         self._rules = rules
@@ -339,11 +344,12 @@ class FixityCheck:
             note_damage(LOCAL_DISK, self._cache, top, places)
 
     def _refresh_dates(self) -> None:
-        refresh_cached_mtimes(LOCAL_DISK, LOCAL_DISK.resolve(self.holding.path), self._cache)
-        for link in self._overlapping:
-            refresh_cached_mtimes(LOCAL_DISK, link.path, self._cache)
+        for root in LOCAL_DISK.resolve(self.holding.path), *(link.path for link in self._overlapping):
+            refresh_cached_mtimes(LOCAL_DISK, root, self._cache)
+            self._library.known_files.note_hashed(root)
         if saved := self._saved_download():
             refresh_saved_mtimes(saved)
+            self._library.known_files.note_download(record_folder_of(saved))
 
     def _saved_download(self) -> LocalCollection | None:
         return download_reached_by(self._path)
@@ -351,10 +357,16 @@ class FixityCheck:
     def _refuse_to_record_corruption(self, found: SharedPath) -> None:
         if corruption := describe_corruption_known_to_other_shares(self._library, found):
             raise StoreError(f"nothing was recorded: {corruption} and verify again")
+        if question := describe_altered_copies(self._library, found, self.options.confirm):
+            raise StoreError(f"nothing was recorded: {question}")
 
-    def _before_accepting(self, changed: list[str]) -> None:
+    def _before_accepting(self, found: SharedPath, changed: list[str]) -> None:
         self._refuse_unseen_changes(changed)
         self._refuse_corruption_in_overlapping_shares({*changed})
+        if altered := self._library.known_files.find_altered(found):
+            raise error_for_accepting_corruption(map(shown, altered))
+        # What is no change to this home's baseline may be one to another's.
+        withdraw_consent_to_repair(found)
         self._accepted += changed
 
     def _refuse_corruption_in_overlapping_shares(self, changed: set[str]) -> None:
@@ -408,6 +420,8 @@ class FixityCheck:
         if options.repair and not options.accept:
             self._confirmed = self._plan.confirmed_by(options.confirm)
             self.to_repair = sorted(one for one in (*rot, *self._confirmed) if one.version in linked)
+            if self._consent:
+                self._consent.limit_to(one.version.place for one in self._confirmed)
 
     def _with_own_link(
         self, shared: Manifest | None, others: Iterable[LocalCollection]
@@ -474,8 +488,11 @@ class FixityCheck:
         overlapping = latest_links_overlapping(self._library, LOCAL_DISK.resolve(self._path))
         given = shared_versions_at(self._with_own_link(shared, overlapping), left)
         premise = baseline_version(self._path, self._baselines), _link_of(self._saved_download())
-        if premise != self._premise or any(
-            {*given[place]} not in (one.shared_versions, {one.version}) for place, one in left.items()
+        is_withdrawn = self._confirmed and self._consent and not self._consent.stands()
+        if (
+            is_withdrawn
+            or premise != self._premise
+            or any({*given[place]} not in (one.shared_versions, {one.version}) for place, one in left.items())
         ):
             raise StoreError(
                 "the folder was accepted, shared or updated meanwhile, so nothing was repaired; verify again"
@@ -507,6 +524,7 @@ class FixityCheck:
 
     def log_unrepaired_files(self) -> FixityLogEntry | None:
         """Logs a failure that names any changed or damaged files that were not repaired."""
+        self._end_consent()
         self._refresh_dates()
         options, repaired = self.options, {one.name for one in self.to_repair}
         # A shared edit that has been repaired still differs from the baseline, until its owner accepts it.
@@ -544,8 +562,13 @@ class FixityCheck:
         return self._record("failed", message=message, changed=left)
 
     def log_failure(self, error: Exception) -> FixityLogEntry:
+        self._end_consent()
         is_unfinished = not self.has_waited_in_vain
         return self._record("failed", is_unfinished=is_unfinished, message=user_message_for_error(error))
+
+    def _end_consent(self) -> None:
+        if self._consent:
+            self._consent.end()
 
     def _part(self) -> PartialCopySize | None:
         """Returns the size of the copy if it holds only some of the collection's files, or None.

@@ -1,0 +1,86 @@
+"""Keeps a person's consent to a repair beside the files, where every home can withdraw it.
+
+A confirmed repair may wait hours for a seeder, and homes know nothing of each other. So the repair keeps a
+note in its working folder, and goes ahead only if that is still there. Whoever accepts or shares the files
+meanwhile deletes it. A note that a crash leaves behind permits nothing. Everything here blocks.
+"""
+
+import contextlib
+import os
+from collections.abc import Iterable
+from pathlib import Path
+
+from lanternfish.archive.repair import working_folder_of
+from lanternfish.store import LOCAL_DISK, STAGING_FOLDER, SharedPath, join_manifest_path
+from lanternfish.store.hashes import read_checksummed_cache, write_checksummed_cache
+from lanternfish.store.removal import delete_working_files, remove_if_empty
+from lanternfish.store.source import CONSENT_NOTE_PREFIX
+
+_MAX_PATH_BYTES = 1 << 16
+
+
+class RepairConsent:
+    """The consent to one repair of a real path, from the start of its check."""
+
+    def __init__(self, root: Path) -> None:
+        folder = working_folder_of(root)
+        self._note = folder / f"{CONSENT_NOTE_PREFIX}{os.urandom(8).hex()}"
+        self._has_made_folder = not LOCAL_DISK.stat(folder)
+        self._failure: OSError | None = None
+        subject = self._name_of(root)
+        try:
+            LOCAL_DISK.make_folder(folder)
+            LOCAL_DISK.write(self._note, 0, subject, len(subject))
+        except OSError as error:  # The check itself needs no disk that can be written to.
+            self._failure = error
+
+    def limit_to(self, places: Iterable[Path]) -> None:
+        """Names the files in a second file, since writing to the note could undo its deletion."""
+        write_checksummed_cache(
+            LOCAL_DISK, self._note.with_suffix(".files"), [*map(self._name_of, places)], durably=False
+        )
+
+    def stands(self) -> bool:
+        if self._failure:
+            raise self._failure
+        return bool(LOCAL_DISK.stat(self._note))
+
+    def end(self) -> None:
+        with contextlib.suppress(OSError):
+            delete_working_files(LOCAL_DISK, self._note)
+            delete_working_files(LOCAL_DISK, self._note.with_suffix(".files"))
+            if self._has_made_folder:
+                remove_if_empty(LOCAL_DISK, self._note.parent)
+
+    def _name_of(self, place: Path) -> bytes:
+        """It is relative, since another computer may have the disk mounted elsewhere."""
+        return os.fsencode(place.relative_to(self._note.parent.parent).as_posix())
+
+
+def withdraw_consent_to_repair(new: SharedPath, old: SharedPath | None = None) -> None:
+    """Stops any home's confirmed repair of a file in which `new` differs from `old`, or else of any in it."""
+    files = {*new.manifest.files}.symmetric_difference(old.manifest.files if old else ())
+    places = {join_manifest_path(new.path, *file.path * new.manifest.is_folder) for file in files}
+    folders = {above for folder in {place.parent for place in places} for above in (folder, *folder.parents)}
+    for note in (note for folder in folders for note in _notes_in(folder / STAGING_FOLDER)):
+        with contextlib.suppress(OSError):
+            if any(
+                one in folders or one in places or (not old and one.is_relative_to(new.path))
+                for one in _subjects_of(note)
+            ):
+                delete_working_files(LOCAL_DISK, note)
+
+
+def _notes_in(folder: Path) -> list[Path]:
+    with contextlib.suppress(OSError):
+        names = LOCAL_DISK.list_folder(folder)
+        return [folder / name for name in names if name.startswith(CONSENT_NOTE_PREFIX) and "." not in name]
+    return []
+
+
+def _subjects_of(note: Path) -> list[Path]:
+    """Returns the files that are to be repaired, or the whole path while it is still being checked."""
+    files = read_checksummed_cache(LOCAL_DISK, note.with_suffix(".files"), list[bytes])
+    return [
+        note.parent.parent / os.fsdecode(one) for one in files or [LOCAL_DISK.read(note, 0, _MAX_PATH_BYTES)]
+    ]

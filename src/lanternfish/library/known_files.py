@@ -1,0 +1,264 @@
+"""Recognises a file that this home has hashed or downloaded, wherever it has since been moved or copied.
+
+A file is a known one if it has that one's size and date, and either its inode number or its name. Siblings
+that were unpacked together can share a name, a size and a date too. So a mere namesake counts only if it has
+arrived since the record was made, or has a piece in common with it.
+
+The index is derived from the hash caches, the latest links and the fingerprints of downloads, and is rebuilt
+if it is lost. Only the home and the files in question are read, since any other disk may hang. Everything
+here blocks.
+"""
+
+import contextlib
+import sqlite3
+import threading
+import zlib
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from lanternfish import system
+from lanternfish.archive.downloads import files_with_saved_size_and_mtime, real_path_of
+from lanternfish.library.contents import ContentId, content_id, content_of_hashed, size_of
+from lanternfish.library.database import Database
+from lanternfish.manifest import HASH_SIZE, MAX_MANIFEST_BYTES
+from lanternfish.manifest.names import file_name_collision_key
+from lanternfish.runtime.home import Home
+from lanternfish.store import LOCAL_DISK, SharedPath, join_manifest_path
+from lanternfish.store.dates import DATES_FILE, is_date_of_copy, is_same_date, phase_of, phases_of_original
+from lanternfish.store.hashes import (
+    HashedFile,
+    HashesByPath,
+    hash_cache_path,
+    load_cached_hashes,
+    read_checksummed_cache,
+    write_checksummed_cache,
+)
+from lanternfish.store.saved import DownloadRecord
+from lanternfish.store.source import read_or_empty_if_damaged
+
+_INDEX_FILE = "known.db"
+# A stranger's catalogue decides how many files a mirror has. It adds none to an index that is this large.
+MAX_INDEX_BYTES_FOR_MIRRORS = 256 << 20
+_PASSING_ERRORS = sqlite3.SQLITE_BUSY, sqlite3.SQLITE_FULL, sqlite3.SQLITE_CANTOPEN
+_SAMPLED_PIECES = 8
+_SAMPLE_BYTES = 4
+_SCHEMA = """
+PRAGMA synchronous = OFF;
+CREATE TABLE IF NOT EXISTS sources (checksum PRIMARY KEY) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS files (
+    trait, size, phase, content, modified, fingerprint, crc,
+    PRIMARY KEY (trait, size, phase, content, modified)
+) WITHOUT ROWID;
+"""
+
+
+class _Fingerprint(NamedTuple):
+    """What is known of one file. It has neither the file's name nor its place."""
+
+    content: ContentId
+    modified: int
+    name: int | None  # The `_trait_of_name`.
+    inode: int | None  # The `_trait_of_inode`.
+    since: int  # A copy has a later change time than this.
+    pieces: list[bytes]  # The `_sample_of_pieces`.
+
+
+class KnownFiles:
+    """The index of one home's known files."""
+
+    def __init__(self, home: Home, database: Database) -> None:
+        self._home = home
+        self._cache = home.path / "hashes"
+        self._database = database
+        self._lock = threading.RLock()
+        self._is_complete = False  # Whether this process has added what a crash may have left out.
+
+    def note_hashed(self, root: Path) -> None:
+        """Adds what a path's hash cache holds now."""
+        source = hash_cache_path(self._cache, root, ".files")
+        self._use_index(lambda index: _add_cache_file(index, source, str(root)))
+
+    def note_download(self, staging: Path) -> None:
+        """Durably adds the unedited files of a download, since its record stays behind when they move."""
+        with contextlib.suppress(OSError):
+            source = self._source_of_download(staging)
+            if not _checksum_of(source) and (found := [*_fingerprints_of_download(staging)]):
+                self._home.ensure_folder(self._cache.name)
+                write_checksummed_cache(LOCAL_DISK, source, found)
+                if LOCAL_DISK.stat(self._cache / _INDEX_FILE):  # A home that only downloads needs none.
+                    self._use_index(lambda index: _add_cache_file(index, source))
+
+    def note_mirrored_copy(self, staging: Path) -> None:
+        """Adds them to the index alone. A mirror has too many to sync, and notes them at each start."""
+        with contextlib.suppress(OSError):
+            entry = LOCAL_DISK.stat(self._home.ensure_folder(self._cache.name) / _INDEX_FILE)
+            if not entry or entry.size < MAX_INDEX_BYTES_FOR_MIRRORS:
+                found = [*_fingerprints_of_download(staging)]
+                self._use_index(lambda index: _add(index, found))
+
+    def find_altered(self, found: SharedPath) -> dict[Path, ContentId]:
+        """Returns the present content of each newly hashed file that is known with other content only."""
+        cached, present = load_cached_hashes(LOCAL_DISK, self._cache, found.path), {}
+        for key, file in found.unsaved_hashes.items():
+            if file.identity and not (key in cached and cached[key].piece_hashes == file.piece_hashes):
+                present[key] = _fingerprint(key or _name_of(found.path), file, file.identity[1])
+        altered: list[str] = []
+
+        def search(index: sqlite3.Connection) -> None:
+            if not self._is_complete:
+                self._add_everything(index)
+            altered[:] = [key for key, one in present.items() if _is_altered(index, one)]
+
+        with self._lock:
+            # A damaged index is rebuilt by the second attempt, and a full home still has memory.
+            if present and not (self._use_index(search) or self._use_index(search)):
+                _in_transaction(sqlite3.connect(":memory:"), search)
+            elif present:
+                self._is_complete = True
+        return {
+            join_manifest_path(found.path, *filter(None, key.split("/"))): present[key].content
+            for key in altered
+        }
+
+    def _source_of_download(self, staging: Path) -> Path:
+        """It has a new name whenever a file has a new date, because copies keep the old one."""
+        dates = read_or_empty_if_damaged(LOCAL_DISK, staging / DATES_FILE, 0, MAX_MANIFEST_BYTES)
+        return hash_cache_path(self._cache, staging / str(zlib.crc32(dates)), ".saved")
+
+    def _use_index(self, work: Callable[[sqlite3.Connection], object]) -> bool:
+        """Returns False if the work could not be done. An index that is damaged is then emptied."""
+        path = self._cache / _INDEX_FILE
+        with self._lock:
+            try:
+                if not ((entry := LOCAL_DISK.stat(path)) and entry.size):
+                    self._is_complete = False
+                    system.ensure_owner_only_file(path)
+                _in_transaction(system.open_sqlite_database(path), work)
+            except (OSError, sqlite3.Error, UnicodeDecodeError) as error:
+                self._is_complete = False
+                if not (
+                    isinstance(error, OSError)
+                    or getattr(error, "sqlite_errorcode", 0) & 0xFF in _PASSING_ERRORS
+                ):
+                    with contextlib.suppress(OSError):
+                        LOCAL_DISK.write(path, 0, b"", 0)
+                return False
+        return True
+
+    def _add_everything(self, index: sqlite3.Connection) -> None:
+        paths = {one.root: one for one in self._database.choices.paths.values() if one.root}
+        roots = {hash_cache_path(self._cache, Path(root), ".files").name: root for root in paths}
+        for name in LOCAL_DISK.list_folder(self._cache):
+            if _add_cache_file(index, self._cache / name, roots.get(name)):
+                roots.pop(name, None)
+        for root in roots.values():  # Their caches have been lost.
+            if (links := paths[root].links) and (stored := self._database.load_document(links[0].document)):
+                name, hashes = msgspec.msgpack.decode(stored, type=tuple[str, HashesByPath])
+                _add(index, (_fingerprint(key or name, one, one.modified) for key, one in hashes.items()))
+
+
+def _in_transaction(index: sqlite3.Connection, work: Callable[[sqlite3.Connection], object]) -> None:
+    with contextlib.closing(index), index:
+        index.executescript(_SCHEMA)
+        work(index)
+
+
+def _checksum_of(source: Path) -> bytes:
+    return read_or_empty_if_damaged(LOCAL_DISK, source, 0, HASH_SIZE)
+
+
+def _add_cache_file(index: sqlite3.Connection, source: Path, root: str | None = None) -> bool:
+    """Returns whether the index now has its files. A single file's cache lacks the name of its `root`."""
+    if source.suffix not in (".files", ".saved") or not (checksum := _checksum_of(source)):
+        return False
+    if index.execute("SELECT 1 FROM sources WHERE checksum = ?", [checksum]).fetchone():
+        return True
+    if source.suffix == ".saved":
+        found = read_checksummed_cache(LOCAL_DISK, source, list[_Fingerprint])
+    else:
+        hashes: HashesByPath = read_checksummed_cache(LOCAL_DISK, source, HashesByPath) or {}
+        written, name = LOCAL_DISK.inode_and_ctime(source)[1], _name_of(Path(root or ""))
+        found = [
+            _fingerprint(key or name, one, written if one.identity else one.modified)
+            for key, one in hashes.items()
+        ]
+    if found:
+        _add(index, found)
+        index.execute("INSERT OR IGNORE INTO sources VALUES (?)", [checksum])
+    return bool(found)
+
+
+def _add(index: sqlite3.Connection, fingerprints: Iterable[_Fingerprint]) -> None:
+    rows = (
+        (trait, size_of(one.content), phase_of(one.modified), one.content, one.modified, row, zlib.crc32(row))
+        for one in fingerprints
+        for row in [msgspec.msgpack.encode(one)]
+        for trait in {one.name, one.inode} - {None}
+    )
+    index.executemany("INSERT OR IGNORE INTO files VALUES (?, ?, ?, ?, ?, ?, ?)", rows)
+
+
+def _is_altered(index: sqlite3.Connection, file: _Fingerprint) -> bool:
+    if any(_namesakes(index, file, "=")):
+        return False
+    return any(_is_same_file(known, file) for known in _namesakes(index, file, "!="))
+
+
+def _namesakes(index: sqlite3.Connection, file: _Fingerprint, comparison: str) -> Iterator[_Fingerprint]:
+    """Yields the known files with a file's size and date and one of its traits, by their content."""
+    query = (
+        "SELECT fingerprint, crc FROM files"
+        f" WHERE trait IN (?, ?) AND size = ? AND phase BETWEEN ? AND ? AND content {comparison} ?"
+    )
+    for phases in phases_of_original(file.modified):
+        for row, crc in index.execute(
+            query, (file.name, file.inode, size_of(file.content), *phases, file.content)
+        ):
+            if not isinstance(row, bytes) or zlib.crc32(row) != crc:
+                raise sqlite3.DatabaseError("a row is damaged")
+            known = msgspec.msgpack.decode(row, type=_Fingerprint)
+            if is_date_of_copy(file.modified, known.modified):
+                yield known
+
+
+def _is_same_file(known: _Fingerprint, file: _Fingerprint) -> bool:
+    if known.inode == file.inode:
+        return is_same_date(known.modified, file.modified)
+    return file.since > known.since or not {*known.pieces}.isdisjoint(file.pieces)
+
+
+def _fingerprint(path: str, file: HashedFile, since: int) -> _Fingerprint:
+    name, inode = _trait_of_name(path.rpartition("/")[2]), _trait_of_inode(file.identity)
+    return _Fingerprint(content_of_hashed(file), file.modified, name, inode, since, _sample_of_pieces(file))
+
+
+def _fingerprints_of_download(staging: Path) -> Iterator[_Fingerprint]:
+    if not (download := DownloadRecord(LOCAL_DISK, staging, None).collection()):
+        return
+    for index in files_with_saved_size_and_mtime(download):
+        file, place = download.manifest.files[index], real_path_of(download, index)
+        for _, entry, identity in LOCAL_DISK.examine(place.parent, [place.name]):
+            name, inode = _trait_of_name(file.path[-1]), _trait_of_inode(identity)
+            yield _Fingerprint(content_id(file.size, file.root), entry.modified, name, inode, identity[1], [])
+
+
+def _name_of(root: Path) -> str:
+    return system.from_disk_file_name(root.name)
+
+
+def _trait_of_name(name: str) -> int | None:
+    """It is negative, and so never an inode's."""
+    return ~zlib.crc32(file_name_collision_key(name).encode(errors="surrogatepass")) if name else None
+
+
+def _trait_of_inode(identity: tuple[int, int] | None) -> int | None:
+    return identity[0] % (1 << 63) if identity else None
+
+
+def _sample_of_pieces(file: HashedFile) -> list[bytes]:
+    """Returns the start of the hashes of a few evenly spaced pieces."""
+    stride = HASH_SIZE * (len(file.piece_hashes) // (HASH_SIZE * _SAMPLED_PIECES) + 1)
+    return [file.piece_hashes[at : at + _SAMPLE_BYTES] for at in range(0, len(file.piece_hashes), stride)]

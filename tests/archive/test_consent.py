@@ -1,0 +1,65 @@
+"""A confirmed repair that is waiting for a seeder gives way to what any home decides meanwhile."""
+
+import shutil
+
+import pytest
+
+from lanternfish.library.library import Library
+from lanternfish.runtime import Home
+from lanternfish.store import StoreError
+from tests.archive.plans import EVERYTHING, confirmed
+from tests.archive.test_rot_in_downloads import accept, checked, edition_of, fetch_repairs, library, own  # noqa: F401
+from tests.library.rig import share
+from tests.store.rig import contents, put
+
+# ruff: noqa: F811
+
+
+@pytest.fixture
+def colleague(tmp_path):
+    return Library(Home(tmp_path / "another home"))
+
+
+@pytest.fixture
+def seeder(tmp_path, own):
+    return edition_of(shutil.copytree(own, tmp_path / "mirror/own"))
+
+
+@pytest.mark.parametrize("decide", [accept, share])
+@pytest.mark.parametrize("name", ["room/own", "room/own/inner", "room/own/inner/tape", "room"])
+def test_a_waiting_repair_undoes_no_edit_that_another_home_takes(
+    tmp_path, library, own, colleague, seeder, decide, name
+):
+    check = confirmed(library, put(own, {"inner/tape": b"redacted since"}), EVERYTHING)
+    decide(colleague, tmp_path / name)
+    with pytest.raises(StoreError, match="accepted, shared or updated meanwhile"):
+        fetch_repairs(check, seeder)
+    assert contents(own / "inner")["tape"] == b"redacted since"
+    assert fetch_repairs(confirmed(library, own, EVERYTHING), seeder)[0]["files"] == ["inner/tape"]
+
+
+def test_a_waiting_repair_undoes_no_removal_that_another_home_accepts(library, own, colleague, seeder):
+    (own / "inner/tape").unlink()
+    check = confirmed(library, own, EVERYTHING)
+    accept(colleague, own)
+    with pytest.raises(StoreError, match="accepted, shared or updated meanwhile"):
+        fetch_repairs(check, seeder)
+    assert not (own / "inner/tape").exists()
+
+
+def test_a_waiting_repair_goes_ahead_if_another_home_decides_nothing_about_it(
+    library, own, colleague, seeder
+):
+    share(colleague, own / "keep")
+    check = confirmed(library, put(own, {"inner/tape": b"redacted since"}), EVERYTHING)
+    accept(colleague, put(own.with_name("neighbour"), {"mine": b"mine"}))
+    share(colleague, own / "keep")
+    checked(colleague, own)
+    repaired, failure = fetch_repairs(check, seeder)
+    assert repaired["files"] == ["inner/tape"] and not failure
+    assert not [*own.parent.glob(".lanternfish/consent-*")]
+
+
+def test_a_code_that_confirms_nothing_leaves_nothing_beside_the_folder(library, own):
+    checked(library, own, confirm=("stale",)).log_unrepaired_files()
+    assert [*own.parent.iterdir()] == [own]
