@@ -9,18 +9,18 @@ from unittest.mock import patch
 from lab.measurements import directory as benchmarks
 from lanternfish.directory import periods, trains
 from lanternfish.directory.authority import bandwidth, gossip
-from lanternfish.directory.client import client, request, weights
+from lanternfish.directory.client import request, rounds, weights
 from lanternfish.directory.relay import publisher
 
 
 def one_source_at_a_time():
-    begin = client.DirectoryClient._begin_round
+    begin = rounds.FetchRounds._begin_round
 
     def in_turn(self, now):
         begin(self, now)
-        self._asks_all_sources &= self._caches is None
+        self._asks_all_sources &= not self.chooser.is_user
 
-    return patch.object(client.DirectoryClient, "_begin_round", in_turn)
+    return patch.object(rounds.FetchRounds, "_begin_round", in_turn)
 
 
 def single_asks():

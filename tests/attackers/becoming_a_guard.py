@@ -99,8 +99,7 @@ def exposure(
     client = SimpleNamespace(
         current=None,
         periods=PRODUCTION_TIMINGS,
-        on_answer=[],
-        note_path_selection=no_op_callback,
+        rounds=SimpleNamespace(on_answer=[], note_path_selection=no_op_callback),
         network=SimpleNamespace(testing=False),
     )
     users = [PathSelector(Host(Random(f"{seed} {n}"), 1.8e9), client, Side.SEED) for n in range(seeders)]

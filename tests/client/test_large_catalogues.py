@@ -7,7 +7,7 @@ from lanternfish.archive import pointer
 from lanternfish.client import seeds
 from lanternfish.client.anthologies import AnthologyFetcher, AnthologySeeder
 from lanternfish.manifest import ShareUri
-from lanternfish.rendezvous.client import lookup
+from lanternfish.rendezvous.client import SeederLookup
 from lanternfish.rendezvous.service import listener
 from tests.store.rig import put
 
@@ -28,13 +28,13 @@ def backlog(monkeypatch):
 
 @pytest.fixture
 def looked_up(monkeypatch):
-    uris, begin = [], lookup.SeederLookup.__init__
+    uris, begin = [], SeederLookup.__init__
 
     def record(self, host, circuits, directory_client, uri, *rest):
         uris.append(uri)
         begin(self, host, circuits, directory_client, uri, *rest)
 
-    monkeypatch.setattr(lookup.SeederLookup, "__init__", record)
+    monkeypatch.setattr(SeederLookup, "__init__", record)
     return uris
 
 

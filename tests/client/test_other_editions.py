@@ -17,6 +17,7 @@ from lanternfish.client.tasks.curator import MirrorCurator
 from lanternfish.library.keys import WORKING_KEY_FILE, rotate_working_key
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.rendezvous.client import DescriptorLookup
+from lanternfish.rendezvous.client.seen_descriptors import SeenDescriptors
 from lanternfish.runtime import Refused
 from tests.client.restoring import back_up, restore, roll_back
 from tests.client.test_reconciling import confirm, question, served, settle, voices  # noqa: F401
@@ -328,7 +329,7 @@ def test_a_restarted_mirror_says_mirrored_although_the_ring_has_no_pointer(owner
     id = reader.do("mirror", link=link, to=str(reader.folder / "mirror"))["id"]
     owner.kill()
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(DescriptorLookup, "_accept_descriptor", lambda *_: True)
+        patch.setattr(SeenDescriptors, "accept", lambda *_: True)
         reader.start()
         assert reader.follow(id)[-1]["event"] == "mirrored"
 

@@ -85,7 +85,7 @@ def test_failing_guards_cannot_hurry_a_user_to_silent_authorities():
             self._timer = host.timer(self._hurry, now)
 
         def _hurry(self, now):
-            self.client.refresh_soon(now)
+            self.client.rounds.refresh_soon(now)
             self._timer.set(now + 1)
 
     sim, asked = Simulator(1), []

@@ -49,7 +49,7 @@ class Mirror:
         node, relays = OfflineDirectoryClient([]), [fake_relay(number) for number in range(840)]
         self.host, self.now, self.lists = node.host, 0.0, []
         self.links, client = Links(node.host, ceiling=10 * MBIT), node.directory_client
-        client._timer.cancel()
+        client.rounds._timer.cancel()
         client.caught_up = True
         self.cache = DirectoryCache(node.host, self.links, client, sheds_load=sheds_load)
         network = network_of("abd")

@@ -74,7 +74,7 @@ def test_a_user_who_wakes_after_two_days_asks_only_its_guards():
     federation.sim.taps.append(lambda sender, to, *_: seen.add(to) if sender in users else None)
     advance_wall_clocks(federation.sim, 2 * DAY)
     for user in users:
-        directory_client(user).refresh_soon(federation.sim.now)
+        directory_client(user).rounds.refresh_soon(federation.sim.now)
     federation.sim.run(40 * MINUTE)
     assert seen and seen <= {relay.address for relay in federation.relays}
 
@@ -88,7 +88,7 @@ def test_a_user_who_has_heard_nothing_asks_no_authority_once_some_guard_answers(
     if trouble == "its own line":
         user.cut()
         # The line returns in the pause before a round in which the authorities are due to be asked.
-        sim.run_until(lambda: client._silent_rounds == 2, MINUTE)
+        sim.run_until(lambda: client.connectivity.silent_rounds == 2, MINUTE)
         user.heal()
     else:
         dead = {guard.address for guard in user.node.circuit_manager(Side.SEED).paths.refresh_guards(sim.now)}
@@ -162,7 +162,7 @@ def test_a_user_whose_line_returns_while_it_is_asking_the_authorities_reaches_no
     sim, user = federation.sim, federation.user(Side.SEED)
     sim.run(10)
     user.cut()
-    sim.run_until(lambda: directory_client(user)._at_authorities, 5 * MINUTE)
+    sim.run_until(lambda: directory_client(user).rounds._at_authorities, 5 * MINUTE)
     user.heal()
     seen = set()
     sim.taps.append(lambda sender, to, *_: seen.add(to) if sender is user else None)

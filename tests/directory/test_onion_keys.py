@@ -189,7 +189,7 @@ def test_a_keys_term_begins_with_the_first_list_that_names_it_although_the_disk_
         client.adopt_consensus(consensus_of([relay], serial), 0)
         while node.host.awaiting_save:
             node.host.awaiting_save.pop().set(0)
-        client._timer.cancel()
+        client.rounds._timer.cancel()
         node.host.timers.fire_due_timers(0)
 
     adopt(first := client.consensus.serial + 600)

@@ -229,8 +229,8 @@ class Stage:
         self.script, self.random = script, Random(2)
         self.host = Host(Random(1), START, {following.SAVED_CONSENSUS_KEY: LIST})
         self.node = UserNode(self.host, NETWORK, 0)
-        self.node.directory_client._timer.cancel()
-        self.node.directory_client.refresh_soon = lambda *_: None
+        self.node.directory_client.rounds._timer.cancel()
+        self.node.directory_client.rounds.refresh_soon = lambda *_: None
         link = AnsweringLink(self.node.links, self.node.links.uplink, ("", 0), 0)
         self.node.links.connect = lambda *_: link
         self.puppets: list[Puppet] = []

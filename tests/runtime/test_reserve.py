@@ -127,7 +127,7 @@ class SlowDisk:
         self.driver, self.host, self.writes = driver, driver.host, []
         driver._workers.submit = self.writes.append
         self.client = DirectoryClient(self.host, Links(self.host), NETWORK, 0, caches=None, authorities=list)
-        self.client._timer.cancel()
+        self.client.rounds._timer.cancel()
 
     def receive_list(self, serial):
         self.client.adopt_consensus(consensus_of(RELAYS[: 200 + serial], serial), 0)
@@ -180,8 +180,8 @@ def test_a_node_whose_disk_hangs_says_so_and_uses_the_newest_list_once_the_disk_
     node.driver.listeners.append(lambda event, now: events.append(event))
     for serial in range(2, 20):
         node.receive_list(serial)
-    node.client._end_round(0)
-    node.client._timer.cancel()
+    node.client.rounds._end_round(0)
+    node.client.rounds._timer.cancel()
     node.turn(MAX_SAVE_WAIT_S)
     assert events == [{"event": "warning", "message": UNSAVED_LIST_MESSAGE}]
     assert node.client.caught_up and len(node.client.unsaved_lists) == 2
@@ -222,7 +222,7 @@ def test_a_disk_that_never_took_a_list_holds_none_back(tmp_path, has_database):
 
 def test_a_node_has_not_caught_up_until_it_uses_the_list_that_it_fetched(node):
     node.receive_list(2)
-    node.client._end_round(0)
+    node.client.rounds._end_round(0)
     assert not node.client.caught_up
     while node.writes:
         node.finish_write()
@@ -233,7 +233,7 @@ def test_a_node_catches_up_although_lists_arrive_faster_than_its_disk_takes_them
     node.receive_list(2)
     for serial in range(3, 8):
         node.receive_list(serial)
-        node.client._end_round(0)
+        node.client.rounds._end_round(0)
         node.finish_write()
     assert node.client.caught_up and node.client.unsaved_lists
 

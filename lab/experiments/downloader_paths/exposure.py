@@ -136,8 +136,7 @@ def hours_until_found(options) -> tuple[list[float], list[int]]:
     directory_client = SimpleNamespace(
         current=None,
         periods=PRODUCTION_TIMINGS,
-        on_answer=[],
-        note_path_selection=no_op_callback,
+        rounds=SimpleNamespace(on_answer=[], note_path_selection=no_op_callback),
         network=SimpleNamespace(testing=False),
     )
     victims = [Victim(number, directory_client) for number in range(options.victims)]

@@ -223,7 +223,9 @@ def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:
 
     def look(now: float) -> None:
         nonlocal circuits, kept_waiting
-        kept_waiting = user.directory_client.wait_reason if user.directory_client.is_kept_waiting else None
+        kept_waiting = (
+            user.directory_client.wait_reason if user.directory_client.connectivity.is_kept_waiting else None
+        )
         circuits = user.status(now)["circuits_ready"]
         if answered or circuits:
             probe.stop()
@@ -242,13 +244,13 @@ def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:
         process.show = no_op_callback
         began = process.driver.now()
         user = UserNode(process.host, process.require_network, began)
-        user.directory_client.on_answer.append(lambda address, now: answered.add(address))
+        user.directory_client.rounds.on_answer.append(lambda address, now: answered.add(address))
         if side := side_last_used(process.host):
             user.keep_circuits_ready(True, began, side)
         user.receive = receive
         # Start probing the directory authorities halfway through the wait. By then the directory client has
         # contacted them too, so the probe reveals our address to nobody new.
-        probe = PathMtuProbe(process.host, user.directory_client.listed_authorities())
+        probe = PathMtuProbe(process.host, user.directory_client.rounds.chooser.listed_authorities())
         probe.start(began + patience / 2)
         timer = process.host.timer(look, began)
         process.run(user)

@@ -97,8 +97,8 @@ class GuardRecovery:
         self._failure = ConditionVariable(host)
         self._guards.on_failure = self._failure.notify
         self._paths.wait_reason = lambda: self._block_reason() or self._wait_reason()
-        directory_client.on_silence.append(self._paths.on_guards_silent)
-        directory_client.silence_explanations.append(self._wait_reason)
+        directory_client.rounds.on_silence.append(self._paths.on_guards_silent)
+        directory_client.connectivity.silence_explanations.append(self._wait_reason)
         host.spawn(self._run())
 
     def _block_reason(self) -> str | None:

@@ -120,7 +120,7 @@ class TcpFallback:
         """UDP over IPv6 has its turn first, because it serves for sharing too."""
         client = self._directory_client
         addresses = filter(None, (member.address6 for member in client.network.authorities))
-        return client.ipv6_trial_s if any(map(self.has_route, addresses)) else 0
+        return client.connectivity.ipv6_trial_s if any(map(self.has_route, addresses)) else 0
 
     def _on_answer_owed(self, address: Address, now: float) -> None:
         streams = self._host.streams

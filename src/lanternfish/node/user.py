@@ -19,7 +19,7 @@ from lanternfish.node.tolerance import WaitTolerance
 from lanternfish.onion import CircuitManager, SeedGuards
 from lanternfish.rendezvous import SeederDescriptor
 from lanternfish.rendezvous.client import PreemptiveCircuits
-from lanternfish.rendezvous.client.lookup import CatalogueFinder
+from lanternfish.rendezvous.client.seeder_lookup import CatalogueFinder
 from lanternfish.rendezvous.service import UNLISTED, Listing, SeederListener, is_own_descriptor
 from lanternfish.rendezvous.service.expected import ExpectedCollections
 from lanternfish.store import DownloadDestination, PieceSource, PieceStore, SharedPath
@@ -124,7 +124,7 @@ class UserNode:
         sides, the node contacts nobody once it has a consensus. `public` says that the node seeds publicly.
         """
         if sides and not self._sides:
-            self.directory_client.note_path_selection(now)
+            self.directory_client.rounds.note_path_selection(now)
         for side in self._sides or ():
             self._circuits[side].paths.used_at = -math.inf
         self._sides = sides

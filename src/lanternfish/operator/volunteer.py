@@ -95,7 +95,7 @@ class ManagedRelay:
             self._mute_timer.cancel()
             self._udp.is_muted = False
             self._node.cancel_shutdown(now)
-            self._node.directory_client.refresh_soon(now)
+            self._node.directory_client.rounds.refresh_soon(now)
             self.host.report("resuming", message="A new month has begun. The relay is back at work.")
 
     def _mute_once_drained(self, now: float) -> None:

@@ -26,9 +26,8 @@ def shares(pairs: int, relays: int = 3000) -> dict[str, float]:
     client = SimpleNamespace(
         current=listed,
         periods=PRODUCTION_TIMINGS,
-        on_answer=[],
         network=NETWORK,
-        note_path_selection=no_op_callback,
+        rounds=SimpleNamespace(on_answer=[], note_path_selection=no_op_callback),
     )
     random, found = Random(1), Counter[str]()
 

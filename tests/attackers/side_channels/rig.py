@@ -23,6 +23,7 @@ from lab.world import SHARED, Original
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Relay, RelayList, Side
 from lanternfish.directory.client import DirectoryClient
+from lanternfish.directory.client.rounds import FetchRounds
 from lanternfish.directory.client.weights import PathWeights
 from lanternfish.directory.relay.standing_links import StandingLinks
 from lanternfish.host import no_op_callback
@@ -133,7 +134,7 @@ def running(setting: Setting) -> Iterator[Net]:
     net = Net(setting)
     with (
         patch.object(DirectoryClient, "_restore", lambda client, now: setattr(client, "current", net.listed)),
-        patch.object(DirectoryClient, "_advance", no_op_callback),
+        patch.object(FetchRounds, "_advance", no_op_callback),
         patch("lanternfish.node.relay.RelayPublisher", _unpublished),
     ):
         for relay in net.machines | net.hidden:

@@ -21,8 +21,7 @@ from lanternfish.library.validation import (
 )
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.node.user import UserNode
-from lanternfish.rendezvous.client import SwarmSizeQuery
-from lanternfish.rendezvous.client.lookup import SeederLookup
+from lanternfish.rendezvous.client import SeederLookup, SwarmSizeQuery
 from lanternfish.rendezvous.descriptors import SeederDescriptor
 from lanternfish.rendezvous.messages import TopicTally
 from lanternfish.runtime.errors import Refused

@@ -11,7 +11,8 @@ from lanternfish.directory.authority.catching_up import CatchUp
 from lanternfish.directory.authority.gossip import Gossip
 from lanternfish.directory.authority.reachability import ReachabilityTester
 from lanternfish.directory.authority.voting import Voting
-from lanternfish.directory.client.client import AddressAndKey, DirectoryClient
+from lanternfish.directory.client.client import DirectoryClient
+from lanternfish.directory.client.sources import AddressAndKey
 from lanternfish.directory.keys import AuthoritySecret
 from lanternfish.directory.network import AuthorityInfo, Network
 from lanternfish.directory.relay.cache import DirectoryCache

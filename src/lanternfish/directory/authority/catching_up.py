@@ -12,7 +12,8 @@ authorities, because newcomers must be able to join while most of them are down.
 import math
 from collections.abc import Callable, Iterator
 
-from lanternfish.directory.client.client import AddressAndKey, DirectoryClient
+from lanternfish.directory.client.client import DirectoryClient
+from lanternfish.directory.client.sources import AddressAndKey
 from lanternfish.directory.consensus import SignedHeader, read_signed_headers
 from lanternfish.directory.keys import SAVED_SINCE_KEYGEN_KEY
 from lanternfish.directory.messages import NO_DOCUMENT_ID, ConsensusPart, ConsensusRequest, MessageType
@@ -68,8 +69,8 @@ class CatchUp:
         self._history_requests_left = RELAYS_ASKED_FOR_HISTORY
         self._start_again(now)
         self._timer = host.timer(self._poll, now)
-        directory_client.catches_up_in_one_round = False
-        directory_client.on_part.append(self._on_part)
+        directory_client.rounds.catches_up_in_one_round = False
+        directory_client.rounds.on_part.append(self._on_part)
         directory_client.on_unusable_document.append(self._on_unusable_document)
 
     def _start_again(self, now: float) -> None:
@@ -190,7 +191,7 @@ class CatchUp:
         if part.count:
             self._doubted_digest = self._directory_client.consensus.header.digest
             self._doubted_since = min(self._doubted_since, now)
-            self._directory_client.fetch_from(source, now)
+            self._directory_client.rounds.fetch_from(source, now)
         elif source in self._colleagues():
             self._confirmed_at[source[1]] = now
             if part.serial:
@@ -201,7 +202,7 @@ class CatchUp:
             self._relay_confirmed_at = now
             if self._history_requests_left and self._directory_client.consensus.handovers:
                 self._history_requests_left -= 1
-                self._directory_client.fetch_history_from(source, now)
+                self._directory_client.rounds.fetch_history_from(source, now)
         self._serve_if_caught_up(now)
 
     def _on_unusable_document(self, document: bytes) -> None:

@@ -27,7 +27,8 @@ from lanternfish.directory.authority.history import RelayHistory
 from lanternfish.directory.authority.known_relays import KnownRelays
 from lanternfish.directory.authority.sides import SideRegister
 from lanternfish.directory.calls import ReachabilityCalls, reachability_call_secret
-from lanternfish.directory.client.client import AddressAndKey, DirectoryClient
+from lanternfish.directory.client.client import DirectoryClient
+from lanternfish.directory.client.sources import AddressAndKey
 from lanternfish.directory.enrolment import (
     LISTING_RULINGS_BY_CODE,
     NONCE_SIZE,

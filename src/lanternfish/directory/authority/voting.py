@@ -296,7 +296,7 @@ class Voting:
         for seat, vote in votes.items():
             if vote.extensions.get(HANDOVERS_EXTENSION_TYPE) not in (None, ours):
                 member = base.next_signers.authorities[seat]
-                self._directory_client.fetch_history_from((member.address, member.key.link), now)
+                self._directory_client.rounds.fetch_history_from((member.address, member.key.link), now)
 
     def _stop_waiting_for_signatures(self, voting_round: VotingRound, now: float) -> None:
         """Settles for any majority, or fetches the consensus in case the others signed one without us.
@@ -306,7 +306,7 @@ class Voting:
         voting_round.has_waited_for_signatures = True
         self._count_signatures(voting_round, now)
         if self._directory_client.consensus.serial != voting_round.serial:
-            self._directory_client.refresh_soon(now)
+            self._directory_client.rounds.refresh_soon(now)
 
     def _sign_and_broadcast(
         self, voting_round: VotingRound, subject: SignatureSubject, digest: bytes, body: bytes, now: float
@@ -329,7 +329,7 @@ class Voting:
             reader, held = Reader(signed_message.body), self._directory_client.consensus
             serial, digest = reader.uint(8), reader.take(DIGEST_SIZE)
             if serial >= held.serial and digest != held.header.digest:
-                self._directory_client.refresh_soon(now)
+                self._directory_client.rounds.refresh_soon(now)
         if signed_message.serial >= voting_round.began + self._periods.consensus:
             early = self._early.setdefault((sender, signed_message.subject, signed_message.author), [])
             if len(early) < 2:

@@ -78,7 +78,7 @@ class PathSelector:
         self.are_all_guards_refused = False
         # Returns a message for the user while every guard is dead although the user's own line works.
         self.wait_reason: Callable[[], str | None] = lambda: None
-        directory_client.on_answer.append(self.guards.on_any_node_answered)
+        directory_client.rounds.on_answer.append(self.guards.on_any_node_answered)
 
     @property
     def sample(self) -> list[Relay]:
@@ -163,7 +163,7 @@ class PathSelector:
         relay.
         """
         self.used_at = now
-        self._directory_client.note_path_selection(now)
+        self._directory_client.rounds.note_path_selection(now)
         for guard in self._ranked(self.refresh_guards(now), busy, now):
             if path := self.path_from_guard(guard, now, last=last, last_side=last_side, busy=busy):
                 return path
@@ -203,7 +203,7 @@ class PathSelector:
         The rendezvous point may be one of the seeder's own guards or middle relays. Refusing those would tell
         the downloader which relays they are.
         """
-        self._directory_client.note_path_selection(now)
+        self._directory_client.rounds.note_path_selection(now)
         warm = [guard for guard, lane in self.lanes_in_use(now) if lane.is_warm(now)]
         for guard in self._ranked(warm, busy, now):
             return guard, self._lane_middles[guard.id], rendezvous_point
@@ -249,7 +249,7 @@ class PathSelector:
         return (guard, middle, last) if middle else path
 
     def pick_relay(self, now: float, *, side: Side | None, avoid: Iterable[Relay] = ()) -> Relay | None:
-        self._directory_client.note_path_selection(now)
+        self._directory_client.rounds.note_path_selection(now)
         self._review(now)
         return self._draw(side, list(avoid), now)
 
@@ -276,7 +276,7 @@ class PathSelector:
         if lane := self._lane(relay):
             lane.suspect = True
         # A newer consensus may have replaced the guard, and a request that nobody answers reveals an outage.
-        self._directory_client.refresh_soon(now)
+        self._directory_client.rounds.refresh_soon(now)
 
     def on_guards_silent(self, keys: list[bytes], now: float) -> None:
         """Records that no guard answered a request for the consensus, so that the reserves get their turn."""

@@ -6,7 +6,8 @@ document at most once for each consensus, so the work does not grow with the num
 
 from collections.abc import Iterable
 
-from lanternfish.directory.client.client import MAX_BUSY_BACKOFF_S, DirectoryClient
+from lanternfish.directory.client.client import DirectoryClient
+from lanternfish.directory.client.rounds import MAX_BUSY_BACKOFF_S
 from lanternfish.directory.consensus import Consensus
 from lanternfish.directory.messages import (
     CONSENSUS_PART_SIZE,

@@ -494,7 +494,7 @@ class RelayPublisher:
                 and now > contact.hinted_at + self._periods.probe / 2
             ):
                 contact.hinted_at = now
-                self._directory_client.refresh_soon(now, member.address)
+                self._directory_client.rounds.refresh_soon(now, member.address)
 
     def _describe(self, link: Link, now: float, nonce: bytes = b"") -> None:
         """Answers a probe with the relay's description.

@@ -10,7 +10,8 @@ from dataclasses import dataclass
 
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory.anchors import AnchorGuardAssignment
-from lanternfish.directory.client.client import AddressAndKey, DirectoryClient
+from lanternfish.directory.client.client import DirectoryClient
+from lanternfish.directory.client.sources import AddressAndKey
 from lanternfish.directory.identities import encode_identity_message
 from lanternfish.directory.messages import MessageType, register_message_handler
 from lanternfish.directory.relays import relay_id

@@ -1,15 +1,14 @@
 """A downloader's search for seeders, which reads descriptors from three ring relays in parallel."""
 
 from collections.abc import Callable
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic
 
 from lanternfish.directory import Relay
 from lanternfish.directory.client import DirectoryClient
-from lanternfish.directory.versions import SUPPORTED_PROTOCOL_VERSIONS
-from lanternfish.host import Host, TokenBucket, evict_oldest_entries
+from lanternfish.host import Host, evict_oldest_entries
 from lanternfish.manifest import ShareUri
 from lanternfish.onion import Circuit, CircuitManager, CloseReason
-from lanternfish.rendezvous.descriptors import Descriptor, SeederDescriptor
+from lanternfish.rendezvous.client.seen_descriptors import DescriptorT, SeenDescriptors
 from lanternfish.rendezvous.messages import (
     DEFER_UNTIL_CONFIRMED,
     DescriptorPage,
@@ -63,33 +62,9 @@ HOT_TOPIC_FULL_READ_INTERVAL_S = 50.0
 # pause between such a download's visits, so a real crowd of seeders spares the usual replicas.
 SEEDERS_IN_A_CROWD = 12
 
-# Descriptors are remembered so that each is reported only once. Beyond this many, the oldest is forgotten.
-MAX_REMEMBERED_PEERS = 2048
-# A token bucket limits the new descriptors accepted from each ring relay, so that one relay cannot bury the
-# real seeders under fake ones.
-DESCRIPTOR_BURST_PER_RELAY = 80.0
-# This rate is doubled while no announced seeder works, because the real seeder's descriptor may then be the
-# last one on the relay.
-DESCRIPTORS_PER_RELAY_PER_S = 1.0
-
-# A download that has no useful connection turns to its catalogue's seeders this long after the ring has
-# answered. The wait is the longer one if the collection's own topic lists any seeders.
-CATALOGUE_AFTER_NO_SEEDER_S = 1.0
-CATALOGUE_AFTER_SILENT_SEEDERS_S = 4.0
-CATALOGUE_REVIEW_INTERVAL_S = 0.25
-CATALOGUE_RETRY_INTERVAL_S = 30.0  # The user may have subscribed to a catalogue meanwhile.
-
-# Calls back with the topic of the seeders of a catalogue that lists a collection, if there is one.
-CatalogueFinder = Callable[[ShareUri, Callable[[ShareUri | None, float], None]], None]
-
-DescriptorT = TypeVar("DescriptorT", bound=Descriptor)
-
 
 class DescriptorLookup(Generic[DescriptorT]):
-    """Watches the ring for one topic's descriptors, and reports the new ones to `on_descriptor`.
-
-    A descriptor is reported if `decode` accepts it, and no later version from the same signer has been seen.
-    """
+    """Watches the ring for one topic's descriptors, and reports the new ones to `on_descriptor`."""
 
     def __init__(
         self,
@@ -110,21 +85,13 @@ class DescriptorLookup(Generic[DescriptorT]):
         self._circuits = circuits
         self._directory_client = directory_client
         self._uri = uri
-        self._decode = decode
+        self._seen = SeenDescriptors(decode, on_descriptor)
         self._on_descriptor = on_descriptor
         self._wants_more_seeders = True
-        self._alarmed = False
         self._closed = False
-        self._versions: dict[bytes, int] = {}
-        # Each descriptor that has been seen, with its signer's key.
-        self._descriptors: dict[bytes, bytes] = {}
-        # The signers that have been seen only under the day of a local clock that has been put back.
-        self._found_by_local_clock: dict[bytes, None] = {}
         self._avoided_until: dict[bytes, float] = {}
         self._said_hot_until: dict[bytes, float] = {}  # The last few relays that called the topic hot.
         self._full_read_due_at = now + HOT_TOPIC_FULL_READ_INTERVAL_S
-        # The rate limit for each ring relay, with the most recently used last.
-        self._buckets: dict[bytes, TokenBucket] = {}
         self._readers = [
             _RingReader(self, now, rotates=number == 0) for number in range(PARALLEL_RING_READERS)
         ]
@@ -149,14 +116,14 @@ class DescriptorLookup(Generic[DescriptorT]):
         The ring relays pass this alarm on to the collection's original seeders, which then bid for descriptor
         slots with proofs of work.
         """
-        return self._alarmed
+        return self._seen.is_alarmed
 
     @flood_alarm_raised.setter
     def flood_alarm_raised(self, alarmed: bool) -> None:
-        if alarmed and not self._alarmed:
+        if alarmed and not self._seen.is_alarmed:
             for reader in self._readers:
                 reader.poll_now()
-        self._alarmed = alarmed
+        self._seen.is_alarmed = alarmed
 
     @property
     def has_read_everything(self) -> bool:
@@ -175,7 +142,7 @@ class DescriptorLookup(Generic[DescriptorT]):
             return cause
         if not self.answered:
             return "none of the relays that list this collection's seeders has answered yet"
-        if self._versions:
+        if self._seen.has_signers:
             return "the seeders that were found do not answer"
         if len(plausible_times(self._directory_client, self._host.now)) > 1:
             return "no seeder was found, and this computer's clock is hours ahead of the relay list's date"
@@ -189,15 +156,12 @@ class DescriptorLookup(Generic[DescriptorT]):
     def clock_error_for_s(self, key: bytes, now: float) -> float:
         """Returns how far the local clock is ahead of the one under which this signer was found."""
         clock = self._directory_client.clock
-        is_right = key in self._found_by_local_clock and clock.may_be_right_after_all(now)
+        is_right = self._seen.was_found_by_local_clock(key) and clock.may_be_right_after_all(now)
         return 0 if is_right else clock.error_s(now)
 
     def forget_signer(self, key: bytes) -> None:
         """Forgets a signer's descriptors, so that they are reported again if the ring still has them."""
-        if self._versions.pop(key, None) is not None:
-            self._descriptors = {
-                descriptor: signer for descriptor, signer in self._descriptors.items() if signer != key
-            }
+        self._seen.forget_signer(key)
 
     def close(self, now: float) -> None:
         if not self._closed:
@@ -260,113 +224,6 @@ class DescriptorLookup(Generic[DescriptorT]):
         taken = [reader.relay_id for reader in self._readers]
         free = [relay for relay in first + rest if relay.id not in taken]
         return sorted(free, key=lambda relay: self._avoided_until.get(relay.id, 0))
-
-    def _accept_descriptor(
-        self, topic: Topic, by_local_clock: bool, relay_id: bytes, sealed: bytes, now: float
-    ) -> bytes | None:
-        """Decrypts and verifies one descriptor, and reports it if it is new.
-
-        Returns the signer's key, or None if the relay has exceeded its rate limit. Raises `Malformed` if the
-        descriptor is invalid.
-        """
-        descriptor = topic.decrypt_descriptor(sealed)
-        if descriptor in self._descriptors:
-            if not by_local_clock:
-                self._found_by_local_clock.pop(self._descriptors[descriptor], None)
-            return self._descriptors[descriptor]
-        bucket = self._buckets.pop(relay_id, None) or TokenBucket(DESCRIPTOR_BURST_PER_RELAY)
-        self._buckets[relay_id] = bucket
-        evict_oldest_entries(self._buckets, 2 * HOT_TOPIC_REPLICAS)
-        if not bucket.try_take(DESCRIPTORS_PER_RELAY_PER_S * (1 + self._alarmed), now):
-            return None
-        signed = self._decode(descriptor)
-        self._descriptors[descriptor] = signed.key
-        evict_oldest_entries(self._descriptors, MAX_REMEMBERED_PEERS)
-        if not by_local_clock:
-            self._found_by_local_clock.pop(signed.key, None)
-        elif signed.key not in self._versions:
-            self._found_by_local_clock[signed.key] = None
-            evict_oldest_entries(self._found_by_local_clock, MAX_REMEMBERED_PEERS)
-        if signed.version > self._versions.get(signed.key, -1):
-            self._versions.pop(signed.key, None)
-            self._versions[signed.key] = signed.version
-            evict_oldest_entries(self._versions, MAX_REMEMBERED_PEERS)
-            self._on_descriptor(signed, now)
-        return signed.key
-
-
-class SeederLookup(DescriptorLookup[SeederDescriptor]):
-    """Looks up the seeders of a collection, skipping those that share no protocol version with this node."""
-
-    def __init__(
-        self,
-        host: Host,
-        circuits: CircuitManager,
-        directory_client: DirectoryClient,
-        uri: ShareUri,
-        now: float,
-        on_descriptor: Callable[[SeederDescriptor, float], object],
-    ) -> None:
-        def report_if_compatible(descriptor: SeederDescriptor, now: float) -> None:
-            if descriptor.protocols.overlaps(SUPPORTED_PROTOCOL_VERSIONS):
-                on_descriptor(descriptor, now)
-            else:
-                self._incompatible = True
-
-        self._incompatible = False
-        self._wider: SeederLookup | None = None  # Finds the catalogue's seeders, while they are needed.
-        super().__init__(
-            host, circuits, directory_client, uri, now, SeederDescriptor.decode, report_if_compatible
-        )
-
-    def fall_back_on_catalogue(self, find_catalogue: CatalogueFinder) -> None:
-        """Also reports the seeders of the collection's catalogue, for as long as its own are of no use.
-
-        They are not asked sooner, because asking shows that this reader follows the catalogue.
-        """
-        self._host.spawn(self._fall_back(find_catalogue))
-
-    async def _fall_back(self, find_catalogue: CatalogueFinder) -> None:
-        def on_found(topic: ShareUri | None, now: float) -> None:
-            if topic and self.wants_more_seeders and not (self._closed or self._wider):
-                self._wider = SeederLookup(
-                    self._host, self._circuits, self._directory_client, topic, now, self._on_descriptor
-                )
-                self._wider.counts_as_download = False
-
-        content_at = ask_at = self._host.now
-        while not self._closed:
-            now = self._host.now
-            patience = CATALOGUE_AFTER_SILENT_SEEDERS_S if self._versions else CATALOGUE_AFTER_NO_SEEDER_S
-            if not (self.answered and self.wants_more_seeders):
-                content_at = ask_at = now
-                self._close_wider(now)
-            elif self._wider:
-                self._wider.flood_alarm_raised = self.flood_alarm_raised
-            elif now >= max(content_at + patience, ask_at):
-                ask_at = now + CATALOGUE_RETRY_INTERVAL_S
-                find_catalogue(self._uri, on_found)
-            await self._host.sleep(CATALOGUE_REVIEW_INTERVAL_S)
-
-    def forget_signer(self, key: bytes) -> None:
-        super().forget_signer(key)
-        if self._wider:
-            self._wider.forget_signer(key)
-
-    def close(self, now: float) -> None:
-        super().close(now)
-        self._close_wider(now)
-
-    def _close_wider(self, now: float) -> None:
-        if self._wider:
-            self._wider.close(now)
-        self._wider = None
-
-    @property
-    def wait_reason(self) -> str:
-        if self._incompatible:
-            return f"{super().wait_reason}, and some seeders run an incompatible version of Lanternfish"
-        return super().wait_reason
 
 
 class _RingReader:
@@ -585,7 +442,7 @@ class _RingReader:
             if self._lookup._closed:
                 return False
             try:
-                signer = self._lookup._accept_descriptor(
+                signer = self._lookup._seen.accept(
                     self._topic, self._by_local_clock, self.relay_id, sealed, now
                 )
             except Malformed:

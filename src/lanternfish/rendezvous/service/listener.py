@@ -420,7 +420,7 @@ class OfferedCollection:
             circuits = self._listener._circuits
             if circuits.seed_guards and circuits.paths.are_all_guards_refused:
                 return circuits.seed_guards.seeding_wait_reason
-            if directory_client.unanswered_for_s:
+            if directory_client.connectivity.unanswered_for_s:
                 return None  # Nobody has answered lately, so a better cause will be known in seconds.
             count = len(directory_client.current.relays)
             return (
