@@ -151,6 +151,10 @@ def test_a_long_pdf_is_read_by_ranges_with_a_page_box_zoom_search_and_the_keyboa
     for key, number in ("ArrowRight", 2), ("End", 1000), ("ArrowLeft", 999), ("Home", 1):
         page.keyboard.press(key)
         expect_page(number)
+    for key in "PageDown", "Home":
+        page.keyboard.press(key)
+    page.wait_for_timeout(500)  # An animation would have ended by now.
+    expect_page(1)
     page.keyboard.press("PageDown")
     expect(frame.get_by_text("Page 1 of the book")).not_to_be_in_viewport()
     box.fill("500")
