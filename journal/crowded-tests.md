@@ -19,6 +19,13 @@ The results were the same, and it cost 47 processor seconds in place of 34, so i
 
 We expected Debian's optimised Python to save a quarter of the simulations' time. Sharing one core with the plain build, it saved under a tenth.
 
+We expected bytecode in the Windows bundle to shorten the tests under Wine. A first start took 2.4, 2.8 and 6.0 s with it, and 3.7-4.1 s without.
+Later starts were the same, and the installer grew from 29 to 37 MB, so it was undone.
+
+On a slow host, a second `get` under Wine once succeeded where it should have been refused. Probably the first had ended while the second was
+starting, so the test now starts it beforehand. We could not reproduce the failure: on one core beside three busy processes both forms
+passed, and beside eight neither download got far enough to be killed.
+
 ## What a request costs a daemon
 
 Every request and event used to examine every transfer. Beside 40 busy processes, a daemon took on only 1,539 collections in twelve minutes.

@@ -1,5 +1,6 @@
 """The Windows installer and bundle, on Windows's own Python, under Wine. All else runs on Linux."""
 
+import copy
 import json
 import os
 import shutil
@@ -56,6 +57,15 @@ for line in sys.stdin:
     answer = os.kill(daemon.call("status")["pid"], 9) if "kill" in line else daemon.call("list")
     print(json.dumps(answer), flush=True)
     time.sleep(0.5)
+"""
+
+# The command, but with its slow imports done before it is needed.
+ON_CUE = """
+import os, time, lanternfish.cli.work, lanternfish.client, lanternfish.daemon.remote
+os.mkdir(f"C:/ready-{os.getpid()}")
+while not os.path.exists("C:/cue"):
+    time.sleep(0.1)
+lanternfish.cli.main()
 """
 
 
@@ -176,11 +186,15 @@ def test_the_tests_of_disks_and_sockets_pass(user, tests):
 def test_a_download_is_killed_resumed_verified_mended_and_shared_on(user, archivist, reader, network_file):
     link, out = archivist.offer("Tapes: 1984", FILES), user.drive / "out"
     saved, get = out / escape_windows_file_name("Tapes: 1984"), ("get", link, "--to", r"C:\out")
-    first = user.start(*get, "--network", windows_path(network_file), "--download-limit", "2Mbit")
-    first.wait_for("progress", lambda event: event["verified_bytes"] > 1 << 19)
-    with ThreadPoolExecutor() as pool:  # In turn, two commands can take longer to start than the download.
-        status = pool.submit(user.ask, "status")
-        assert "already being fetched" in user.refusal(*get)
+    cued = copy.copy(user)
+    cued.command = [*user.command[:-2], "-c", ON_CUE]
+    with ThreadPoolExecutor() as pool:
+        status, refusal = pool.submit(cued.ask, "status"), pool.submit(cued.refusal, *get)
+        user.wait_for(lambda: len(list(user.drive.glob("ready-*"))) == 2)
+        first = user.start(*get, "--network", windows_path(network_file), "--download-limit", "2Mbit")
+        first.wait_for("progress", lambda event: event["verified_bytes"] > 1 << 19)
+        (user.drive / "cue").touch()
+    assert "already being fetched" in refusal.result()
     user.terminate(first, status.result()["pid"])
     assert first.said("progress")[-1]["verified_bytes"] < sum(map(len, FILES.values()))
     assert not saved.exists()
