@@ -29,6 +29,7 @@ from tests.cli.browser import (
     wait_until_played,
 )
 from tests.cli.conftest import free_addresses
+from tests.cli.test_restored_homes import restore
 from tests.store.rig import put
 
 # ruff: noqa: F811
@@ -158,6 +159,21 @@ def test_fifty_browsers_at_once_get_the_right_bytes_for_the_price_of_one(reader,
     cost = traffic(reader) - before
     print(f"20 MB of files cost {cost / 1e6:.1f} MB")
     assert cost < 1.5 * 20_000_000 + 11 * 1_000_000
+
+
+def test_a_gateway_in_a_restored_home_waits_for_the_confirmation(reader, archivist):
+    serve(reader, archivist, {"papers": {"a.txt": b"Carried"}})[0].kill()
+    restore(reader)
+    url = reader.start("gateway", "--listen", *free_addresses(1)).wait_for("ready")["gateway"]
+    assert not reader.ask("home", "show")["confirmed"]
+    reader.ask("home", "confirm")
+
+    async def visit():
+        async with browser(url, 1) as session:
+            [listed] = (await ask(session, "search"))["collections"]
+            assert await get(session, f"content/{listed['link']}/0") == (200, b"Carried")
+
+    asyncio.run(visit())
 
 
 def test_a_greedy_visitor_is_limited_and_shuts_nobody_out(reader, archivist):

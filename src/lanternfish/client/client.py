@@ -37,7 +37,7 @@ from lanternfish.library.validation import normalise_share_link, refusal_after_w
 from lanternfish.manifest import ShareUri, shown
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.errors import HOME_DISK_FULL_CAUSE, Refused, is_due_to_full_disk
-from lanternfish.swarm.download import disk_job_queue_name
+from lanternfish.swarm.download import ViewedPieces, disk_job_queue_name
 from lanternfish.wire import Address
 
 ResultT = TypeVar("ResultT")
@@ -108,6 +108,7 @@ class Client:
         self.library = library
         self.override_limits = self.limits = limits
         self.network: Network | None = None
+        self.viewed_pieces = ViewedPieces()
         self._user: UserNode | None = None
         self.receive: Callable[[bytes, Address, float], None] = self._receive_once_connected
         # The stored choices as they were when the tasks and seeds were last reconciled.
@@ -162,7 +163,7 @@ class Client:
 
     def _start_node_if_allowed(self, now: float) -> None:
         if self.network and not (self._user or self.is_unconfirmed):
-            self._user = UserNode(self.host, self.network, now)
+            self._user = UserNode(self.host, self.network, now, self.viewed_pieces)
             self._user.find_catalogue = partial(find_catalogue, self.host, self.library.database)
             self._user.set_rate_limits(self.limits.upload, self.limits.download)
             self._user.keep_guards_only_for([], now)

@@ -58,11 +58,11 @@ class PlaybackPieceReader:
     @property
     def cache_pieces(self) -> int:
         """How many viewed pieces are kept in memory."""
-        return self._client.user_node.viewed_pieces.capacity if self._client.is_connected else 0
+        return self._client.viewed_pieces.capacity
 
     def make_room(self, cache_bytes: int, collections: int) -> None:
         """Sets the size of the cache, and how many collections are read at once, for a gateway's visitors."""
-        self._client.user_node.viewed_pieces.capacity = cache_bytes // PIECE_SIZE
+        self._client.viewed_pieces.capacity = cache_bytes // PIECE_SIZE
         self._max_viewers = collections
 
     def downloads_of_link(self, link: str) -> list[DownloadTask]:
@@ -159,7 +159,7 @@ class PlaybackPieceReader:
                         raise
         if self._is_own(link):
             return None
-        viewed = [self._client.user_node.viewed_pieces.get(manifest.uri, piece) for piece in coming]
+        viewed = [self._client.viewed_pieces.get(manifest.uri, piece) for piece in coming]
         if None not in viewed:  # No seeder need be sought, or told that the collection is being read again.
             return viewed[0]
         if self._has_room_for(link):

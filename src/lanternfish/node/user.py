@@ -64,9 +64,9 @@ def side_last_used(host: Host) -> Side | None:
 class UserNode:
     """A user's complete node, which starts downloads and seedings and owns the circuits that they share."""
 
-    def __init__(self, host: Host, network: Network, now: float) -> None:
+    def __init__(self, host: Host, network: Network, now: float, viewed: ViewedPieces | None = None) -> None:
         self.host = host
-        self.viewed_pieces = ViewedPieces()
+        self.viewed_pieces = ViewedPieces() if viewed is None else viewed
         self.links = Links(host, testing=network.testing)
         self.receive = self.links.receive
         self.expected = ExpectedCollections()
