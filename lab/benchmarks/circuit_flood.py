@@ -15,7 +15,7 @@ from pathlib import Path
 from random import Random
 
 from lab.benchmarks.crowd import AMPLE
-from lab.benchmarks.emulated import emulated, judge, mbit_until, resident_mib
+from lab.benchmarks.emulated import emulated, exchange_datagrams, judge, mbit_until, resident_mib
 from lab.options import new_parser
 from lanternfish.directory import Network, Side
 from lanternfish.host import Host, no_op_callback
@@ -47,14 +47,7 @@ def attack(network: Network, ports: int, requests: int) -> None:
                     on_close=no_op_callback,
                 )
         for node, sock in nodes:
-            try:
-                while True:
-                    node.receive(*sock.recvfrom(2000), now)
-            except BlockingIOError:
-                node.host.timers.fire_due_timers(now)
-            for datagram, address in node.host.outbox:
-                sock.sendto(datagram, address)
-            node.host.outbox.clear()
+            exchange_datagrams(node, sock, now)
         time.sleep(max(0, now + TURN_TIME - time.monotonic()))
 
 

@@ -5,15 +5,12 @@ python -m lab.benchmarks.defences yardstick/workloads/storm.json --scale 0.1 --s
 
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
-from pathlib import Path
 from unittest.mock import patch
 
-from lab.options import new_parser
-from lab.rehearsal import Rehearsal
 from lab.rigs.lanes import mesh
 from lab.rigs.one_relay import without_sides
 from lab.rigs.onion import without_dummy_handshakes
-from lab.workload import Cast, Workload
+from lab.variants import play_variants
 from lanternfish.directory.client import PathSelector, lanes, path_selection
 from lanternfish.relay import admission, padding
 
@@ -67,22 +64,11 @@ WITHOUT = {
 
 
 def main() -> None:
-    parser = new_parser(__doc__, seeded=False)
-    parser.add_argument("workload", type=Path)
-    parser.add_argument("--seeds", type=int, nargs="+", default=[1])
-    parser.add_argument("--scale", type=float, default=0.1, help="of link speeds and of sizes")
-    parser.add_argument("--without", nargs="+", choices=WITHOUT, default=list(WITHOUT))
-    options = parser.parse_args()
-    for seed in options.seeds:
-        for name in options.without:
-            with WITHOUT[name]():
-                rehearsal = Rehearsal(Cast(Workload.load(options.workload), seed, options.scale))
-                rehearsal.play()
-            figures = rehearsal.figures()
-            print(
-                f"seed {seed} without {name:8} p50 {figures['ratio_p50']} p95 {figures['ratio_p95']}",
-                flush=True,
-            )
+    for seed, name, rehearsal in play_variants(__doc__, "--without", WITHOUT):
+        figures = rehearsal.figures()
+        print(
+            f"seed {seed} without {name:8} p50 {figures['ratio_p50']} p95 {figures['ratio_p95']}", flush=True
+        )
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 """Helpers for the benchmarks on the yardstick's network emulator, which run real processes and need root."""
 
+import socket
 import sys
 import tempfile
 from collections.abc import Callable, Iterator, Sequence
@@ -40,6 +41,18 @@ def mbit_until(
         net.wait(min(MEANWHILE_EVERY, end - net.now()))
         meanwhile()
     return round((node.verified - verified) * 8e-6 / (end - since), 1)
+
+
+def exchange_datagrams(node, sock: socket.socket, now: float) -> None:
+    """Gives an attacker's node one turn on a socket that does not block."""
+    try:
+        while True:
+            node.receive(*sock.recvfrom(2000), now)
+    except BlockingIOError:
+        node.host.timers.fire_due_timers(now)
+    for datagram, address in node.host.outbox:
+        sock.sendto(datagram, address)
+    node.host.outbox.clear()
 
 
 def resident_mib(node: judge.Node) -> float:

@@ -16,7 +16,7 @@ import struct
 import sys
 import time
 
-from lab.benchmarks.emulated import emulated, judge, mbit_until
+from lab.benchmarks.emulated import emulated, exchange_datagrams, judge, mbit_until
 from lab.options import new_parser
 from lanternfish.crypto import PrivateKey, hybrid
 from lanternfish.host import Host
@@ -61,14 +61,7 @@ def open_links(victim, key):
             now = time.monotonic()
             if not links.dialling:
                 OutgoingLink(links, (victim, judge.PORT), key, now)
-            try:
-                while True:
-                    links.receive(*sock.recvfrom(2000), now)
-            except BlockingIOError:
-                links.host.timers.fire_due_timers(now)
-            for datagram, address in links.host.outbox:
-                sock.sendto(datagram, address)
-            links.host.outbox.clear()
+            exchange_datagrams(links, sock, now)
 
 
 def run(net, kind, mbit):
