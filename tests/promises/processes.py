@@ -22,6 +22,7 @@ from random import Random
 from lab import originals
 from lab.layout import FIRST_PORT
 from lab.world import Original
+from tests.promises.launcher import JsonLines, Launcher, found_network, own_loopback_address
 from tests.promises.record import Part, Record
 from tests.promises.storm import Storm, figures, head_start, look, usual_cast
 
@@ -42,7 +43,15 @@ class Command:
             (self._shown() / path).write_bytes(content)
         self._stage, self._record = stage, stage.record
         self._process: subprocess.Popen | None = None
-        self._read: dict[str, int] = defaultdict(int)
+        self.launcher = Launcher(
+            [sys.executable, "-m", "lanternfish"],
+            self.disk / "home",
+            stage.root / "network.toml",
+            PYTHONPATH=REPOSITORY / "src",
+        )
+        self.notes = {
+            name: JsonLines(self.folder / name) for name in ("events", "sent", "sent_many", "ports")
+        }
         self._stamps: list[object] = []
         (self.folder / "part.json").write_text(
             json.dumps(asdict(part) | {"address": address, "seed": stage.seed})
@@ -52,16 +61,10 @@ class Command:
     def running(self) -> bool:
         return self._process is not None
 
-    def ask(self, *argv: str) -> str:
-        command = [sys.executable, "-m", "lanternfish", *argv]
-        return subprocess.check_output(command, env=self._environment(), text=True)
-
     def start(self) -> None:
         with open(self.folder / "events", "wb") as events, open(self.folder / "log", "ab") as log:
-            self._process = subprocess.Popen(
-                self._command(), stdout=events, stderr=log, env=self._environment(), cwd=REPOSITORY
-            )
-        self._read["events"] = 0
+            self._process = self._launch(stdout=events, stderr=log)
+        self.notes["events"] = JsonLines(self.folder / "events")
         self._record.add(self.part.name, "started")
 
     def kill(self) -> None:
@@ -114,13 +117,7 @@ class Command:
     def _confirm_home(self) -> None:
         """Runs the command in its restored home first, where it must only wait, and send nothing."""
         sent = (self.folder / "sent").read_bytes()
-        with subprocess.Popen(
-            self._command(),
-            stdout=subprocess.PIPE,
-            stderr=subprocess.DEVNULL,
-            env=self._environment(),
-            cwd=REPOSITORY,
-        ) as unconfirmed:
+        with self._launch(stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as unconfirmed:
             said = [unconfirmed.stdout.readline()]
             time.sleep(1)
             unconfirmed.kill()
@@ -128,23 +125,24 @@ class Command:
         events = {(event["event"], event.get("stage")) for event in map(json.loads, said)}
         assert events == {("waiting", "home")}, f"{self.part.name} was not confirmed, but said {events}"
         assert (self.folder / "sent").read_bytes() == sent, f"{self.part.name} was not confirmed, but sent"
-        self.ask("home", "confirm", "--json")
+        self.launcher.ask("home", "confirm", "--json")
 
-    def _command(self) -> list[str]:
-        return [*map(str, [sys.executable, "-m", "tests.promises.launch", self.folder, *self.argv, "--json"])]
+    def _launch(self, **streams: object) -> subprocess.Popen:
+        watched = [sys.executable, "-m", "tests.promises.watched", self.folder]
+        return self.launcher.start(*self.argv, command=watched, cwd=REPOSITORY, **streams)
 
     def visible(self) -> dict[str, bytes]:
         return {str(path.relative_to(self._shown())): path.read_bytes() for path in self._files()}
 
     def listen(self) -> None:
         name, status = self.part.name, self._process.poll() if self._process else None
-        for event in self._new_lines("events"):
+        for event in self.notes["events"].read_new():
             self._record.add(name, event["event"], **event)
             if event["event"] == "saved":
                 look(self._stage, name)
-        for host, port, size in self._new_lines("sent"):
+        for host, port, size in self.notes["sent"].read_new():
             self._record.add(name, "sent", to=self._stage.name_of((host, port)), size=size)
-        for host, port in self._new_lines("sent_many"):
+        for host, port in self.notes["sent_many"].read_new():
             self._record.add(name, "sent_many", to=self._stage.name_of((host, port)))
         stamps = [(path, path.stat().st_size, path.stat().st_mtime_ns) for path in self._files()]
         if stamps != self._stamps:
@@ -164,14 +162,6 @@ class Command:
     def _files(self) -> list[Path]:
         return [Path(top, name) for top, _, names in os.walk(self._shown()) for name in names]
 
-    def _new_lines(self, name: str) -> list:
-        with contextlib.suppress(FileNotFoundError), open(self.folder / name, "rb") as file:
-            file.seek(self._read[name])
-            *lines, unfinished = file.read().split(b"\n")
-            self._read[name] = file.tell() - len(unfinished)
-            return [json.loads(line) for line in lines]
-        return []
-
     def _lose_unsynced_writes(self) -> None:
         unsynced = defaultdict(list)
         for inode, *span in map(json.loads, (self.folder / "writes").read_text().splitlines()):
@@ -181,13 +171,6 @@ class Command:
                 for offset, size in unsynced[path.stat().st_ino]:
                     os.pwrite(file.fileno(), bytes(size), offset)
         (self.folder / "writes").write_text("")
-
-    def _environment(self) -> dict[str, str]:
-        return os.environ | {
-            "LANTERNFISH_HOME": str(self.disk / "home"),
-            "LANTERNFISH_NETWORK": str(self._stage.root / "network.toml"),
-            "PYTHONPATH": str(REPOSITORY / "src"),
-        }
 
 
 class Processes:
@@ -200,7 +183,7 @@ class Processes:
         self.original, self._uri = box.files, box.uri
         self.record.add("", "original", link=str(box.uri))
         originals.write(root / "box", SIZES)
-        host = "127." + ".".join(str(1 + byte % 254) for byte in os.urandom(3))  # so that runs can overlap
+        host = own_loopback_address()
         self.nodes = {part.name: Command(self, part, (host, FIRST_PORT + n)) for n, part in enumerate(cast)}
         self.names = {node.address: name for name, node in self.nodes.items()}
         for node in self.nodes.values():
@@ -223,14 +206,13 @@ class Processes:
         """Who holds that address. An authority also holds the fresh ports from which it calls relays."""
         if address not in self.names:
             for node in self._of("directory"):
-                self.names |= dict.fromkeys(map(tuple, node._new_lines("ports")), node.part.name)
+                self.names |= dict.fromkeys(map(tuple, node.notes["ports"].read_new()), node.part.name)
         return self.names.get(address, "a stranger")
 
     def set_up(self) -> None:
-        authorities = self._of("directory")
-        keys = [node.ask("directory", "keygen").strip() for node in authorities]
-        words = [f"--directory={key}@{node.argv[-1]}" for key, node in zip(keys, authorities, strict=True)]
-        (self.root / "network.toml").write_text(authorities[0].ask("network", "create", "--testing", *words))
+        found_network(
+            self.root / "network.toml", {node.argv[-1]: node.launcher.ask for node in self._of("directory")}
+        )
         for nodes, event in (
             (self._of("directory", "relay"), "ready"),
             (self._of("seeder", "liar"), "sharing"),

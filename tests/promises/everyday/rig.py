@@ -5,11 +5,9 @@ Nothing here imports the code on trial, so any build of the `lanternfish` comman
 
 import contextlib
 import itertools
-import json
 import os
 import resource
 import signal
-import socket
 import subprocess
 import threading
 import time
@@ -19,6 +17,7 @@ from random import Random
 from typing import Any
 
 from tests.promises.everyday.checks import CHECKS
+from tests.promises.launcher import JsonLines, Launcher, call, found_network, own_loopback_address
 from tests.promises.record import Record
 
 TIMEOUT = 300  # a failed transfer is tried again every two minutes, so only a hang takes this long
@@ -47,10 +46,9 @@ class Command:
         with rig.lock, open(self._out, "wb") as out, open(self._out.with_suffix(".err"), "wb") as err:
             if rig.closed:
                 raise Stuck
-            argv, environment = [rig.command, *self.argv, "--json"], rig.environment(self.home)
             # In our own session, one that is paused would be hung up on if our shell ended meanwhile.
-            self.process = subprocess.Popen(
-                argv, env=environment, stdout=out, stderr=err, start_new_session=True
+            self.process = rig.launcher(self.home).start(
+                *self.argv, stdout=out, stderr=err, start_new_session=True
             )
             self._judged = False
         if self.argv[0] == "daemon":
@@ -62,8 +60,7 @@ class Command:
         return self.process.poll() is not None
 
     def said(self, kind: str) -> list[dict[str, Any]]:
-        events = map(json.loads, self._out.read_bytes().split(b"\n")[:-1])
-        return [event for event in events if event.get("event") == kind]
+        return [event for event in JsonLines(self._out).read_new() if event.get("event") == kind]
 
     def expect(self, kind: str, why: str = "") -> dict[str, Any]:
         what = f"`{self.argv[0]}` reports {kind} {why}".strip()
@@ -133,10 +130,10 @@ class Rig:
         (root / "logs").mkdir()
 
     def network(self) -> list[Command]:
-        host = "127." + ".".join(str(1 + byte % 254) for byte in os.urandom(3))  # so that runs can overlap
-        key = self.run("directory", "directory", "keygen").stdout.strip()
-        made = self.run("directory", "network", "create", "--testing", f"--directory={key}@{host}:7400")
-        (self.root / "network.toml").write_text(made.stdout)
+        host = own_loopback_address()
+        found_network(
+            self.root / "network.toml", {f"{host}:7400": lambda *argv: self.run("directory", *argv).stdout}
+        )
         servers = [Command(self, "directory", "directory", "run", f"--listen={host}:7400")]
         for n in range(RELAYS):
             options = (
@@ -160,18 +157,13 @@ class Rig:
     def home(self, name: str) -> Path:
         return self.root / name / "home"
 
-    def environment(self, home: str) -> dict[str, str]:
-        network = self.root / "network.toml"
-        ours = {"HOME": self.home(home)} | ({"NETWORK": network} if network.exists() else {})
-        others = {name: value for name, value in os.environ.items() if not name.startswith("LANTERNFISH_")}
-        return others | {f"LANTERNFISH_{name}": str(path) for name, path in ours.items()}
+    def launcher(self, home: str) -> Launcher:
+        return Launcher([self.command], self.home(home), self.root / "network.toml")
 
     def run(self, home: str, *words: object) -> subprocess.CompletedProcess[str]:
-        argv, environment = [*map(str, words)], self.environment(home)
+        argv = [*map(str, words)]
         try:
-            done = subprocess.run(
-                [self.command, *argv], env=environment, capture_output=True, text=True, timeout=TIMEOUT
-            )
+            done = self.launcher(home).run(*argv, timeout=TIMEOUT)
         except subprocess.TimeoutExpired:
             self.record.add(home, "awaited", what=f"{argv} ends", came=False, said=[])
             raise Stuck from None
@@ -190,14 +182,10 @@ class Rig:
 
     def api(self, home: str, method: str, /, **params: object) -> dict[str, Any] | None:
         """The result. None if the daemon refused, or did not answer."""
-        with socket.socket(socket.AF_UNIX) as control:
-            control.settimeout(20)
-            try:
-                control.connect(str(self.home(home) / "run" / "daemon.sock"))
-                control.sendall(json.dumps({"method": method, "params": params}).encode() + b"\n")
-                reply = json.loads(control.makefile("rb").readline())
-            except (OSError, ValueError) as error:
-                reply = {"silence": str(error)}
+        try:
+            reply = call(self.home(home) / "run" / "daemon.sock", {"method": method, "params": params}, 20)
+        except (OSError, ValueError) as error:
+            reply = {"silence": str(error)}
         self.record.add(home, "asked", method=method, params=params, reply=reply)
         return reply.get("result")
 

@@ -40,8 +40,8 @@ class Ordeals(Town):
             self.start_hostile(stranger, "strangers", attack, victims)
 
     def start_hostile(self, node, module, *arguments):
-        node.command = sys.executable
-        node.environment["PYTHONPATH"] = str(planted.REPOSITORY)
+        node.launcher.command = [sys.executable]
+        node.launcher.variables["PYTHONPATH"] = planted.REPOSITORY
         run = node.start("-m", f"tests.promises.machines.{module}", *arguments)
         self.stage.thread(self.require_running, run)
         return run

@@ -11,7 +11,6 @@ import json
 import os
 import shutil
 import signal
-import socket
 import struct
 import subprocess
 import threading
@@ -20,6 +19,8 @@ import traceback
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+
+from tests.promises import launcher
 
 DISK_BYTES = 700_000_000
 # What the kernel's own tests use for a power cut.
@@ -187,11 +188,8 @@ class Stage:
 
 def call(path, request, timeout):
     """One request on a control socket. Returns None if no reply came."""
-    with contextlib.suppress(OSError, ValueError), socket.socket(socket.AF_UNIX) as connection:
-        connection.settimeout(timeout)
-        connection.connect(str(path))
-        connection.sendall(json.dumps(request).encode() + b"\n")
-        return json.loads(connection.makefile("rb").readline())
+    with contextlib.suppress(OSError, ValueError):
+        return launcher.call(path, request, timeout)
 
 
 class Node:
@@ -199,7 +197,6 @@ class Node:
 
     def __init__(self, stage, name, role, up_mbit, **about):
         self.stage, self.name, self.role = stage, name, role
-        self.command = stage.command
         self.host = stage.wan.host(name, up_mbit=up_mbit, down_mbit=100)
         self.host.narrow(1280)
         self.disk = stage.root / name
@@ -213,14 +210,17 @@ class Node:
         # them.
         self.hands_on_disk = threading.RLock()
         self.home = self.disk / "home"
-        self.environment = {
-            key: value for key, value in os.environ.items() if not key.startswith("LANTERNFISH")
-        }
-        self.environment |= {"LANTERNFISH_HOME": str(self.home), "HOME": str(self.disk)}
         self._clock = stage.root / f"{name}.clock"
         self._clock.write_bytes(bytes(8))
-        shim = str(Path(__file__).with_name("wrong_clock"))
-        self.environment |= {"PYTHONPATH": shim, "STORM_CLOCK": str(self._clock)}
+        self.launcher = launcher.Launcher(
+            [stage.command],
+            self.home,
+            stage.root / "network.toml",
+            self.host,
+            HOME=self.disk,
+            PYTHONPATH=Path(__file__).with_name("wrong_clock"),
+            STORM_CLOCK=self._clock,
+        )
         self.up, self.has_room = threading.Event(), threading.Event()
         self.up.set()
         self.has_room.set()
@@ -379,9 +379,8 @@ class Run:
         self.was_stopped = False
         self.stage.note("start", node=node.name, run=self.number, argv=self.argv, **about)
         self.process = self.stage.spawner.submit(
-            node.host.spawn,
-            [node.command, *self.argv, "--json"],
-            env=node.environment,
+            node.launcher.start,
+            *self.argv,
             cwd=node.disk,
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,

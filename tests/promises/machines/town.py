@@ -11,6 +11,7 @@ from pathlib import Path
 from random import Random
 
 from tests.promises import planted
+from tests.promises.launcher import found_network
 from tests.promises.machines.stage import Node, Over, sha, sync
 
 MB = 1_000_000
@@ -113,7 +114,7 @@ class Town:
         self.bad_seeders = [Node(stage, f"slow{n}", "hostile", 0.1) for n in range(2)]
         for name, bug in ("forger0", "lies"), ("forger1", "lies"), ("withholder", "withholds"):
             self.bad_seeders.append(Node(stage, name, "hostile", 10))
-            self.bad_seeders[-1].command = planted.command(stage.root, bug)
+            self.bad_seeders[-1].launcher.command = [planted.command(stage.root, bug)]
         self.chorus = [Node(stage, f"chorister{n}", "hostile", 50) for n in range(3)]
         # These start only in the ordeals, so that nobody has met them before.
         self.tricksters = [Node(stage, f"trickster{n}", "hostile", 10) for n in range(4)]
@@ -126,20 +127,8 @@ class Town:
         for node in self.cast("relay")[:2] + self.cast("daemon")[:1]:
             node.never_killed = True  # So that a leak has time to show.
         stage.wan.mangle(garble_pct=0.1, duplicate_pct=0.3)
-
-        def output(node, *argv):
-            return node.host.run([stage.command, *argv], env=node.environment, check=True).stdout
-
-        seats = [
-            f"{output(n, 'directory', 'keygen').strip()}@{n.host.address}:7400"
-            for n in self.cast("directory")
-        ]
-        flags = [word for seat in seats for word in ("--directory", seat)]
-        (stage.root / "network.toml").write_text(
-            output(self.prober, "network", "create", "--testing", *flags)
-        )
-        for node in stage.nodes:
-            node.environment["LANTERNFISH_NETWORK"] = str(stage.root / "network.toml")
+        directories = {f"{node.host.address}:7400": node.launcher.ask for node in self.cast("directory")}
+        found_network(stage.root / "network.toml", directories)
 
     def start_network(self):
         for node in self.cast("directory"):

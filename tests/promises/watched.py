@@ -1,6 +1,6 @@
 """The `lanternfish` command on an emulated line, with what an outsider needs to watch it.
 
-    python -m tests.promises.launch FOLDER ARGUMENT...
+    python -m tests.promises.watched FOLDER ARGUMENT...
 
 FOLDER/part.json says who this is. It is cut off while FOLDER/cut exists, and does not finish a download while
 FOLDER/hold exists. It notes in FOLDER/sent each new address and size that it sends to, in FOLDER/sent_many
