@@ -10,6 +10,9 @@ MERKLE_BLOCK_SIZE = 16384
 PIECE_HEIGHT = 4
 PIECE_SIZE = MERKLE_BLOCK_SIZE << PIECE_HEIGHT
 
+# hashlib gives up the interpreter's lock for 2,048 bytes or more. This is one block of SHA-256 less.
+_MAX_BYTES_UNDER_LOCK = 2048 - 64
+
 # The root hash of a subtree that lies entirely past the end of a file, indexed by the subtree's height.
 _PADDING = [bytes(HASH_SIZE)]
 while len(_PADDING) < 64:
@@ -25,11 +28,20 @@ def tree_height(width: int) -> int:
     return (width - 1).bit_length()
 
 
-def leaf_hashes(content: bytes | memoryview) -> bytes:
-    view = memoryview(content)
-    return b"".join(
-        [sha256(view[at : at + MERKLE_BLOCK_SIZE]).digest() for at in range(0, len(view), MERKLE_BLOCK_SIZE)]
-    )
+def leaf_hashes(content: bytes | memoryview, *, in_parallel: bool = False) -> bytes:
+    """Returns the hashes of the content's blocks.
+
+    With `in_parallel`, other threads run during each block. That suits threads which all hash. Beside a busy
+    event loop, getting the interpreter's lock back takes ten times as long as the block.
+    """
+    view, row = memoryview(content), []
+    step = MERKLE_BLOCK_SIZE if in_parallel else _MAX_BYTES_UNDER_LOCK
+    for start in range(0, len(view), MERKLE_BLOCK_SIZE):
+        block, leaf = view[start : start + MERKLE_BLOCK_SIZE], sha256()
+        for at in range(0, len(block), step):
+            leaf.update(block[at : at + step])
+        row.append(leaf.digest())
+    return b"".join(row)
 
 
 def piece_hash(row: bytes, file_size: int) -> bytes:

@@ -100,7 +100,7 @@ def hash_pieces(disk: Disk | RetryingReader, path: Path, size: int) -> bytes:
             except BaseException as error:  # It has ended `pieces`, and so stops the other threads too.
                 errors.append(error)
                 return
-            hashes[piece[0]] = merkle.piece_hash(merkle.leaf_hashes(piece[1]), size)
+            hashes[piece[0]] = merkle.piece_hash(merkle.leaf_hashes(piece[1], in_parallel=True), size)
             del piece  # The next piece then reuses its memory.
 
     helpers = []
