@@ -1,6 +1,7 @@
 cimport cython
 
 from lanternfish.crypto.sealing cimport CellDecryptor, CellEncryptor
+from lanternfish.wire.buffers cimport copy_part
 
 cdef object DATA_CELL_KIND
 cdef int END_TO_END_DATA_COMMAND, PONG_COMMAND

@@ -20,6 +20,7 @@ from lanternfish.onion.layers import (
     onion_layer_size,
 )
 from lanternfish.onion.outbound import OutboundCircuit, destroy_cell_copy_count
+from lanternfish.wire.buffers import copy_part
 
 # A CREATE cell and its reply cross six lossy links. Waiting a round trip to detect a loss would double the
 # build time, so the originator sends further copies before any reply is due. journal/circuit-building.md has
@@ -283,7 +284,7 @@ class Circuit:
         if self._on_confirmed is None:
             self._unanswered_pings = 0
         if body[0] != PONG_COMMAND:
-            self.on_cell(body[0], body[1:], now)
+            self.on_cell(body[0], copy_part(body, 1, len(body)), now)
         elif self._on_confirmed is not None:
             on_confirmed, self._on_confirmed = self._on_confirmed, None
             self._unanswered_pings = 0

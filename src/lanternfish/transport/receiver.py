@@ -8,7 +8,8 @@ import math
 from collections import deque
 from collections.abc import Callable
 
-from lanternfish.crypto import CellDecryptor, CellEncryptor, SessionKeys
+from lanternfish.crypto import SessionKeys
+from lanternfish.crypto.sealing import CellDecryptor, CellEncryptor
 from lanternfish.host import Host, no_op_callback
 from lanternfish.transport.downlink import DownlinkAllocator
 from lanternfish.transport.frames import (
@@ -25,6 +26,7 @@ from lanternfish.transport.frames import (
     Ack,
 )
 from lanternfish.transport.upstream import MessageBatch, UpstreamSendQueue
+from lanternfish.wire.buffers import copy_part
 from lanternfish.wire.sizes import CIRCUIT_PAYLOAD_SIZE
 
 KEEPALIVE_INTERVAL_S = 10.0
@@ -46,6 +48,7 @@ ACK_RETRANSMIT_BACKOFF_FACTOR = 1.5
 MAX_CLOCK_SKEW = 100e-6
 
 MAX_PINGS_WAITING = 8  # When more pings than this are waiting to be sent, the oldest is dropped.
+_CELL_NUMBER_LIMIT = 2**32 - 1  # An acknowledgement has four bytes for the number after a cell's.
 _BITMAP_MASK = (1 << ACK_BITMAP_BITS) - 1
 
 
@@ -158,7 +161,7 @@ class _Receiver:
             return
         plaintext = self._opener.open(payload) if len(payload) == CIRCUIT_PAYLOAD_SIZE else None
         number = self._opener.number
-        if plaintext is None or number >= 2**32 - 1:
+        if plaintext is None or number >= _CELL_NUMBER_LIMIT:
             self._drops["channel cell forged or repeated"] += 1
             return
         self.heard_at = now
@@ -169,7 +172,7 @@ class _Receiver:
                 self._apply_header(plaintext[:FRAME_HEADER_SIZE], now)
         if kind == DATA:
             self._record(number, now)
-            self._on_message(plaintext[FRAME_HEADER_SIZE:], now)
+            self._on_message(copy_part(plaintext, FRAME_HEADER_SIZE, len(plaintext)), now)
         elif kind == PONG:
             self.on_pong(int.from_bytes(plaintext[FRAME_HEADER_SIZE : FRAME_HEADER_SIZE + 8]), now)
         elif kind != ANSWER:

@@ -15,6 +15,7 @@ from lanternfish.swarm.download.connection_state import (
     ConnectionSignal,
     ConnectionState,
 )
+from lanternfish.swarm.download.outstanding import OutstandingChunks
 from lanternfish.swarm.messages import DownloaderMessage, SeederMessage
 from lanternfish.transport import DownlinkAllocator, Receiver
 from lanternfish.wire import parity
@@ -270,7 +271,7 @@ class PeerState:
         return min(MAX_PEER_BACKOFF_S, float(2**self.failures - 1))
 
 
-class DownloadConnection:
+class DownloadConnection(OutstandingChunks):
     """One connection to a seeder, with its outstanding requests, measured rate and `ConnectionState`."""
 
     def __init__(
@@ -285,6 +286,7 @@ class DownloadConnection:
         downlink: DownlinkAllocator | None,
         slow_start: bool,
     ) -> None:
+        super().__init__(now)
         self.peer = peer
         self.circuit = established.circuit
         self.opened_at = now
@@ -296,16 +298,6 @@ class DownloadConnection:
         self.carried_invitations: list[RendezvousCircuit] = []  # Those sent over this connection.
         self.urgent = False  # If set, the next requests are sent immediately and in duplicate.
         self.has_parity = peer.descriptor.has_parity and parity.AVAILABLE
-        # The bitset of outstanding chunks for each requested parcel, oldest request first.
-        self.asked: dict[int, int] = {}
-        self.asked_at: dict[int, float] = {}
-        # For each requested parcel, the time at which the seeder is expected to start sending it.
-        self.due_at: dict[int, float] = {}
-        # The request time of the newest parcel of which a chunk has arrived. Seeders serve requests in order,
-        # so any outstanding chunk that was requested earlier was sent and lost.
-        self.served_up_to = now
-        self.outstanding = 0
-        self.delivered = 0
         initial_rate = min(hello.fair_rate / 2, MAX_INITIAL_CHUNKS_PER_S)
         # The connection's estimated rate in chunks per second, while it has outstanding requests.
         self.rate: float = max(MIN_CHUNKS_PER_S, initial_rate)
@@ -500,17 +492,6 @@ class DownloadConnection:
         self._wants = [want for want in self._wants if want[0] != number]
         if unwanted:
             self._cancels.append((number, unwanted))
-
-    def remove_outstanding(self, number: int, chunks: int) -> int:
-        """Removes chunks from the outstanding requests. Returns those that were outstanding."""
-        asked = self.asked.get(number, 0)
-        if chunks := chunks & asked:
-            self.outstanding -= chunks.bit_count()
-            if asked == chunks:
-                del self.asked[number], self.asked_at[number], self.due_at[number]
-            else:
-                self.asked[number] = asked ^ chunks
-        return chunks
 
     def cancel(self, number: int, chunks: int) -> None:
         if chunks := self.remove_outstanding(number, chunks):

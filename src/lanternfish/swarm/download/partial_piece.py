@@ -177,6 +177,8 @@ class PartialPiece:
 
     def peers_with_corrupt_chunks(self) -> list[PeerState]:
         """Returns the peers whose earlier chunks differ from the parcel, which must now be verified."""
+        if not self.suspects:
+            return []
         right = dict(enumerate(self.chunks))
         if any(index not in right for index, _, _ in self.suspects):
             right |= enumerate(parity.compute_parity_chunks(self.assemble_parcel()), CHUNKS_IN_PARCEL)

@@ -1,6 +1,10 @@
 cimport cython
 
+from lanternfish.swarm.download.outstanding cimport OutstandingChunks
 from lanternfish.swarm.download.partial_piece cimport PartialPiece
+
+cdef Py_ssize_t CHUNKS_IN_PARCEL
+cdef tuple _BIT_OF_CHUNK
 
 
 cdef class RequestTable:
@@ -9,5 +13,5 @@ cdef class RequestTable:
     cdef public object throttle
     cdef public long long received_chunks
 
-    @cython.locals(partial_piece=PartialPiece)
-    cpdef receive(self, connection, number, index, chunk, label=*)
+    @cython.locals(partial_piece=PartialPiece, asked_at=double)
+    cpdef receive(self, OutstandingChunks connection, number, Py_ssize_t index, chunk, label=*)

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from lanternfish.host import evict_oldest_entries
+from lanternfish.swarm import bits
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.download.picker import PiecePicker
@@ -23,6 +24,9 @@ MAX_PARTIAL_PIECES = 640
 # This many peers may each keep what they have sent of one parcel that failed verification, for their next
 # turn. That takes at most 16 MiB.
 MAX_UNFINISHED_COPIES = 64
+
+# A seeder may put any byte in a chunk's index, whether the chunk is data or parity.
+_BIT_OF_CHUNK = tuple(bits.bitset_of([index]) for index in range(2 * CHUNKS_IN_PARCEL))
 
 
 class _UnfinishedCopy(NamedTuple):
@@ -105,7 +109,7 @@ class RequestTable:
 
         After verifying the parcel, the caller must call `free_completed_parcels` or `reopen`.
         """
-        bit = 1 << index
+        bit = _BIT_OF_CHUNK[index]
         if (asked_at := connection.asked_at.get(number, 0)) > connection.served_up_to:
             connection.served_up_to = asked_at
         partial_piece = self.open.get(number)
@@ -124,7 +128,8 @@ class RequestTable:
         # trying to identify a peer that sent bad data.
         if not asked and (partial_piece.failed_verification or self.only):
             return None
-        self.throttle.spend(CHUNK_SIZE)
+        if self.throttle.rate:
+            self.throttle.spend(CHUNK_SIZE)
         connection.delivered += 1
         self.received_chunks += 1
         if label:

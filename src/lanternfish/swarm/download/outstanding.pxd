@@ -1,0 +1,10 @@
+cimport cython
+
+
+cdef class OutstandingChunks:
+    cdef readonly dict asked, asked_at, due_at
+    cdef public double served_up_to
+    cdef public long long outstanding, delivered
+
+    @cython.locals(count=cython.longlong)
+    cpdef remove_outstanding(self, number, chunks)
