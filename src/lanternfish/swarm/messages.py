@@ -75,13 +75,18 @@ def chunk_count(size: int) -> int:
     return -(-size // CHUNK_SIZE)
 
 
+# Each chunk's encoded index, and its part of the parcel.
+_CHUNK_PLACES = [(i.to_bytes(), slice(i * CHUNK_SIZE, (i + 1) * CHUNK_SIZE)) for i in range(CHUNKS_IN_PARCEL)]
+
+
 def encode_chunk_messages(
     number: int, parcel: bytes, chunks: int, kind: SeederMessage = SeederMessage.CHUNK
 ) -> list[bytes]:
-    prefix = bytes([kind]) + number.to_bytes(3)
+    prefix, view = bytes([kind]) + number.to_bytes(3), memoryview(parcel)
     return [
-        prefix + i.to_bytes() + parcel[i * CHUNK_SIZE : (i + 1) * CHUNK_SIZE]
-        for i in bits.set_bit_indexes(chunks)
+        prefix + index + view[span]
+        for start, count in bits.set_bit_runs(chunks)
+        for index, span in _CHUNK_PLACES[start : start + count]
     ]
 
 

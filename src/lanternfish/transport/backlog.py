@@ -109,7 +109,7 @@ class BacklogCongestionController:
         self._sent = 0
         self._clear_at = 0.0  # The predicted time at which the bottleneck's queue becomes empty.
         # The count of cells sent, and the time, when a cell last left with no backlog predicted.
-        self._last_empty = (0, 0.0)
+        self._sent_when_empty, self._empty_at = 0, 0.0
         self._pauses: deque[int] = deque(maxlen=MAX_HISTORY_SAMPLES)
 
         self._history: deque[DeliverySample] = deque(maxlen=MAX_HISTORY_SAMPLES)
@@ -122,7 +122,7 @@ class BacklogCongestionController:
     def on_cell_sent(self, now: float) -> float:
         backlog = self._clear_at - now
         if backlog < 0:
-            self._last_empty = (self._sent, now)
+            self._sent_when_empty, self._empty_at = self._sent, now
             self._clear_at = now
         self._clear_at += self._service
         self._sent += 1
@@ -241,9 +241,8 @@ class BacklogCongestionController:
 
     def _predict(self, last: DeliverySample, queue: float, now: float) -> None:
         clear_at = last.sent + queue + (self._sent - last.ordinal + 1) / self.rate
-        sent, empty_at = self._last_empty
-        if sent >= last.ordinal:
-            clear_at = max(clear_at, empty_at + (self._sent - sent) / self.rate)
+        if self._sent_when_empty >= last.ordinal:
+            clear_at = max(clear_at, self._empty_at + (self._sent - self._sent_when_empty) / self.rate)
         self._clear_at = min(
             clear_at, now + MAX_PREDICTED_BACKLOG_S + CONGESTION_WINDOW_SLACK_CELLS / self.rate
         )

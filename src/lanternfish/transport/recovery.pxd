@@ -30,3 +30,6 @@ cdef class InFlightTracker:
 
     @cython.locals(top=cython.longlong, bitmap=bytes, cell=SentCell)
     cpdef list apply_ack(self, ack, double rtt)
+
+    @cython.locals(number=cython.longlong)
+    cdef _check_late_arrivals(self, long long top, bytes bitmap)

@@ -1,6 +1,9 @@
 cimport cython
 
 from lanternfish.transport.recovery cimport DownstreamMessage, InFlightTracker
+from lanternfish.wire.buffers cimport pad
+
+cdef Py_ssize_t TRANSPORT_MESSAGE_SIZE
 
 
 cdef class Sender:
@@ -13,5 +16,7 @@ cdef class Sender:
     cdef public long long _newest_ack, _next_skip, _spacing
     cdef public double rtt, _settled, _arrived, _next_at, _probe_at, _progress_at, _hold, _window
 
-    @cython.locals(earliest=cython.double)
+    cpdef next_payload(self, double now)
+
+    @cython.locals(earliest=cython.double, number=cython.longlong)
     cdef _transmit(self, DownstreamMessage message, bytes head, now)

@@ -27,6 +27,7 @@ from lanternfish.transport.frames import (
 from lanternfish.transport.recovery import DownstreamMessage, InFlightTracker
 from lanternfish.transport.upstream import UpstreamReorderBuffer
 from lanternfish.wire import Malformed
+from lanternfish.wire.buffers import pad
 from lanternfish.wire.sizes import CIRCUIT_PAYLOAD_SIZE, TRANSPORT_MESSAGE_SIZE
 
 # The sender accepts no new message while this many are unacknowledged. The limit equals 20 MB, or 90 Mbit/s
@@ -226,7 +227,7 @@ class Sender:
         ) + self._controller.on_cell_sent(now)
         self._owes_answer = False
         assert message.body is not None
-        return sealer.seal(head + message.body.ljust(TRANSPORT_MESSAGE_SIZE, b"\0"))
+        return sealer.seal(head + pad(message.body, TRANSPORT_MESSAGE_SIZE))
 
     def _control(self, kind: int, content: bytes = b"") -> bytes:
         self._owes_answer = False

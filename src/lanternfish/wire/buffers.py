@@ -1,4 +1,4 @@
-"""Reads parts of a cell. Compiled, these functions make none of Python's temporary objects."""
+"""Reads and pads parts of a cell. Compiled, these functions make none of Python's temporary objects."""
 
 
 def read_word(data: bytes, at: int) -> int:
@@ -13,3 +13,8 @@ def copy_part(data: bytes, start: int, end: int) -> bytes:
         unchecked = data  # Compiled, this is a pointer, so it relies on the check above.
         return unchecked[start:end]
     return data[start:end]
+
+
+def pad(data: bytes, size: int) -> bytes:
+    """Returns `data`, with zeros added if it is shorter than `size`."""
+    return data if len(data) >= size else data + bytes(size - len(data))
