@@ -2,8 +2,8 @@
 
     python -m lab.benchmarks.ends [--megabytes 1000] [--rounds 3] [--ends "OTHER/.venv/bin/lanternfish"]...
 
-The network is that of yardstick/workloads/sprint.json. Each `--ends` starts the two users with another build, in
-turn. The relays are always this build, so their cost shows how fast the machine was during each download.
+The network is that of yardstick/workloads/sprint.json. Each `--ends` starts the two users with another
+build, in turn. The relays are always this build, so their cost shows how fast the machine was each time.
 """
 
 import argparse
@@ -52,8 +52,8 @@ def describe_threads(before: Sample, after: Sample, name: str, threads: set[int]
     seconds = after.at - before.at
     return {
         "us": round(running_s * 1e6 * CHUNK_SIZE / (after.verified - before.verified), 1),
-        "busy": round(running_s / seconds, 2),
-        "starved": round(waiting_s / seconds, 2),
+        "busy": round(running_s / seconds, 3),
+        "starved": round(waiting_s / seconds, 3),
         "wakes_per_s": round(slices / seconds),
     }
 

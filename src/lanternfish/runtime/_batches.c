@@ -1,7 +1,8 @@
 /* Many IPv4 datagrams in one system call, for udp.py, which does without if this is not built. Linux only.
  *
  * What strangers send is copied, up to the length that the caller gives, and never looked at. The sockets do not
- * block, so the interpreter's lock is kept throughout, and it guards the static buffers.
+ * block, so the interpreter's lock is kept, and it guards the static buffers. Only a long send, which uses none of
+ * those, lets the workers run meanwhile.
  */
 
 #define PY_SSIZE_T_CLEAN
@@ -18,6 +19,7 @@ enum {
     READ_AT_ONCE = 16,     /* messages in one call, each of which may hold many datagrams */
     ROOM = 65536 + 1280,   /* for the longest message; the excess spreads the buffers over the cache */
     AT_ONCE = 192,         /* datagrams sent in one call */
+    LONG_SEND = 64,        /* messages that take about as long as winning the interpreter's lock back */
     MOST_SEGMENTS = 44,    /* as in udp.py */
     SOURCE_BITS = 10,
 };
@@ -188,7 +190,10 @@ static int send_some(int descriptor, PyObject **pairs, int count, int cell_size,
     }
 
     for (int next = 0; next < message_count;) {
+        PyThreadState *thread = message_count - next >= LONG_SEND ? PyEval_SaveThread() : NULL;
         int sent = sendmmsg(descriptor, &messages[next], message_count - next, MSG_DONTWAIT);
+        if (thread)
+            PyEval_RestoreThread(thread);
         if (sent > 0) {
             next += sent;
             continue;

@@ -180,6 +180,7 @@ class EventLoopDriver:
                 for listener in self.listeners:
                     listener(event, now)
             self.pauses.end_step(LOOP_STEP_WRITING_EVENTS)
+        self._start_jobs()  # They can run while the kernel sends.
         self._turns.send_outbox()
         if host.fresh_port_outbox:
             self.udp.send_from_fresh_port(host.fresh_port_outbox, host.drops, now)
@@ -192,10 +193,12 @@ class EventLoopDriver:
             self._awaiting_next_save += host.awaiting_save
             host.awaiting_save.clear()
             self._save(now)
-        if host.jobs:
-            for job in host.jobs:
-                self._workers.submit(job)
-            host.jobs.clear()
+        self._start_jobs()
+
+    def _start_jobs(self) -> None:
+        for job in self.host.jobs:
+            self._workers.submit(job)
+        self.host.jobs.clear()
 
     def _save(self, now: float) -> None:
         if not self._saving:
