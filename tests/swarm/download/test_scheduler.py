@@ -359,3 +359,12 @@ def test_a_slow_peer_finishes_failed_parcels_although_new_identities_keep_arrivi
                 if connection is honest or chunks.bit_count() > 1:
                     finished.append(table.receive(connection, number, chunks.bit_length() - 1, chunk))
     assert [piece.chunks for piece in finished if piece] == [[b"right"] * 30] * parcels
+
+
+@pytest.mark.parametrize("index", [CHUNKS_IN_PARCEL - 1, 2 * CHUNKS_IN_PARCEL - 1])
+def test_the_highest_data_and_parity_indexes_that_a_seeder_can_name_are_only_waste(connect, index):
+    table, scheduler = wanting(1)
+    scheduler.assign([connection := connect(30)], NOW)
+    outstanding = connection.outstanding
+    assert table.receive(connection, 0, index, b"") is None
+    assert (table.wasted_chunks, connection.outstanding) == (1, outstanding)
