@@ -28,7 +28,8 @@ If you read only a few entries, read these five:
 | [Sharing an access line](access-line.md) | How does one estimator tell its own queue from another's, and which of two designs does it better? |
 | [The cost of a cell](cell-cost.md) | Where does a relay's processor time go? |
 | [The cell plane](cell-plane.md) | What does compiling the work of each cell gain, and what is left? |
-| [Compiled modules](compiled-modules.md) | How are they built, and what still limits a fast download? |
+| [Compiled modules](compiled-modules.md) | How are they built, and what did they give the ends? |
+| [One fast download](one-fast-download.md) | Where do its seconds go, and what limits each part? |
 | [Long turns](long-turns.md) | How can slow users wake less often, without slowing anybody? |
 | [Thin flows](thin-flows.md) | How does that cost change with many slow links, or with too few cores? |
 | [Building circuits](circuit-building.md) | Should a circuit be built in one pass, or hop by hop? |

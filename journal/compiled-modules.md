@@ -65,6 +65,5 @@ Compiling the transport gained only a tenth of its own time, because that time g
 cuts its chunks 0.15 s before it sends them, by when they have left the cache. Without reading ahead, its transport and swarm
 took 6-24% less. The disk's thread is the next ceiling: writing and auditing a gigabyte keeps it occupied for 17 s.
 
-We tried hashing in slices of 2,047 bytes, for which hashlib keeps the interpreter's lock. Beside a spinning thread, on a crowded machine, a piece's
-median was 0.21-0.25 ms, against 0.19-0.26 ms without. The worker evidently takes the lock back before the other thread has woken, so we undid
-that. It was not timed in a download.
+A first trial of hashing in slices, for which hashlib keeps the interpreter's lock, showed no gain on a crowded machine.
+[A later one](one-fast-download.md) did.
