@@ -2,7 +2,7 @@
 
 **Answer.** The processor of the slower end, whose event loop shares the interpreter's lock with the threads that read,
 hash and write. No window, disk buffer or count of connections limits it. Workers now keep the lock while they hash, and
-run while the kernel sends. **The targets of 550 Mbit/s on `sprint` and 700 in its steady part are still missed.**
+run while the kernel sends. **By the costs below, 550 Mbit/s on `sprint` and 700 in its steady part are still missed.**
 
 Unless stated, figures come from three cores of a shared EPYC virtual machine with CPython 3.11. Its speed varied by
 half from run to run, so each cost is given beside that of unchanged relays in the same run.
@@ -76,7 +76,7 @@ Loop time for a chunk, as a multiple of a relay's, in three alternated downloads
 
 | share of processor time (`perf record`) | downloader | seeder |
 |---|---|---|
-| five layers, of which AES-GCM itself is about a seventh | 29% | 22% |
+| five layers, most of it the cost of a call | 29% | 22% |
 | the socket calls | 10% | 22% |
 | workers | 18% | 12% |
 | the rest: objects, copies and calls, in which no function exceeds 5% | 43% | 44% |
