@@ -152,6 +152,7 @@ If you read only a few entries, read these five:
 | [One queue of peers](one-queue-of-peers.md) | How can every peer get a turn without slowing a busy network? |
 | [One dialler](one-dialler.md) | Who opens a download's connections, how many, and why did pieces stall on full relays? |
 | [The ledger of waste](waste.md) | Which of the relays' idle capacity, control cells and headers can be saved? |
+| [What is left when relays are full](full-relays.md) | How far is each target from its floor, where does the capacity go, and why? |
 | [The cost of the fixes](cost-of-the-fixes.md) | Did fixing the recorded bugs make downloads slower? |
 | [Provoked crowds on real processes](provoked-crowds.md) | Does the bound on delay hold while a crowd starts, vanishes or lies? |
 | [Checking the promises](checking-promises.md) | Do the promises hold while everything fails, and would the checks notice if they did not? |

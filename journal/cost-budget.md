@@ -36,6 +36,8 @@ Any change draws the random numbers afresh, so comparing a seed with its own pas
 seeds would be exceeded by one harmless run in nine. The limit is the recorded mean plus the range of eight seeds, and applies to the mean of two. For
 normal noise that is about 3.6 standard deviations.
 
+In version 0.2 the budget has no slack. Seeds 1 and 2 of `roomy` and `full`, and seed 1 of `overload`, gave the recorded relayed bytes exactly.
+
 ## The tiers
 
 At 3331745e, `make test` ran 4,048 tests in 5,000 s of processor time, and the slow tests took 15,600 s more.

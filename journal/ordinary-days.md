@@ -61,6 +61,28 @@ max_connection_rate=500 resample_interval_s=13`. Each cell is p50 / p95 / worst.
 The term for the whole size gains nothing beyond noise, and raised the p95 of `steady-arrivals` from 4.4 to 5.5, so it
 was left out. Every retuning raises the worst ratio of `duel-busy` by about a tenth.
 
+## On fresh seeds
+
+Days 101 to 124 and seeds 101 to 106 of `real-85` were never tuned on. The row for 3331745e is from that commit's own model, which has neither
+peers' turns nor avoided guards, and so flatters it. Neither model has the seeders' line. Standard errors are about 4% at p50 and 6% elsewhere, and up to 11%
+for `real-85`. **Packets have confirmed none of these figures.**
+
+    python -m lab.experiments.flow_model today --workloads day --first-seed 101 --seeds 24 --also small
+
+| | days: p50 | p95 | worst | p95 under 15 MB | 15-60 MB | over 60 MB | `real-85`: p50 / p95 / worst |
+|---|---|---|---|---|---|---|---|
+| 3331745e | 2.18 | 5.03 | 6.90 | 2.57 | 4.53 | 6.15 | 1.76 / 3.70 / 4.17 |
+| **820e43f4** | **2.45** | 4.82 | 6.83 | **3.53** | 4.09 | 5.96 | 1.30 / 2.49 / 3.26 |
+| with `min_chunks_when_full=400` | 2.23 | 4.84 | 7.34 | 2.73 | 3.89 | 6.32 | |
+| `fewer-connections` | 2.12 | 4.81 | 7.86 | 2.65 | 3.84 | 6.77 | 1.37 / 3.13 / 3.49 |
+| bound: all relays are one | 1.79 | 3.07 | 4.34 | 2.54 | 2.76 | 3.86 | |
+| bound: and they know each ideal time | 1.33 | 2.78 | 3.34 | 1.78 | 2.52 | 3.12 | |
+| [the floor](full-relays.md#the-targets) | | 1.3 (0.8-2.3 by day) | | | | | p95 of 1.05 |
+
+The days' p95 has not moved beyond noise, where the aim was to halve it. The floor allows that, but no design here does. **Small downloads
+are 37% slower than they were,** mostly because [a connection must have 1,200 chunks to repay it](one-dialler.md#the-number-of-connections): a download of 5 MB cannot
+grow, while large ones keep up to 32 connections. Both cures raise the worst ratio, and 400 chunks made the budget's `full` much worse with packets.
+
 ## Public seeding
 
 A byte from a public seeder crosses three relays and not five, so `get --seed --public` exists for institutions. It is

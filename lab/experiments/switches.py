@@ -80,6 +80,12 @@ RULES: dict[str, Switch] = {
     "least-overlap": edit(
         SPARES, "CircuitPool.take_best_spare", "for circuit in in_use", "for circuit in ()"
     ),
+    "early-line": edit(
+        "swarm.download.fetch",
+        "PieceFetcher._wait_in_line",
+        "table.parcels_left >",
+        "self._manifest.piece_count > table.parcels_left >",
+    ),
     "slow-start": constant(CONNECTION, "SLOW_START_EXIT_CHUNKS", 0),
     "merits": constant(SEEDING, "DELIVERY_WEIGHT_EXPONENT", 0),
     "missed-acks": constant(SEEDING, "MISSED_ACK_WEIGHT_FACTOR", 1),

@@ -44,6 +44,8 @@ DESIGNS = {
     "for-small-files": FOR_SMALL_FILES,
     "today": "",
     "steeper": "reference_size=7 rate_exponent=0.75 remaining_exponent=0.55 age_exponent=0.55",
+    "fewer-connections": "reference_size=7 min_chunks_when_full=750",
+    "short-first": "reference_size=5 remaining_exponent=1.5 min_chunks_when_full=750",
     "no-ageing": "age_exponent=0",
     "little-ageing": "reference_size=9 remaining_exponent=0.65 age_exponent=0.3",
     "coupled": f"{NO_ORDER} coupled=1",
@@ -143,11 +145,13 @@ def main() -> None:
     parser.add_argument("designs", nargs="*", default=list(DESIGNS))
     parser.add_argument("--workloads", default="peak,duel-busy,steady-arrivals,slow-relays,random")
     parser.add_argument("--seeds", type=int, default=48)
+    parser.add_argument("--first-seed", type=int, default=1)
     figures = "circuits", "twentieth", "last_mbit", "worst", "small", "medium", "large"
     parser.add_argument("--also", choices=figures, help="one more figure for each cell")
     parser.add_argument("--jobs", type=int, default=8)
     options = parser.parse_args()
-    names, seeds = options.workloads.split(","), range(1, options.seeds + 1)
+    names = options.workloads.split(",")
+    seeds = range(options.first_seed, options.first_seed + options.seeds)
     with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(options.jobs) as pool:
         program = Path(folder, "model")
         source = Path(__file__).with_name("model.cpp")
