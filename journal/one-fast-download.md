@@ -2,7 +2,7 @@
 
 **Answer.** The processor of the slower end, whose event loop shares the interpreter's lock with the threads that read,
 hash and write. No window, disk buffer or count of connections limits it. Workers now keep the lock while they hash, and
-run while the kernel sends. **By the costs below, 550 Mbit/s on `sprint` and 700 in its steady part are still missed.**
+run while the kernel sends. **`sprint` gives 220-233 Mbit/s, and misses its target of 550.**
 
 Unless stated, figures come from three cores of a shared EPYC virtual machine with CPython 3.11. Its speed varied by
 half from run to run, so each cost is given beside that of unchanged relays in the same run.
@@ -71,6 +71,20 @@ Loop time for a chunk, as a multiple of a relay's, in three alternated downloads
 | not kept: that, with a preloaded free list for buffers of a cell's size | 1.17, 1.14, 1.14 | 1.46, 1.49, 1.46 |
 
 `lab fingerprint yardstick/workloads/smoke.json --scale 0.2` gives the same 58,534 datagrams before and after.
+
+## The whole download
+
+`sprint` under the judge, alone on a 32-core virtual machine, in Mbit/s. The two rows are from different sittings. In the
+bracketed runs, the machine's host was contended.
+
+| | packing on, the default | packing off |
+|---|---|---|
+| 820e43f4, before these changes | (147), (177), 195 | (224), (222), 232 |
+| after them | 233, 220, (115) | 218, 249, (92) |
+
+**These runs do not prove a gain,** and their steady part was not timed. The first row suggested that the look for packable
+pieces costs 15%. But in four alternated pairs on three cores, the seeder's workers took 2.3-2.9 us a chunk with it and
+2.0-2.4 without, and its loop took the same. The next step is `lab.benchmarks.ends` with both builds on a steady machine.
 
 ## What still separates each figure from its roofline
 
