@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import NamedTuple, Protocol
 
 from lanternfish import system
+from lanternfish.manifest import Manifest
 
 
 class EntryKind(Enum):
@@ -113,6 +114,11 @@ class Disk(Protocol):
 def join_manifest_path(root: Path, *names: str) -> Path:
     """Joins file names from a manifest onto `root`, escaping names that this system does not allow."""
     return root.joinpath(*map(system.to_disk_file_name, names))
+
+
+def path_of_file(root: Path, manifest: Manifest, file: int) -> Path:
+    """Returns where a file is in the collection at `root`. A lone file is `root` itself."""
+    return join_manifest_path(root, *manifest.files[file].path) if manifest.is_folder else root
 
 
 def to_manifest_names(parts: Iterable[str]) -> tuple[str, ...]:

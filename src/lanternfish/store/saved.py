@@ -14,7 +14,7 @@ from typing import TypedDict
 from lanternfish.manifest import MAX_MANIFEST_BYTES, Manifest, ShareUri, shown
 from lanternfish.manifest.encoding import recover_collection_name
 from lanternfish.manifest.names import invalid_name_reason
-from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, join_manifest_path
+from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, join_manifest_path, path_of_file
 from lanternfish.store.removal import delete_working_files
 from lanternfish.store.source import (
     REPLACED_FILES_FOLDER,
@@ -50,11 +50,7 @@ class LocalCollection:
     downloaded: bool = field(default=False, compare=False)
 
     def path_of(self, file: int) -> Path:
-        return (
-            join_manifest_path(self.path, *self.manifest.files[file].path)
-            if self.manifest.is_folder
-            else self.path
-        )
+        return path_of_file(self.path, self.manifest, file)
 
 
 class PartialCopySize(TypedDict):

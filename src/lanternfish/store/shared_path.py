@@ -19,7 +19,7 @@ from lanternfish.manifest import (
     shown,
 )
 from lanternfish.store.dates import is_same_date
-from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, join_manifest_path
+from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, path_of_file
 from lanternfish.store.hashes import (
     HashedFile,
     HashesByPath,
@@ -242,11 +242,7 @@ class SharedPath:
         return "/".join(file.path) if self.manifest.is_folder else ""
 
     def _path_of(self, file: int) -> Path:
-        return (
-            join_manifest_path(self.path, *self.manifest.files[file].path)
-            if self.manifest.is_folder
-            else self.path
-        )
+        return path_of_file(self.path, self.manifest, file)
 
 
 def _build_manifest(root: Path, name: str, files: Iterable[ManifestFile], is_folder: bool) -> Manifest:
