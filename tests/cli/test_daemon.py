@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfish.client.download_queue import MAX_ACTIVE_DOWNLOADS
-from lanternfish.client.tasks.download import MISSING_DISK_RETRY_S
+from lanternfish.client.tasks.claiming import MISSING_DISK_RETRY_S
 from lanternfish.library.database import Database
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Refused, call_api_method

@@ -152,7 +152,7 @@ def test_disks_are_named_without_touching_them(monkeypatch):
 def test_seeding_downloads_on_a_hung_disk_do_not_take_every_place_for_rechecks(
     owner, reader, hang, monkeypatch
 ):
-    monkeypatch.setattr("lanternfish.client.client.MAX_CONCURRENT_RECHECKS", 2)
+    monkeypatch.setattr("lanternfish.client.download_order.MAX_CONCURRENT_RECHECKS", 2)
     for folder in "nas/films0", "nas/films1", "nas/films2", "tapes":
         link = share(reader, folder)["link"]
         last = owner.do("get", link=link, to=str(owner.folder / folder), seed=True)

@@ -14,6 +14,7 @@ from lanternfish.archive import repair_plan
 from lanternfish.archive.copies import MirrorFolder
 from lanternfish.archive.fixity import has_fixity_record
 from lanternfish.client.tasks import verify
+from lanternfish.client.tasks.claiming import DestinationClaimer
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.library import library
 from lanternfish.library.choices import hashed_record_key
@@ -346,7 +347,7 @@ FIRST_EDITION = call.a_second_process_gets(0, only=False, killed_at=None)
 )
 def waiting_update_undoes_later_edition():
     """An update decides which edition it replaces each time that it starts."""
-    return [patch.object(DownloadTask, "_edition_to_replace", lambda _: None)]
+    return [patch.object(DestinationClaimer, "_edition_to_replace", lambda _: None)]
 
 
 @bug(

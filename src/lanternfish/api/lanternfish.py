@@ -24,8 +24,9 @@ from lanternfish.client.events import (
     ShareAnnounced,
     WaitingEvent,
 )
+from lanternfish.client.one_shot_requests import coroutine_for_request
 from lanternfish.client.task import TransferTask, close_on_exit
-from lanternfish.client.tasks.one_shots import OnDemandPieceFetcher, coroutine_for_request, run_to_end
+from lanternfish.client.tasks.one_shots import OnDemandPieceFetcher, run_to_end
 from lanternfish.library.library import Library
 from lanternfish.library.requests import (
     CollectionDescription,

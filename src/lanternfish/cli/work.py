@@ -199,7 +199,7 @@ def run_one_shot_request(
     common: CommonOptions, command: str, request: "OneShotRequest", limits: "Limits", show: EventHandler
 ) -> bool:
     """Runs a request that is not stored for later. Returns False if a signal interrupted it."""
-    from lanternfish.client.tasks.one_shots import coroutine_for_request
+    from lanternfish.client.one_shot_requests import coroutine_for_request
 
     if daemon := connect_to_running_daemon(common):
         return _show_all(daemon.run_one_shot(request), show)

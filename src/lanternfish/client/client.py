@@ -19,10 +19,13 @@ from typing import Any, TypeVar
 
 from lanternfish.client.agenda import Agenda
 from lanternfish.client.catalogue_finder import find_catalogue
-from lanternfish.client.download_queue import MAX_ACTIVE_DOWNLOADS, MAX_CONCURRENT_RECHECKS, DownloadQueue
+from lanternfish.client.download_order import DownloadOrder
+from lanternfish.client.download_queue import MAX_ACTIVE_DOWNLOADS
 from lanternfish.client.events import Event, TaskFailed, WaitingEvent, event_from_json
 from lanternfish.client.newer_editions import NewerEditionWatcher
 from lanternfish.client.seeds import SeedManager
+from lanternfish.client.sides import SideChooser
+from lanternfish.client.submissions import store_change, store_requests
 from lanternfish.client.task import DISK_RETRY_S, OneShotTask, Task, TransferTask
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.directory import Network, Side
@@ -33,11 +36,10 @@ from lanternfish.library.changes import DerivedValues, changed_keys, keys_with
 from lanternfish.library.choices import LibrarySnapshot, Transfer
 from lanternfish.library.library import NO_SUCH_TRANSFER_MESSAGE, Library, new_transfer_id
 from lanternfish.library.roles import SeedingRole
-from lanternfish.library.validation import normalise_share_link, refusal_after_withdrawal
-from lanternfish.manifest import ShareUri, shown
+from lanternfish.manifest import shown
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.errors import HOME_DISK_FULL_CAUSE, Refused, is_due_to_full_disk
-from lanternfish.swarm.download import ViewedPieces, disk_job_queue_name
+from lanternfish.swarm.download import ViewedPieces
 from lanternfish.wire import Address
 
 ResultT = TypeVar("ResultT")
@@ -132,17 +134,14 @@ class Client:
         self.repair_lock = Semaphore(host, 1)
         # The link of the collection whose files are being repaired, if any.
         self.repairing: str | None = None
-        self._keep_circuits_ready_s = keep_circuits_ready_s
-        self._circuits_ready_until = -math.inf
-        self._downloading = False
+        self._sides = SideChooser(keep_circuits_ready_s)
         self._closed = False
         self._reason_to_suspend: WaitingEvent | None = None
         self._suspended_at = now
         self._full_disk_reported_at = self._swept_at = self._progress_due_at = -math.inf
         # The tasks that are not allowed to run, each with the `stage` of its `WaitingEvent` event.
         self._wait_stages: dict[Task, str] = {}
-        self._queue = DownloadQueue(DownloadTask.is_stalled, precedence=DownloadTask.precedence)
-        self._rechecks: dict[str | None, DownloadQueue[DownloadTask]] = {}  # By disk, since one may hang.
+        self._order = DownloadOrder()
         self._timer = host.timer(self._periodic_reconcile, now)
         self._sync_tasks_with_choices(now)
         if network:
@@ -198,68 +197,17 @@ class Client:
         self, request: requests.TransferRequest, *more: requests.TransferRequest
     ) -> list[tuple[TransferTask, int]]:
         """Stores requests, and returns the task of each, with the round that its `outcome_of` takes."""
-        # Validating a request reads the disk. Each path gets its own job queue, so that one hung disk does
-        # not block requests for other paths.
-        match request:
-            # Use the download's own queue, so that a download that was just removed has released its folder
-            # first.
-            case requests.DownloadRequest():
-                queue = disk_job_queue_name(ShareUri.parse(link := normalise_share_link(request.link)))
-                for task in [*self._by_subject.get(link, ())] if request.only else ():
-                    if isinstance(task, DownloadTask):
-                        await task.require_patterns_match_files(request.only)
-            case requests.ShareRequest():
-                queue = f"validating {request.path}"
-            case _:
-                queue = f"validating {type(request).__name__}"
-        withdrawn = await self._withdraw_before_reading([request, *more])
-        try:
-            added = await self.host.await_blocking_job(
-                queue, partial(self.library.accept_requests, request, *more)
-            )
-        except Refused as refusal:
-            self.reconcile_tasks(self.host.now)  # Even a refused request may have withdrawn a file.
-            raise refusal_after_withdrawal(refusal, withdrawn) from None
-        return self._retry_transfers(*added)
-
-    async def _withdraw_before_reading(self, wanted: Sequence[requests.TransferRequest]) -> list[str]:
-        """Withdraws what a request with several paths excludes, even while one of their disks hangs."""
-        offers = [one for one in wanted if isinstance(one, requests.RequestWithExclusionRules)]
-        has_several = len(offers) > 1 or isinstance(wanted[0], requests.PublishCatalogueRequest)
-        if not any(map(requests.states_exclusions, offers)):
-            return []
-        if not (has_several or any(path.unreviewed for path in self.choices.restricted_paths().values())):
-            return []
-        from lanternfish.library.first_withdrawal import withdraw_before_reading
-
-        return await self.run_library_transaction(partial(withdraw_before_reading, self.library, offers))
+        return self._retry_transfers(*await store_requests(self, [request, *more], self._by_subject))
 
     async def change_transfer(self, request: requests.TransferChange) -> tuple[TransferTask, int]:
         if (task := self.transfers.get(request.id)) is None:
             raise Refused(NO_SUCH_TRANSFER_MESSAGE)
-        discards = isinstance(request, requests.RemoveTransfer) and request.discard
-        if discards and self.repairing and task.may_write_to_collection(self.repairing):
-            raise Refused("This download is being repaired. Discard it after the repair has finished.")
-        if isinstance(request, requests.AddFilesToDownload):
-            if not (isinstance(task, DownloadTask) and task.manifest):
-                raise Refused("Files can be chosen only in a download whose list of files has arrived.")
-            if request.files and max(request.files) >= len(task.manifest.files):
-                raise Refused("There is no file with that index. Choose from what `files` lists.")
         resume_data = task.resume_data
-        places: set[str] = set()
-        if isinstance(request, requests.RemoveTransfer):
-            places.update(task.collection_paths, self.choices.paths_scheduled_by(task.id))
-        # A folder keeps its scheduled fixity checks if another transfer still uses it.
-        if places & self.choices.schedules.keys():
-            places.difference_update(
-                *(other.collection_paths for other in self.transfers.values() if other is not task)
-            )
-        change = partial(self.library.change_transfer, request, places)
-        round = await self.host.await_blocking_job("library", change)
+        round = await store_change(self, task, request)
         if not isinstance(request, requests.RemoveTransfer):
             return self._retry_transfers((request.id, round))[0]
         self.reconcile_tasks(self.host.now)
-        if discards and isinstance(task, DownloadTask) and not resume_data.saved:
+        if request.discard and isinstance(task, DownloadTask) and not resume_data.saved:
             await task.discard_partial_data()
         return task, round
 
@@ -305,6 +253,9 @@ class Client:
     def downloads_saved_at(self, path: str) -> list[DownloadTask]:
         ids = keys_with(self._derived.of(self.library.resume_data, _SAVED_PATH), {path})
         return [task for task in map(self.transfers.get, ids) if isinstance(task, DownloadTask)]
+
+    def downloads_replaced_by(self, link: str) -> list[DownloadTask]:
+        return self.newer_editions.downloads_replaced_by(link)
 
     async def wait_for_ledgers(self) -> None:
         """Waits, just after a start, until each stored download has read its progress from its own disk."""
@@ -450,24 +401,8 @@ class Client:
         ready = [task for task in transfers if not (task.failure or task.is_finished)]
         ready = [task for task in ready if not self._reason_not_to_run(task, now)]
         downloads = [task for task in ready if isinstance(task, DownloadTask)]
-        # An unfinished download is stopped when a newer edition is to replace it. Otherwise it would keep the
-        # lock on its folder, and could block the update indefinitely.
-        updates = [task for task in downloads if task.request.replace]
-        unsaved = (task for task in downloads if not (task.goal_reached or task.request.replace))
-        being_replaced = {task for task in unsaved if any(update.is_update_of(task) for update in updates)}
-        downloads = [task for task in downloads if task not in being_replaced]
-        fetching = [task for task in downloads if task.needs_download_guards]
-        queued = self._queue.update_and_list_waiting(fetching, now)
-        self._give_way(fetching, now)
-        self._reconcile_delay = len(fetching) // 100 * RECONCILE_DELAY_PER_100_DOWNLOADS_S
-        rechecked = [task for task in downloads if task.needs_reverification]
-        for mount in dict.fromkeys([*self._rechecks, *(task.resume_data.mount for task in rechecked)]):
-            queue = self._rechecks.setdefault(
-                mount, DownloadQueue(DownloadTask.is_stalled, MAX_CONCURRENT_RECHECKS)
-            )
-            queued |= queue.update_and_list_waiting(
-                [task for task in rechecked if task.resume_data.mount == mount], now
-            )
+        being_replaced, queued, fetching_count = self._order.arrange(downloads, now)
+        self._reconcile_delay = fetching_count // 100 * RECONCILE_DELAY_PER_100_DOWNLOADS_S
         wanted: set[Task] = {task for task in ready if task not in being_replaced and task not in queued}
         self.one_shot_tasks = {
             id: one for id, one in self.one_shot_tasks.items() if one.is_running or not one.abandoned
@@ -501,15 +436,11 @@ class Client:
             else:
                 self.agenda.leave_line(one)
         if self._user:
-            self._choose_sides(transfers, bool(fetching), now)
+            tasks, suspended = (*transfers, *self.one_shot_tasks.values()), bool(self._suspension)
+            self._sides.choose(
+                self._user, tasks, self.choices, now, downloading=fetching_count > 0, suspended=suspended
+            )
         self.news.notify()
-
-    def _give_way(self, fetching: list[DownloadTask], now: float) -> None:
-        """Runs downloads in the background while one that the user has put ahead of them is moving."""
-        ordered = sorted(fetching, key=DownloadTask.precedence)
-        leader = next((task for task in ordered if not task.is_stalled(now)), None)
-        for task in fetching:
-            task.set_outranked(leader is not None and task.precedence() > leader.precedence())
 
     def wait_reason(self, task: Task, now: float) -> WaitingEvent | None:
         """Returns why a transfer is not running, or None if it is running, has failed or has finished."""
@@ -641,24 +572,6 @@ class Client:
             retry_s = reason.retry_s and round(reason.retry_s - (now - self._suspended_at))
             return WaitingEvent(reason.stage, reason.cause, retry_s)
         return None
-
-    def _choose_sides(self, transfers: list[TransferTask], downloading: bool, now: float) -> None:
-        """Chooses whether the node keeps links to guards for downloading, for seeding, or for both.
-
-        A guard can identify a seeder among its users by timing their links. A user that only seeds must
-        therefore have no link to a guard on the download side.
-        """
-        if downloading or self._downloading:
-            self._circuits_ready_until = now + self._keep_circuits_ready_s
-        self._downloading = downloading
-        standing_by = now < self._circuits_ready_until and not self._suspension
-        self.user_node.keep_circuits_ready(standing_by, now)
-        seeds = self.choices.active_visibilities
-        tasks = *transfers, *self.one_shot_tasks.values()
-        fetches = standing_by or any(task.is_running and task.needs_download_guards for task in tasks)
-        sides = [Side.DOWNLOAD] * fetches + [Side.SEED] * any(seeds)
-        public = "public" in seeds and "hidden" not in seeds
-        self.user_node.keep_guards_only_for(sides, now, public=public)
 
     def _periodic_reconcile(self, now: float) -> None:
         if now >= self._swept_at + SWEEP_INTERVAL_S:

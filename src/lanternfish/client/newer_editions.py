@@ -6,17 +6,14 @@ could stall it on purpose, and so learn which catalogues its reader follows.
 
 import contextlib
 from functools import partial
-from typing import TYPE_CHECKING
 
 from lanternfish import system
 from lanternfish.client.events import NewerEditionListed
+from lanternfish.client.task import TaskContext
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.library.subscriptions import NewerEdition, SubscriptionTable
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
-
-if TYPE_CHECKING:
-    from lanternfish.client.client import Client
 
 NEWER_EDITION_POLL_INTERVAL_S = 1
 
@@ -24,7 +21,7 @@ NEWER_EDITION_POLL_INTERVAL_S = 1
 class NewerEditionWatcher:
     """Follows the home's catalogues, for as long as `run` is running."""
 
-    def __init__(self, client: "Client") -> None:
+    def __init__(self, client: TaskContext) -> None:
         self.by_link: dict[str, NewerEdition] = {}  # By the link of a download.
         self._client = client
         self._judged: object = None  # The catalogues and the links from which `by_link` was worked out.

@@ -9,11 +9,11 @@ from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.client.anthologies import AnthologySeeder
-from lanternfish.client.task import close_on_exit, user_message_for_error
+from lanternfish.client.task import TaskContext, close_on_exit, user_message_for_error
 from lanternfish.host import ConditionVariable, Semaphore
 from lanternfish.library.changes import changed_keys
 from lanternfish.library.choices import PublishedEdition, ServableLink
@@ -22,9 +22,6 @@ from lanternfish.rendezvous.service import Listing
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import SharedPath, disk_name
 from lanternfish.swarm.upload import Seeding
-
-if TYPE_CHECKING:
-    from lanternfish.client.client import Client
 
 SEED_RETRY_INTERVAL_S = 30
 # Further seeds on one disk wait to be opened. Otherwise one turn of the event loop could start thousands.
@@ -40,10 +37,16 @@ CHECK_DELAY_PER_FILE_S = 0.002
 CHECK_DELAY_PER_SEED_S = 0.01
 
 
+class SeedingContext(TaskContext, Protocol):
+    """What the code that serves the user's own files may use of the `Client`."""
+
+    seeds: "SeedManager"
+
+
 class Seed:
     """Serves one link from one path, and retries periodically if the link cannot be served."""
 
-    def __init__(self, client: "Client", offer: ServableLink) -> None:
+    def __init__(self, client: SeedingContext, offer: ServableLink) -> None:
         self.offer = offer
         self.shared_path: SharedPath | None = None
         self.seeding: Seeding | None = None
@@ -157,7 +160,7 @@ class Seed:
 class SeedManager:
     """Starts and stops a client's seeds, each of which is identified by a shared path and a link."""
 
-    def __init__(self, client: "Client") -> None:
+    def __init__(self, client: SeedingContext) -> None:
         self._client = client
         self.preparing_slots = Semaphore(client.host, MAX_SEEDS_PREPARING)
         self.opening_slots = defaultdict[str, Semaphore](lambda: Semaphore(client.host, MAX_SEEDS_OPENING))

@@ -2,29 +2,32 @@
 
 import contextlib
 from abc import ABC, abstractmethod
-from collections.abc import Awaitable, Callable, Collection, Iterator
-from typing import TYPE_CHECKING, Any, TypeVar
+from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping, Sequence
+from typing import Any, Protocol, TypeVar
 
 from msgspec.structs import replace
 
 from lanternfish import host
+from lanternfish.client.agenda import Agenda
 from lanternfish.client.events import DownloadSaved, Event, TaskFailed, WaitingEvent
 from lanternfish.directory import Side
-from lanternfish.library.choices import ResumeData, Transfer
+from lanternfish.host import ConditionVariable, Host, Semaphore
+from lanternfish.library.choices import LibrarySnapshot, ResumeData, Transfer
+from lanternfish.library.library import Library
+from lanternfish.library.roles import SeedingRole
 from lanternfish.manifest import Manifest
+from lanternfish.node.user import UserNode
 from lanternfish.runtime.errors import Refused, describe_os_error, describe_unexpected_error
 from lanternfish.store import StoreError
 
-if TYPE_CHECKING:
-    from lanternfish.client.client import Client
-
 DISK_RETRY_S = 30
 
+ResultT = TypeVar("ResultT")
 ClosableT = TypeVar("ClosableT", bound=host.Closable)
 
 
 @contextlib.contextmanager
-def close_on_exit(node_host: host.Host, thing: ClosableT) -> Iterator[ClosableT]:
+def close_on_exit(node_host: Host, thing: ClosableT) -> Iterator[ClosableT]:
     """Closes `thing` when the context exits, passing it the host's current time."""
     try:
         yield thing
@@ -39,18 +42,66 @@ def user_message_for_error(error: Exception) -> str:
     return str(error) if isinstance(error, StoreError | Refused) else describe_unexpected_error(error)
 
 
+class TaskContext(Protocol):
+    """What every task may use of the `Client` that runs it, which documents each member."""
+
+    host: Host
+    library: Library
+    choices: LibrarySnapshot
+    news: ConditionVariable
+    agenda: Agenda["TransferTask"]
+    repairing: str | None
+    repair_lock: Semaphore
+
+    @property
+    def user_node(self) -> UserNode: ...
+
+    @property
+    def transfers(self) -> Mapping[str, "TransferTask"]: ...
+
+    @property
+    def one_shot_tasks(self) -> Mapping[str, "OneShotTask"]: ...
+
+    @property
+    def fixity_locks(self) -> Mapping[str, Semaphore]: ...
+
+    def dispatch_event(self, event: Event, tasks: Sequence["Task"]) -> None: ...
+
+    def schedule_reconcile(self) -> None: ...
+
+    def reconcile_tasks(self, now: float) -> None: ...
+
+    def start_one_shot(self, work: Callable[["OneShotTask"], Awaitable[object]]) -> "OneShotTask": ...
+
+    def release_one_shot(self, one_shot: "OneShotTask", now: float) -> None: ...
+
+    def paused_for_repair(self, link: str) -> contextlib.AbstractContextManager[None]: ...
+
+    async def run_library_transaction(self, change: Callable[[], ResultT], queue: str = ...) -> ResultT: ...
+
+    async def save_resume_data(self) -> None: ...
+
+    async def wait_out_full_disk(
+        self, step: Callable[[], Awaitable[ResultT]], task: "Task | None"
+    ) -> ResultT: ...
+
+    async def lock_seeding_roles(
+        self, *roles: SeedingRole, tentatively: bool = ..., task: "Task | None" = ...
+    ) -> contextlib.ExitStack: ...
+
+
 class Task(ABC):
     """One unit of a client's work, which only the client starts and stops.
 
     An exception in `run` fails this task without affecting any other.
     """
 
-    def __init__(self, client: "Client", id: str) -> None:
+    def __init__(self, client: TaskContext, id: str) -> None:
         self.id = id
         self.client = client
         self.host = client.host
         # Notified after each of this task's events, and when the user changes the task's request.
-        self.news = host.ConditionVariable(client.host)
+        self.news = ConditionVariable(client.host)
         self.failure: str | None = None
         self.failed_at = 0.0
         self.full_disk_wait: WaitingEvent | None = None  # Set while the task waits for room in the home.
@@ -178,7 +229,11 @@ class OneShotTask(Task):
     """A task, such as listing files, that is not stored and lasts only while its requester waits for it."""
 
     def __init__(
-        self, client: "Client", id: str, work: Callable[["OneShotTask"], Awaitable[object]], side: Side | None
+        self,
+        client: TaskContext,
+        id: str,
+        work: Callable[["OneShotTask"], Awaitable[object]],
+        side: Side | None,
     ) -> None:
         super().__init__(client, id)
         # The side of the network whose guards the task is using, or None if it is not using the network.
@@ -209,7 +264,7 @@ class TransferTask(Task):
     The task restarts whenever the transfer's `round` changes, as it does when another request begins.
     """
 
-    def __init__(self, client: "Client", id: str, transfer: Transfer) -> None:
+    def __init__(self, client: TaskContext, id: str, transfer: Transfer) -> None:
         super().__init__(client, id)
         self.transfer = transfer  # The client replaces this whenever the stored transfer changes.
         self.has_read_ledger = True  # False while the home's figures await `read_progress_from_ledger`.

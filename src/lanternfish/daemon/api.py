@@ -17,9 +17,9 @@ from lanternfish.archive.mirror_policy import TARGET_SEEDER_COUNT
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.client.check_logs import open_fixity_log
 from lanternfish.client.client import Client
+from lanternfish.client.one_shot_requests import coroutine_for_request
 from lanternfish.client.task import TransferTask
 from lanternfish.client.tasks.citations import resolve_link
-from lanternfish.client.tasks.one_shots import coroutine_for_request
 from lanternfish.daemon import folders
 from lanternfish.daemon.catalogues import UPDATE_TIMEOUT_S, CatalogueService, SearchCatalogues
 from lanternfish.daemon.checks import FixityScheduler

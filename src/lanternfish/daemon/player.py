@@ -121,7 +121,7 @@ class PlaybackPieceReader:
         tasks = self.transfers_of_link(link)
         for task in tasks:
             if isinstance(task, DownloadTask) and not (task.manifest or task.is_running):
-                task.load_manifest_and_pieces(self._host.now)
+                task.contents.load_manifest_and_pieces(self._host.now)
                 # Wait for the job that reads the stored manifest, by queueing an empty job behind it.
                 await self._host.await_blocking_job(disk_job_queue_name(ShareUri.parse(link)), no_op_callback)
         if self.manifest_if_known(link) or self._is_own(link) or any(task.is_running for task in tasks):
@@ -147,9 +147,9 @@ class PlaybackPieceReader:
                 read = partial(store.read_piece, coming[0])
                 return await self._host.await_blocking_job(disk_job_queue_name(manifest.uri), read)
         for task in self.downloads_of_link(link):
-            if task.can_supply_piece(file, coming[0]):
+            if task.contents.can_supply_piece(file, coming[0]):
                 try:
-                    return await task.read_piece_for_playback(coming)
+                    return await task.contents.read_piece_for_playback(coming)
                 except (DamagedPiecesError, StoreError) as error:
                     # A piece of a deleted file is fetched like any other, but damage is not covered up.
                     look = partial(_lacks_a_file, task.path, manifest, coming[0])

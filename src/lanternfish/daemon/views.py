@@ -160,7 +160,7 @@ class TransferStatusViews:
         ):
             known = replace(known, total_bytes=None)  # The figure that was last shown stands meanwhile.
         if isinstance(transfer, DownloadTask) and saved and transfer.request.files and not known.part:
-            transfer.load_manifest_and_pieces(now)
+            transfer.contents.load_manifest_and_pieces(now)
         notices = [known.notice or transfer.transfer.refusal]
         if isinstance(transfer, DownloadTask) and saved and (deleted := transfer.deletions):
             notices.append(deleted.notice)
@@ -212,7 +212,7 @@ class TransferStatusViews:
     def snapshot_transfer(self, transfer: TransferTask, now: float) -> TransferSnapshot | None:
         files = None
         if isinstance(transfer, DownloadTask):
-            transfer.load_manifest_and_pieces(now)
+            transfer.contents.load_manifest_and_pieces(now)
             files = reduce(union_of_files, (one.files for one in transfer.open_requests))
         if transfer.manifest is None:
             return None

@@ -127,7 +127,7 @@ def test_a_download_that_trickles_keeps_its_place_in_the_queue_until_nothing_arr
     seeder = hostile.add(world, songs, Hostile.having(gap_s=1), public=False)
     world.settle()
     reader = world.downloader(songs)
-    task = Mock(activity_status=reader.download.status, _download=reader.download)
+    task = Mock(activity_status=reader.download.status, download=reader.download)
     world.sim.run_until(lambda: any("slowly" in e["cause"] for e in reader.machine.reported("waiting")), 90)
     assert not DownloadTask.is_stalled(task, world.sim.now)
     seeder.machine.kill()

@@ -5,9 +5,8 @@ import unicodedata
 from functools import partial
 
 from lanternfish.archive.pointer import CatalogueUri, format_version_date
-from lanternfish.client.client import Client
 from lanternfish.client.events import LinkResolved
-from lanternfish.client.task import OneShotTask
+from lanternfish.client.task import OneShotTask, TaskContext
 from lanternfish.client.tasks.one_shots import run_to_end
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, update_catalogues
 from lanternfish.library.subscriptions import WHOLE_EDITIONS_LOCK, SubscriptionTable
@@ -19,7 +18,7 @@ from lanternfish.runtime.errors import Refused
 HELD_EDITION_PATIENCE_S = 30.0
 
 
-async def resolve_link(client: Client, cited: Citation, patience: float | None) -> LinkResolved:
+async def resolve_link(client: TaskContext, cited: Citation, patience: float | None) -> LinkResolved:
     """Resolves any link. One to exact bytes needs no network."""
     if not isinstance(cited.collection, ListedCollection):
         link, table = str(cited.collection), SubscriptionTable(client.library.database)

@@ -5,97 +5,71 @@ import itertools
 from collections.abc import Callable, Collection
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import Any, Protocol
 
 from msgspec.structs import replace
 
 from lanternfish.client import events
 from lanternfish.client.events import Event
-from lanternfish.client.task import TransferTask, close_on_exit, user_message_for_error
-from lanternfish.client.tasks.premises import (
-    SupersededError,
-    advice_for_waiting,
-    edition_to_replace,
-    is_superseded,
-    remove_superseded,
-    why_not_to_begin,
-)
+from lanternfish.client.task import TaskContext, TransferTask, close_on_exit, user_message_for_error
+from lanternfish.client.tasks.claiming import DestinationClaimer
+from lanternfish.client.tasks.contents import DownloadContents
+from lanternfish.client.tasks.premises import SupersededError, is_superseded, remove_superseded
 from lanternfish.client.tasks.saved_copy import Deletions, SavedCopy, SavedCopyWatcher
 from lanternfish.client.tasks.stored_download import (
-    PlaybackStore,
     match_patterns,
     stored_progress,
     unmatched_pattern_message,
 )
 from lanternfish.host import no_op_callback
 from lanternfish.library import rounds
-from lanternfish.library.choices import ResumeData, Transfer
+from lanternfish.library.choices import Transfer
 from lanternfish.library.requests import DownloadRequest, RequestResult, seeder_visibility_of
 from lanternfish.library.roles import seeding_roles_of
 from lanternfish.library.validation import has_staging_folder
 from lanternfish.manifest import Manifest, ShareUri
-from lanternfish.runtime.disks import remember_mount_point
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import (
     LOCAL_DISK,
     STAGING_FOLDER,
     DownloadDestination,
-    PartialCopySize,
-    PieceSet,
     PieceStore,
     StoreError,
     join_manifest_path,
-    mount_point,
     staging_folder_name,
 )
-from lanternfish.store.destination import DestinationInUseError
-from lanternfish.store.place import settle_places_in
 from lanternfish.store.saved import DownloadRecord
 from lanternfish.store.update import UpdateRefusedError
 from lanternfish.swarm.download import Download, disk_job_queue_name
 
-if TYPE_CHECKING:
-    from lanternfish.client.client import Client
 
-# A stopped download's files can be opened for playback. They are closed again after this long without a read,
-# so that other commands can lock them.
-PLAYBACK_STORE_IDLE_S = 20
+class DownloadContext(TaskContext, Protocol):
+    """What a download may use of the `Client`, which also finds the other editions of its collection."""
 
-# A download whose disk or folder is missing checks for it at this interval.
-MISSING_DISK_RETRY_S = 3.0
+    def downloads_saved_at(self, path: str) -> list["DownloadTask"]: ...
 
-
-class _Claim(NamedTuple):
-    """A locked download destination, with its disk's mount point and whether it already held data."""
-
-    destination: DownloadDestination
-    mount: str
-    was_staged: bool
+    def downloads_replaced_by(self, link: str) -> list["DownloadTask"]: ...
 
 
 class DownloadTask(TransferTask):
     """Downloads the collection that a `DownloadRequest` names, and then seeds it if that was requested."""
 
-    def __init__(self, client: "Client", id: str, transfer: Transfer) -> None:
+    client: DownloadContext
+
+    def __init__(self, client: DownloadContext, id: str, transfer: Transfer) -> None:
         super().__init__(client, id, transfer)
         self._uri = ShareUri.parse(self.request.link)
         self.staging = Path(self.path, STAGING_FOLDER, staging_folder_name(self._uri))
         # This is the same job queue that the download uses, so this task's disk jobs run after the
         # download's.
         self._queue = disk_job_queue_name(self._uri)
-        self._download: Download | None = None
-        # The event that reports a missing disk or folder, while the task is waiting for it.
-        self._missing_disk_wait: events.WaitingEvent | None = None
-        self._manifest: Manifest | None = None
-        # The pieces on disk, as last known. This is used only while the download is not running.
-        self._held: Collection[int] = ()
-        self._contents_requested = False
+        self.download: Download | None = None
+        self._claimer = DestinationClaimer(self, self._queue)
         self._is_outranked = False
         self._copy = SavedCopyWatcher(self.host, self.staging, self._on_copy_checked)
         # A cache for `find_excluded_file`: the exclusion rules' hash and the real paths, and their result.
         self._excluded: tuple[object, str | None] = None, None
-        self._playback_store = PlaybackStore(self._uri)
-        self._playback_timer = self.host.timer(self._close_playback_store)
+        self.contents = DownloadContents(client, self, self._uri)
         self._look_for_replaced_editions()
 
     async def catch_up_with_destination(self) -> None:
@@ -138,7 +112,7 @@ class DownloadTask(TransferTask):
             except Exception as error:
                 if not rounds.result_so_far(self.transfer, self.resume_data):
                     self._note_result(RequestResult(error=user_message_for_error(error)))
-                refusal = self._download and self._download.store_refusal
+                refusal = self.download and self.download.store_refusal
                 if isinstance(refusal, UpdateRefusedError) and self.client.library.database.for_daemon:
                     await self._pause_refused_update(refusal)
                 if not self.transfer.waiting:
@@ -171,7 +145,7 @@ class DownloadTask(TransferTask):
             destination = await self._claim_destination()
             request, host = self.request, self.host
             files = [] if request.only else request.files
-            self._download = download = self.client.user_node.start_download(
+            self.download = download = self.client.user_node.start_download(
                 self._uri,
                 destination,
                 host.now,
@@ -185,7 +159,7 @@ class DownloadTask(TransferTask):
             with close_on_exit(host, download):
                 manifest = await self.news.wait_until(lambda: download.manifest)
                 assert manifest
-                self._manifest = manifest
+                self.contents.manifest = manifest
                 self._copy.start_afresh(str(join_manifest_path(destination.directory, manifest.name)))
                 self.update_resume_data(name=manifest.name)
                 if files == []:
@@ -199,49 +173,16 @@ class DownloadTask(TransferTask):
                         await self._until_saved(download, destination)
 
     async def _claim_destination(self) -> DownloadDestination:
-        """Locks the destination. It waits for a full or missing disk, and a daemon for another command."""
-        self._close_playback_store(self.host.now)
-        while True:
-            # An emptied folder looks the same as a different disk mounted in the same place. The download
-            # therefore starts again from nothing only if the user has repeated the request.
-            asked_again = self.resume_data.round != self.transfer.round
-            attempt = partial(self._claim_or_explain, self.request, self.resume_data, asked_again)
-            stage = "disk"
-            try:
-                found = await self.host.await_blocking_job(self._queue, attempt, undo=_release_claim)
-            except DestinationInUseError as error:
-                if not self.client.library.database.for_daemon:
-                    raise
-                stage, found = "queue", str(error)
-            except SupersededError:
-                if not asked_again:
-                    await self._remove_as_superseded(self.transfer)
-                raise
-            except OSError as error:
-                if not (
-                    advice := await self.host.await_blocking_job(
-                        self._queue, partial(advice_for_waiting, error, self.request)
-                    )
-                ):
-                    raise
-                found = f"{error.strerror}. Nothing is lost: {advice}"
-            if isinstance(found, _Claim):
-                break
-            if (
-                absence := events.WaitingEvent(stage, found, MISSING_DISK_RETRY_S, self.link)
-            ) != self._missing_disk_wait:
-                self._missing_disk_wait = absence
-                self.emit_event(absence)
-                self.client.schedule_reconcile()
-            await self.host.sleep(MISSING_DISK_RETRY_S)
-            if self.goal_reached and await self.host.await_blocking_job(
-                self._queue, partial(has_staging_folder, self.request)
-            ):
-                self._missing_disk_wait = None
-                # Rejoin the queue for re-verification, because the reconnected disk may hold thousands of
-                # downloads.
-                self.client.reconcile_tasks(self.host.now)
-        self._missing_disk_wait = None
+        self.contents.close_files(self.host.now)
+        # An emptied folder looks the same as a different disk mounted in the same place. The download
+        # therefore starts again from nothing only if the user has repeated the request.
+        asked_again = self.resume_data.round != self.transfer.round
+        try:
+            found = await self._claimer.claim(asked_again)
+        except SupersededError:
+            if not asked_again:
+                await self._remove_as_superseded(self.transfer)
+            raise
         self._copy.start_afresh()
         if asked_again:
             self.update_resume_data(round=self.transfer.round, saved=None, notice=None)
@@ -249,32 +190,6 @@ class DownloadTask(TransferTask):
             self.update_resume_data(verified_bytes=0, saved=None)
         self.update_resume_data(mount=found.mount)
         return found.destination
-
-    def _claim_or_explain(
-        self, request: DownloadRequest, known: ResumeData, asked_again: bool
-    ) -> _Claim | str:
-        """Locks the destination, or returns a message that says what is missing. It runs as a job."""
-        folder, home = Path(request.to), self.client.library.home
-        settle_places_in(LOCAL_DISK.resolve(folder))
-        if not request.replace and is_superseded(self.transfer):
-            raise SupersededError
-        mount, staged = mount_point(folder), has_staging_folder(request)
-        if not staged and (cause := why_not_to_begin(home, self.id, request, known, mount, asked_again)):
-            return cause
-        remember_mount_point(home, folder)
-        destination = DownloadDestination(
-            self._uri,
-            folder,
-            begin=not staged,
-            replace=request.replace,
-            replace_is_guess=request.update,
-            replaces_edition=self._edition_to_replace(),
-            fetch_missing=asked_again or not (staged and known.saved),
-        )
-        return _Claim(destination, mount, staged)
-
-    def _edition_to_replace(self) -> str | None:
-        return edition_to_replace(self.id, self.transfer, self.client.choices.transfers)
 
     async def _chosen_files(self, manifest: Manifest) -> list[int] | None:
         """Returns the indexes of the files to download, or None for all of them.
@@ -350,16 +265,15 @@ class DownloadTask(TransferTask):
         others = [*self.client.transfers.values()]
         older = others[: others.index(self)] if self.request.replace else []
         overtaken = [task for task in older if isinstance(task, DownloadTask) and self.is_update_of(task)]
-        earlier = self.client.newer_editions.downloads_replaced_by(self.request.link)
+        earlier = self.client.downloads_replaced_by(self.request.link)
         overtaken += [one for one in earlier if one.path == self.path and not one.resume_data.verified_bytes]
         return overtaken + [task for task in self.client.downloads_saved_at(path) if task is not self]
 
     def stop(self, now: float) -> None:
-        if self._download and self._download.store:
-            self._held = self._download.held
+        self.contents.remember_pieces()
         super().stop(now)
-        self._download = self._missing_disk_wait = None
-        self._close_playback_store(now)
+        self.download = self._claimer.wait = None
+        self.contents.close_files(now)
         self._look_for_replaced_editions()
 
     def _look_for_replaced_editions(self) -> None:
@@ -419,7 +333,7 @@ class DownloadTask(TransferTask):
         """Raises `Refused` if a pattern matches no file, provided that the list of files is already known."""
 
         def unmatched() -> str | None:
-            manifest = self._manifest or DownloadRecord(LOCAL_DISK, self.staging, None).manifest()
+            manifest = self.manifest or DownloadRecord(LOCAL_DISK, self.staging, None).manifest()
             return (
                 unmatched_pattern_message(manifest, match_patterns(manifest, patterns)) if manifest else None
             )
@@ -480,7 +394,7 @@ class DownloadTask(TransferTask):
         return not self.request.seed and self.goal_reached
 
     def is_settled(self) -> bool:
-        if not (self._download and self._download.saved and self.is_running) or self.failure:
+        if not (self.download and self.download.saved and self.is_running) or self.failure:
             return super().is_settled()
         is_seeding = self.request.seed and self.goal_reached and self.manifest is not None
         return is_seeding and not (self.request.replace or self.transfer.paused or self.find_excluded_file())
@@ -491,7 +405,7 @@ class DownloadTask(TransferTask):
 
     @property
     def is_seeding_unsaved_files(self) -> bool:
-        return bool(self.request.seed and self._download and not self._download.saved)
+        return bool(self.request.seed and self.download and not self.download.saved)
 
     @property
     def needs_download_guards(self) -> bool:
@@ -503,12 +417,12 @@ class DownloadTask(TransferTask):
 
         This is False while its disk is missing, so that the download does not hold a place in the queue.
         """
-        is_verified = self._download and self._download.saved
-        return not (is_verified or self._missing_disk_wait) and self.goal_reached
+        is_verified = self.download and self.download.saved
+        return not (is_verified or self._claimer.wait) and self.goal_reached
 
     @property
     def _is_choosing(self) -> bool:
-        return bool(self._manifest and rounds.is_listing(self.request))
+        return bool(self.manifest and rounds.is_listing(self.request))
 
     def precedence(self) -> tuple[int, ...]:
         """Returns the key by which the user's downloads are ordered."""
@@ -516,13 +430,13 @@ class DownloadTask(TransferTask):
 
     def set_outranked(self, is_outranked: bool) -> None:
         self._is_outranked = is_outranked
-        if self._download:
-            self._download.background = self.request.background or is_outranked
+        if self.download:
+            self.download.background = self.request.background or is_outranked
 
     def is_stalled(self, now: float) -> bool:
         """Returns whether the download is stalled, waiting for a seeder or for its disk."""
         waiting = self.activity_status(now).get("waiting")
-        is_trickling = self._download and self._download.is_trickling
+        is_trickling = self.download and self.download.is_trickling
         return waiting is not None and waiting["stage"] not in ("checking", "turn") and not is_trickling
 
     def is_update_of(self, other: "DownloadTask") -> bool:
@@ -537,29 +451,29 @@ class DownloadTask(TransferTask):
     def find_excluded_file(self) -> str | None:
         """Returns the name of a file that this download would seed although the user excluded it, or None."""
         choices = self.client.choices
-        if not (self.request.seed and self._manifest):
+        if not (self.request.seed and self.manifest):
             return None
         if self._excluded[0] != (key := (choices.exclusions_version, self._copy.found.real_paths)):
             # Check the location again now, because the files may have just been moved.
             if choices.exclusion_rules_by_path:
                 self._copy.check_soon()
                 self.check_saved_files(self.host.now)
-            self._excluded = key, choices.find_withdrawn_file(self._manifest, key[1])
+            self._excluded = key, choices.find_withdrawn_file(self.manifest, key[1])
         return self._excluded[1]
 
     @property
     def is_working_locally(self) -> bool:
-        return super().is_working_locally or bool(self._download and self._download.is_using_disk)
+        return super().is_working_locally or bool(self.download and self.download.is_using_disk)
 
     @property
     def received_chunks(self) -> int:
-        return fetch.table.received_chunks if self._download and (fetch := self._download.fetch) else 0
+        return fetch.table.received_chunks if self.download and (fetch := self.download.fetch) else 0
 
     def may_write_to_collection(self, link: str) -> bool:
         return link == self.request.link
 
     def is_subject_of_event(self, event: Event, link: str) -> bool:
-        if link != self.request.link or not (self._download and self._download.seeding):
+        if link != self.request.link or not (self.download and self.download.seeding):
             return False
         announcing = isinstance(event, events.WaitingEvent) and event.stage == "announcing"
         return announcing or isinstance(event, events.ShareAnnounced | events.SeededPiecesDamaged)
@@ -579,10 +493,10 @@ class DownloadTask(TransferTask):
         return [self.request.link] if self.request.seed and self.goal_reached else []
 
     def activity_status(self, now: float) -> dict[str, Any]:
-        if (download := self._download) is None:
+        if (download := self.download) is None:
             return {
                 "state": "looking",
-                "waiting": self._missing_disk_wait and self._missing_disk_wait.summary_fields(),
+                "waiting": self._claimer.wait and self._claimer.wait.summary_fields(),
             }
         if self.goal_reached and download.seeding:
             return {"state": "seeding"} | download.seeding.status(now)
@@ -591,66 +505,7 @@ class DownloadTask(TransferTask):
 
     @property
     def manifest(self) -> Manifest | None:
-        return self._manifest
+        return self.contents.manifest
 
     def stored_pieces(self) -> Collection[int]:
-        return self._download.held if self._download and self._download.store else self._held
-
-    def load_manifest_and_pieces(self, now: float) -> None:
-        """Loads the list of files and pieces for a download that has not run since the daemon started."""
-
-        def found(contents: tuple[Manifest, PieceSet, PartialCopySize | None], now: float) -> None:
-            self._manifest, self._held, part = contents
-            known = self.resume_data
-            # Earlier releases did not record the size of a partial copy.
-            if known.saved and part and not known.part:
-                self.update_resume_data(part=part)
-
-        if self._may_open_for_playback and not (self._contents_requested or self._manifest):
-            self._contents_requested = True
-            self.host.run(
-                self._queue,
-                partial(self._playback_store.load_manifest_and_pieces, self.request),
-                found,
-                no_op_callback,
-            )
-            self._close_playback_store(now)
-
-    def can_supply_piece(self, file: int, piece: int) -> bool:
-        """Returns whether the download has this piece of a chosen file, or is running and will fetch it."""
-        chosen = self.request.files
-        is_held = piece in self.stored_pieces() and not self.missing_files_event
-        return (chosen is None or file in chosen) and (self.is_running or is_held)
-
-    async def read_piece_for_playback(self, coming: list[int]) -> bytes | None:
-        """Reads the first of the `coming` pieces for playback, or returns None if it has not arrived yet.
-
-        Any of the pieces that are missing are moved to the front of the download.
-        """
-        held, download = self.stored_pieces(), self._download
-        if download and (missing := [piece for piece in coming if piece not in held]):
-            download.prioritise_pieces(missing, self.host.now)
-        if coming[0] in held and download and download.store:
-            return await self.host.await_blocking_job(
-                self._queue, partial(download.store.read_piece, coming[0])
-            )
-        if coming[0] in held and self._may_open_for_playback:
-            self._playback_timer.set(self.host.now + PLAYBACK_STORE_IDLE_S)
-            return await self.host.await_blocking_job(
-                self._queue, partial(self._playback_store.read_piece, self.request, coming[0])
-            )
-        return None
-
-    @property
-    def _may_open_for_playback(self) -> bool:
-        return not self.is_running and self.client.repairing != self.request.link
-
-    def _close_playback_store(self, now: float) -> None:
-        if self._contents_requested or self._playback_timer.armed or self._playback_store.is_open:
-            self._playback_timer.cancel()
-            self.host.run(self._queue, self._playback_store.close, no_op_callback, no_op_callback)
-
-
-def _release_claim(found: _Claim | str) -> None:
-    if isinstance(found, _Claim):
-        found.destination.close()
+        return self.contents.stored_pieces()

@@ -11,7 +11,7 @@ from collections import deque
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import Any
 from weakref import WeakValueDictionary
 
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
@@ -28,7 +28,7 @@ from lanternfish.client.events import (
     TaskFailed,
     WaitingEvent,
 )
-from lanternfish.client.task import TransferTask, close_on_exit, user_message_for_error
+from lanternfish.client.task import TaskContext, TransferTask, close_on_exit, user_message_for_error
 from lanternfish.client.tasks.curator import MirrorCurator, SharedCopyFinder
 from lanternfish.client.tasks.fetching import AwaitableDownload
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, CatalogueSubscriber
@@ -55,9 +55,6 @@ from lanternfish.store import (
     staging_folder_name,
 )
 from lanternfish.store.selection import join_truncated
-
-if TYPE_CHECKING:
-    from lanternfish.client.client import Client
 
 MAX_CONCURRENT_MIRROR_DOWNLOADS = 3
 # The most tasks that wait for their first slot. Further collections wait without a task, since one takes
@@ -412,7 +409,7 @@ class CatalogueMirror:
 class MirrorTask(TransferTask):
     """Runs a `CatalogueMirror` for a stored `Mirror` request, and summarises its progress."""
 
-    def __init__(self, client: "Client", id: str, transfer: Transfer) -> None:
+    def __init__(self, client: TaskContext, id: str, transfer: Transfer) -> None:
         super().__init__(client, id, transfer)
         self._uri = CatalogueUri.parse(self.request.link)
         # Kept after the task stops, because it knows which collections the task writes to.

@@ -6,19 +6,12 @@ from pathlib import Path
 from statistics import median_high
 from typing import TypeVar
 
-from lanternfish.client.client import Client
 from lanternfish.client.events import FileListReceived
-from lanternfish.client.task import OneShotTask, close_on_exit
+from lanternfish.client.task import OneShotTask, TaskContext, close_on_exit
 from lanternfish.client.tasks.fetching import AwaitableDownload
 from lanternfish.directory import Side
 from lanternfish.host import ConditionVariable, no_op_callback
-from lanternfish.library import requests
-from lanternfish.library.validation import (
-    absolute_path,
-    normalise_catalogue_link,
-    normalise_share_link,
-    parse_citation,
-)
+from lanternfish.library.validation import normalise_share_link
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.rendezvous.client import SeederLookup, SwarmSizeQuery
@@ -37,30 +30,7 @@ OneShotCoroutineFunction = Callable[[OneShotTask], Awaitable[object]]
 ResultT = TypeVar("ResultT")
 
 
-def coroutine_for_request(request: requests.OneShotRequest) -> OneShotCoroutineFunction:
-    """Returns the coroutine function that carries out a request. Raises `Refused` if it is malformed."""
-    match request:
-        case requests.ListFiles():
-            return partial(list_files, _uri(request.link))
-        case requests.LookUpCollection():
-            from lanternfish.client.tasks.citations import look_up_collection
-
-            if isinstance((cited := parse_citation(request.link)).collection, ShareUri):
-                raise Refused("That link names no catalogue, so there is nothing to look up.")
-            return partial(look_up_collection, cited, request.patience)
-        case requests.FetchReplacementFiles():
-            folder = Path(absolute_path(request.folder))
-            return partial(fetch_copies, _uri(request.link), folder, request.files, request.patience)
-        case requests.UpdateCatalogues():
-            from lanternfish.client.tasks.subscriber import (
-                update_catalogues,  # Imported lazily, to keep listing files fast.
-            )
-
-            links = [*map(normalise_catalogue_link, request.links)]
-            return partial(update_catalogues, links, request.patience, only_followed=request.only_followed)
-
-
-async def run_to_end(client: Client, work: OneShotCoroutineFunction) -> OneShotTask:
+async def run_to_end(client: TaskContext, work: OneShotCoroutineFunction) -> OneShotTask:
     """Runs a one-shot task, and returns it once it has finished. Raises Refused if it fails."""
     task = client.start_one_shot(work)
     try:
@@ -167,7 +137,7 @@ async def _count_complete(user: UserNode, side: Side, uri: ShareUri, seeders: in
 class OnDemandPieceFetcher:
     """Fetches pieces as they are needed for viewing or playback, without storing or downloading the file."""
 
-    def __init__(self, client: Client, link: str, manifest: Manifest | None = None) -> None:
+    def __init__(self, client: TaskContext, link: str, manifest: Manifest | None = None) -> None:
         self._client = client
         self._uri = ShareUri.parse(link)
         self._known_manifest = manifest
@@ -247,5 +217,5 @@ class OnDemandPieceFetcher:
         return TimeoutError(wait.cause if (wait := self.wait_reason) else "nothing has arrived")
 
 
-def _uri(link: str) -> ShareUri:
+def parse_share_link(link: str) -> ShareUri:
     return ShareUri.parse(normalise_share_link(link))

@@ -2,16 +2,13 @@
 
 import contextlib
 from functools import partial
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from lanternfish.archive.catalogue import Catalogue
-from lanternfish.archive.pointer import (
-    CatalogueUri,
-    SignedEditionPointer,
-    unix_time_of_version,
-)
+from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer, unix_time_of_version
 from lanternfish.client.anthologies import anthology_of
 from lanternfish.client.events import EditionPublished, Event
+from lanternfish.client.seeds import SeedingContext
 from lanternfish.client.task import close_on_exit
 from lanternfish.client.tasks.announcing import (
     POINTER_LOOKUP_GRACE_S,
@@ -33,9 +30,6 @@ from lanternfish.runtime.errors import Refused
 from lanternfish.store.selection import join_truncated
 from lanternfish.swarm.upload import Seeding
 
-if TYPE_CHECKING:
-    from lanternfish.client.client import Client
-
 PUBLISH_POLL_INTERVAL_S = 0.25
 USAGE_COUNT_INTERVAL_S = 60
 MAX_UNLISTED_NAMES_SHOWN = 20
@@ -48,7 +42,7 @@ class PublishTask(SeedingTask):
 
     _ISSUED_DESPITE_DOUBT = "The new edition is out, and lists those files as they were before. "
 
-    def __init__(self, client: "Client", id: str, transfer: Transfer) -> None:
+    def __init__(self, client: SeedingContext, id: str, transfer: Transfer) -> None:
         super().__init__(client, id, transfer)
         self._announced: tuple[SignedEditionPointer, CataloguePointerAnnouncer, Seeding] | None = None
         self._opened: tuple[PublishedEdition, Catalogue] | None = None

@@ -8,7 +8,7 @@ from abc import abstractmethod
 from collections.abc import Callable, Collection, Iterator
 from functools import partial
 from pathlib import Path, PurePath
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import Any, NamedTuple
 
 from lanternfish.client.events import (
     Event,
@@ -19,7 +19,7 @@ from lanternfish.client.events import (
     TransferChangedNotice,
     WaitingEvent,
 )
-from lanternfish.client.seeds import SHARED_FILE_CHECK_INTERVAL_S, Seed
+from lanternfish.client.seeds import SHARED_FILE_CHECK_INTERVAL_S, Seed, SeedingContext
 from lanternfish.client.task import DISK_RETRY_S, TransferTask, user_message_for_error
 from lanternfish.host import TaskGroup
 from lanternfish.library import links
@@ -29,9 +29,6 @@ from lanternfish.library.roles import seeding_roles_of
 from lanternfish.manifest import Manifest, shown
 from lanternfish.store import disk_name
 from lanternfish.store.selection import join_truncated
-
-if TYPE_CHECKING:
-    from lanternfish.client.client import Client
 
 # A report examines every seed of the task, so changes are batched for this long for each hundred paths.
 REPORT_DELAY_PER_100_PATHS_S = 0.015
@@ -54,9 +51,10 @@ class _OwnLinks(NamedTuple):
 class SeedingTask(TransferTask):
     """The base class for tasks that issue links for the user's own files: shares and publications."""
 
+    client: SeedingContext
     _ISSUED_DESPITE_DOUBT = ""  # What a request with files in doubt has done besides serving the others.
 
-    def __init__(self, client: "Client", id: str, transfer: Transfer) -> None:
+    def __init__(self, client: SeedingContext, id: str, transfer: Transfer) -> None:
         super().__init__(client, id, transfer)
         # Warnings about the shared paths, as they were when the task started.
         self._warnings: str | None = None

@@ -1,0 +1,77 @@
+"""Checks the user's requests against the running tasks, and has the library commit them."""
+
+from collections.abc import Mapping, Sequence
+from functools import partial
+
+from lanternfish.client.task import TaskContext, TransferTask
+from lanternfish.client.tasks.download import DownloadTask
+from lanternfish.library import requests
+from lanternfish.library.validation import normalise_share_link, refusal_after_withdrawal
+from lanternfish.manifest import ShareUri
+from lanternfish.runtime.errors import Refused
+from lanternfish.swarm.download import disk_job_queue_name
+
+
+async def store_requests(
+    client: TaskContext,
+    wanted: Sequence[requests.TransferRequest],
+    tasks_by_subject: Mapping[str, Sequence[TransferTask]],
+) -> Sequence[tuple[str, int]]:
+    """Commits requests together, and returns the id and round of each one's transfer."""
+    # Validating a request reads the disk. Each path gets its own job queue, so that one hung disk does
+    # not block requests for other paths.
+    match request := wanted[0]:
+        # Use the download's own queue, so that a download that was just removed has released its folder
+        # first.
+        case requests.DownloadRequest():
+            queue = disk_job_queue_name(ShareUri.parse(link := normalise_share_link(request.link)))
+            for task in [*tasks_by_subject.get(link, ())] if request.only else ():
+                if isinstance(task, DownloadTask):
+                    await task.require_patterns_match_files(request.only)
+        case requests.ShareRequest():
+            queue = f"validating {request.path}"
+        case _:
+            queue = f"validating {type(request).__name__}"
+    withdrawn = await _withdraw_before_reading(client, wanted)
+    try:
+        return await client.host.await_blocking_job(queue, partial(client.library.accept_requests, *wanted))
+    except Refused as refusal:
+        client.reconcile_tasks(client.host.now)  # Even a refused request may have withdrawn a file.
+        raise refusal_after_withdrawal(refusal, withdrawn) from None
+
+
+async def _withdraw_before_reading(
+    client: TaskContext, wanted: Sequence[requests.TransferRequest]
+) -> list[str]:
+    """Withdraws what a request with several paths excludes, even while one of their disks hangs."""
+    offers = [one for one in wanted if isinstance(one, requests.RequestWithExclusionRules)]
+    has_several = len(offers) > 1 or isinstance(wanted[0], requests.PublishCatalogueRequest)
+    if not any(map(requests.states_exclusions, offers)):
+        return []
+    if not (has_several or any(path.unreviewed for path in client.choices.restricted_paths().values())):
+        return []
+    from lanternfish.library.first_withdrawal import withdraw_before_reading
+
+    return await client.run_library_transaction(partial(withdraw_before_reading, client.library, offers))
+
+
+async def store_change(client: TaskContext, task: TransferTask, request: requests.TransferChange) -> int:
+    """Commits a change to a task's transfer, and returns the transfer's round."""
+    discards = isinstance(request, requests.RemoveTransfer) and request.discard
+    if discards and client.repairing and task.may_write_to_collection(client.repairing):
+        raise Refused("This download is being repaired. Discard it after the repair has finished.")
+    if isinstance(request, requests.AddFilesToDownload):
+        if not (isinstance(task, DownloadTask) and task.manifest):
+            raise Refused("Files can be chosen only in a download whose list of files has arrived.")
+        if request.files and max(request.files) >= len(task.manifest.files):
+            raise Refused("There is no file with that index. Choose from what `files` lists.")
+    places: set[str] = set()
+    if isinstance(request, requests.RemoveTransfer):
+        places.update(task.collection_paths, client.choices.paths_scheduled_by(task.id))
+    # A folder keeps its scheduled fixity checks if another transfer still uses it.
+    if places & client.choices.schedules.keys():
+        places.difference_update(
+            *(other.collection_paths for other in client.transfers.values() if other is not task)
+        )
+    change = partial(client.library.change_transfer, request, places)
+    return await client.host.await_blocking_job("library", change)
