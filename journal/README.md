@@ -123,6 +123,7 @@ If you read only a few entries, read these five:
 | entry | the question that it answers |
 |---|---|
 | [The daemon](daemon.md) | What makes a download start quickly, with and without a daemon? |
+| [The size of the source](size.md) | What stands between the source and 55,000 lines? |
 | [File descriptors](descriptors.md) | How does a daemon seed 2,000 collections with only 256 open files? |
 | [The first start](first-start.md) | How does a newcomer join a network, and how are collections described? |
 | [The web page](web-page.md) | How is the page built, and how does it play a recording that is still downloading? |

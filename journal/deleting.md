@@ -1,5 +1,7 @@
 # Deleting and replacing a person's files
 
+For deleting code, and the lines in each package, see [the size of the source](size.md).
+
 An adversarial check of c5145e2 found three ways to destroy files, and a trial as a new user found that a repair undid
 an edit. Five modules each had their own idea of when a file could go, and each defect was one of them trusting weak
 evidence.

@@ -67,8 +67,8 @@ the list's required release. So the release rose to 0.2.0 with protocol 3, and a
 In a trial of that on one machine, a relay and a seeder of 3331745e both said that the network needs the new release. One
 seeded simulation (`smoke`, seed 2) sent the same 200,200 datagrams, compared by sender, receiver, size and time.
 
-Three old forms cannot go without changes to tests. The sieges send ASK without its signers, the replayed CREATE's
-experiment leaves out the `deferred` byte, and a test of unknown refusals sends RULING without its addresses.
+ASK without its signers, and RULING without its addresses, are now malformed. One old form remains, a request without the
+`deferred` byte, because [the simulated attackers send it](size.md#what-is-left).
 
 ## Not done: one process for a home's node
 
