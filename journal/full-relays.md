@@ -85,7 +85,7 @@ On the cost budget's `overload`, eight seeds of frugal turns cost 8.52-8.94 byte
 On seed 1, leaving out the hurrying alone took 9.25 bytes to 8.93, and the acknowledgements then to 8.82. `full` and `roomy` do not change in any digit,
 since nobody takes turns there.
 
-The design is `lab/experiments/frugal_turns.patch`. It is not in the product, because the long and slow tests have not all been run with it.
+Frugal turns are in the product. By themselves they had one whole run, in which the worst ratio rose. The figures at the top predate them.
 
 Lookups that save traffic rebuild their circuits, which takes back about half of what they save. Three connections fill a little of the idle capacity with waste.
 

@@ -53,6 +53,29 @@ def test_a_crawling_connection_spends_no_cells_on_hurrying(connect, peer):
     assert not hurried(connection) and connection.asked[0].bit_count() > 8
 
 
+def test_a_download_that_takes_turns_neither_hurries_nor_insures_a_parcel(connect, peer):
+    table, scheduler = wanting(100, chunks=50)
+    scheduler.takes_turns = True
+    scheduler.assign([connection := connect(30, peer(parity=True))], NOW)
+    for index in range(40):
+        table.receive(connection, 1, index, b"")
+    for seconds in 4, 7.5:
+        scheduler.assign([connection], NOW + seconds)
+    assert not hurried(connection) and connection.asked[1].bit_count() == 10
+
+
+@pytest.mark.parametrize(("parcels", "is_early"), [(100, False), (2, True)])
+def test_a_download_that_takes_turns_reports_only_its_last_losses_early(connect, parcels, is_early):
+    table, scheduler = wanting(parcels, chunks=10)
+    scheduler.takes_turns = True
+    scheduler.assign([connection := connect(2)], NOW)
+    for index in range(1, 10):
+        table.receive(connection, 0, index, b"")
+    connection.served_up_to = NOW + 1
+    scheduler.assign([connection], NOW + 2)
+    assert connection.receiver.acknowledge_early.called == is_early
+
+
 def test_a_draining_connection_gives_back_what_is_not_yet_on_its_way(connect):
     _, scheduler = wanting(100)
     scheduler.assign([connection := connect(30)], NOW)

@@ -220,6 +220,7 @@ class PieceFetcher:
         self._give_turns(now)
         self._scheduler.relays_have_room = self.pool.allows_redundant_requests(now)
         self._scheduler.expects_growth = not self.pool.finds_relays_full(now)
+        self._scheduler.takes_turns = self.pool.multipath.takes_turns
         self._scheduler.assign(self.pool.connections, now)
 
     def _wait_in_line(self, now: float) -> None:

@@ -57,6 +57,8 @@ class RequestScheduler:
         self.relays_have_room = True  # Whether relays have enough spare capacity for many redundant requests.
         self.expects_growth = True  # Whether a new connection's rate may grow beyond that of the others.
         self.endgame_disabled = False  # If set, no redundant requests are made for the last parcels.
+        # While downloads take turns, a cell that only completes a parcel sooner delays the whole line.
+        self.takes_turns = False
         self.awaited: list[int] = []  # The parcels that a media player is waiting for, in order.
         self.verified_at = math.inf  # When a parcel was last verified, or work was last resumed.
         self._table = table
@@ -97,7 +99,7 @@ class RequestScheduler:
             if partial_piece.failed_verification:
                 self._rotate_failed_parcel(partial_piece, connections, now)
         endgame.prioritise_playback(table, connections, self.awaited, now)
-        is_sparing = self.endgame_disabled or table.throttle.rate is not None
+        is_sparing = self.takes_turns or self.endgame_disabled or table.throttle.rate is not None
         if table.open and now > max(self.verified_at, self._hurried_at) + HURRY_S and not is_sparing:
             self._hurry_nearest_parcel(connections, now)
         allowance = table.throttle.available_bytes(now) / CHUNK_SIZE
@@ -110,7 +112,8 @@ class RequestScheduler:
             self._top_up(connection, most, now)
             self._probe_new_connection(connection, now)
             self._request_overdue_parcels(connection, most, now)
-            self._report_losses_early(connection, now)
+            if not (self.takes_turns and table.picker.unstarted):  # The last parcels end the turn.
+                self._report_losses_early(connection, now)
         if table.open and not table.picker.unstarted and not self.endgame_disabled:
             endgame.rebalance_endgame_requests(table, connections, self.relays_have_room, now)
 
