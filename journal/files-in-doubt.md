@@ -46,7 +46,10 @@ none of the known contents, it gets no link and no baseline until its owner answ
 | A disk or an archive that rounds dates? | A date that is a multiple of 100 ns, 1 µs, 1 ms, 10 ms, 1 s or 2 s matches any that rounds to it. | A fixed tolerance, under which a quick edit would be asked about. |
 | A lost or damaged index? | It is rebuilt from the hash caches, the latest links and one small file for each download. | Syncing it, at three syncs for each collection. |
 
-The price is that a home now has a trace of its past downloads, which [the threat model](../docs/threat-model.md#others-on-your-machine)
+The index takes about 290 bytes for each file. On a busy machine, it and the withdrawal of consent took 1.1 s of the 3.6 s of
+processor time in a first share of 20,000 files of 1 kB, and 0.4 s of 6.5 s for 300 collections of one such file.
+
+The other price is that a home now has a trace of its past downloads, which [the threat model](../docs/threat-model.md#others-on-your-machine)
 states. Whatever can recognise a copy can also confirm that the file was there.
 
 ### What cannot be known

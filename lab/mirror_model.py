@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from lab import MBIT
 from lanternfish.archive.mirror_policy import DemandEstimate, MirrorPolicy
-from lanternfish.client.tasks.mirror import MAX_CONCURRENT_MIRROR_DOWNLOADS
+from lanternfish.client.tasks.catalogue_mirror import MAX_CONCURRENT_MIRROR_DOWNLOADS
 from lanternfish.directory.periods import DAY, PRODUCTION_TIMINGS
 from lanternfish.rendezvous.messages import TopicTally
 from lanternfish.rendezvous.relay.demand import noisy_count

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from lanternfish.client.tasks.verify import FixityCheck
+from lanternfish.client.tasks.fixity_check import FixityCheck
 from lanternfish.library.requests import FixityCheckOptions
 
 EVERYTHING = ("*",)

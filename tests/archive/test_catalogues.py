@@ -24,7 +24,7 @@ from lanternfish.archive.signer import CatalogueSigner
 from lanternfish.client.events import event_to_json
 from lanternfish.client.tasks import subscriber as subscribers
 from lanternfish.client.tasks.announcing import CataloguePointerAnnouncer
-from lanternfish.client.tasks.mirror import MAX_CONCURRENT_MIRROR_DOWNLOADS, CatalogueMirror
+from lanternfish.client.tasks.catalogue_mirror import MAX_CONCURRENT_MIRROR_DOWNLOADS, CatalogueMirror
 from lanternfish.client.tasks.subscriber import CatalogueSubscriber
 from lanternfish.library.database import Database
 from lanternfish.library.subscriptions import SubscriptionTable
@@ -305,7 +305,7 @@ def test_a_mirror_follows_editions_and_stands_in_for_the_publisher(world):
 
 
 def test_a_mirror_starts_tasks_for_few_collections_at_a_time_and_reaches_them_all(world, monkeypatch):
-    monkeypatch.setattr("lanternfish.client.tasks.mirror.MAX_QUEUED_MIRROR_DOWNLOADS", 2, raising=False)
+    monkeypatch.setattr("lanternfish.client.tasks.catalogue_mirror.MAX_QUEUED_MIRROR_DOWNLOADS", 2)
     boxes = [Original.make(f"box {n}", [n + 1]) for n in range(4)]
     world.seeder(*boxes)
     Person(world).announce(*signed(100, listing(*LOST, *boxes)))
@@ -370,7 +370,7 @@ def test_a_mirror_keeps_the_pieces_of_an_edition_that_it_never_finished(world):
 @pytest.mark.parametrize("thin", ["line", "limit"])
 def test_a_slow_mirror_waits_for_long_manifests(world, monkeypatch, thin):
     patience = 8
-    monkeypatch.setattr("lanternfish.client.tasks.mirror.MIRROR_STALL_TIMEOUT_S", patience)
+    monkeypatch.setattr("lanternfish.client.tasks.catalogue_mirror.MIRROR_STALL_TIMEOUT_S", patience)
     boxes = [Original.make(f"box {n}", [1] * 3000) for n in range(MAX_CONCURRENT_MIRROR_DOWNLOADS + 1)]
     world.seeder(*boxes)
     Person(world).announce(*signed(100, listing(*boxes)))

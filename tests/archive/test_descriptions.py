@@ -24,7 +24,8 @@ from lanternfish.archive.covers import (
 )
 from lanternfish.archive.dublin_core import MAX_METADATA_ELEMENT_CHARACTERS, MAX_SUBJECT_KEYWORDS, DublinCore
 from lanternfish.archive.search import MAX_FACET_VALUES, MAX_INDEXED_FACET_VALUES, SearchIndex, count_facets
-from lanternfish.cli.catalogue import _descriptions, catalogue
+from lanternfish.cli.catalogue import catalogue
+from lanternfish.cli.publishing import _descriptions
 from lanternfish.library.keys import rotate_working_key
 from lanternfish.library.library import Library
 from lanternfish.library.requests import PublishCatalogueRequest

@@ -17,7 +17,7 @@ import pytest
 from lanternfish.archive.copies import MirrorFolder, UnfinishedDeletionError
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.client.check_logs import fixity_check_passed
-from lanternfish.client.tasks.verify import FixityCheck
+from lanternfish.client.tasks.fixity_check import FixityCheck
 from lanternfish.library.library import Library
 from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.manifest import PIECE_SIZE

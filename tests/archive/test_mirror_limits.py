@@ -7,7 +7,7 @@ from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import SHARED, Original, World
 from lanternfish.archive import mirror_policy
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
-from lanternfish.client.tasks.mirror import MAX_CONCURRENT_MIRROR_DOWNLOADS
+from lanternfish.client.tasks.catalogue_mirror import MAX_CONCURRENT_MIRROR_DOWNLOADS
 from lanternfish.store import SharedPath
 from tests.archive.test_catalogues import MAPS, Person, listing, signed
 

@@ -12,8 +12,8 @@ import click.testing
 import pytest
 
 from lanternfish.cli import preservation, transfers
-from lanternfish.client.tasks.verify import FixityCheck
-from lanternfish.library import links
+from lanternfish.client.tasks.fixity_check import FixityCheck
+from lanternfish.library import links, served_links
 from lanternfish.library.library import Library
 from lanternfish.library.requests import DownloadRequest, FixityCheckOptions
 from lanternfish.runtime import Home
@@ -502,7 +502,7 @@ def test_advice_that_names_a_folder_runs_as_typed(tmp_path, library, name):
     edit(tmp_path / name / "maps/edition")
     with pytest.raises(StoreError) as edited:
         get(tmp_path / name, TWO)
-    advice = f"{refusal.value} {links.share_health(source).notice} {edited.value}"
+    advice = f"{refusal.value} {served_links.share_health(source).notice} {edited.value}"
     commands = re.findall(r"`lanternfish ((?:verify|share) [^`]*)`", advice)
     for command, path in zip(commands, [folder] * 3 + [tmp_path / name / "maps"], strict=True):
         words = subprocess.check_output(["sh", "-c", f"printf '%s\\n' {command}"], text=True)

@@ -59,7 +59,7 @@ def show(event, now):
 
 mount(f"nr_inodes={next(inodes)}")
 full_disk.RETRY_S = task.DISK_RETRY_S = 0.05
-for module in cli.catalogue, daemon, full_disk, transfers:
+for module in cli.catalogue, cli.publishing, daemon, full_disk, transfers:
     module.print_event_json = show
 cli.main()
 """

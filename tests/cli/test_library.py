@@ -8,8 +8,8 @@ import pytest
 from playwright.sync_api import expect
 
 from lanternfish.daemon.remote import DaemonClient
-from lanternfish.library.choices import ResumeData, Transfer
 from lanternfish.library.database import Database
+from lanternfish.library.records import ResumeData, Transfer
 from lanternfish.library.requests import DownloadRequest
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Home

@@ -1,6 +1,6 @@
 """What `catalogue publish --set` makes of the text that it is given."""
 
-from lanternfish.cli.catalogue import _descriptions
+from lanternfish.cli.publishing import _descriptions
 
 
 def test_soft_hyphens_and_direction_marks_are_kept_but_control_characters_are_not():

@@ -9,7 +9,7 @@ import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.archive.fixity_log import FixityLog
-from lanternfish.client.tasks.verify import FixityCheck
+from lanternfish.client.tasks.fixity_check import FixityCheck
 from lanternfish.daemon.checks import _read_logs
 from lanternfish.library.library import Library
 from lanternfish.library.requests import FixityCheckOptions

@@ -54,7 +54,7 @@ def test_a_mirror_serves_an_older_edition_only_while_the_catalogue_allows_it(wor
 
 def allowed_after(owner, **terms):
     owner.do("publish", keep=True, **terms)
-    [entry] = last_published_catalogue(owner.client.library).collections
+    [entry] = last_published_catalogue(owner.client.library.database).collections
     return [edition.link for edition in entry.earlier or ()]
 
 

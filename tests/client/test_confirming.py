@@ -9,8 +9,8 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from lanternfish.library.choices import SharedPathRecord
 from lanternfish.library.library import Library
+from lanternfish.library.records import SharedPathRecord
 from lanternfish.library.requests import ShareRequest
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import LOCAL_DISK, FileSelectionRules

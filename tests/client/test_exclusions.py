@@ -12,8 +12,8 @@ import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.cli.options import refuse_expanded_wildcards
-from lanternfish.library.choices import hashed_record_key
 from lanternfish.library.library import Library
+from lanternfish.library.records import hashed_record_key
 from lanternfish.library.requests import PublishCatalogueRequest
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import LOCAL_DISK, FileSelectionRules

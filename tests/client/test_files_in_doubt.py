@@ -10,7 +10,7 @@ import pytest
 
 from lanternfish.archive.downloads import files_with_saved_size_and_mtime
 from lanternfish.client.events import EditionPublished, ShareAnnounced, WaitingEvent
-from lanternfish.client.tasks.verify import FixityCheck
+from lanternfish.client.tasks.fixity_check import FixityCheck
 from lanternfish.library.library import Library
 from lanternfish.library.requests import FixityCheckOptions, ShareRequest
 from lanternfish.runtime import Home, Refused

@@ -7,7 +7,7 @@ import pytest
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.archive.fixity_log import FixityLog
 from lanternfish.client.seeds import MAX_SEEDS_OPENING
-from lanternfish.client.tasks.verify import FixityCheck
+from lanternfish.client.tasks.fixity_check import FixityCheck
 from lanternfish.library import links
 from lanternfish.store import LocalDisk, disk_name, mounts
 from tests.archive.plans import confirmation, restore_files

@@ -11,8 +11,8 @@ import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer, unix_time_of_version
+from lanternfish.client.tasks import catalogue_mirror, publish
 from lanternfish.client.tasks import mirror as mirroring
-from lanternfish.client.tasks import publish
 from lanternfish.client.tasks.curator import MirrorCurator
 from lanternfish.library.keys import WORKING_KEY_FILE, rotate_working_key
 from lanternfish.library.subscriptions import SubscriptionTable
@@ -352,7 +352,7 @@ def test_an_update_that_is_waiting_does_not_undo_an_unsubscription(owner, reader
 def test_a_mirror_with_a_disk_limit_fetches_a_revised_collection_before_it_says_mirrored(
     owner, reader, voices, monkeypatch
 ):
-    monkeypatch.setattr(mirroring, "MirrorCurator", with_a_real_period)
+    monkeypatch.setattr(catalogue_mirror, "MirrorCurator", with_a_real_period)
     link = owner.do("publish", paths=[voices], title="Voices")["link"]
     id = reader.do("mirror", link=link, to=str(reader.folder / "mirror"), disk=10**9)["id"]
     put(Path(voices), {"added": b"later"})
@@ -392,7 +392,7 @@ def test_an_update_that_is_sent_again_after_a_restart_does_not_undo_an_unsubscri
 
 
 def test_a_mirror_with_room_for_one_edition_does_not_say_mirrored_with_nothing(owner, reader, monkeypatch):
-    monkeypatch.setattr(mirroring, "MirrorCurator", partial(with_a_real_period, period=600))
+    monkeypatch.setattr(catalogue_mirror, "MirrorCurator", partial(with_a_real_period, period=600))
     film = put(owner.folder / "film", {"reel": bytes(range(256)) * 4000})
     link = owner.do("publish", paths=[str(film)], title="Films")["link"]
     id = reader.do("mirror", link=link, to=str(reader.folder / "mirror"), disk=1_500_000)["id"]

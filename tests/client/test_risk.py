@@ -12,7 +12,7 @@ from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.archive import fixity_log
 from lanternfish.archive.fixity_log import FixityLog
 from lanternfish.client import check_logs
-from lanternfish.client.tasks import verify
+from lanternfish.client.tasks import fixity_check
 from lanternfish.daemon.checks import _read_logs
 from lanternfish.library.library import Library
 from lanternfish.library.requests import FixityCheckOptions, ScheduleFixityChecks
@@ -36,10 +36,10 @@ def check_in(tmp_path, monkeypatch):
             def now(cls, tz=None):
                 return datetime(year, 1, 1, tzinfo=tz)
 
-        for module in verify, check_logs:
+        for module in fixity_check, check_logs:
             monkeypatch.setattr(module, "datetime", Clock)
         options = FixityCheckOptions(repair=False, log=log and str(tmp_path / log))
-        verify.FixityCheck(Library(Home(tmp_path / "home")), path, options).verify_and_log()
+        fixity_check.FixityCheck(Library(Home(tmp_path / "home")), path, options).verify_and_log()
 
     return check
 
@@ -307,7 +307,7 @@ def test_a_torn_end_of_the_homes_log_voids_no_later_pass_in_another_log(reader, 
         reader.sim.run(10)
         assert reader.call("summary", id=id)["fixity"]["state"] == state
         reader.stream("inspect", path=str(folder), log=str(tmp_path / "audit.log"))
-    assert len([*verify.FixityLog(reader.home / check_logs.FIXITY_LOG_NAME).read_entries()]) == 2
+    assert len([*fixity_check.FixityLog(reader.home / check_logs.FIXITY_LOG_NAME).read_entries()]) == 2
 
 
 @pytest.mark.parametrize("fault", ["torn", "unreadable"])

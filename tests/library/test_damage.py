@@ -11,9 +11,10 @@ import pytest
 from lanternfish.archive.catalogue import Catalogue
 from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
 from lanternfish.host import SAVED_ONION_KEYS_KEY
-from lanternfish.library.choices import Transfer
-from lanternfish.library.database import DATABASE_FILE, EXCLUSIONS_LOST_MARKER_FILE, Database
+from lanternfish.library.database import EXCLUSIONS_LOST_MARKER_FILE, Database
 from lanternfish.library.library import Library
+from lanternfish.library.path_rules import merged_rules_for_path
+from lanternfish.library.records import Transfer
 from lanternfish.library.requests import (
     ChangeSettings,
     DownloadRequest,
@@ -21,6 +22,7 @@ from lanternfish.library.requests import (
     ShareRequest,
     SubscribeToCatalogue,
 )
+from lanternfish.library.rows import DATABASE_FILE
 from lanternfish.library.settings import apply_settings_change
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.manifest import ShareUri
@@ -144,7 +146,7 @@ def test_no_flipped_bit_gives_out_an_excluded_file(tmp_path, quick_disk, part):
             for one in served(library, library.database.choices):
                 assert [file.path for file in one.shared_path.manifest.files] == [("tape",)], at
         with contextlib.suppress(Refused):
-            assert library.merged_rules_for_path(library.database.choices, str(folder)).exclude == (
+            assert merged_rules_for_path(library.database, library.database.choices, str(folder)).exclude == (
                 "names",
             ), at
 

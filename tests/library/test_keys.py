@@ -123,7 +123,7 @@ def test_a_rotten_key_does_not_begin_another_catalogue(tmp_path, kind):
     if kind == "moved key":
         rekey(home, path := tmp_path / "safe")
     else:
-        path = Path(back_up_master_key(Library(home), BackUpCatalogueKey(str(tmp_path)))["backup"])
+        path = Path(back_up_master_key(Library(home).database, BackUpCatalogueKey(str(tmp_path)))["backup"])
     sound = path.read_text()[:65] if "earlier" in kind else path.read_text()
     path.write_text(("1" if sound[0] == "0" else "0") + sound[1:])
     with pytest.raises(Refused, match="damaged"):
@@ -153,7 +153,7 @@ def test_a_looping_symbolic_link_is_refused(tmp_path):
         with pytest.raises((Refused, OSError)):
             rekey(home, path)
     with pytest.raises(Refused):
-        back_up_master_key(Library(home), BackUpCatalogueKey(str(loop)))
+        back_up_master_key(Library(home).database, BackUpCatalogueKey(str(loop)))
 
 
 def test_a_key_without_a_fingerprint_is_checked_against_the_catalogues_that_the_home_follows(tmp_path):
@@ -171,11 +171,11 @@ def test_a_key_without_a_fingerprint_is_checked_against_the_catalogues_that_the_
 def test_a_backup_that_rekey_would_refuse_is_not_confirmed(tmp_path):
     library, request = Library(Home(tmp_path / "home")), BackUpCatalogueKey(str(tmp_path))
     fingerprint = load_or_create_signer(library.home).uri.fingerprint
-    backup = Path(back_up_master_key(library, request)["backup"])
+    backup = Path(back_up_master_key(library.database, request)["backup"])
     other = fingerprint[:-1] + ("b" if fingerprint.endswith("a") else "a")
     backup.write_text(backup.read_text().replace(fingerprint, other))
     with pytest.raises(Refused, match="damaged"):
-        back_up_master_key(library, request)
+        back_up_master_key(library.database, request)
 
 
 def test_the_master_key_is_not_moved_to_a_wildcard_that_matched_nothing(tmp_path):
@@ -217,7 +217,7 @@ def rekeyed_in_turn(tmp_path, monkeypatch, seconds_between):
     """Runs the command in two homes, and moves the clock on between the end of one and the other's start."""
     homes = Home(tmp_path / "robbed"), Home(tmp_path / "new")
     load_or_create_signer(homes[0])
-    monkeypatch.setattr("lanternfish.cli.catalogue.time", clock := Clock(6000))
+    monkeypatch.setattr("lanternfish.cli.publishing.time", clock := Clock(6000))
     for home in homes:
         done = CliRunner().invoke(catalogue, ["rekey", str(tmp_path / "safe"), "--home", str(home.path)])
         if done.exit_code:

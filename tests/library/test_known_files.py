@@ -8,7 +8,7 @@ import time
 import pytest
 
 from lanternfish import system
-from lanternfish.client.tasks.verify import FixityCheck
+from lanternfish.client.tasks.fixity_check import FixityCheck
 from lanternfish.library import links
 from lanternfish.library.library import Library
 from lanternfish.library.requests import FixityCheckOptions, ShareRequest

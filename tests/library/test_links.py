@@ -9,10 +9,11 @@ import msgspec
 import pytest
 
 from lanternfish.library import choices
-from lanternfish.library.choices import hashed_record_key
 from lanternfish.library.library import Library
-from lanternfish.library.links import MAX_LINKS_PER_PATH, scan_path, share_health
+from lanternfish.library.links import MAX_LINKS_PER_PATH, scan_path
+from lanternfish.library.records import hashed_record_key
 from lanternfish.library.requests import RemoveTransfer, ShareRequest
+from lanternfish.library.served_links import share_health
 from lanternfish.manifest import PIECE_SIZE
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import LOCAL_DISK, DamagedPiecesError, FileSelectionRules, SharedPath

@@ -7,7 +7,7 @@ import pytest
 
 from lanternfish import system
 from lanternfish.archive import bags
-from lanternfish.client.tasks.verify import FixityCheck
+from lanternfish.client.tasks.fixity_check import FixityCheck
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.descriptions import expand_publish_request
 from lanternfish.library.library import Library

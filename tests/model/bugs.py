@@ -13,13 +13,13 @@ from msgspec.structs import replace
 from lanternfish.archive import repair_plan
 from lanternfish.archive.copies import MirrorFolder
 from lanternfish.archive.fixity import has_fixity_record
-from lanternfish.client.tasks import verify
+from lanternfish.client.tasks import fixity_check
 from lanternfish.client.tasks.claiming import DestinationClaimer
 from lanternfish.client.tasks.download import DownloadTask
-from lanternfish.library import library
-from lanternfish.library.choices import hashed_record_key
+from lanternfish.library import library, path_rules
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
+from lanternfish.library.records import hashed_record_key
 from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest
 from lanternfish.node.user import UserNode
 from lanternfish.store import DownloadDestination, LocalDisk, PieceStore, pieces
@@ -170,7 +170,7 @@ def repair_reverts_an_edit():
 )
 def own_files_are_repaired_unasked():
     """A person's own folder is treated like a download."""
-    return [patch.object(verify, "is_rot_in_download", lambda found, _: [True] * len(found))]
+    return [patch.object(fixity_check, "is_rot_in_download", lambda found, _: [True] * len(found))]
 
 
 # Private files are published.
@@ -236,16 +236,16 @@ def exclusion_lost_in_crash():
     """New exclusions become durable only once the folder has been hashed."""
     earlier = {}
 
-    def propose(real, self, draft, id, root, asked):
+    def propose(real, database, draft, id, root, asked):
         earlier[hashed_record_key(root)] = draft.paths.get(hashed_record_key(root))
-        real(self, draft, id, root, asked)
+        real(database, draft, id, root, asked)
 
     def forget_proposals(draft):
         for key, path in draft.paths.items():
             if path.proposal and earlier.get(key):
                 draft.paths[key] = earlier[key]
 
-    return [around(Library, "_propose", propose), at_each_start(forget_proposals)]
+    return [around(path_rules, "_propose", propose), at_each_start(forget_proposals)]
 
 
 @bug(
@@ -456,9 +456,9 @@ def verify_ignores_later_files():
         )
 
     return [
-        around(verify, "load_expected_collection", expected_at),
-        patch.object(verify, "damaged_files_outside_baseline", lambda *_: []),
-        patch.object(verify, "corrupted_added_files", lambda *_: []),
+        around(fixity_check, "load_expected_collection", expected_at),
+        patch.object(fixity_check, "damaged_files_outside_baseline", lambda *_: []),
+        patch.object(fixity_check, "corrupted_added_files", lambda *_: []),
     ]
 
 

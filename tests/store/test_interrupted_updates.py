@@ -9,7 +9,7 @@ from random import Random
 import pytest
 
 from lab.memory_disk import MemoryDisk
-from lanternfish.client.tasks.verify import FixityCheck
+from lanternfish.client.tasks.fixity_check import FixityCheck
 from lanternfish.library.library import Library
 from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.runtime import Home

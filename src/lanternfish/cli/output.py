@@ -5,6 +5,7 @@ import json
 import sys
 import unicodedata
 from collections.abc import Mapping
+from datetime import UTC, datetime
 from typing import Any
 
 from lanternfish.host import Event
@@ -39,6 +40,10 @@ def _is_space_or_joiner(character: str) -> bool:
     French uses no-break spaces, for example, and Persian uses zero-width non-joiners.
     """
     return unicodedata.category(character) == "Zs" or character in "\u200c\u200d"
+
+
+def describe_time(unix_time: int) -> str:
+    return datetime.fromtimestamp(unix_time, UTC).strftime("%Y-%m-%d %H:%M:%S UTC")
 
 
 def describe_size(files: int, size: int) -> str:

@@ -280,7 +280,8 @@ class _FixityCheckRunner:
     def _inspect_here(self, path: Path) -> Iterator[None]:
         """Checks a path in this process. A node is started only for a repair, so checking works offline."""
         from lanternfish.client.check_logs import logs_of_home
-        from lanternfish.client.tasks.verify import FIXITY_CHECK_EXCEPTIONS, FixityCheck, repair
+        from lanternfish.client.tasks.fixity_check import FixityCheck
+        from lanternfish.client.tasks.verify import FIXITY_CHECK_EXCEPTIONS, repair
         from lanternfish.library.library import Library
 
         if not self._library:

@@ -33,8 +33,9 @@ from lanternfish.host import ConditionVariable, Host, Semaphore, no_op_callback
 from lanternfish.host import Event as Report
 from lanternfish.library import requests
 from lanternfish.library.changes import DerivedValues, changed_keys, keys_with
-from lanternfish.library.choices import LibrarySnapshot, Transfer
+from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.library import NO_SUCH_TRANSFER_MESSAGE, Library, new_transfer_id
+from lanternfish.library.records import Transfer
 from lanternfish.library.roles import SeedingRole
 from lanternfish.manifest import shown
 from lanternfish.node.user import UserNode

@@ -15,8 +15,10 @@ from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.client.anthologies import AnthologySeeder
 from lanternfish.client.task import TaskContext, close_on_exit, user_message_for_error
 from lanternfish.host import ConditionVariable, Semaphore
+from lanternfish.library import served_links
 from lanternfish.library.changes import changed_keys
-from lanternfish.library.choices import PublishedEdition, ServableLink
+from lanternfish.library.choices import ServableLink
+from lanternfish.library.records import PublishedEdition
 from lanternfish.manifest import Anthology, ShareUri, shown
 from lanternfish.rendezvous.service import Listing
 from lanternfish.runtime.errors import Refused
@@ -115,17 +117,16 @@ class Seed:
 
     async def _serve(self) -> None:
         # Imported lazily, because loading this module would slow the start of every download.
-        from lanternfish.library import links
 
-        def check_files() -> links.ShareHealth:
-            links.require_path_not_redirected(self.offer.root)
-            return links.share_health(shared_path, public=self.offer.public)
+        def check_files() -> served_links.ShareHealth:
+            served_links.require_path_not_redirected(self.offer.root)
+            return served_links.share_health(shared_path, public=self.offer.public)
 
         host, seeds, database = self._host, self._client.seeds, self._client.library.database
         slots = seeds.opening_slots[self._disk]
         with self._warning_if_disk_hangs(), await slots.acquire(lambda: self._is_awaited):
             shared_path = await host.await_blocking_job(
-                f"links {self._disk}", partial(links.open_servable_link, database, self.offer)
+                f"links {self._disk}", partial(served_links.open_servable_link, database, self.offer)
             )
         await seeds.wait_for_edition_lookup(self.offer.root)
         if name := self._client.choices.find_withdrawn_file(shared_path.manifest):

@@ -12,8 +12,9 @@ from lanternfish.client.agenda import Agenda
 from lanternfish.client.events import DownloadSaved, Event, TaskFailed, WaitingEvent
 from lanternfish.directory import Side
 from lanternfish.host import ConditionVariable, Host, Semaphore
-from lanternfish.library.choices import LibrarySnapshot, ResumeData, Transfer
+from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.library import Library
+from lanternfish.library.records import ResumeData, Transfer
 from lanternfish.library.roles import SeedingRole
 from lanternfish.manifest import Manifest
 from lanternfish.node.user import UserNode

@@ -285,12 +285,14 @@ class Api:
             PreviewEdition,
         )
         self.register_handler(
-            lambda _: host.await_blocking_job("library", partial(keys.describe_catalogue_key, library)),
+            lambda _: host.await_blocking_job(
+                "library", partial(keys.describe_catalogue_key, library.database)
+            ),
             DescribeKey,
         )
         self.register_handler(
             lambda query: client.run_library_transaction(
-                partial(keys.back_up_master_key, library, query), "backup"
+                partial(keys.back_up_master_key, library.database, query), "backup"
             ),
             requests.BackUpCatalogueKey,
         )

@@ -31,7 +31,7 @@ from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, update_cata
 from lanternfish.daemon.views import media_kind_of_file
 from lanternfish.directory import Side
 from lanternfish.host import ConditionVariable, no_op_callback
-from lanternfish.library.choices import SubscriptionRecord
+from lanternfish.library.records import SubscriptionRecord
 from lanternfish.library.requests import (
     NonNegativeCount,
     PublishCatalogueRequest,

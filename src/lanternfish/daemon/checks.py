@@ -30,7 +30,7 @@ from lanternfish.client.task import OneShotTask, TransferTask
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.client.tasks.verify import inspect
 from lanternfish.host import TaskGroup, no_op_callback
-from lanternfish.library.choices import FixityCheckSchedule
+from lanternfish.library.records import FixityCheckSchedule
 from lanternfish.library.requests import FixityCheckOptions, ScheduleFixityChecks
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home

@@ -7,11 +7,11 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from lanternfish.library.choices import PublishedCollection
 from lanternfish.library.contents import content_of_hashed, read_content
 from lanternfish.library.descriptions import MetadataResolver, expand_publish_request, skipped_subfolders
 from lanternfish.library.library import Library
 from lanternfish.library.lineage import last_published_catalogue
+from lanternfish.library.records import PublishedCollection
 from lanternfish.library.requests import PublishCatalogueRequest
 from lanternfish.library.review import SharingReview
 from lanternfish.library.spreadsheets import read_descriptions_from_csv
@@ -32,11 +32,11 @@ def preview_edition(library: Library, request: PublishCatalogueRequest) -> dict[
     out.
     """
     with errors_as_refusals():
-        choices, last = library.database.read_snapshot(), last_published_catalogue(library)
+        choices, last = library.database.read_snapshot(), last_published_catalogue(library.database)
         csv, folders, request = request.csv, request.subfolders, expand_publish_request(request, choices)
         skipped = skipped_subfolders(folders, request.paths)
         imported = {} if csv is None else read_descriptions_from_csv(csv, request.paths)
-        describer = MetadataResolver(library, request, last)
+        describer = MetadataResolver(library.database, request, last)
         there = [path for path in request.paths if os.access(path, os.R_OK)]
         own = {path: rules for path, rules in request.choices.items() if absolute_path(path) in there}
         review = library.review_files_to_share(
@@ -68,7 +68,7 @@ def _blank(path: str, status: str) -> dict[str, Any]:
     return (
         row
         | dict.fromkeys(("files", "bytes", "added", "edited", "deleted", "damaged", "withdrawn"), 0)
-        | {"cover": None, "trouble": None}
+        | {"cover": None, "trouble": None, "bad_names": 0}
     )
 
 
@@ -98,6 +98,7 @@ def _row(library: Library, describer: MetadataResolver, path: str, review: Shari
             "edited": sum(map(is_edited, now.keys() & before.keys())),
             "deleted": len(before.keys() - now.keys()),
             "damaged": len(survey.in_doubt),
+            "bad_names": 0 if rules.skip_bad_names else len(selection.unacceptable),
             "withdrawn": sum(rules.excludes(tuple(name.split("/"))) for name in before if name),
         }
         with errors_as_refusals():
@@ -122,4 +123,4 @@ def _row(library: Library, describer: MetadataResolver, path: str, review: Shari
 def _listed_files(library: Library, listing: PublishedCollection | None) -> HashesByPath:
     """Returns the files that the last edition listed for a collection."""
     document = listing and library.database.choices.document_of_listing(listing)
-    return library.file_hashes_of_link(document) if document else {}
+    return library.database.file_hashes_of_link(document) if document else {}

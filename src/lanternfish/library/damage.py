@@ -9,10 +9,13 @@ from dataclasses import dataclass, field
 from functools import cache
 from pathlib import Path
 
-from lanternfish.library.choices import LibrarySnapshot, SharedPathRecord, hashed_record_key
+from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.contents import ContentId, content_of_hashed, read_content
-from lanternfish.library.library import Library
+from lanternfish.library.database import Database
+from lanternfish.library.known_files import KnownFiles
 from lanternfish.library.questions import CODE_SEPARATOR, damage_question
+from lanternfish.library.records import SharedPathRecord, hashed_record_key
+from lanternfish.library.wording import MAX_NAMES_SHOWN
 from lanternfish.manifest import MerkleTree, shown
 from lanternfish.store import LOCAL_DISK, SharedPath, join_manifest_path
 from lanternfish.store.hashes import (
@@ -25,7 +28,6 @@ from lanternfish.store.hashes import (
 from lanternfish.store.selection import FileSelection, join_truncated
 from lanternfish.store.source import matches_merkle_root
 
-MAX_NAMES_SHOWN = 3
 MAX_NAMES_ASKED = 100
 
 
@@ -39,11 +41,11 @@ class Survey:
     has_replacements: bool = False  # Whether any of those in doubt is another file than was recorded.
 
 
-def survey_files(library: Library, choices: LibrarySnapshot, root: str, selection: FileSelection) -> Survey:
+def survey_files(database: Database, choices: LibrarySnapshot, root: str, selection: FileSelection) -> Survey:
     """Reads only the files that were written to, or that failed a check. Hashing finds any others."""
-    caches = library.home.path / "hashes"
+    caches = database.home.path / "hashes"
     known = load_cached_hashes(LOCAL_DISK, caches, Path(root))
-    known = known or hashes_of_latest_link(library, choices, root)
+    known = known or hashes_of_latest_link(database, choices, root)
     known = with_moved_records(LOCAL_DISK, caches, Path(root), selection.files, known)
     survey, familiar = Survey(), cache(lambda: {*map(content_of_hashed, known.values())})
     for parts, stat in selection.files.items():
@@ -57,11 +59,11 @@ def survey_files(library: Library, choices: LibrarySnapshot, root: str, selectio
     return survey
 
 
-def hashes_of_latest_link(library: Library, choices: LibrarySnapshot, root: str) -> HashesByPath:
+def hashes_of_latest_link(database: Database, choices: LibrarySnapshot, root: str) -> HashesByPath:
     """Returns the record that stands in for a path's hash cache, even if the link has been removed."""
     path = choices.paths.get(hashed_record_key(root), SharedPathRecord())
     document = path.removed_document or next((one.document for one in path.links), None)
-    return library.file_hashes_of_link(document) if document else {}
+    return database.file_hashes_of_link(document) if document else {}
 
 
 def by_place(top: Path, hashes: HashesByPath) -> dict[Path, HashedFile]:
@@ -97,9 +99,9 @@ def contradicted_records(
                     yield place, top
 
 
-def describe_altered_copies(library: Library, found: SharedPath, answers: Sequence[str]) -> str | None:
+def describe_altered_copies(known: KnownFiles, found: SharedPath, answers: Sequence[str]) -> str | None:
     """Asks about the files that the home knows with other content, unless that has been answered."""
-    if not (altered := library.known_files.find_altered(found)):
+    if not (altered := known.find_altered(found)):
         return None
     codes = [code for answer in answers for code in answer.split(CODE_SEPARATOR) if code]
     if (code := damage_question(altered).code) in codes:
@@ -108,7 +110,7 @@ def describe_altered_copies(library: Library, found: SharedPath, answers: Sequen
     return (
         f"{names} changed while the size and date did not, since this home saw it before a move or a copy."
         " That usually means corruption, so put a sound copy there. If it is an edit, or another file,"
-        f" `touch` it, or repeat the command with --confirm {CODE_SEPARATOR.join([*codes, code])}"
+        f" `touch` it, or ask again at a terminal, with --confirm {CODE_SEPARATOR.join([*codes, code])}"
     )
 
 

@@ -20,16 +20,17 @@ from lanternfish import system
 from lanternfish.library import rows
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.guard import CopyGuard
-from lanternfish.library.roles import is_any_role_held
+from lanternfish.library.home_kind import is_any_role_held
+from lanternfish.library.link_documents import LinkNameAndFileHashes
 from lanternfish.library.rollback import take_on_restrictions
-from lanternfish.library.rows import DAEMON_TABLES, SCHEMA, TABLES, document_digest
+from lanternfish.library.rows import DAEMON_TABLES, DATABASE_FILE, SCHEMA, TABLES, document_digest
 from lanternfish.library.stamps import FIRST_STAMP, Stamp, Standing
 from lanternfish.runtime.control_socket import is_daemon_listening
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption, quarantine_damaged_file
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import FIRST_FORMAT_WITH_LIBRARY, HOME_FORMAT_VERSION, Home
+from lanternfish.store.hashes import HashesByPath
 
-DATABASE_FILE = "library.db"
 EXCLUSIONS_LOST_MARKER_FILE = "exclusions-lost"
 MIN_SQLITE_VERSION = 3, 24  # The first with `ON CONFLICT … DO UPDATE`.
 # SQLite commits by deleting its journal file. The EXTRA setting syncs that deletion, so a power cut cannot
@@ -202,6 +203,14 @@ class Database:
                 return self._documents.get(digest) or rows.read_document(connection, digest)
         except DATABASE_ERRORS as error:
             raise self._as_os_error(error) from None
+
+    def load_link_document(self, digest: str) -> LinkNameAndFileHashes | None:
+        content = self.load_document(digest)
+        return msgspec.msgpack.decode(content, type=LinkNameAndFileHashes) if content else None
+
+    def file_hashes_of_link(self, digest: str) -> HashesByPath:
+        """Returns the hashes, size and date of each file of an issued link, unless they are damaged."""
+        return document[1] if (document := self.load_link_document(digest)) else {}
 
     def _tables(self) -> list[str]:
         return [table for table in TABLES if self.for_daemon or table not in DAEMON_TABLES]

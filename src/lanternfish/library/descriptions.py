@@ -19,14 +19,9 @@ from lanternfish.archive import bags
 from lanternfish.archive.bag_format import BAG_INFO_FILE
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.dublin_core import DublinCore
-from lanternfish.library.choices import (
-    LibrarySnapshot,
-    PublishedCollection,
-    SharedPathRecord,
-    hashed_record_key,
-)
-from lanternfish.library.library import Library
-from lanternfish.library.links import MAX_NAMES_SHOWN
+from lanternfish.library.choices import LibrarySnapshot
+from lanternfish.library.database import Database
+from lanternfish.library.records import PublishedCollection, SharedPathRecord, hashed_record_key
 from lanternfish.library.requests import (
     CollectionDescription,
     PublishCatalogueRequest,
@@ -34,6 +29,7 @@ from lanternfish.library.requests import (
 )
 from lanternfish.library.spreadsheets import read_descriptions_from_csv
 from lanternfish.library.validation import absolute_path, normalise_share_link, require_readable_path
+from lanternfish.library.wording import MAX_NAMES_SHOWN
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import LOCAL_DISK, STAGING_FOLDER, EntryKind
@@ -263,8 +259,8 @@ def _as_description(stated: str | CollectionDescription) -> CollectionDescriptio
 class MetadataResolver:
     """Assembles the metadata for each path of a publish request, from the request and earlier editions."""
 
-    def __init__(self, library: Library, request: PublishCatalogueRequest, last: Catalogue | None) -> None:
-        self._request, choices = request, library.database.read_snapshot()
+    def __init__(self, database: Database, request: PublishCatalogueRequest, last: Catalogue | None) -> None:
+        self._request, choices = request, database.read_snapshot()
         self._paths, edition = choices.paths, choices.published_edition
         self._listings = {listing.path: listing for listing in edition.listings} if edition else {}
         self._items = {item.link: item for item in last.collections} if last else {}
@@ -282,7 +278,7 @@ class MetadataResolver:
         unclaimed = {item.link for item in gone if item.name not in self._moved} if names else set()
         for link, listing in {one.link: one for one in self._listings.values()}.items():
             if link in unclaimed and (document := choices.document_of_listing(listing)):
-                for name, file in library.file_hashes_of_link(document).items():
+                for name, file in database.file_hashes_of_link(document).items():
                     self._unclaimed_files.setdefault((name, file.size), []).append((link, file))
 
     def _entry_before_renaming(self, stats: SizesAndDates) -> CatalogueEntry | None:

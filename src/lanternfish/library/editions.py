@@ -21,14 +21,7 @@ from lanternfish.archive.covers import (
 )
 from lanternfish.archive.pointer import SignedEditionPointer
 from lanternfish.archive.publisher import InMemoryEditionSource, sign_edition
-from lanternfish.library import links
-from lanternfish.library.choices import (
-    SINGLE_ROW_KEY,
-    PublishedCollection,
-    PublishedEdition,
-    Transfer,
-    hashed_record_key,
-)
+from lanternfish.library import issued_links, links
 from lanternfish.library.descriptions import CollectionMetadata, MetadataResolver
 from lanternfish.library.keys import load_or_create_signer
 from lanternfish.library.library import Library
@@ -36,6 +29,14 @@ from lanternfish.library.lineage import (
     find_newer_edition,
     last_published_catalogue,
     refusal_for_newer_edition,
+    require_previous_edition,
+)
+from lanternfish.library.records import (
+    SINGLE_ROW_KEY,
+    PublishedCollection,
+    PublishedEdition,
+    Transfer,
+    hashed_record_key,
 )
 from lanternfish.library.requests import PublishCatalogueRequest, seeder_visibility_of
 from lanternfish.library.subscriptions import SubscriptionTable
@@ -53,15 +54,6 @@ class UnsignedEdition(NamedTuple):
     entries: dict[str, CollectionMetadata]  # The metadata of each listed collection, by path.
 
 
-def require_previous_edition(library: Library) -> Catalogue:
-    """Returns the previous edition, whose title a new one inherits. Raises Refused if there is none."""
-    if not (last := last_published_catalogue(library)):
-        raise Refused(
-            "A new catalogue needs a title, and so does one that is new to this home. Give one with --title."
-        )
-    return last
-
-
 def draft_edition(
     library: Library, request: PublishCatalogueRequest, readings: dict[str, links.ScannedPath]
 ) -> UnsignedEdition:
@@ -69,8 +61,8 @@ def draft_edition(
 
     This is slow, because it makes the cover images.
     """
-    last = last_published_catalogue(library)
-    describer = MetadataResolver(library, request, last)
+    last = last_published_catalogue(library.database)
+    describer = MetadataResolver(library.database, request, last)
     entries = {
         path: describer.metadata_for_path(
             path,
@@ -101,7 +93,10 @@ def draft_edition(
     listed = sorted(items.values(), key=lambda item: (item.name, item.link))
     publisher = (last.publisher if last else "") if request.publisher is None else request.publisher
     return UnsignedEdition(
-        Catalogue(request.title or require_previous_edition(library).title, publisher, tuple(listed)), entries
+        Catalogue(
+            request.title or require_previous_edition(library.database).title, publisher, tuple(listed)
+        ),
+        entries,
     )
 
 
@@ -124,11 +119,11 @@ def commit_published_edition(
     except Malformed as error:
         raise Refused(f"Readers would refuse this edition, because {error}. Split it in two.") from None
     with links.request_completion_transaction(library, id, transfer, *readings.values()) as draft:
-        if newer := find_newer_edition(library, draft):
+        if newer := find_newer_edition(library.database, draft):
             if newer.version > transfer.supersedes:
                 raise refusal_for_newer_edition(newer)
             draft.mark_as_having_excluded()
-        end_links_in_doubt(library, draft, [reading.root for reading in readings.values()])
+        end_links_in_doubt(library.database, draft, [reading.root for reading in readings.values()])
         followed = draft.catalogues.get(str(signer.uri))
         newest = (
             SignedEditionPointer.decode(signer.uri, followed.newest) if followed and followed.newest else None
@@ -175,7 +170,7 @@ def _allowed_editions(
     choices, allowed = library.database.choices, []
     for issued in choices.issued_links_of_path(reading.root) if wanted else ():
         if issued.link in wanted and issued.listed and issued.link not in reading.excluded:
-            old = links.load_issued_link(library.database, reading.root, issued.document)
+            old = issued_links.load_issued_link(library.database, reading.root, issued.document)
             if old is None or choices.find_withdrawn_file(manifest := old.manifest):
                 continue
             if not (

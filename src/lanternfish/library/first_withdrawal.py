@@ -11,9 +11,11 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from lanternfish.library.choices import SINGLE_ROW_KEY, LibrarySnapshot, hashed_record_key
+from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.contents import content_of_hashed, size_of, split_ids
 from lanternfish.library.library import Library
+from lanternfish.library.path_rules import add_exclusions
+from lanternfish.library.records import SINGLE_ROW_KEY, hashed_record_key
 from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest
 from lanternfish.library.validation import errors_as_refusals
 from lanternfish.library.withdrawals import files_given_out_below
@@ -47,7 +49,7 @@ def withdraw_before_reading(
         hits = set()
         for root, patterns in stated:
             new = [one for one in patterns if one not in choices.own_exclusion_patterns(root)]
-            given_out = [*files_given_out_below(library, choices, root)] if new else []
+            given_out = [*files_given_out_below(library.database, choices, root)] if new else []
             for pattern in new:
                 rules = FileSelectionRules(exclude=(pattern,))
                 if matched := {one for one in given_out if one.parts and rules.excludes(one.parts)}:
@@ -56,8 +58,10 @@ def withdraw_before_reading(
         if not added:
             return []
         with library.database.transaction() as draft:
-            library.add_exclusions(
-                draft, {root: FileSelectionRules(exclude=tuple(new)) for root, new in added.items()}
+            add_exclusions(
+                library.database,
+                draft,
+                {root: FileSelectionRules(exclude=tuple(new)) for root, new in added.items()},
             )
             for root, new in added.items():
                 path = draft.paths[key := hashed_record_key(root)]
@@ -105,6 +109,6 @@ def _contents_staying(library: Library, draft: LibrarySnapshot, root: str) -> It
     """Yields the content that a path's latest link has under names which are not excluded."""
     rules = draft.effective_rules(root, FileSelectionRules(exclude=tuple(draft.own_exclusion_patterns(root))))
     for issued in draft.issued_links_of_path(root)[:1]:
-        for name, file in library.file_hashes_of_link(issued.document).items():
+        for name, file in library.database.file_hashes_of_link(issued.document).items():
             if not (name and rules.excludes(tuple(name.split("/")))):
                 yield content_of_hashed(file)

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from lanternfish.library import earlier_homes, rollback
 from lanternfish.library.choices import LibrarySnapshot
-from lanternfish.library.roles import kind_of_home, record_kind_of_home
+from lanternfish.library.home_kind import kind_of_home, record_kind_of_home
 from lanternfish.library.stamps import (
     FIRST_STAMP,
     Stamp,

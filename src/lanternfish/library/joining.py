@@ -13,8 +13,8 @@ from msgspec.structs import replace
 
 from lanternfish.archive.invitation import INVITATION_PREFIX, Invitation
 from lanternfish.directory import Network, is_same_network
-from lanternfish.library.choices import SINGLE_ROW_KEY
 from lanternfish.library.library import Library, add_subscription
+from lanternfish.library.records import SINGLE_ROW_KEY
 from lanternfish.library.validation import errors_as_refusals, format_as_sentence
 from lanternfish.manifest.share_uri import MAX_LINK_TEXT_CHARACTERS, mentions_scheme
 from lanternfish.runtime.errors import Refused

@@ -15,9 +15,8 @@ from msgspec.structs import replace
 from lanternfish import system
 from lanternfish.archive.pointer import CatalogueUri, key_generation_of_version
 from lanternfish.archive.signer import ENCODED_SIGNER_BYTES, CatalogueSigner
-from lanternfish.library.choices import SINGLE_ROW_KEY, PublishedEdition
 from lanternfish.library.database import Database
-from lanternfish.library.library import Library
+from lanternfish.library.records import SINGLE_ROW_KEY, PublishedEdition
 from lanternfish.library.requests import BackUpCatalogueKey
 from lanternfish.library.rollback import RECORD_NAME
 from lanternfish.library.subscriptions import SubscriptionTable
@@ -112,11 +111,11 @@ def refuse_to_share_secrets(home: Home, root: Path, selection: FileSelection) ->
             raise Refused(f"{shown(path)} is your secret key. Move it out of {shown(root)} first.")
 
 
-def describe_catalogue_key(library: Library) -> dict[str, Any] | None:
+def describe_catalogue_key(database: Database) -> dict[str, Any] | None:
     """Returns the catalogue key's link, fingerprint and backup status, or None if the home has no key."""
-    if not has_catalogue_key(home := library.home):
+    if not has_catalogue_key(home := database.home):
         return None
-    choices = library.database.read_snapshot()
+    choices = database.read_snapshot()
     require_key_of_edition(home, choices.published_edition)
     uri, backup = load_or_create_signer(home).uri, choices.current_settings.key_backup
     backup = backup if backup and Path(backup).name == _backup_name(uri) else None
@@ -130,9 +129,9 @@ def describe_catalogue_key(library: Library) -> dict[str, Any] | None:
     }
 
 
-def back_up_master_key(library: Library, request: BackUpCatalogueKey) -> dict[str, Any] | None:
+def back_up_master_key(database: Database, request: BackUpCatalogueKey) -> dict[str, Any] | None:
     """Copies the master key into a folder that is not shared, and records the backup's location."""
-    home, folder = library.home, Path(os.path.realpath(absolute_path(request.folder)))
+    home, folder = database.home, Path(os.path.realpath(absolute_path(request.folder)))
     if not (home.path / f"{CATALOGUE_KEY_NAME}.key").exists():
         why = (
             "was moved out of it by `catalogue rekey`"
@@ -142,10 +141,10 @@ def back_up_master_key(library: Library, request: BackUpCatalogueKey) -> dict[st
         raise Refused(f"This home has no key to back up. The catalogue's key {why}.")
     if not folder.is_dir() or folder.is_relative_to(home.path.resolve()):
         raise Refused("Choose a folder outside Lanternfish's own, ideally on a disk that you can lock away.")
-    require_key_of_edition(home, library.database.read_snapshot().published_edition)
+    require_key_of_edition(home, database.read_snapshot().published_edition)
     secret = home.load_or_create_secret(CATALOGUE_KEY_NAME)
     backup = folder / _backup_name(CatalogueUri.from_secret_key(secret))
-    with errors_as_refusals(), library.database.transaction() as draft:
+    with errors_as_refusals(), database.transaction() as draft:
         for root in (path.root for path in draft.paths.values()):
             if root and folder.is_relative_to(root):
                 raise Refused(
@@ -165,7 +164,7 @@ def back_up_master_key(library: Library, request: BackUpCatalogueKey) -> dict[st
         except Refused:
             raise Refused(f"{shown(backup)} is damaged. Delete it, or choose another folder.") from None
         draft.settings[SINGLE_ROW_KEY] = replace(draft.current_settings, key_backup=str(backup))
-    return describe_catalogue_key(library)
+    return describe_catalogue_key(database)
 
 
 def _backup_name(uri: CatalogueUri) -> str:

@@ -155,8 +155,10 @@ class KnownFiles:
             if _add_cache_file(index, self._cache / name, roots.get(name)):
                 roots.pop(name, None)
         for root in roots.values():  # Their caches have been lost.
-            if (links := paths[root].links) and (stored := self._database.load_document(links[0].document)):
-                name, hashes = msgspec.msgpack.decode(stored, type=tuple[str, HashesByPath])
+            if (links := paths[root].links) and (
+                stored := self._database.load_link_document(links[0].document)
+            ):
+                name, hashes = stored
                 _add(index, (_fingerprint(key or name, one, one.modified) for key, one in hashes.items()))
 
 

@@ -13,28 +13,28 @@ from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-import msgspec
 from msgspec.structs import replace
 
 from lanternfish import system
 from lanternfish.library import rounds
 from lanternfish.library.changes import changed_keys
-from lanternfish.library.choices import (
+from lanternfish.library.choices import LibrarySnapshot
+from lanternfish.library.database import Database
+from lanternfish.library.earlier_editions import with_earlier_edition
+from lanternfish.library.known_files import KnownFiles
+from lanternfish.library.moves import follow_moves, locate_inner_paths
+from lanternfish.library.path_rules import (
+    add_exclusions,
+    propose_rules_of,
+)
+from lanternfish.library.priorities import prioritised
+from lanternfish.library.records import (
     FixityCheckSchedule,
-    LibrarySnapshot,
-    PendingExclusionRules,
     ResumeData,
-    SharedPathRecord,
     SubscriptionRecord,
     Transfer,
     hashed_record_key,
 )
-from lanternfish.library.database import EXCLUSIONS_LOST_MARKER_FILE, Database
-from lanternfish.library.earlier_editions import with_earlier_edition
-from lanternfish.library.exclusion_rules import EffectiveExclusionRules, combine_rules_strictly
-from lanternfish.library.known_files import KnownFiles
-from lanternfish.library.moves import follow_moves, locate_inner_paths
-from lanternfish.library.priorities import prioritised
 from lanternfish.library.repeats import asked_again, find_repeated_transfer
 from lanternfish.library.requests import (
     AddFilesToDownload,
@@ -66,7 +66,13 @@ from lanternfish.library.validation import (
     normalise_share_link,
     require_readable_path,
 )
-from lanternfish.manifest import ShareUri, shown
+from lanternfish.library.withdrawals import (
+    before_first_withdrawal,
+    end_links_in_doubt,
+    names_given_out,
+    with_files_given_out,
+)
+from lanternfish.manifest import ShareUri
 from lanternfish.runtime.disks import missing_disk_message
 from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.home import Home
@@ -78,7 +84,6 @@ from lanternfish.store import (
     mount_point,
 )
 from lanternfish.store.exclusions import resolve_exclusions
-from lanternfish.store.hashes import HashesByPath
 from lanternfish.store.place import edition_saved_as, successor_of
 from lanternfish.store.source import FULL_DISK_ERRORS
 
@@ -87,9 +92,6 @@ if TYPE_CHECKING:
 
 NO_SUCH_TRANSFER_MESSAGE = "There is no such collection. Give an id or name that `list` shows."
 
-# The most overrides of outer folders' exclusions that are stored for one path. Each command that runs without
-# the daemon leaves its own, and the oldest are dropped.
-MAX_EXCLUSION_OVERRIDES = 64
 
 # A file that reserves disk space for the database. If a download fills the home's disk, this file is deleted
 # to make room for the request that pauses or discards the download. It also makes room to record a refusal.
@@ -195,7 +197,7 @@ class Library:
                 added = [self._add(draft, *pair) for pair in zip(validated, staged, strict=True)]
                 ids = [id for id, _ in added]
                 if review:
-                    review.record_approval(self, draft, ids)
+                    review.record_approval(self.database, draft, ids)
                 for transfer in (draft.transfers[id] for id in ids):
                     if isinstance(transfer.request, PublishCatalogueRequest):
                         draft.remember_unsigned_publication(None if self.database.for_daemon else transfer)
@@ -212,14 +214,8 @@ class Library:
     def _commit_exclusions(self, shares: Sequence[ShareRequest], review: "SharingReview") -> None:
         roots = {root: share.selection_rules for share in shares for root in _roots_of(share).values()}
         with self.database.transaction() as draft:
-            self.add_exclusions(draft, roots)
-            review.record_exclusions(self, draft)
-
-    def add_exclusions(self, draft: LibrarySnapshot, roots: dict[str, FileSelectionRules]) -> None:
-        """Adds exclusions to these real paths, and lifts none. Call this inside a transaction."""
-        for root in sorted(roots):
-            self._propose(draft, "", root, roots[root])
-        draft.drop_pending_rules("")
+            add_exclusions(self.database, draft, roots)
+            review.record_exclusions(self.database, draft)
 
     def review_files_to_share(
         self, *requests: ShareRequest | PublishCatalogueRequest, only_excluding: bool = False
@@ -227,7 +223,6 @@ class Library:
         """Works out which files these requests would share if committed together, without committing them."""
         # Imported here, so that downloads, which need no review, start faster.
         from lanternfish.library.review import review_files_to_share
-        from lanternfish.library.withdrawals import before_first_withdrawal
 
         transfers = [Transfer(request, roots=_roots_of(request)) for request in requests]
         roots = {path: root for transfer in transfers for path, root in transfer.roots.items()}
@@ -239,9 +234,11 @@ class Library:
         for transfer in transfers:
             id = find_repeated_transfer(draft, transfer.request) or new_transfer_id(draft.transfers)
             draft.transfers[id] = transfer
-            self._propose_all(draft, id, transfer)
+            propose_rules_of(self.database, draft, id, transfer)
             ids |= dict.fromkeys(transfer.roots.values(), id)
-        return review_files_to_share(self, before, draft, ids, only_excluding=only_excluding)
+        return review_files_to_share(
+            self.database, before, draft, ids, can_ask=self.can_ask, only_excluding=only_excluding
+        )
 
     def snapshot_with_daemon_transfers(self) -> LibrarySnapshot:
         """Returns a database snapshot that includes the daemon's transfers, even if it is not running."""
@@ -249,11 +246,6 @@ class Library:
         if not self.database.path.exists():
             return choices
         return Database(self.home, for_daemon=True, is_onlooker=True).read_snapshot()
-
-    def file_hashes_of_link(self, document: str) -> HashesByPath:
-        """Returns the hashes, size and date of each file of an issued link, unless they are damaged."""
-        content = self.database.load_document(document)
-        return msgspec.msgpack.decode(content, type=tuple[str, HashesByPath])[1] if content else {}
 
     def change_transfer(self, request: TransferChange, places: Collection[str] = ()) -> int:
         """Pauses, resumes, widens, moves or removes a transfer, and returns the round that is to be followed.
@@ -352,9 +344,7 @@ class Library:
                 )
             else:
                 if draft.published_edition and draft.published_edition.link == link:
-                    from lanternfish.library.withdrawals import end_links_in_doubt
-
-                    end_links_in_doubt(self, draft)
+                    end_links_in_doubt(self.database, draft)
                 draft.catalogues.pop(link, None)
 
     def _require_no_stored_mirror(self, link: str) -> None:
@@ -406,48 +396,12 @@ class Library:
                     if id in latest and id in draft.transfers:
                         draft.resume_data[id] = latest[id]
 
-    # Methods that work out a path's exclusion rules.
-
-    def merged_rules_for_path(
-        self, choices: LibrarySnapshot, root: str, asked: FileSelectionRules = KEEP_STORED_RULES
-    ) -> FileSelectionRules:
-        """Returns a path's stored rules with a request's rules applied on top.
-
-        Raises Refused if the stored rules may have been lost and the request states no exclusions.
-        """
-        path = choices.paths.get(hashed_record_key(root))
-        known = path.with_root_path(root).rules if path else KEEP_STORED_RULES
-        is_doubted = (path is None or path.doubted) and self.database.were_exclusions_lost
-        if (known is None or is_doubted) and not asked.exclude:
-            way_out = (
-                f". To end this caution, delete {self.home.path / EXCLUSIONS_LOST_MARKER_FILE}"
-                if known
-                else ""
-            )
-            raise Refused(
-                f"The record of what is excluded from {shown(root)} may have been lost to damage, so nothing"
-                f" in it is shared. Share it with every --exclude that it needs, or --exclude '' for"
-                f" none{way_out}"
-            )
-        return asked.applied_on_top_of(known or KEEP_STORED_RULES)
-
-    def rules_including_pending(
-        self, choices: LibrarySnapshot, id: str, root: str
-    ) -> EffectiveExclusionRules:
-        """Returns the rules with which a transfer's path is scanned, including its pending rule changes."""
-        own, path = self.merged_rules_for_path(choices, root), choices.paths.get(hashed_record_key(root))
-        return choices.effective_rules(
-            root, (path and path.with_pending_rules_of(id).rules) or own, id, as_proposed=True
-        )
-
     def resolve_exclusion_patterns(
         self, paths: Sequence[str], asked: FileSelectionRules, cwd: Path | None = None
     ) -> dict[str, FileSelectionRules]:
         """Converts typed exclusions into rules for each path. Refuses an exclusion that matches nothing."""
         if not asked.exclude:
             return dict.fromkeys(paths, asked)
-        from lanternfish.library.withdrawals import names_given_out
-
         with errors_as_refusals():
             choices = self.database.read_snapshot()
             remembered = {
@@ -459,7 +413,7 @@ class Library:
                 asked.exclude,
                 cwd=cwd,
                 remembered=remembered,
-                given_out=lambda path: names_given_out(self, choices, str(LOCAL_DISK.resolve(path))),
+                given_out=lambda path: names_given_out(self.database, choices, str(LOCAL_DISK.resolve(path))),
             )
         return {path: dataclasses.replace(asked, exclude=patterns.get(Path(path))) for path in paths}
 
@@ -513,14 +467,14 @@ class Library:
 
     def _validated_publish(self, request: PublishCatalogueRequest) -> PublishCatalogueRequest:
         # Imported here, so that downloads start faster.
-        from lanternfish.library import descriptions, editions, keys
+        from lanternfish.library import descriptions, keys, lineage
 
         request = descriptions.expand_publish_request(request, self.database.read_snapshot())
         if not (paths := [*map(require_readable_path, request.paths)]):
             raise Refused("A catalogue must list something. Give the path of a file or folder.")
         keys.require_key_of_edition(self.home, self.database.choices.published_edition)
         if not request.title:
-            editions.require_previous_edition(self)
+            lineage.require_previous_edition(self.database)
         return self.with_rules_resolved(replace(request, paths=paths))
 
     def with_rules_resolved(self, request: PublishCatalogueRequest) -> PublishCatalogueRequest:
@@ -569,41 +523,8 @@ class Library:
             progress = self.resume_data.get(id, ResumeData())
             draft.transfers[id], round = asked_again(id, draft.transfers[id], new, progress, staged)
         if new.roots:
-            self._propose_all(draft, id, new)
+            propose_rules_of(self.database, draft, id, new)
         return id, round
-
-    def _propose_all(self, draft: LibrarySnapshot, id: str, transfer: Transfer) -> None:
-        assert isinstance(transfer.request, ShareRequest | PublishCatalogueRequest)
-        draft.drop_pending_rules(id)
-        stated = {
-            transfer.roots[path]: asked for path, asked in exclusion_rules_by_path(transfer.request).items()
-        }
-        # Process outer folders first, so that an inner path can override their exclusions.
-        for root in sorted(stated):
-            self._propose(draft, id, root, stated[root])
-
-    def _propose(self, draft: LibrarySnapshot, id: str, root: str, asked: FileSelectionRules) -> None:
-        """Applies a request's rules to one path.
-
-        New exclusions take effect immediately. Exclusions that the request removes stay in effect until its
-        new link has been issued.
-        """
-        wanted = self.merged_rules_for_path(draft, root, asked)
-        path = replace(
-            draft.paths.get(hashed_record_key(root), SharedPathRecord()).with_root_path(root),
-            proposal=None,
-            doubted=False,
-        )
-        earlier = (path.rules and path.rules.exclude) or ()
-        draft.drop_exclusion_overrides(
-            {(root, pattern) for pattern in wanted.exclude or () if pattern not in earlier}
-        )
-        bars = draft.effective_rules(root, wanted, id).barred_by if asked.clears_exclusions else ()
-        waived = (*path.waived, *((id, bar) for bar in bars))[-MAX_EXCLUSION_OVERRIDES:]
-        if (wanted, waived) != (path.rules, path.waived):
-            rules = combine_rules_strictly(wanted, path.rules or KEEP_STORED_RULES)
-            path = replace(path, rules=rules, proposal=PendingExclusionRules(id, wanted, waived))
-        draft.paths[hashed_record_key(root)] = path
 
     def _remove(self, draft: LibrarySnapshot, id: str, places: Collection[str]) -> None:
         transfer = draft.transfers.pop(id)
@@ -620,10 +541,8 @@ class Library:
             if (path := draft.paths.get(hashed_record_key(root))) and all(
                 root not in one.roots.values() for one in sharers
             ):
-                from lanternfish.library.withdrawals import with_files_given_out
-
                 # An earlier release has recorded what the path gave out only in the links themselves.
-                path = path if path.given_out else with_files_given_out(self, path, {})
+                path = path if path.given_out else with_files_given_out(self.database, path, {})
                 if path.links and not path.links[0].listed:
                     path = replace(path, removed_document=path.links[0].document)
                 draft.paths[hashed_record_key(root)] = replace(

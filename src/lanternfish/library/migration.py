@@ -27,10 +27,16 @@ from msgspec.structs import replace
 from lanternfish import system
 from lanternfish.archive.catalogue import Catalogue
 from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
-from lanternfish.library import links
-from lanternfish.library.choices import (
+from lanternfish.library.choices import LibrarySnapshot
+from lanternfish.library.conversions import PlainTables, convert
+from lanternfish.library.exclusion_rules import combine_rules_strictly, with_relative_exclusions
+from lanternfish.library.link_documents import (
+    LinkNameAndFileHashes,
+    make_issued_link_record,
+    rebuild_legacy_link,
+)
+from lanternfish.library.records import (
     SINGLE_ROW_KEY,
-    LibrarySnapshot,
     PendingExclusionRules,
     PublishedCollection,
     PublishedEdition,
@@ -40,9 +46,6 @@ from lanternfish.library.choices import (
     Transfer,
     hashed_record_key,
 )
-from lanternfish.library.conversions import PlainTables, convert
-from lanternfish.library.database import DATABASE_FILE
-from lanternfish.library.exclusion_rules import combine_rules_strictly, with_relative_exclusions
 from lanternfish.library.requests import (
     DownloadRequest,
     MirrorCatalogueRequest,
@@ -50,7 +53,7 @@ from lanternfish.library.requests import (
     ShareRequest,
     TransferRequest,
 )
-from lanternfish.library.rows import TABLES, document_digest
+from lanternfish.library.rows import DATABASE_FILE, TABLES, document_digest
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime.control_socket import call_api_method, daemon_socket_path
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption, quarantine_damaged_file
@@ -178,12 +181,10 @@ class _LegacyImporter:
             for name in read_checksummed_cache(LOCAL_DISK, folder / "order", list[str]) or [
                 one for one in names if one != "order"
             ]:
-                if document := read_checksummed_cache(LOCAL_DISK, folder / name, links.LinkNameAndFileHashes):
+                if document := read_checksummed_cache(LOCAL_DISK, folder / name, LinkNameAndFileHashes):
                     shared_path = SharedPath(LOCAL_DISK, Path(), *document)
                     issued.append(
-                        links.make_issued_link_record(
-                            shared_path, name.endswith(".public"), self._add_document
-                        )
+                        make_issued_link_record(shared_path, name.endswith(".public"), self._add_document)
                     )
             has_early_link = (self._cache / key).exists() and not LOCAL_DISK.stat(folder)
             self.choices.paths[key] = SharedPathRecord(
@@ -280,8 +281,8 @@ class _LegacyImporter:
         Returns whether its link can still be served.
         """
         known = self.choices.paths.get(hashed_record_key(root), SharedPathRecord()).with_root_path(root)
-        if known.has_early_link and (early := links.rebuild_legacy_link(self._cache, path)):
-            issued = links.make_issued_link_record(early, old.public, self._add_document)
+        if known.has_early_link and (early := rebuild_legacy_link(self._cache, path)):
+            issued = make_issued_link_record(early, old.public, self._add_document)
             known = replace(known, links=(issued,), has_early_link=False)
         if old.kind == "publish":
             known = replace(known, links=tuple(replace(one, listed=True) for one in known.links))
@@ -307,7 +308,7 @@ class _LegacyImporter:
         document = next((one.document for one in known.links if one.link == link), None)
         if not (document and known.rules):
             return False
-        _, hashes = msgspec.msgpack.decode(self.documents[document], type=links.LinkNameAndFileHashes)
+        _, hashes = msgspec.msgpack.decode(self.documents[document], type=LinkNameAndFileHashes)
         return not any(known.rules.excludes(tuple(name.split("/"))) for name in hashes if name)
 
     def _read_edition(self, old: _OldTransfer, roots: dict[str, str]) -> None:

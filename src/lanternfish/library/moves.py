@@ -6,9 +6,9 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from lanternfish.library.choices import SharedPathRecord, Transfer, hashed_record_key
 from lanternfish.library.database import Database
 from lanternfish.library.exclusion_rules import combine_rules_strictly
+from lanternfish.library.records import SharedPathRecord, Transfer, hashed_record_key
 from lanternfish.store import LOCAL_DISK
 
 

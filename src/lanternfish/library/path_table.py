@@ -10,7 +10,7 @@ from lanternfish.store import to_manifest_names
 from lanternfish.store.selection import PathComponents
 
 if TYPE_CHECKING:
-    from lanternfish.library.choices import SharedPathRecord
+    from lanternfish.library.records import SharedPathRecord
 
 
 @lru_cache(maxsize=1 << 16)

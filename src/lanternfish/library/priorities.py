@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from lanternfish.library import rounds
-from lanternfish.library.choices import Transfer
+from lanternfish.library.records import Transfer
 from lanternfish.library.requests import DownloadRequest, PrioritiseDownload
 from lanternfish.runtime.errors import Refused
 

@@ -4,7 +4,8 @@ from msgspec.structs import replace
 
 from lanternfish.library import rounds
 from lanternfish.library.changes import keys_with
-from lanternfish.library.choices import LibrarySnapshot, ResumeData, Transfer
+from lanternfish.library.choices import LibrarySnapshot
+from lanternfish.library.records import ResumeData, Transfer
 from lanternfish.library.requests import (
     DownloadRequest,
     MirrorCatalogueRequest,

@@ -4,13 +4,13 @@ from typing import Any, NamedTuple
 
 from lanternfish.directory import Network
 from lanternfish.library.choices import LibrarySnapshot
+from lanternfish.library.home_kind import kind_of_home
 from lanternfish.library.library import Library
 from lanternfish.library.requests import (
     DownloadRequest,
     MirrorCatalogueRequest,
     seeder_visibility_of,
 )
-from lanternfish.library.roles import kind_of_home
 from lanternfish.library.validation import errors_as_refusals
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.network_file import remembered_network

@@ -25,19 +25,13 @@ from msgspec.structs import replace
 from lanternfish.archive.bags import require_complete_bag
 from lanternfish.archive.pointer import MAX_EDITION_VERSION
 from lanternfish.library import lineage, withdrawals
-from lanternfish.library.choices import (
-    COPIED_HOME_REASON,
-    LibrarySnapshot,
-    PublishedCollection,
-    SharedPathRecord,
-    Transfer,
-    hashed_record_key,
-)
+from lanternfish.library.choices import COPIED_HOME_REASON, LibrarySnapshot
 from lanternfish.library.contents import ContentId, content_of_hashed, read_content, size_of
 from lanternfish.library.damage import Survey, survey_files
+from lanternfish.library.database import Database
 from lanternfish.library.exclusion_rules import EffectiveExclusionRules
 from lanternfish.library.keys import refuse_to_share_secrets
-from lanternfish.library.library import Library
+from lanternfish.library.path_rules import rules_including_pending
 from lanternfish.library.questions import (
     CODE_SEPARATOR,
     Question,
@@ -45,9 +39,11 @@ from lanternfish.library.questions import (
     first_unanswered,
     privacy_question,
 )
+from lanternfish.library.records import PublishedCollection, SharedPathRecord, Transfer, hashed_record_key
 from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest
 from lanternfish.library.unchanged import state_of_files, terms_of_scan
 from lanternfish.library.validation import refuse_if_excluded_by_parent
+from lanternfish.library.wording import MAX_NAMES_SHOWN
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.home import refuse_to_share_home
@@ -57,7 +53,6 @@ from lanternfish.store.hashes import HashesByPath
 from lanternfish.store.selection import FileSelection, join_truncated, select_files_to_share
 
 FILE_METADATA_HASH_BYTES = 8
-MAX_NAMES_SHOWN = 3
 
 _VOUCHED = b"overwritten with "  # Marks the stamp of a file in doubt whose present content is meant.
 _WAS_EXCLUDED = "which you had excluded"
@@ -112,18 +107,18 @@ class SharingReview(NamedTuple):
         asked = {"damage_question": self.damage_question, "question": self.privacy_question}
         return {name: question.to_json() if question else None for name, question in asked.items()}
 
-    def record_exclusions(self, library: Library, draft: LibrarySnapshot) -> None:
+    def record_exclusions(self, database: Database, draft: LibrarySnapshot) -> None:
         """Records what the requests withdraw. Call this inside a transaction, once their rules are in it."""
         if self.has_excluded:
             draft.mark_as_having_excluded()
-        withdrawals.record_withdrawals(library, draft, self.withdrawn)
+        withdrawals.record_withdrawals(database, draft, self.withdrawn)
         for root in self.selections:
             if (path := draft.paths.get(key := hashed_record_key(root))) and (path.agreed or path.unreviewed):
                 draft.paths[key] = replace(path, agreed=None, unreviewed=(), unreviewed_code=None)
 
-    def record_approval(self, library: Library, draft: LibrarySnapshot, ids: Sequence[str]) -> None:
+    def record_approval(self, database: Database, draft: LibrarySnapshot, ids: Sequence[str]) -> None:
         """Stores the approved files with the transfers. Call this in the transaction that adds them."""
-        self.record_exclusions(library, draft)
+        self.record_exclusions(database, draft)
         for id in ids:
             transfer = draft.transfers[id]
             if not isinstance(request := transfer.request, ShareRequest | PublishCatalogueRequest):
@@ -157,11 +152,12 @@ _UNREVIEWED = _Comparison(b"", [], [], Survey(), None)
 
 
 def review_files_to_share(
-    library: Library,
+    database: Database,
     before: LibrarySnapshot,
     draft: LibrarySnapshot,
     transfers: Mapping[str, str],
     *,
+    can_ask: bool,
     only_excluding: bool = False,
 ) -> SharingReview:
     """Lists the files that some requests would share, and finds those that need confirmation.
@@ -169,21 +165,21 @@ def review_files_to_share(
     `draft` has the rules that the requests propose. `transfers` maps each shared path to its transfer's id.
     A request that is `only_excluding` gives out nothing, so it raises no question.
     """
-    home = os.path.realpath(library.home.path)
-    selections = {root: _select_files(library, draft, id, root, home) for root, id in transfers.items()}
+    home = os.path.realpath(database.home.path)
+    selections = {root: _select_files(database, draft, id, root, home) for root, id in transfers.items()}
     withdrawn = withdrawals.find_withdrawals(
-        library, before, draft, {root: (one.rules, one.selection) for root, one in selections.items()}
+        database, before, draft, {root: (one.rules, one.selection) for root, one in selections.items()}
     )
     requests = [draft.transfers[id].request for id in {*transfers.values()}]
     publication = next((one for one in requests if isinstance(one, PublishCatalogueRequest)), None)
-    newer = lineage.find_newer_edition(library, before)
+    newer = lineage.find_newer_edition(database, before)
     doubted = {*filter(before.may_lack_exclusions, selections)}
-    is_strict = before.has_excluded or library.database.were_exclusions_lost or bool(newer or doubted)
+    is_strict = before.has_excluded or database.were_exclusions_lost or bool(newer or doubted)
     copied = {path.root for path in before.restricted_paths().values() if path.copy_hold}
-    is_strict = is_strict or bool(copied and (publication or library.can_ask))
+    is_strict = is_strict or bool(copied and (publication or can_ask))
     # A file that is excluded after it has gone may be back under another name.
     is_strict = is_strict or any(
-        withdrawals.excludes_only_what_has_gone(library, before, draft, root) for root in selections
+        withdrawals.excludes_only_what_has_gone(database, before, draft, root) for root in selections
     )
     has_excluded = is_strict or draft.has_excluded or bool(publication and publication.left_out)
     if only_excluding:
@@ -207,14 +203,14 @@ def review_files_to_share(
             return next((one.document for one in record.links), None)
         return before.document_of_listing(listings[root]) if root in listings and not newer else None
 
-    cache = library.home.path / "hashes"
+    cache = database.home.path / "hashes"
     comparisons = {
         root: _UNREVIEWED._replace(unchanged_link=link)
         for root, one in selections.items()
         if (link := comparer.unchanged_link(cache, transfers[root], root, one, previous_document(root)))
     }
     changed = {root: one for root, one in selections.items() if root not in comparisons}
-    surveys = {root: survey_files(library, before, root, one.selection) for root, one in changed.items()}
+    surveys = {root: survey_files(database, before, root, one.selection) for root, one in changed.items()}
     in_doubt = {path: content for one in surveys.values() for path, content in one.in_doubt.items()}
     damage = damage_question(in_doubt) if in_doubt else None
     answers = {
@@ -224,14 +220,14 @@ def review_files_to_share(
         for code in (one.confirm or "").split(CODE_SEPARATOR)
     }
     # A service that starts again after rot must serve its intact files. Rot never puts a new file in place.
-    is_asked = library.can_ask or any(one.has_replacements for one in surveys.values())
+    is_asked = can_ask or any(one.has_replacements for one in surveys.values())
     is_vouched = bool(damage and (is_asked or damage.code in answers))  # Unless the requests are refused.
     unconfirmed, unwaived = list[_NewFile](), list[_NewFile]()
     for root, selected in changed.items():
         request = draft.transfers[transfers[root]].request
         assert isinstance(request, ShareRequest | PublishCatalogueRequest)
         record = before.paths.get(hashed_record_key(root), SharedPathRecord())
-        previous = library.file_hashes_of_link(document) if (document := previous_document(root)) else {}
+        previous = database.file_hashes_of_link(document) if (document := previous_document(root)) else {}
         comparisons[root] = found = comparer.compare(
             transfers[root], root, selected.selection, previous, surveys[root], is_vouched
         )
@@ -391,17 +387,17 @@ def _stamp(name: str, size: int, modified: int, content: ContentId | None = None
 
 
 def _select_files(
-    library: Library, draft: LibrarySnapshot, id: str, root: str, home: str
+    database: Database, draft: LibrarySnapshot, id: str, root: str, home: str
 ) -> FilesSelectedFromPath:
     """Selects the files to share from one path, and finds the errors that can be found without hashing."""
     path, selection = Path(root), FileSelection()
-    rules = library.rules_including_pending(draft, id, root)
+    rules = rules_including_pending(database, draft, id, root)
     try:
         refuse_to_share_home(root, home)
         selection = select_files_to_share(LOCAL_DISK, path, rules)
         refuse_if_excluded_by_parent(root, rules)
         selection.require_shareable(path, rules)
-        refuse_to_share_secrets(library.home, path, selection)
+        refuse_to_share_secrets(database.home, path, selection)
         require_complete_bag(path, selection)
     except (StoreError, Refused) as error:
         return FilesSelectedFromPath(rules, selection, str(error))

@@ -15,8 +15,9 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from typing import TYPE_CHECKING, Literal, NamedTuple
 
-from lanternfish import system
-from lanternfish.library.choices import LibrarySnapshot, hashed_record_key
+from lanternfish.library.choices import LibrarySnapshot
+from lanternfish.library.home_kind import kind_of_home, record_kind_of_home
+from lanternfish.library.records import hashed_record_key
 from lanternfish.library.requests import (
     PublishCatalogueRequest,
     SeederVisibility,
@@ -24,7 +25,6 @@ from lanternfish.library.requests import (
     seeder_visibility_of,
 )
 from lanternfish.runtime.errors import Refused
-from lanternfish.runtime.home import Home
 
 if TYPE_CHECKING:
     from lanternfish.library.database import Database
@@ -50,28 +50,6 @@ def seeding_roles_of(request: TransferRequest) -> list[SeedingRole]:
     visibility = seeder_visibility_of(request)
     roles: list[SeedingRole] = ["catalogue"] if isinstance(request, PublishCatalogueRequest) else []
     return [*roles, visibility] if visibility else roles
-
-
-def is_any_role_held(home: Home) -> bool:
-    """Whether any process seeds from this home."""
-    try:
-        for kind in "hidden", "public":
-            for path in (home.path / "run").glob(f"{kind}-*.lock"):
-                with home.lock_role(path.stem):
-                    pass
-    except Refused:
-        return True
-    return False
-
-
-def kind_of_home(home: Home) -> SeederVisibility | None:
-    kinds: tuple[SeederVisibility, ...] = "hidden", "public"
-    return next((kind for kind in kinds if (home.path / f"seeds-{kind}").exists()), None)
-
-
-def record_kind_of_home(home: Home, kind: SeederVisibility) -> None:
-    system.ensure_owner_only_file(home.path / f"seeds-{kind}")
-    system.fsync_path(home.path.resolve())
 
 
 def _visibility_so_far(choices: LibrarySnapshot) -> SeederVisibility | None:

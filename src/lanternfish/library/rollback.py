@@ -30,23 +30,23 @@ from lanternfish import system
 from lanternfish.archive.pointer import EDITION_VERSION_BYTES
 from lanternfish.crypto import derive_key
 from lanternfish.directory import Network, is_same_network
-from lanternfish.library.choices import (
+from lanternfish.library.choices import LibrarySnapshot
+from lanternfish.library.contents import split_ids
+from lanternfish.library.exclusion_rules import combine_rules_strictly
+from lanternfish.library.home_kind import kind_of_home
+from lanternfish.library.records import (
     ExclusionOverride,
-    LibrarySnapshot,
     SharedPathRecord,
     StoredRecord,
     Transfer,
     hashed_record_key,
 )
-from lanternfish.library.contents import split_ids
-from lanternfish.library.exclusion_rules import combine_rules_strictly
 from lanternfish.library.requests import (
     PublishCatalogueRequest,
     ShareRequest,
     TransferRequest,
     seeder_visibility_of,
 )
-from lanternfish.library.roles import kind_of_home
 from lanternfish.library.stamps import identity_of
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import NETWORK_FILE_NAME, Home

@@ -11,7 +11,7 @@ from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
-from lanternfish.library.choices import ResumeData, Transfer
+from lanternfish.library.records import ResumeData, Transfer
 from lanternfish.library.requests import DownloadRequest, RequestResult, WaitingRequest
 from lanternfish.runtime.errors import Refused
 

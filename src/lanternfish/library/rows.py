@@ -24,6 +24,7 @@ from lanternfish.library.conversions import PlainTables, convert, marked_as_curr
 from lanternfish.library.stamps import FIRST_STAMP, Stamp
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption
 
+DATABASE_FILE = "library.db"
 TABLES: dict[str, type] = {table.name: get_args(table.type)[1] for table in fields(LibrarySnapshot)}
 # Only the daemon stores these tables. Other commands keep their own versions in memory.
 DAEMON_TABLES = "transfers", "resume_data", "schedules"

@@ -8,8 +8,8 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import asdict, replace
 
-from lanternfish.library.choices import SINGLE_ROW_KEY
 from lanternfish.library.library import Library
+from lanternfish.library.records import SINGLE_ROW_KEY
 from lanternfish.library.requests import ChangeSettings, DownloadRequest
 from lanternfish.library.rounds import with_every_request
 from lanternfish.library.validation import absolute_path, errors_as_refusals

@@ -20,8 +20,9 @@ from msgspec.structs import replace
 from lanternfish.archive.catalogue import Catalogue, EditionChanges, lists_link
 from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
 from lanternfish.host import evict_oldest_entries
-from lanternfish.library.choices import LibrarySnapshot, SubscriptionRecord
+from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
+from lanternfish.library.records import SubscriptionRecord
 from lanternfish.wire import Malformed
 
 # The catalogues that are in use, by their documents' digests. One can take 100 MB, so its users share it.

@@ -10,7 +10,7 @@ blocks.
 import hashlib
 from pathlib import Path
 
-from lanternfish.library.choices import SharedPathRecord
+from lanternfish.library.records import SharedPathRecord
 from lanternfish.manifest import HASH_SIZE
 from lanternfish.store import LOCAL_DISK, FileSelectionRules
 from lanternfish.store.hashes import cache_checksum

@@ -7,7 +7,8 @@ import contextlib
 
 import msgspec
 
-from lanternfish.library.choices import LibrarySnapshot, PublishedCollection, hashed_record_key
+from lanternfish.library.choices import LibrarySnapshot
+from lanternfish.library.records import PublishedCollection, hashed_record_key
 
 SAVED_USAGE_KEY = "bytes served"
 SIGNIFICANT_DIGITS = 2

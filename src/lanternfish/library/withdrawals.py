@@ -18,9 +18,10 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from lanternfish.library.choices import LibrarySnapshot, SharedPathRecord, Transfer, hashed_record_key
+from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.contents import ContentId, content_of_hashed, read_content, size_of, split_ids
-from lanternfish.library.library import Library
+from lanternfish.library.database import Database
+from lanternfish.library.records import SharedPathRecord, Transfer, hashed_record_key
 from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest, exclusion_rules_by_path
 from lanternfish.store import (
     LOCAL_DISK,
@@ -46,7 +47,7 @@ class GivenOutFile(NamedTuple):
 
 
 def find_withdrawals(
-    library: Library,
+    database: Database,
     before: LibrarySnapshot,
     draft: LibrarySnapshot,
     selections: Mapping[str, tuple[FileSelectionRules, FileSelection]],
@@ -64,7 +65,7 @@ def find_withdrawals(
     staying: dict[ContentId, list[tuple[Path, FileStat, int]]] = defaultdict(list)
     for root, (_, selection) in selections.items():
         for issued in before.issued_links_of_path(root)[:1]:
-            for name, old in library.file_hashes_of_link(issued.document).items():
+            for name, old in database.file_hashes_of_link(issued.document).items():
                 if (now := selection.files.get(_parts(name))) and now.size == old.size:
                     place = join_manifest_path(Path(root), *_parts(name))
                     staying[content_of_hashed(old)].append((place, now, old.modified))
@@ -82,14 +83,14 @@ def find_withdrawals(
     }
     elsewhere: dict[str, set[ContentId]] = defaultdict(set)  # What any path has given out, by name.
     for path in before.paths.values() if added else ():
-        for name, content in _load_given_out(library, path):
+        for name, content in _load_given_out(database, path):
             elsewhere[name].add(content)
     for root, rules in added.items():
-        for holder, parts, content in files_given_out_below(library, before, root):
+        for holder, parts, content in files_given_out_below(database, before, root):
             if holder != root and rules.excludes(parts):
                 found[holder].add(content)
     for root, (rules, selection) in selections.items():
-        own = _load_given_out(library, before.paths.get(hashed_record_key(root), SharedPathRecord()))
+        own = _load_given_out(database, before.paths.get(hashed_record_key(root), SharedPathRecord()))
         found[root] |= {content for name, content in own if name and rules.excludes(_parts(name))}
         # An excluded file may have been given out under another name, or from the folder's earlier place.
         gone = {content for _, content in own} - staying.keys() - found[root]
@@ -104,12 +105,12 @@ def find_withdrawals(
     return {root: contents for root, contents in lost.items() if contents or (found[root] and added)}
 
 
-def files_given_out_below(library: Library, choices: LibrarySnapshot, root: str) -> Iterator[GivenOutFile]:
+def files_given_out_below(database: Database, choices: LibrarySnapshot, root: str) -> Iterator[GivenOutFile]:
     """Yields the files in a folder that it, or a shared path above or inside it, has given out."""
     top, own = to_manifest_names(PurePath(root).parts), choices.paths.get(hashed_record_key(root))
     for holder, path in (choices.related_paths(root) | ({root: own} if own else {})).items():
         holder_top = to_manifest_names(PurePath(holder).parts)
-        for name, content in _load_given_out(library, path):
+        for name, content in _load_given_out(database, path):
             if (parts := holder_top + _parts(name))[: len(top)] == top:
                 yield GivenOutFile(holder, parts[len(top) :], content)
 
@@ -127,64 +128,64 @@ def before_first_withdrawal(choices: LibrarySnapshot, transfers: Iterable[Transf
     return before
 
 
-def end_links_in_doubt(library: Library, draft: LibrarySnapshot, confirmed: Collection[str] = ()) -> None:
+def end_links_in_doubt(database: Database, draft: LibrarySnapshot, confirmed: Collection[str] = ()) -> None:
     """Ends the links that a newer edition puts in doubt. Call this before that edition is forgotten."""
     for key, path in [*draft.paths.items()]:
         if path.root and path.root not in confirmed and draft.may_lack_exclusions(path.root):
-            path = path if path.given_out else with_files_given_out(library, path, {})
+            path = path if path.given_out else with_files_given_out(database, path, {})
             # The hold stops a request that was approved before the doubt arose, and has yet to issue a link.
             draft.paths[key] = replace(path, links=(), agreed=None, copy_hold="found")
             draft.mark_as_having_excluded()
 
 
-def names_given_out(library: Library, choices: LibrarySnapshot, root: str) -> set[PathComponents]:
+def names_given_out(database: Database, choices: LibrarySnapshot, root: str) -> set[PathComponents]:
     """Returns the files that a folder has given out and not withdrawn, even those that have gone since."""
     path = choices.paths.get(hashed_record_key(root), SharedPathRecord())
-    return {_parts(name) for name, _ in _load_given_out(library, path) if name}
+    return {_parts(name) for name, _ in _load_given_out(database, path) if name}
 
 
 def excludes_only_what_has_gone(
-    library: Library, before: LibrarySnapshot, draft: LibrarySnapshot, root: str
+    database: Database, before: LibrarySnapshot, draft: LibrarySnapshot, root: str
 ) -> bool:
     """Whether a new exclusion of a path matches files that it gave out, none of which is still there."""
     for pattern in draft.own_exclusion_patterns(root) - before.own_exclusion_patterns(root):
         rules = FileSelectionRules(exclude=(pattern,))
-        names = [*filter(rules.excludes, names_given_out(library, before, root))]
+        names = [*filter(rules.excludes, names_given_out(database, before, root))]
         if names and not any(os.path.lexists(join_manifest_path(Path(root), *parts)) for parts in names):
             return True
     return False
 
 
 def record_withdrawals(
-    library: Library, draft: LibrarySnapshot, withdrawals: Mapping[str, set[ContentId]]
+    database: Database, draft: LibrarySnapshot, withdrawals: Mapping[str, set[ContentId]]
 ) -> None:
     """Moves content from a path's record of what it gave out to its withdrawn content, in a transaction."""
     for root, contents in withdrawals.items():
         if path := draft.paths.get(hashed_record_key(root)):
-            rest = {entry for entry in _load_given_out(library, path) if entry[1] not in contents}
+            rest = {entry for entry in _load_given_out(database, path) if entry[1] not in contents}
             draft.paths[hashed_record_key(root)] = replace(
                 path,
-                given_out=_store_given_out(library, rest),
+                given_out=_store_given_out(database, rest),
                 withdrawn=b"".join(sorted({*split_ids(path.withdrawn), *contents})),
             )
 
 
-def with_files_given_out(library: Library, path: SharedPathRecord, files: HashesByPath) -> SharedPathRecord:
+def with_files_given_out(database: Database, path: SharedPathRecord, files: HashesByPath) -> SharedPathRecord:
     """Returns a path's record with these files added to what it has given out, in a transaction."""
     return replace(
-        path, given_out=_store_given_out(library, _load_given_out(library, path) | _entries(files))
+        path, given_out=_store_given_out(database, _load_given_out(database, path) | _entries(files))
     )
 
 
-def _load_given_out(library: Library, path: SharedPathRecord) -> GivenOut:
-    if content := path.given_out and library.database.load_document(path.given_out):
+def _load_given_out(database: Database, path: SharedPathRecord) -> GivenOut:
+    if content := path.given_out and database.load_document(path.given_out):
         return msgspec.msgpack.decode(content, type=GivenOut)
     # The record is damaged, or is from an earlier release, so only the links that remain can tell.
-    return {entry for one in path.links for entry in _entries(library.file_hashes_of_link(one.document))}
+    return {entry for one in path.links for entry in _entries(database.file_hashes_of_link(one.document))}
 
 
-def _store_given_out(library: Library, entries: GivenOut) -> str:
-    return library.database.add_document(msgspec.msgpack.encode(sorted(entries)))
+def _store_given_out(database: Database, entries: GivenOut) -> str:
+    return database.add_document(msgspec.msgpack.encode(sorted(entries)))
 
 
 def _entries(files: HashesByPath) -> GivenOut:

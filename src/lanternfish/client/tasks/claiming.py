@@ -13,7 +13,7 @@ from lanternfish.client.tasks.premises import (
     is_superseded,
     why_not_to_begin,
 )
-from lanternfish.library.choices import ResumeData
+from lanternfish.library.records import ResumeData
 from lanternfish.library.requests import DownloadRequest
 from lanternfish.library.validation import has_staging_folder
 from lanternfish.manifest import ShareUri

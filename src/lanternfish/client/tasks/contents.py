@@ -8,7 +8,7 @@ from lanternfish.client import events
 from lanternfish.client.task import TaskContext
 from lanternfish.client.tasks.stored_download import PlaybackStore
 from lanternfish.host import no_op_callback
-from lanternfish.library.choices import ResumeData
+from lanternfish.library.records import ResumeData
 from lanternfish.library.requests import DownloadRequest
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.store import PartialCopySize, PieceSet

@@ -23,7 +23,7 @@ from lanternfish.client.tasks.stored_download import (
 )
 from lanternfish.host import no_op_callback
 from lanternfish.library import rounds
-from lanternfish.library.choices import Transfer
+from lanternfish.library.records import Transfer
 from lanternfish.library.requests import DownloadRequest, RequestResult, seeder_visibility_of
 from lanternfish.library.roles import seeding_roles_of
 from lanternfish.library.validation import has_staging_folder

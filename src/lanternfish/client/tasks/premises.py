@@ -8,8 +8,8 @@ import errno
 from pathlib import Path
 
 from lanternfish import system
-from lanternfish.library.choices import ResumeData, Transfer
 from lanternfish.library.library import Library
+from lanternfish.library.records import ResumeData, Transfer
 from lanternfish.library.requests import DownloadRequest
 from lanternfish.library.validation import has_staging_folder
 from lanternfish.manifest import ShareUri

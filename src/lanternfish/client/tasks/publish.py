@@ -20,10 +20,11 @@ from lanternfish.crypto import KEY_SIZE
 from lanternfish.directory import Side
 from lanternfish.host import TaskGroup, no_op_callback
 from lanternfish.library import editions, keys, lineage, links, requests
-from lanternfish.library.choices import PublishedEdition, ResumeData, Transfer
+from lanternfish.library.records import PublishedEdition, ResumeData, Transfer
 from lanternfish.library.roles import seeding_roles_of
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.library.usage import SAVED_USAGE_KEY, UsageTotals
+from lanternfish.library.wording import MAX_NAMES_SHOWN
 from lanternfish.manifest import shown
 from lanternfish.rendezvous.service import Listing
 from lanternfish.runtime.errors import Refused
@@ -269,7 +270,7 @@ class PublishTask(SeedingTask):
         ]
         if not unserved:
             return None
-        names = join_truncated(unserved, links.MAX_NAMES_SHOWN, "; ")
+        names = join_truncated(unserved, MAX_NAMES_SHOWN, "; ")
         return (
             f"The latest edition lists collections that are not served: {names}."
             " It goes on naming their files. Run `lanternfish catalogue publish` again, with every path."

@@ -22,10 +22,12 @@ from lanternfish.client.events import (
 from lanternfish.client.seeds import SHARED_FILE_CHECK_INTERVAL_S, Seed, SeedingContext
 from lanternfish.client.task import DISK_RETRY_S, TransferTask, user_message_for_error
 from lanternfish.host import TaskGroup
-from lanternfish.library import links
-from lanternfish.library.choices import LibrarySnapshot, ResumeData, Transfer
+from lanternfish.library import links, served_links
+from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.damage import KnownDamage
+from lanternfish.library.records import ResumeData, Transfer
 from lanternfish.library.roles import seeding_roles_of
+from lanternfish.library.wording import MAX_NAMES_SHOWN
 from lanternfish.manifest import Manifest, shown
 from lanternfish.store import disk_name
 from lanternfish.store.selection import join_truncated
@@ -98,7 +100,7 @@ class SeedingTask(TransferTask):
         for root, link in self._main_links():
             await self.news.wait_until(partial(self._is_opened, root, link))
             if (seed := self.client.seeds.get(root, link)) and seed.shared_path:
-                work = partial(links.unshared_file_warnings, seed.shared_path, self.client.choices)
+                work = partial(served_links.unshared_file_warnings, seed.shared_path, self.client.choices)
                 warnings.append(await self.host.await_blocking_job(seed.check_queue, work))
         self._warnings = _joined(warnings)
         self.news.notify()
@@ -213,7 +215,7 @@ class SeedingTask(TransferTask):
         return [root for root, damage in self._damage.items() if damage.notice]
 
     def _wait_for_repairs(self, roots: list[str]) -> WaitingEvent:
-        names = join_truncated([shown(PurePath(root).name) for root in roots], links.MAX_NAMES_SHOWN)
+        names = join_truncated([shown(PurePath(root).name) for root in roots], MAX_NAMES_SHOWN)
         cause = (
             f"files of {names} have changed although their size and date have not, so only the others are"
             f" served. {self._ISSUED_DESPITE_DOUBT}Repair them with `lanternfish verify`, or `touch` any that"
@@ -274,7 +276,7 @@ class SeedingTask(TransferTask):
         if not (refused := [seed for seed in others if seed.refusal]):
             return None
         names = join_truncated(
-            sorted({shown(PurePath(seed.offer.root).name) for seed in refused}), links.MAX_NAMES_SHOWN
+            sorted({shown(PurePath(seed.offer.root).name) for seed in refused}), MAX_NAMES_SHOWN
         )
         return f"An earlier link to {names} is not served, since {refused[0].refusal}."
 

@@ -66,7 +66,6 @@ class Download:
         self.store: PieceStore | None = None
         self.seeding: Seeding | None = None
         self.held = PieceSet()
-        self.saved: Path | None = None
         self.closed = False
         # A timer, set by the download's owner, that is fired whenever the download reports an event.
         self.news_timer: Timer | None = None
@@ -124,6 +123,10 @@ class Download:
         self._awaited_until = now + FOREGROUND_AFTER_PLAYBACK_S
         if self.fetch:
             self.fetch.prioritise_pieces(pieces)
+
+    @property
+    def saved(self) -> Path | None:
+        return self._piece_writer.saved if self._piece_writer else None
 
     @property
     def is_using_disk(self) -> bool:
@@ -299,7 +302,6 @@ class Download:
         self._replace(pieces, "cannot be read. They are kept until they can be, or have been replaced", now)
 
     def _replace(self, pieces: list[int], reason: str, now: float) -> None:
-        self.saved = None
         self._report("repairing", pieces=len(pieces), message=f"{len(pieces)} stored pieces {reason}.")
         self._want(self._wanted.filter_members(pieces), now)
         if self.seeding:
@@ -313,7 +315,6 @@ class Download:
             self.seeding.add_held_pieces(bits.bitset_of(pieces), now)
 
     def on_saved(self, path: Path, now: float) -> None:
-        self.saved = path
         self._stop_fetching(now)
         self._report_set_aside("could not be read, and has been replaced. The earlier")
         if self.store and (kept := self.store.replaced):

@@ -92,7 +92,7 @@ class PieceWriter:
         self._fetched = 0  # The number of pieces committed since this download started or resumed.
         self._fetched_before_audit = 0
         self._began_at = math.inf
-        self._saved = False
+        self.saved: Path | None = None  # The collection's path, while all that is wanted is in place.
         self._committed_at = -math.inf
         self.unreadable_file: Path | None = None  # A file that keeps a wanted piece from being read.
         self._reread_at = -math.inf
@@ -154,7 +154,7 @@ class PieceWriter:
             self._timer.set_no_later_than(self._reread_at)
         elif self.unreadable_file:
             self._disk_queue.run(self._store.reread_unreadable, self._on_reread)
-        elif not self._lacking and not self._saved:
+        elif not self._lacking and not self.saved:
             self._disk_queue.run(self._publish, self._on_published)
 
     def close(self) -> None:
@@ -173,7 +173,7 @@ class PieceWriter:
         return AUDIT_VALIDITY_S + 2 * self._reading_time
 
     def _is_ending(self, now: float) -> bool:
-        if self._saved or not self._fetched:
+        if self.saved or not self._fetched:
             return False
         if self.unreadable_file and self._fetched == self._fetched_before_audit:
             return False  # It waits for pieces that cannot be read, which may take for ever.
@@ -209,7 +209,7 @@ class PieceWriter:
         suspects = list(dict.fromkeys(suspects))
         self._destination.reacquire_lock()
         damaged = self._store.drop_damaged_pieces(*suspects)
-        if self._saved and not damaged:
+        if self.saved and not damaged:
             self._destination.release_lock_and_files()
         return damaged, self._store.pieces().filter_members(suspects)
 
@@ -245,7 +245,7 @@ class PieceWriter:
 
     def _on_damaged(self, pieces: list[int], now: float) -> None:
         if pieces:
-            self._saved = False
+            self.saved = None
             self._lacking.update(self._wanted.filter_members(pieces))
         if wrong := [piece for piece in pieces if piece not in self._store.unreadable]:
             self._owner.on_damaged(wrong, now)
@@ -268,7 +268,7 @@ class PieceWriter:
 
     def _on_published(self, damaged: list[int], now: float) -> None:
         if not damaged:
-            self._saved = True
+            self.saved = self._store.path
             self._checked.clear()  # A piece that could be read again may also have arrived.
             self._owner.on_saved(self._store.path, now)
         self._on_damaged(damaged, now)

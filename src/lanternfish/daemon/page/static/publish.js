@@ -181,7 +181,7 @@ function Edition({ publication, hasEdition }) {
           ...changes, status === "changed" && one.described && t("publish.described"),
           used?.served_bytes && t("publish.served", { size: size(used.served_bytes), count: used.downloads }))}</small>
         ${one.withdrawn > 0 && html`<p class="error">${t("publish.withdrawn", { count: one.withdrawn })}</p>`}
-        ${trouble && html`<p class="error">${trouble.includes(t("review.skip")) ? t("publish.badNames") : trouble}</p>`}
+        ${trouble && html`<p class="error">${one.bad_names ? t("publish.badNames") : trouble}</p>`}
       </li>`;
   }
 

@@ -1,0 +1,320 @@
+"""The `catalogue` commands for the home's own catalogue and its key."""
+
+import os
+import re
+import time
+from collections.abc import Sequence
+from dataclasses import asdict
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, BinaryIO
+
+import click
+
+from lanternfish.cli.options import (
+    CommonOptions,
+    common,
+    limits,
+    refuse_expanded_wildcards,
+    rules,
+)
+from lanternfish.cli.output import (
+    EventPrinter,
+    describe_size,
+    describe_time,
+    print_event_json,
+    print_json,
+    print_notice,
+    print_result,
+    replace_control_characters,
+)
+from lanternfish.cli.work import (
+    is_attended,
+    perform_transfers,
+    withdrawing_first,
+)
+from lanternfish.host import Event
+from lanternfish.runtime import Refused
+
+if TYPE_CHECKING:
+    from lanternfish.client.client import Limits
+    from lanternfish.library.library import Library
+    from lanternfish.library.requests import CollectionDescription, PublishCatalogueRequest
+    from lanternfish.store import FileSelectionRules
+
+
+@click.command()
+# Click is not asked to check these paths, because a missing or hung disk must not hold up an exclusion.
+@click.argument("paths", metavar="[PATH]...", nargs=-1)
+@click.option(
+    "--subfolders", metavar="FOLDER", multiple=True, help="List each subfolder of FOLDER. Repeatable."
+)
+# `--keep` saves naming every earlier collection again. That is a convenience, and was not measured. It is off
+# so that an edition lists only what the command names. Turn it on to add collections to an existing edition
+# (journal/bugs/keep_drops_every_collection.md).
+@click.option("--keep", is_flag=True, help="Also list every collection of the last edition.")
+@click.option("--without", metavar="PATH", multiple=True, help="Do not list this collection. Repeatable.")
+@click.option("--title", help="The catalogue's title. Needed the first time only.")
+@click.option("--publisher", help="The publisher's name to show to readers. Remembered.")
+# `--public` shortens the path: relays send 3.7 bytes for each byte served, instead of 6.3
+# (journal/cheaper-bytes.md). It is off because it gives up the publisher's anonymity. Turn it on for an
+# archive whose address need not be secret.
+@click.option("--public", is_flag=True, help="Faster, but does not hide this machine's address.")
+@click.option(
+    "--describe",
+    type=(click.Path(), str),
+    multiple=True,
+    metavar="PATH TEXT",
+    help="A collection's description. Remembered. Repeatable.",
+)
+@click.option(
+    "--set",
+    "elements",
+    type=(click.Path(), str, str),
+    multiple=True,
+    metavar="PATH FIELD TEXT",
+    help="A title, creator, date, rights, language, subject, cover or other field. Remembered. Repeatable.",
+)
+@click.option(
+    "--csv", type=click.File("rb"), help="Descriptions, with a row for each collection. Remembered."
+)
+@click.option(
+    "--allow-edition",
+    metavar="LINK",
+    multiple=True,
+    help="Let mirrors keep serving this older link. Remembered.",
+)
+@click.option("--end-edition", metavar="LINK", multiple=True, help="Undo an --allow-edition.")
+# `--preview` shows a mistake before it goes out. How many it catches was not measured. It is off because
+# nothing is published with it. Turn it on to check an edition first. The journal has no entry on this flag;
+# journal/asking-first.md says how a preview is made.
+@click.option("--preview", is_flag=True, help="Only show how this edition would differ from the last.")
+# `--yes` lets a script that runs at a terminal withdraw collections. It is off because a forgotten `--keep`
+# would withdraw a whole archive (journal/unchanged-paths.md).
+@click.option("--yes", is_flag=True, help="Do not ask before withdrawing collections that are not named.")
+@rules
+@common
+@limits
+def publish(
+    common: CommonOptions,
+    paths: tuple[str, ...],
+    subfolders: tuple[str, ...],
+    keep: bool,
+    without: tuple[str, ...],
+    title: str | None,
+    publisher: str | None,
+    public: bool,
+    describe: tuple[tuple[str, str], ...],
+    elements: tuple[tuple[str, str, str], ...],
+    csv: BinaryIO | None,
+    allow_edition: tuple[str, ...],
+    end_edition: tuple[str, ...],
+    preview: bool,
+    yes: bool,
+    rules: "FileSelectionRules",
+    confirm: str | None,
+    all_new_files: bool,
+    limits: "Limits",
+) -> None:
+    """Share each PATH, and list them all in your catalogue. Run it again to publish a new edition."""
+    from msgspec.structs import replace
+
+    from lanternfish.library.descriptions import expand_publish_request, skipped_subfolders
+    from lanternfish.library.keys import describe_catalogue_key
+    from lanternfish.library.library import Library
+    from lanternfish.library.requests import PublishCatalogueRequest, RequestWithExclusionRules
+    from lanternfish.library.spreadsheets import decode_spreadsheet
+    from lanternfish.library.validation import errors_as_refusals
+    from lanternfish.store import KEEP_STORED_RULES
+
+    if not (paths or subfolders or keep):
+        raise click.UsageError("Say what to list: give a PATH, --subfolders FOLDER or --keep.")
+    printer, library = EventPrinter(), Library(common.home)
+
+    def print_event(event: Event, now: float) -> None:
+        if event["event"] == "published":
+            print_notice(
+                f"Published the edition of {describe_time(event['edition'])},"
+                f" with the fingerprint {event['signer']}."
+            )
+            print_notice("This link stays the same from one edition to the next.")
+            if (key := describe_catalogue_key(library.database)) and key["needs_backup"]:
+                print_notice(
+                    "Give out that fingerprint with the link, so that readers can tell that it is yours."
+                )
+                print_notice(
+                    "Without the catalogue's secret key you could never update it. To copy the key,"
+                    " run: lanternfish catalogue backup FOLDER"
+                )
+            print_result(event["link"])
+        elif event["event"] != "sharing":
+            printer(event, now)
+
+    typed = PublishCatalogueRequest(
+        paths=[*map(os.path.abspath, paths)],
+        title=title and _signable(title),
+        publisher=publisher and _signable(publisher),
+        descriptions=_descriptions([*((path, "description", text) for path, text in describe), *elements]),
+        public=public,
+        confirm=confirm,
+        all_new_files=all_new_files,
+        allow_editions=[*allow_edition],
+        end_editions=[*end_edition],
+        unattended=not is_attended(common),
+        keep=keep,
+        subfolders=[*map(os.path.abspath, subfolders)],
+        without=[*map(os.path.abspath, without)],
+    )
+    excluding = [] if preview else [replace(typed, exclude=rules.exclude)]
+    with withdrawing_first(library, excluding, (*paths, *subfolders)) as code, errors_as_refusals():
+        if csv:  # Only now, since an exclusion must take effect even if the file is refused.
+            typed = replace(typed, csv=decode_spreadsheet(csv.read(), csv.name))
+        wanted = expand_publish_request(typed, library.snapshot_with_daemon_transfers())
+        refuse_expanded_wildcards(paths, wanted.paths)
+        each = library.resolve_exclusion_patterns(wanted.paths, rules, Path.cwd())
+        if skipped := skipped_subfolders(typed.subfolders, wanted.paths):
+            print_notice(f"Left out as hidden or system folders: {', '.join(skipped)}. Name one to list it.")
+    choices = {
+        path: RequestWithExclusionRules(**asdict(its_rules))
+        for path, its_rules in each.items()
+        if its_rules != KEEP_STORED_RULES
+    }
+    wanted = replace(wanted, choices=choices, exclude_as_is=True, confirm=confirm or code)
+    if preview:
+        from lanternfish.daemon.edition_preview import preview_edition
+
+        (print_json if common.json else _show_changes)(
+            preview_edition(library, wanted) | {"skipped": skipped}
+        )
+    else:
+        if is_attended(common) and not yes:
+            _ask_before_withdrawing(library, wanted)
+        perform_transfers(
+            common, "publish", [wanted], limits, print_event_json if common.json else print_event
+        )
+
+
+def _ask_before_withdrawing(library: "Library", request: "PublishCatalogueRequest") -> None:
+    """Asks about the last edition's collections that a request neither lists nor leaves out by name."""
+    from lanternfish.library.descriptions import paths_dropped_by
+    from lanternfish.store.selection import join_truncated
+
+    if not (
+        dropped := paths_dropped_by(library.database.read_snapshot(), [*request.paths, *request.left_out])
+    ):
+        return
+    print_notice(f"This would withdraw {len(dropped):,} of your collections: {join_truncated(dropped, 20)}.")
+    if not click.confirm("Withdraw them?", err=True):
+        raise Refused("Nothing was published. To list them too, add --keep.")
+
+
+def _signable(text: str) -> str:
+    """Replaces control characters, but keeps the soft hyphens and direction marks that pasted text has."""
+    return re.sub("[^\u00ad\u200e\u200f]+", lambda run: replace_control_characters(run[0]), text)
+
+
+def _descriptions(elements: Sequence[tuple[str, str, str]]) -> "dict[str, str | CollectionDescription]":
+    from lanternfish.library.requests import CollectionDescription
+
+    stated: dict[str, dict[str, Any]] = {}
+    for path, name, text in elements:
+        if name not in CollectionDescription.__struct_fields__:
+            known = ", ".join(CollectionDescription.__struct_fields__)
+            raise click.BadParameter(
+                f"there is no field {name!r}. The fields are {known}", param_hint="'--set'"
+            )
+        fields = stated.setdefault(os.path.abspath(path), {})
+        if name == "subject":
+            fields[name] = (
+                *fields.get(name, ()),
+                *filter(None, map(str.strip, _signable(text).split(";"))),
+            )
+        else:
+            fields[name] = re.sub(r"[^\r\n\t]+", lambda run: _signable(run[0]), text)
+    return {path: CollectionDescription(**fields) for path, fields in stated.items()}
+
+
+def _show_changes(preview: dict[str, Any]) -> None:
+    for one in (one for one in preview["collections"] if one["status"] != "unchanged"):
+        details = [f"{one[what]:,} {what}" for what in ("added", "edited", "deleted", "damaged") if one[what]]
+        if one["status"] == "new":
+            details = [describe_size(one["files"], one["bytes"])]
+        details += ["new description"] * one["described"]
+        print_result(f"{one['status']:9}{one['name']}" + f" ({', '.join(details)})" * bool(details))
+        if one["trouble"]:
+            print_result(f"{'':9}{one['trouble']}")
+    if question := preview["damage_question"]:
+        print_result(f"{question['text']} If you made these changes, add --confirm {question['code']}")
+    if question := preview["question"]:
+        print_result(f"{question['text']} To give them all out, add --confirm {question['code']}")
+    counts = ", ".join(f"{count:,} {status}" for status, count in preview["counts"].items())
+    print_notice(f"Collections: {counts}. Nothing has been published yet.")
+
+
+@click.command()
+@common
+def export(common: CommonOptions) -> None:
+    """Print your catalogue as CSV: its descriptions and links, and how much of each has been served."""
+    from lanternfish.library.database import Database
+    from lanternfish.library.spreadsheets import export_descriptions
+    from lanternfish.library.usage import SAVED_USAGE_KEY, UsageTotals
+
+    usage = UsageTotals(common.home.open_saved_state("user").read_value(SAVED_USAGE_KEY))
+    text = export_descriptions(Database(common.home), usage)
+    print_json({"csv": text}) if common.json else click.echo(text.encode(), nl=False)
+
+
+@click.command()
+@click.argument("folder", type=click.Path(exists=True, file_okay=False))
+@common
+def backup(common: CommonOptions, folder: str) -> None:
+    """Copy the catalogue's secret key into FOLDER, ideally on a disk that you can lock away."""
+    from lanternfish.library.keys import back_up_master_key
+    from lanternfish.library.library import Library
+    from lanternfish.library.requests import BackUpCatalogueKey
+
+    key = back_up_master_key(Library(common.home).database, BackUpCatalogueKey(os.path.abspath(folder)))
+    assert key
+    if common.json:
+        print_json(key)
+    else:
+        print_result(f"The key of {key['fingerprint']} has been copied to {key['backup']}. Keep it secret.")
+
+
+@click.command()
+@click.argument("lasting", metavar="FILE", type=click.Path(dir_okay=False, path_type=Path))
+@common
+def rekey(common: CommonOptions, lasting: Path) -> None:
+    """Replace the key that signs editions, and keep the catalogue's link.
+
+    FILE holds the catalogue's master key, and belongs on a disk that you can lock away. The first time, the
+    master key is moved there from the home. The command takes up to a minute.
+    """
+    from lanternfish.library.database import Database
+    from lanternfish.library.keys import rotate_working_key
+    from lanternfish.library.subscriptions import SubscriptionTable
+
+    # Keys are ranked by the minute in which they were made, and another computer may have made one in this.
+    next_minute = (time.time() // 60 + 1) * 60
+
+    def wait() -> None:
+        seconds = min(60, max(0, next_minute - time.time()))
+        if not common.json:
+            print_notice(f"Waiting {seconds:.0f} s, so that the new key outranks any made in this minute.")
+        time.sleep(seconds)
+
+    with common.home.lock_role("catalogue"):
+        subscriptions = SubscriptionTable(Database(common.home))
+        link = rotate_working_key(common.home, lasting, subscriptions, next_minute, wait)
+    if common.json:
+        print_json({"event": "rekeyed", "link": str(link), "signer": link.fingerprint})
+    else:
+        print_notice(
+            f"This home has a new key for {link.fingerprint}. Lock {lasting} away, with a copy elsewhere."
+        )
+        print_notice(
+            "Now publish again. Readers who have seen the new edition will reject editions signed by an"
+            " earlier key."
+        )
+
+
+COMMANDS = publish, export, backup, rekey

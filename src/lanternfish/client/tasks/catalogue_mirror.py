@@ -1,0 +1,390 @@
+"""Downloads and seeds the collections that a catalogue lists, and seeds the catalogue itself.
+
+A mirror without a disk limit downloads every collection and deletes nothing. With a limit, the `curator`
+module chooses the collections. In both cases, a collection that is removed from the catalogue is no longer
+seeded.
+"""
+
+import contextlib
+import math
+from collections import deque
+from collections.abc import Callable, Collection, Iterable
+from functools import partial
+from pathlib import Path
+
+from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
+from lanternfish.archive.copies import MirrorFolder
+from lanternfish.archive.editions import MirrorEditionDeduplicator
+from lanternfish.archive.mirror_policy import DownloadTimeSlice
+from lanternfish.archive.pointer import CatalogueUri, unix_time_of_version
+from lanternfish.client.anthologies import MirrorAnthology
+from lanternfish.client.events import (
+    Event,
+    MirrorFollowsNewEdition,
+    MirrorUpToDate,
+    TaskFailed,
+)
+from lanternfish.client.task import close_on_exit, user_message_for_error
+from lanternfish.client.tasks.curator import MirrorCurator, SharedCopyFinder
+from lanternfish.client.tasks.fetching import AwaitableDownload
+from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, CatalogueSubscriber
+from lanternfish.host import Semaphore, TaskGroup, no_op_callback
+from lanternfish.library.subscriptions import SubscriptionTable
+from lanternfish.manifest import Manifest, ShareUri
+from lanternfish.node.user import UserNode
+from lanternfish.runtime.errors import Refused
+from lanternfish.store import (
+    STAGING_FOLDER,
+    Disk,
+    DownloadDestination,
+    PieceStore,
+    StoreError,
+    downloads_saved_in_folder,
+    staging_folder_name,
+)
+
+MAX_CONCURRENT_MIRROR_DOWNLOADS = 3
+# The most tasks that wait for their first slot. Further collections wait without a task, since one takes
+# 4 kB, and a stranger's catalogue can list 150,000 collections.
+MAX_QUEUED_MIRROR_DOWNLOADS = 2000
+# A download that receives nothing for this long yields its slot to a waiting download.
+MIRROR_STALL_TIMEOUT_S = 60.0
+MIRROR_REVIEW_INTERVAL_S = 5.0
+COPY_PRESENCE_CHECK_INTERVAL_S = 30.0  # The interval between checks that each saved copy is still on disk.
+# A mirrored catalogue's title is truncated to this length, because its publisher is not trusted.
+MAX_TITLE_CHARS = 200
+
+
+def job_queue_of(folder: Path | str) -> str:
+    """Each mirror folder has its own job queue, so that one whose disk hangs stops no other."""
+    return f"mirror {folder}"
+
+
+class CatalogueMirror:
+    """Mirrors one catalogue while `run` is running, with one coroutine for each collection."""
+
+    def __init__(
+        self,
+        user: UserNode,
+        uri: CatalogueUri,
+        subscriptions: SubscriptionTable,
+        folder: Path,
+        report: Callable[[Event], object],
+        *,
+        disk: Disk,
+        real_folder: Path | None = None,
+        disk_name: str = "",
+        public: bool = False,
+        limit: int | None = None,
+        is_limit_recorded: bool = False,
+        is_private: Callable[[str], bool] = lambda link: False,
+        has_private_file: Callable[[Manifest], bool] = lambda manifest: False,
+        make_room: Callable[[int], None] = lambda collections: None,
+        shared_among: SharedCopyFinder | None = None,
+        note_copy: Callable[[Path], None] = lambda staging: None,
+    ) -> None:
+        """Collections whose links `is_private` accepts are neither downloaded nor seeded.
+
+        Each manifest is shown to `has_private_file` before any of its pieces is seeded. `make_room` is given
+        the length of each edition before it is followed, and may raise to end the mirror. `note_copy` is
+        given the staging folder of each saved copy, in a job.
+        """
+        self.skipped: dict[str, str] = {}  # The names of those collections, by link.
+        self._is_private = is_private
+        self._has_private_file = has_private_file
+        self._make_room = make_room
+        self._note_copy = note_copy
+        self.links: frozenset[str] = frozenset()  # The links of all collections in the current edition.
+        self.title: str | None = None
+        self.public = public
+        # The queue for locking copies and for scanning the folder, which must not run at the same time.
+        self.job_queue = job_queue_of(real_folder or folder)
+        self._deduplication_queue = f"editions {real_folder or folder}"
+        self.started: set[ShareUri] = set()  # The collections that are being downloaded or seeded.
+        self.saved: dict[ShareUri, Path] = {}  # The paths of the complete collections that are being seeded.
+        self.stores: dict[ShareUri, PieceStore] = {}  # The stores of the same collections.
+        # The paths of the wanted collections that have been complete at some time, including any now under
+        # repair.
+        self.places: dict[ShareUri, Path] = {}
+        self._user = user
+        self._host = user.host
+        self._disk = disk
+        self._link = str(uri)
+        self._report = report
+        # The collections' sizes according to their manifests, because a catalogue may state false sizes.
+        self._sizes: dict[ShareUri, int] = {}
+        # The saved copies that have yet to be checked again, or cannot be read. They count as saved.
+        self._unchecked: set[ShareUri] = set()
+        self._items: dict[ShareUri, CatalogueEntry] = {}
+        self._wanted: dict[ShareUri, None] = {}
+        # The wanted collections that have no task yet, and those whose task has never had a slot.
+        self._without_keeper: deque[ShareUri] = deque()
+        self._before_first_turn: dict[ShareUri, None] = {}
+        self._copies = MirrorFolder(disk, folder, uri, limit=limit)
+        self._subscriptions = subscriptions
+        self._editions = MirrorEditionDeduplicator(disk, folder, uri)
+        self._curator = (
+            None
+            if limit is None
+            else MirrorCurator(
+                user, self._link, self, self._copies, limit, report, is_limit_recorded, shared_among
+            )
+        )
+        self._subscriber = CatalogueSubscriber(
+            user,
+            uri,
+            subscriptions,
+            folder,
+            report,
+            disk=disk,
+            seed=True,
+            public=public,
+            job_queue=f"{CATALOGUE_JOB_QUEUE} {disk_name}",
+        )
+        self._news = self._subscriber.news
+        self._earlier: dict[ShareUri, CatalogueEntry] = {}
+        self._slots = Semaphore(user.host, MAX_CONCURRENT_MIRROR_DOWNLOADS)
+        self._anthology = MirrorAnthology(user, uri, public)
+
+    @property
+    def saved_and_wanted_bytes(self) -> tuple[int, int]:
+        """The total bytes of the complete collections, and of all the collections that are wanted."""
+        sizes = {
+            uri: self._sizes.get(uri, self._items[uri].bytes) for uri in self._wanted if uri in self._items
+        }
+        whole = self._unchecked.union(self.saved)
+        return sum(size for uri, size in sizes.items() if uri in whole), sum(sizes.values())
+
+    @property
+    def knows_what_it_wants(self) -> bool:
+        return not self._curator or self._curator.has_chosen
+
+    @property
+    def is_current(self) -> bool:
+        return self._subscriber.is_current
+
+    async def run(self) -> None:
+        subscriber = self._subscriber
+        with (
+            close_on_exit(self._host, self._anthology),
+            TaskGroup(self._host) as parts,
+            TaskGroup(self._host) as self._keepers,
+        ):
+            parts.spawn(subscriber, subscriber.run())
+            if self._curator:
+                parts.spawn("pruning", subscriber.prune_editions())
+            while not await self._news.wait_until(self._edition, MIRROR_REVIEW_INTERVAL_S):
+                self._report(subscriber.make_waiting_event(MIRROR_REVIEW_INTERVAL_S, self._link))
+            self._make_room(len(self._listed()))
+            with contextlib.suppress(OSError):  # Each download reports what is wrong with the disk.
+                self._unchecked = await self._host.await_blocking_job(self.job_queue, self._recorded_copies)
+            if self._curator:
+                parts.spawn(self._curator, self._curator.run())
+            while edition := self._edition():
+                await self._follow(*edition)
+            raise StoreError("the home's record of this catalogue has gone")
+
+    def _listed(self) -> tuple[CatalogueEntry, ...]:
+        return edition[1].collections if (edition := self._edition()) else ()
+
+    def _recorded_copies(self) -> set[ShareUri]:
+        uris = (ShareUri.parse(item.link) for item in self._listed())
+        return {*filter(self._copies.is_recorded_as_saved, uris)}
+
+    def set_wanted_collections(self, uris: Iterable[ShareUri]) -> None:
+        """Downloads and seeds these collections, in this order, and stops all others."""
+        self._wanted = dict.fromkeys(uris)
+        self._keepers.cancel_all_except(self._wanted)
+        self._sizes = {uri: size for uri, size in self._sizes.items() if uri in self._wanted}
+        self.places = {uri: path for uri, path in self.places.items() if uri in self._wanted}
+        self._before_first_turn = {uri: None for uri in self._before_first_turn if uri in self._wanted}
+        self._without_keeper = deque(uri for uri in self._wanted if uri not in self._keepers)
+        self._start_keepers()
+        self._news.notify()
+
+    def _start_keepers(self) -> None:
+        while self._without_keeper and len(self._before_first_turn) < MAX_QUEUED_MIRROR_DOWNLOADS:
+            self._before_first_turn[uri := self._without_keeper.popleft()] = None
+            self._keepers.spawn(uri, self._keep_copy(uri))
+
+    def _edition(self) -> tuple[int, Catalogue] | None:
+        """Returns the version and contents of the latest edition that has been downloaded, or None.
+
+        This edition is mirrored even if a newer one is known, because the newer one may have no seeders.
+        """
+        known = self._subscriber.subscription
+        return (
+            (known.version, known.catalogue)
+            if known and known.catalogue and known.version is not None
+            else None
+        )
+
+    async def _follow(self, version: int, catalogue: Catalogue) -> None:
+        """Mirrors the collections in one edition, and returns when another edition has arrived."""
+
+        def is_replaced() -> bool:
+            return (self._edition() or [None])[0] != version
+
+        def is_complete() -> bool:
+            if not self._wanted and self._curator and self._curator.is_empty_handed:
+                return False
+            return len(self.saved) == len(self._wanted) and self.knows_what_it_wants
+
+        def may_report() -> bool:
+            return is_replaced() or (is_complete() and self.is_current)
+
+        self._make_room(sum(1 + len(item.earlier or ()) for item in catalogue.collections))
+        self._earlier = await self._earlier_editions_held(catalogue)
+        self.title = catalogue.title[:MAX_TITLE_CHARS]
+        self._items = {ShareUri.parse(item.link): item for item in catalogue.collections}
+        self._anthology.follow(catalogue, self._items, self._host.now)
+        self._items |= {uri: item for uri, item in self._earlier.items() if uri not in self._items}
+        self.links = frozenset(item.link for item in self._items.values())
+        self.skipped = {item.link: item.name for item in self._items.values() if self._is_private(item.link)}
+        self._items = {uri: item for uri, item in self._items.items() if item.link not in self.skipped}
+        if self._curator:
+            self._curator.set_candidate_collections(self._items, reserved=self._subscriber.edition_bytes)
+        else:
+            self.set_wanted_collections(self._items)
+        message = f"Following {self.title}, which lists {len(catalogue.collections)} in all."
+        self._report(MirrorFollowsNewEdition(self._link, unix_time_of_version(version), message))
+        await self._news.wait_until(lambda: is_replaced() or is_complete())
+        # A mirror that was away serves its edition at once, but must not pass it off as the newest.
+        while not is_replaced():
+            if is_complete() and self.is_current:
+                self._report_up_to_date(version)
+                await self._news.wait_until(lambda: is_replaced() or not self.is_current)
+            elif not (await self._news.wait_until(may_report, MIRROR_REVIEW_INTERVAL_S) or self.is_current):
+                self._report(self._subscriber.make_waiting_event(MIRROR_REVIEW_INTERVAL_S, self._link))
+
+    async def _earlier_editions_held(self, catalogue: Catalogue) -> dict[ShareUri, CatalogueEntry]:
+        """Returns the earlier editions that the catalogue allows, and of which this mirror has a copy."""
+        if not (allowed := {ShareUri.parse(item.link): item for item in catalogue.allowed_editions()}):
+            return {}
+        # What has been withdrawn stops now, since the disk may hang.
+        self._keepers.cancel_all_except(
+            {*allowed, *(ShareUri.parse(one.link) for one in catalogue.collections)}
+        )
+        with contextlib.suppress(OSError):  # Each download reports what is wrong with the disk.
+            return await self._host.await_blocking_job(
+                self.job_queue,
+                lambda: {uri: allowed[uri] for uri in filter(self._copies.is_recorded_as_saved, allowed)},
+            )
+        return {}
+
+    def _report_up_to_date(self, version: int) -> None:
+        what = "All that is chosen for now" if self._curator else "Everything in this edition"
+        what += ", apart from what you excluded," if self.skipped else ""
+        message = f"{what} is saved, and is being seeded."
+        if (known := self._subscriber.subscription) and not known.has_newest_edition:
+            message += " There is a newer edition, which could not be fetched. The mirror keeps trying."
+        self._report(MirrorUpToDate(self._link, unix_time_of_version(version), message))
+
+    async def _keep_copy(self, uri: ShareUri) -> None:
+        while True:
+            has_failed = True
+            try:
+                has_failed = await self._fetch_and_seed(uri)
+            except (StoreError, OSError) as error:
+                self._report(TaskFailed(str(uri), user_message_for_error(error)))
+            finally:
+                self.started.discard(uri)
+                if has_failed:
+                    self._unchecked.discard(uri)
+                self.saved.pop(uri, None)
+                self.stores.pop(uri, None)
+            await self._host.sleep(MIRROR_STALL_TIMEOUT_S if has_failed else MIRROR_REVIEW_INTERVAL_S)
+
+    async def _fetch_and_seed(self, uri: ShareUri) -> bool:
+        """Downloads and seeds one collection until that has to stop.
+
+        Returns True if the download failed, or False if it yielded its slot or its copy disappeared from
+        disk.
+        """
+
+        def is_incomplete() -> bool:
+            return fetching.download.verified_bytes < fetching.download.total_bytes
+
+        def must_yield_slot() -> bool:
+            if is_incomplete():
+                self._unchecked.discard(uri)
+            too_slow = turn.has_expired(fetching.download.verified_bytes, host.now)
+            return self._slots.has_waiters and (too_slow or fetching.idle_s() > MIRROR_STALL_TIMEOUT_S)
+
+        def former_links() -> Collection[str]:
+            with contextlib.suppress(OSError, Refused):  # The copy does not depend on the home's disk.
+                return self._subscriptions.find_earlier_editions(str(uri))
+            return ()
+
+        def claim() -> DownloadDestination:
+            destination = self._copies.open_copy(
+                uri, self._editions.latest_saved_edition, keep=not self._curator, former_links=former_links
+            )
+            with contextlib.suppress(OSError):
+                held.extend(
+                    holding.path for holding in downloads_saved_in_folder(destination.directory, self._disk)
+                )
+            return destination
+
+        host = self._host
+        held: list[Path] = []
+        with contextlib.ExitStack() as seeding:
+            is_stored = uri in self._unchecked or uri in self.places
+            whole, room = await self._anthology.prefetch(None if is_stored else uri)
+            with room, await (self._anthology.saving_slots if whole else self._slots).acquire():
+                if whole and self._has_private_file(whole.manifest):
+                    return False
+                self.started.add(uri)
+                self._before_first_turn.pop(uri, None)
+                self._start_keepers()
+                # The curator has reserved only the size that the catalogue states, so a larger collection is
+                # refused.
+                largest = self._items[uri].bytes if self._curator else math.inf
+                fetching = await AwaitableDownload.open_destination_and_start(
+                    self._user,
+                    uri,
+                    claim,
+                    self.job_queue,
+                    seed=True,
+                    public=self.public,
+                    background=True,
+                    **self._anthology.download_options(whole),
+                )
+                del whole
+                seeding.enter_context(fetching)
+                if held:
+                    self.places[uri] = held[0]
+                turn = DownloadTimeSlice(uri.manifest_size, host.now)
+                path = await fetching.wait_until_saved(
+                    must_yield_slot, MIRROR_REVIEW_INTERVAL_S, largest, self._has_private_file
+                )
+            download = fetching.download
+            # If seeding finds damaged pieces, the download fetches them again and the loop repeats.
+            while path and not download.closed:
+                assert download.manifest and download.store
+                self.stores[uri] = download.store
+                self._anthology.serve(download.seeding, host.now)
+                self._sizes[uri] = download.manifest.total_bytes
+                self.saved[uri] = self.places[uri] = path
+                self._unchecked.discard(uri)
+                self._news.notify()
+                # A failure wastes only disk space, and the next start tries again.
+                record = partial(self._record_copy, uri, path, is_latest=uri not in self._earlier)
+                host.run(self._deduplication_queue, record, no_op_callback, no_op_callback)
+                while not await fetching.news.wait_until(
+                    lambda: download.closed or not download.saved, COPY_PRESENCE_CHECK_INTERVAL_S
+                ):
+                    if not await host.await_blocking_job(self.job_queue, partial(self._disk.stat, path)):
+                        return False  # The copy has been deleted, or its disk has gone.
+                del self.saved[uri], self.stores[uri]
+                self._unchecked.add(uri)
+                await fetching.news.wait_until(lambda: download.closed or download.saved or is_incomplete())
+                self._unchecked.discard(uri)
+                await fetching.news.wait_until(lambda: download.closed or download.saved)
+            return download.closed
+
+    def _record_copy(self, uri: ShareUri, path: Path, *, is_latest: bool) -> None:
+        """Notes a saved copy, after hard-linking the files that its edition has not changed. This blocks."""
+        if is_latest:
+            self._editions.record_and_deduplicate(path)
+        self._note_copy(path.parent / STAGING_FOLDER / staging_folder_name(uri))

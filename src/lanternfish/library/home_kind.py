@@ -1,0 +1,35 @@
+"""Reads from a home's files how it seeds, and whether it is seeding now. `roles.py` has the rule."""
+
+from typing import TYPE_CHECKING
+
+from lanternfish import system
+from lanternfish.library.requests import (
+    SeederVisibility,
+)
+from lanternfish.runtime.errors import Refused
+from lanternfish.runtime.home import Home
+
+if TYPE_CHECKING:
+    pass
+
+
+def is_any_role_held(home: Home) -> bool:
+    """Whether any process seeds from this home."""
+    try:
+        for kind in "hidden", "public":
+            for path in (home.path / "run").glob(f"{kind}-*.lock"):
+                with home.lock_role(path.stem):
+                    pass
+    except Refused:
+        return True
+    return False
+
+
+def kind_of_home(home: Home) -> SeederVisibility | None:
+    kinds: tuple[SeederVisibility, ...] = "hidden", "public"
+    return next((kind for kind in kinds if (home.path / f"seeds-{kind}").exists()), None)
+
+
+def record_kind_of_home(home: Home, kind: SeederVisibility) -> None:
+    system.ensure_owner_only_file(home.path / f"seeds-{kind}")
+    system.fsync_path(home.path.resolve())
