@@ -139,6 +139,9 @@ def test_a_socket_that_stays_full_searches_for_a_higher_rate_ever_more_seldom(be
     searches = []
     monkeypatch.setattr(connection, "restart_rate_search", lambda sock: searches.append(bench.now))
     reader = bench.reader()
+    [dialled] = reader.streams._connections.values()
+    # Otherwise the kernel may grow this buffer until it holds all that the test sends.
+    dialled.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 128 * 1024)
     bench.feed(1, reader)
     assert not searches
     for _ in range(40):
