@@ -36,3 +36,8 @@ moment late. An archive that mirrors more than three catalogues of the largest h
 **Failed attempts.** Releasing the subscriber's reference to the old edition left the mirror above 700 MiB. With only the
 index moved, it took 437 and then 572 MiB. Without the limit on mirrors, five of 140,000 collections took 609 MiB. A limit
 on the sum of followed catalogues was rejected, because readers would lose the search of honest ones.
+
+**It came back.** In version 0.2 the mirror's third edition peaked at 475-504 MiB in six runs, and at 522 in another. We blamed
+old anthologies that waited for the garbage collector, and were wrong: shrinking and clearing them gave 488-507. Sampling the allocator
+showed 70-108 MiB of small freed blocks, which it kept. A job now has them returned before it takes whole editions, and lets go of the
+document once it is decoded. Eight runs with both changes gave 421-464 MiB. The document accounts for 16 MiB by its size; neither change ran alone.

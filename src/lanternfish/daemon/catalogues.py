@@ -39,7 +39,7 @@ from lanternfish.library.requests import (
     SubscribeToCatalogue,
     UnsubscribeFromCatalogue,
 )
-from lanternfish.library.subscriptions import WHOLE_EDITIONS_LOCK, SubscriptionTable
+from lanternfish.library.subscriptions import SubscriptionTable, holding_whole_editions
 from lanternfish.library.validation import normalise_catalogue_link, normalise_share_link
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
@@ -315,7 +315,7 @@ class CatalogueService:
 
         def editions() -> Generator[Catalogue, None, None]:
             for link in links:
-                with WHOLE_EDITIONS_LOCK:
+                with holding_whole_editions():
                     # A new edition may have replaced this one while the others were being indexed.
                     followed[link] = database.read_snapshot().catalogues.get(link, SubscriptionRecord())
                     if catalogue := SubscriptionTable(database).load_edition(followed[link].document):

@@ -10,13 +10,14 @@ prove nothing, because anybody can give a folder any name.
 
 import contextlib
 import threading
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
+from lanternfish import system
 from lanternfish.archive.catalogue import Catalogue, EditionChanges, lists_link
 from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
 from lanternfish.host import evict_oldest_entries
@@ -27,11 +28,17 @@ from lanternfish.wire import Malformed
 
 # The catalogues that are in use, by their documents' digests. One can take 100 MB, so its users share it.
 _DECODED: WeakValueDictionary[str, Catalogue] = WeakValueDictionary()
-# A daemon's job holds this while it has whole editions in memory, so that no two jobs do so at once. It is
-# taken before the database's locks.
-WHOLE_EDITIONS_LOCK = threading.Lock()
+_WHOLE_EDITIONS_LOCK = threading.Lock()
 # Beyond this many links that one catalogue has stopped listing, the oldest are forgotten.
 MAX_FORMER_LINKS = 5000
+
+
+@contextlib.contextmanager
+def holding_whole_editions() -> Iterator[None]:
+    """Lets one job at a time have whole editions in memory. Enter it before taking the database's locks."""
+    with _WHOLE_EDITIONS_LOCK:
+        system.release_free_memory()  # What earlier jobs have freed on other threads can be 100 MiB.
+        yield
 
 
 class NewerEdition(NamedTuple):

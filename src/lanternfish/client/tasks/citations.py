@@ -9,7 +9,7 @@ from lanternfish.client.events import LinkResolved
 from lanternfish.client.task import OneShotTask, TaskContext
 from lanternfish.client.tasks.one_shots import run_to_end
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, update_catalogues
-from lanternfish.library.subscriptions import WHOLE_EDITIONS_LOCK, SubscriptionTable
+from lanternfish.library.subscriptions import SubscriptionTable, holding_whole_editions
 from lanternfish.manifest import shown
 from lanternfish.manifest.citation import Citation, ListedCollection
 from lanternfish.runtime.errors import Refused
@@ -56,7 +56,7 @@ async def look_up_collection(cited: Citation, patience: float | None, one_shot: 
 
 def _link_listed_as(table: SubscriptionTable, uri: CatalogueUri, name: str) -> str:
     composed = partial(unicodedata.normalize, "NFC")
-    with WHOLE_EDITIONS_LOCK:
+    with holding_whole_editions():
         known = table.get(uri)
         items = known.catalogue.collections if known and known.catalogue else ()
         links = {item.link for item in items if composed(item.name) == composed(name)}

@@ -28,7 +28,7 @@ from lanternfish.library import requests
 from lanternfish.library.database import Database
 from lanternfish.library.records import ResumeData, Transfer, hashed_record_key
 from lanternfish.library.roles import MirrorRole, seeding_roles_of
-from lanternfish.library.subscriptions import WHOLE_EDITIONS_LOCK, SubscriptionTable
+from lanternfish.library.subscriptions import SubscriptionTable, holding_whole_editions
 from lanternfish.manifest import Manifest, ShareUri, shown
 from lanternfish.runtime.disks import MountCheckingDisk, missing_disk_message, remember_mount_point
 from lanternfish.runtime.errors import Refused
@@ -67,7 +67,7 @@ class MirrorTask(TransferTask):
         """Raises the home's figures to the copies that the folder records as saved."""
 
         def listed() -> dict[str, int]:
-            with WHOLE_EDITIONS_LOCK:
+            with holding_whole_editions():
                 known = SubscriptionTable(self.client.library.database).get(self._uri)
                 items = known.catalogue.collections if known and known.catalogue else ()
                 return {item.link: item.bytes for item in items}

@@ -39,7 +39,7 @@ from lanternfish.client.tasks.announcing import (
 from lanternfish.client.tasks.fetching import AwaitableDownload
 from lanternfish.directory import Side
 from lanternfish.host import ConditionVariable, TaskGroup, no_op_callback
-from lanternfish.library.subscriptions import WHOLE_EDITIONS_LOCK, Subscription, SubscriptionTable
+from lanternfish.library.subscriptions import Subscription, SubscriptionTable, holding_whole_editions
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import LOCAL_DISK, Disk, DownloadDestination, EntryKind, StoreError
@@ -387,8 +387,10 @@ class CatalogueSubscriber:
         # One job decodes the edition and lets go of it, so that one queue never holds several at once.
         def commit() -> Subscription | None:
             document = self._read(edition) if edition else None
-            with WHOLE_EDITIONS_LOCK:
+            with holding_whole_editions():
                 catalogue = None if document is None else Catalogue.decode(document)
+                size = len(document or b"")
+                del document
                 if pointer:
                     subscribes = not (self._was_followed or self._has_stopped)
                     self._subscriptions.store_if_newer(pointer, catalogue, subscribes=subscribes)
@@ -396,7 +398,7 @@ class CatalogueSubscriber:
                     is_followed = self._subscriptions.is_followed(self.uri)
                     self.is_unsubscribed = self._was_followed and not is_followed
                     self._was_followed |= is_followed
-                self.edition_bytes = len(document) if document else self.edition_bytes
+                self.edition_bytes = size or self.edition_bytes
                 return self._cut_down(self._subscriptions.get(self.uri, self.subscription))
 
         while True:
