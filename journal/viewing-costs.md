@@ -65,7 +65,11 @@ number of children. Text is not stored apart from scans, so a search costs the p
 A search used to await each batch of pages before asking for the next, so the end of every batch was fetched redundantly.
 After its first megabyte, it now stays at least 2 MB ahead. Searching all of 8.1 MB cost 12.1 MB before, 11.8 and 11.9 with
 larger batches alone, and 11.3 now. Those are single runs, and the last had the lowest load (30 against 45 to 50). Beside the
-whole test suite the old way cost 13.6 and 14.0 MB, and the new one has not been measured there.
+whole test suite the old way cost 13.6 and 14.0 MB, and the new one once cost 13.2.
+
+A hurried request was given up after five round trips, which on loopback is less than a busy seeder needs to answer. It now gets at least
+0.4 s, which changes nothing for circuits of 80 ms or more. Side by side on a busy machine, two runs each cost 12.3-12.5 MB without that floor,
+11.2 with it, and 9.9-10.1 with no hurrying at all. Six more with it cost 11.0-11.8.
 
 ## TIFF and JPEG 2000
 

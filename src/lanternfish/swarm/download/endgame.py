@@ -26,6 +26,7 @@ MAX_DUPLICATED_CHUNKS, DUPLICATE_REQUEST_CONNECTIONS = (
 )
 # A request that is late by this many round trips of the downloader's circuit is no longer expected to arrive.
 REQUEST_OVERDUE_RTTS = 5
+MIN_REQUEST_OVERDUE_S = 0.4  # On a short path, the seeder's disk and processor take longer than that many.
 
 # Redundant requests start when the missing chunks would take this many seconds to fetch (less on crowded
 # relays), allowing for this many extra chunks.
@@ -121,7 +122,8 @@ def _request_redundant_chunks(
     holders = [
         each
         for each in holders
-        if now < each.due_at.get(number, now) + REQUEST_OVERDUE_RTTS * each.circuit.rtt
+        if now - each.due_at.get(number, now)
+        < max(REQUEST_OVERDUE_RTTS * each.circuit.rtt, MIN_REQUEST_OVERDUE_S)
     ]
     needed = _chunks_needed(piece, holders, LOSS_MARGIN_SIGMAS)
     asked = {each: each.asked.get(number, 0).bit_count() for each in holders}
