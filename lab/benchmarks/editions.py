@@ -1,6 +1,6 @@
 """Measures the traffic that a downloader needs for an update in which 1 MB of a 2 GB collection changes.
 
-    python -m lab.benchmarks.editions [--gigabytes 2] [--files 1 2000 20000] [--seed 1]
+    python -m lab.benchmarks.editions [--gigabytes 2] [--files 1 2000 20000] [--header] [--seed 1]
 
 The network is simulated, with the target's delay and loss. The files are real, and need three times their
 size in the temporary folder. Every datagram to or from the reader is counted, from its start with a new home.
@@ -10,6 +10,7 @@ import argparse
 import contextlib
 import shutil
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 from random import Random
 
@@ -20,10 +21,24 @@ from lanternfish.node.user import UserNode
 from lanternfish.store import DownloadDestination, SharedPath
 
 CHANGE = 1_000_000
+HEADER_AT, HEADER_SIZE = 12, 626  # A Broadcast Wave description, added to a plain recording.
 HEADERS = 28
 
 
-def measure(root: Path, total: int, files: int, seed: int) -> str:
+def overwrite(paths: list[Path], size: int, random: Random) -> None:
+    start = random.randrange(size * len(paths) - CHANGE)
+    for at in range(start - start % size, start + CHANGE, size):
+        with open(paths[at // size], "r+b") as file:
+            file.seek(max(0, start - at))
+            file.write(random.randbytes(min(start + CHANGE, at + size) - max(start, at)))
+
+
+def insert_header(paths: list[Path], size: int, random: Random) -> None:
+    old = paths[0].read_bytes()
+    paths[0].write_bytes(old[:HEADER_AT] + random.randbytes(HEADER_SIZE) + old[HEADER_AT:size])
+
+
+def measure(root: Path, total: int, files: int, seed: int, change: Callable = overwrite) -> str:
     random, size, shelf, out = Random(seed), total // files, root / "shelf/tapes", root / "out"
     shelf.mkdir(parents=True)
     paths = [shelf / f"{number:06}.wav" for number in range(files)]
@@ -35,11 +50,7 @@ def measure(root: Path, total: int, files: int, seed: int) -> str:
     with contextlib.closing(DownloadDestination(old.uri, out)) as destination:
         destination.open_piece_store(old).verify_and_move_into_place()
 
-    start = random.randrange(total - CHANGE)
-    for at in range(start - start % size, start + CHANGE, size):
-        with open(paths[at // size], "r+b") as file:
-            file.seek(max(0, start - at))
-            file.write(random.randbytes(min(start + CHANGE, at + size) - max(start, at)))
+    change(paths, size, random)
     new = SharedPath.open(shelf)
 
     world = World(seed, ROUGH_WITHOUT_JITTER, relays=12)
@@ -69,11 +80,13 @@ def main() -> None:
     parser.add_argument("--gigabytes", type=float, default=2)
     parser.add_argument("--files", type=int, nargs="+", default=[1, 2000, 20000])
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--header", action="store_true", help="insert 626 bytes into a file instead")
     options = parser.parse_args()
+    change = insert_header if options.header else overwrite
     for files in options.files:
         with tempfile.TemporaryDirectory() as root:
             total = int(options.gigabytes * 1e9)
-            print(measure(Path(root), total, files, options.seed), flush=True)
+            print(measure(Path(root), total, files, options.seed, change), flush=True)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,6 @@
 """Publishes, mirrors and restarts an archive of many small collections, on real processes. Needs root.
 
-    python -m lab.benchmarks.large_archive COLLECTIONS [--bare] [--mirror] [--settle SECONDS] [--seed N]
+    python -m lab.benchmarks.large_archive COLLECTIONS [--bare] [--correct] [--mirror] [--settle S] [--seed N]
 
 Links have round trips of 80-300 ms and lose 1-5%. Each collection has three files and 8 kB. The archive is
 killed and started again, and readers who have never downloaded anything start at the same moment. Traffic is
@@ -34,6 +34,16 @@ def run_until(net: judge.Network, node: judge.Node, title: str, is_done: Callabl
     print(f"{title}: {figures}, {node.cpu_s[node.process.pid]:.1f} processor seconds{outcome}", flush=True)
 
 
+def publish(net: judge.Network, archive: judge.Node, title: str, *arguments: object) -> list[dict]:
+    began, before = net.now(), megabytes(archive)
+    argv = [*net.command, "catalogue", "publish", *arguments, "--json"]
+    done = archive.host.run(argv, env=net.environment(archive))
+    assert not done.returncode, done.stdout[-500:] + done.stderr[-500:]
+    figures = f"{net.now() - began:.1f} s, {megabytes(archive) - before:.1f} MB"
+    print(f"{title}: {figures}, {resident_mib(archive):.0f} MiB", flush=True)
+    return [*map(json.loads, done.stdout.splitlines())]
+
+
 def measure(net: judge.Network, options: argparse.Namespace) -> None:
     names, originals = [f"c{n}" for n in range(options.collections)], net.root / "originals"
     for name in names:
@@ -47,10 +57,9 @@ def measure(net: judge.Network, options: argparse.Namespace) -> None:
     else:
         archive.argv = ["daemon"]
         run_until(net, archive, "Started", lambda: archive.said("ready"))
-        began, publish = net.now(), ["catalogue", "publish", "--subfolders", originals, "--title", "Archive"]
-        output = archive.host.run([*net.command, *publish, "--json"], env=net.environment(archive)).stdout
-        print(f"Published: {net.now() - began:.1f} s, {megabytes(archive):.1f} MB", flush=True)
-        events = [*map(json.loads, output.splitlines())]
+        events = publish(net, archive, "Published", "--subfolders", originals, "--title", "Archive")
+        if options.correct:
+            publish(net, archive, "Corrected", "--keep", "--set", originals / names[0], "title", "Another")
         catalogue = next(event["link"] for event in events if event["event"] == "published")
     net.links = {event["name"]: event["link"] for event in events if event["event"] == "sharing"}
     readers = [
@@ -80,6 +89,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("collections", type=int)
     parser.add_argument("--bare", action="store_true", help="share the collections without a catalogue")
+    parser.add_argument("--correct", action="store_true", help="change one title after publishing")
     parser.add_argument("--mirror", action="store_true")
     parser.add_argument("--settle", type=float, default=0, help="seconds to wait after publishing")
     parser.add_argument("--seed", type=int, default=1)
