@@ -18,6 +18,8 @@ FIELDS = {
     "longest_stall_s": ("longest stall, seconds", 0),
     "relays_busy": ("share of relay capacity used", 2),
     "relay_bytes_per_verified_byte": ("relayed bytes for each verified byte", 2),
+    "patient_ratio_p100": ("time ÷ ideal, worst in the background", 2),
+    "all_relays_cpu_s_per_gb": ("relays' processor seconds for each verified GB", 0),
     "relay_peak_mib": ("largest relay, MiB", 0),
     "client_peak_mib": ("largest client, MiB", 0),
     "added_p99_ms": ("delay added to a quiet circuit, p99, ms", 0),
@@ -121,10 +123,10 @@ def summary(results: Results) -> str:
     runs = results.ours + results.many_machines
     folder = f"lab/results/{results.commit}"
     text = f"Every Lanternfish figure on this page is from commit **{results.commit}**. "
-    text += f"The raw results of the {len(runs)} runs are in [{folder}](../{folder})."
     if before := [run.fields["commit"] for run in runs if "stands_for" in run.fields]:
-        text += f"\nThe exceptions are {len(before)} runs made shortly before it, on "
-        text += f"{' and '.join(sorted(set(before)))}."
+        text = f"The latest figures are from commit **{results.commit}**, and {len(before)} runs "
+        text += f"were made shortly before it, on {', '.join(sorted(set(before)))}.\n"
+    text += f"The raw results of the {len(runs)} runs are in [{folder}](../{folder})."
     if transcribed := sum(bool(run.fields.get("transcribed")) for run in runs):
         text += f"\nOf these, {transcribed} were transcribed from an earlier table, so some cells are empty."
     if results.earlier:
