@@ -164,8 +164,10 @@ def test_fifty_browsers_at_once_get_the_right_bytes_for_the_price_of_one(reader,
 def test_a_gateway_in_a_restored_home_waits_for_the_confirmation(reader, archivist):
     serve(reader, archivist, {"papers": {"a.txt": b"Carried"}})[0].kill()
     restore(reader)
-    url = reader.start("gateway", "--listen", *free_addresses(1)).wait_for("ready")["gateway"]
+    gateway = reader.start("gateway", "--listen", *free_addresses(1))
+    url = gateway.wait_for("ready")["gateway"]
     assert not reader.ask("home", "show")["confirmed"]
+    assert not gateway.said("failed")
     reader.ask("home", "confirm")
 
     async def visit():

@@ -174,9 +174,17 @@ class CatalogueService:
 
     def start_updates(self, links: Sequence[str]) -> None:
         """Starts updating these catalogues, and any subscribed catalogue that has never been fetched."""
+        if self._client.is_unconfirmed:
+            self._host.spawn(self._start_updates_once_confirmed(links))
+            return
         awaited = [link for link, followed in self._client.choices.catalogues.items() if followed.awaited]
         for link in list(dict.fromkeys([*links, *awaited]))[:MAX_CONCURRENT_UPDATES]:
             self._begin_update(link)
+
+    async def _start_updates_once_confirmed(self, links: Sequence[str]) -> None:
+        while self._client.is_unconfirmed:
+            await self._host.sleep(1)
+        self.start_updates([link for link in links if link in self._client.choices.catalogues])
 
     async def unsubscribe(self, request: UnsubscribeFromCatalogue) -> None:
         link = normalise_catalogue_link(request.link)
