@@ -52,7 +52,7 @@ Milliseconds a piece, in two runs; at 700 Mbit/s a piece arrives every 3 ms:
 
 One thread writes and audits, so its ceiling rose from 480 to 1,170 Mbit/s. An earlier trial had found no gain from such
 slices. This one gives each thread a core of its own. A processor without SHA instructions keeps the lock for longer, and
-was not measured. The first hashing of a shared file still gives the lock up, since its threads hash in parallel.
+was not measured. The first hashing of a shared file still gives the lock up.
 
 A fifth of a seeder's time is spent in the kernel's sending. Jobs now start before that call, which gives the lock up for
 64 messages or more. In turns that each sent 192 datagrams, reading a piece had added a median of 0.65-0.71 ms, and now

@@ -40,7 +40,12 @@ A first scan spent half its time in two syncs of the hash cache. A path's first 
 |---|---|
 | One thread | 560 to 830 |
 | One thread reads batches of 1 MiB, and a pool hashes them | 260 to 430, through page faults and cold caches |
-| **Threads take turns to read a piece, and each hashes its own** | 530 to 630 |
+| Threads take turns to read a piece, and each hashes its own | 530 to 630 |
 
 The machine never gave the process more than one core, so the gain in elapsed time is not measured. Reading is a quarter of the work and is
 done in turn, which limits the gain to about four times. Files under 4 MiB are hashed by one thread.
+
+**We chose those threads, and were wrong.** On 32 cores a first share of 5 GB took 17-25 s with them, against 5.9 s at 3331745e. On a busy
+machine, 1 GB in memory took 2.3-2.4 s with eight threads and 0.9 s with one, twice each. Probably handing over the interpreter's lock costs
+more than hashing a block of 16 KiB. One thread hashes again, and the threads are in `lab/experiments/hashing_threads.patch`.
+Using every core would need processes, or compiled code that hashes a whole piece.

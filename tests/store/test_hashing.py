@@ -1,4 +1,4 @@
-"""A large file is hashed by several threads, but read in order."""
+"""A large file is hashed and read in order."""
 
 import errno
 from pathlib import Path
@@ -7,7 +7,6 @@ from unittest.mock import Mock
 
 import pytest
 
-from lanternfish import system
 from lanternfish.manifest import PIECE_SIZE, merkle
 from lanternfish.store.source import hash_pieces
 
@@ -16,8 +15,7 @@ OFFSETS = [*range(0, len(TAPE), PIECE_SIZE)]
 
 
 @pytest.fixture
-def disk(monkeypatch):
-    monkeypatch.setattr(system, "usable_cores", lambda: 4)
+def disk():
     return Mock(read=Mock(side_effect=lambda _, at, size: TAPE[at : at + size]))
 
 
@@ -29,7 +27,7 @@ def test_the_hashes_and_the_reads_are_in_order(disk):
     assert [call.args[1] for call in disk.read.call_args_list] == OFFSETS
 
 
-def test_a_failed_read_is_raised_and_stops_every_thread(disk):
+def test_a_failed_read_is_raised_and_stops_the_reading(disk):
     with pytest.raises(OSError, match="shrank") as failure:
         hash_pieces(disk, Path("tape"), 2 * len(TAPE))
     assert failure.value.errno == errno.EIO and disk.read.call_count == len(OFFSETS)

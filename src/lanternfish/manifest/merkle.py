@@ -31,7 +31,7 @@ def tree_height(width: int) -> int:
 def leaf_hashes(content: bytes | memoryview, *, in_parallel: bool = False) -> bytes:
     """Returns the hashes of the content's blocks.
 
-    With `in_parallel`, other threads run during each block. That suits threads which all hash. Beside a busy
+    With `in_parallel`, other threads run during each block. That suits whole files. Beside a busy
     event loop, getting the interpreter's lock back takes ten times as long as the block.
     """
     view, row = memoryview(content), []

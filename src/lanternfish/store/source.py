@@ -1,12 +1,10 @@
 """The interface through which a seeder reads pieces, and reading and hashing helpers for all stores."""
 
 import errno
-import threading
 from collections.abc import Callable, Iterable, Set
 from pathlib import Path
 from typing import Protocol
 
-from lanternfish import system
 from lanternfish.manifest import PIECE_SIZE, Manifest, MerkleTree, build_verified_parcel, merkle
 from lanternfish.store.disk import Disk, EntryKind
 from lanternfish.store.retrying_reader import RetryingReader
@@ -20,9 +18,6 @@ CONSENT_NOTE_PREFIX = "consent-"
 REPAIR_FOLDER_PREFIX = "repair-"  # A repair collects its pieces in such a folder, which outlasts a failure.
 # The subfolder of the staging folder that keeps the old versions of files that were repaired or replaced.
 REPLACED_FILES_FOLDER = "replaced"
-
-MIN_BYTES_PER_HASHING_THREAD = 8 * PIECE_SIZE  # Less would not repay starting the thread.
-MAX_HASHING_THREADS = 8  # More would only wait for their turn to read.
 
 # These errors mean that one file is missing or unreadable. Any other error concerns the whole machine, and
 # may be temporary.
@@ -83,39 +78,9 @@ def read_or_empty_if_damaged(disk: Disk | RetryingReader, path: Path, offset: in
 
 
 def hash_pieces(disk: Disk | RetryingReader, path: Path, size: int) -> bytes:
-    """Returns the concatenated hashes of a file's pieces, from which its `MerkleTree` is built.
-
-    Several threads hash a large file. They take turns to read it in order, which suits every disk.
-    """
-    offsets, turn = range(0, size, PIECE_SIZE), threading.Lock()
-    hashes, errors = dict[int, bytes](), list[BaseException]()
-    pieces = ((at, read_exactly(disk, path, at, min(PIECE_SIZE, size - at))) for at in offsets)
-
-    def hash_the_rest() -> None:
-        while True:
-            try:
-                with turn:
-                    if not (piece := next(pieces, None)):
-                        return
-            except BaseException as error:  # It has ended `pieces`, and so stops the other threads too.
-                errors.append(error)
-                return
-            hashes[piece[0]] = merkle.piece_hash(merkle.leaf_hashes(piece[1], in_parallel=True), size)
-            del piece  # The next piece then reuses its memory.
-
-    helpers = []
-    if size >= 2 * MIN_BYTES_PER_HASHING_THREAD:
-        threads = min(MAX_HASHING_THREADS, system.usable_cores(), size // MIN_BYTES_PER_HASHING_THREAD)
-        # Like the workers that call this, they must not delay the program's exit.
-        helpers = [threading.Thread(target=hash_the_rest, daemon=True) for _ in range(threads - 1)]
-    for helper in helpers:
-        helper.start()
-    hash_the_rest()
-    for helper in helpers:
-        helper.join()
-    if errors:
-        raise errors.pop()
-    return b"".join([hashes[at] for at in offsets])
+    """Returns the concatenated hashes of a file's pieces, from which its `MerkleTree` is built."""
+    pieces = (read_exactly(disk, path, at, min(PIECE_SIZE, size - at)) for at in range(0, size, PIECE_SIZE))
+    return b"".join(merkle.piece_hash(merkle.leaf_hashes(piece, in_parallel=True), size) for piece in pieces)
 
 
 def matches_merkle_root(disk: Disk, path: Path, size: int, root: bytes) -> bool:

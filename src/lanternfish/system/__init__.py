@@ -82,13 +82,6 @@ def has_hidden_flag(found: os.stat_result) -> bool:
     return bool(flags & stat.UF_HIDDEN or attributes & stat.FILE_ATTRIBUTE_HIDDEN)
 
 
-def usable_cores() -> int:
-    """Returns the number of processor cores on which this process may run."""
-    if sys.platform == "linux":
-        return len(os.sched_getaffinity(0))
-    return os.cpu_count() or 1
-
-
 def ensure_owner_only_file(path: Path) -> None:
     with contextlib.suppress(FileExistsError):
         create_owner_only_file(path)
