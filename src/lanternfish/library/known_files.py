@@ -25,6 +25,7 @@ from lanternfish.library.contents import ContentId, content_id, content_of_hashe
 from lanternfish.library.database import Database
 from lanternfish.manifest import HASH_SIZE, MAX_MANIFEST_BYTES
 from lanternfish.manifest.names import file_name_collision_key
+from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 from lanternfish.store import LOCAL_DISK, SharedPath, join_manifest_path
 from lanternfish.store.dates import DATES_FILE, is_date_of_copy, is_same_date, phase_of, phases_of_original
@@ -83,7 +84,7 @@ class KnownFiles:
 
     def note_download(self, staging: Path) -> None:
         """Durably adds the unedited files of a download, since its record stays behind when they move."""
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError, Refused):
             source = self._source_of_download(staging)
             if not _checksum_of(source) and (found := [*_fingerprints_of_download(staging)]):
                 self._home.ensure_folder(self._cache.name)
@@ -93,7 +94,7 @@ class KnownFiles:
 
     def note_mirrored_copy(self, staging: Path) -> None:
         """Adds them to the index alone. A mirror has too many to sync, and notes them at each start."""
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError, Refused):
             entry = LOCAL_DISK.stat(self._home.ensure_folder(self._cache.name) / _INDEX_FILE)
             if not entry or entry.size < MAX_INDEX_BYTES_FOR_MIRRORS:
                 found = [*_fingerprints_of_download(staging)]
