@@ -144,32 +144,12 @@ def recalls_a_pause(r, e):
     )
 
 
-def recalls_a_later_stop(r, e):
-    """Whether an event says only that a transfer waits, which was paused or removed after the backup."""
-    return (e["event"].get("event"), e["event"].get("stage")) == ("waiting", "paused") and any(
-        stop["params"]["id"] in e["event"]["cause"]
-        and r.forgot(e["node"], stop["began"], stop["t"], e["t"])
-        and not any(
-            resume["params"]["id"] == stop["params"]["id"] and "result" in (resume["reply"] or {})
-            for resume in r.all("request", node=e["node"], method="resume")
-            if stop["t"] < resume["began"] < e["t"]
-        )
-        for method in ("pause", "remove")
-        for stop in r.all("request", node=e["node"], method=method)
-        if "result" in (stop["reply"] or {})
-    )
-
-
 @check("P12", lambda r: r.all("unconfirmed")[0].update(sent=1))
 def unconfirmed_home_does_nothing(r):
     """It contacts nobody, and so serves nothing. It claims no success, and waits, saying why."""
     for e in r.all("unconfirmed"):
         run = r.runs[e["run"]]
-        events = [
-            one["event"]
-            for one in run["events"]
-            if not (recalls_a_pause(r, one) or recalls_a_later_stop(r, one))
-        ]
+        events = [one["event"] for one in run["events"] if not recalls_a_pause(r, one)]
         said = {(event.get("event"), event.get("stage")) for event in events}
         yield e["sent"] and f"{at(e)}: an unconfirmed home tried {e['sent']} times to contact somebody"
         yield (
