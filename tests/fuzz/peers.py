@@ -373,7 +373,7 @@ def downloader(script: Script, stage: Stage, with_packing: bool = False) -> None
             every = (1 << messages.chunk_count(len(packed))) - 1
             chunks = messages.encode_chunk_messages(number, packed, every, SeederMessage.PACKED)
             chunks = [chunk.replace(packed.label, label, 1)[: len(chunk)] for chunk in chunks[start::step]]
-            for chunk in script.spoil(chunks[0], len(chunks[0])), *chunks[1:]:
+            for chunk in [script.spoil(first, len(first)) for first in chunks[:1]] + chunks[1:]:
                 puppet.deliver(END_TO_END_DATA_COMMAND, puppet.foe.data(chunk, honest=True), loop.now)
             loop.run(0.11)
 
