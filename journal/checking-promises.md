@@ -390,3 +390,56 @@ These had only been lost in the rewriting, and are back:
 - The known issue that a snapshot's rollback serves files which were excluded since.
 
 P8, P18, P28, P47 and P81 lacked limits that the known issues already had.
+
+Since that comparison, a home also [keeps a trace of its past downloads](files-in-doubt.md#files-that-are-moved-or-copied), to recognise their rot.
+
+## The runs on 0.2.0
+
+Each storm over whole machines had five minutes of faults, and seven cores of a busy machine with 32. "Load" is that machine's at the start and
+the end. "Delay" is what the siege added to about 280 echoes, in ms, at the median and the 99th percentile. The storm judges only the median.
+
+| commit | seed | load | faults | saved | delay | result, of 50 checks |
+|---|---|---|---|---|---|---|
+| b6d77d1a | 52001 | 11-42 | 352 | 152 | 30, 41 | broke `exit_status_is_true` and `unconfirmed_home_does_nothing` (1) |
+| b6d77d1a | 52002 | 11-41 | 319 | 142 | 31, 46 | broke the same two (1) |
+| 78392f98 | 52003 | 7-10 | 304 | 144 | 30, 42 | held |
+| 78392f98 | 52004 | 7-9 | 319 | 165 | 31, 25 | held |
+| 78392f98 | 52005 | 10-12 | 340 | 159 | 32, 57 | broke `unconfirmed_home_does_nothing` (2) |
+| 78392f98 | 52006 | 9-10 | 339 | 161 | 31, 62 | broke `unconfirmed_home_does_nothing` (3) |
+| 78392f98 | 52007 | 12-55 | 323 | 139 | 31, 59 | broke `unconfirmed_home_does_nothing` (3) and `full_disk_is_waited_out` (4) |
+| 78392f98 | 52008 | 10-45 | 317 | 110 | | broke `links_stay_served` (5), and so ended before five checks were tried |
+| 226d6f7d | 52009 | | | | | stopped after a minute, unchecked, to try a later commit |
+| 6a7c45b6 | 52010 | 46-27 | 286 | 148 | | held |
+
+1. **A gateway in a restored home exited,** instead of waiting. It sized a cache that belonged to the node, which such a home lacks. Fixed in 398b34bc.
+2. **Unresolved: the check and the guide disagree.** A download had been removed after the backup, and the restored home called it paused, which the guide
+   promises for after the confirmation. It sent nothing. e2749dd7 let the check allow that report, but failed the check's own test, and 02f31009 undid it.
+3. **An unconfirmed gateway began to update its catalogues,** and reported that as failed. It sent nothing. By our reading, it would have shown its
+   backup's edition for up to an hour after the confirmation. Fixed in 51942356.
+4. **A daemon's `get` failed on a full home disk,** while it noted the download's fingerprints. That code expected an `OSError` from making a folder, and
+   got `Refused`. Fixed in fa5bf26e. No storm has run since.
+5. **A restored and confirmed home served none of its links,** and asked for them to be shared again. Its disk had filled 24 ms after a `share`, 20 s before the
+   restore. Very probably that retired the record beside the home, which is not written again until the next change. It was not reproduced. This is open, and the check is unchanged.
+
+One scene without faults, `get_beside_a_twin` on seed 52900, also held at caf760c1.
+
+**Mayhem** has three forms: plain, with reordering, and with hostile packers. No run failed.
+
+| commit | seeds | runs |
+|---|---|---|
+| 820e43f4 | from 7000 | 391 with packers, and 88 plain |
+| caf760c1 | from 8000 | 320, each seed in one form |
+| 78392f98 | from 10000 | 1,660, each seed in one form. Time ran out before the planned 2,000 |
+
+**The scripts of old bugs.** At 820e43f4 all 169 ran, and 164 held. None of the other five is a regression: each holds once the one step below is changed.
+
+| script | the step |
+|---|---|
+| `repair_asks_for_dead_link`, `whole_disk_is_never_repaired`, `waiting_repair_undoes_accepted_edit` | The repair's plan is confirmed |
+| `twin_home_hides_the_seeder` | The copied home is confirmed. `swarm/upload/test_copies.py` has the scene |
+| `mirror_drops_catalogue_after_missed_edition` | The reader must get the outdated edition, and exit with 1 instead of 0 |
+
+They ran again, the 13 of `swarm` at 78392f98 and the rest at 6a7c45b6, and 159 held. The five above failed as before, and held in their changed forms.
+Five more could not set their scenes, and have not been adapted. `sim_stranger_makes_relay_rebuild_the_list` reads `DirectoryClient._links`, which has gone.
+These build the short ASK that 5bd1f145 removed: `sim_old_list_requests_eat_processor`, `sim_one_address_fills_a_directorys_processor`,
+`sim_list_requests_take_the_uplink` and `resting_relay_uploads_past_quota`.

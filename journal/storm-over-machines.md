@@ -112,6 +112,8 @@ other work, so its times are no measurements.
 | 31ee1991 | 51005 | widest, on ten idle cores | 2 | | 168 | 106 | held, adding 30 ms (45 ms at the 99th percentile). `content_is_right` was not tried |
 | 31ee1991 | 51006 | widest, on ten idle cores | 2 | | 144 | 92 | held, adding 19 ms (38 ms at the 99th percentile) |
 
+The runs from seed 52001 on are in [another entry](checking-promises.md#the-runs-on-020).
+
 At e2e0ed49 the first form showed three known bugs: `killed_update_hides_saved_copy`, `full_disk_makes_progress_fall`
 and `relay_changes_side_during_download`. It also showed a new one, in which `get` beside a daemon exited when the
 home's disk was full.
