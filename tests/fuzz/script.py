@@ -76,6 +76,7 @@ class Loop:
             assert self._turns < MAX_TURNS, "the node spins"
             for host in self._hosts:
                 host.timers.fire_due_timers(self.now)
+                host.events.clear()  # Tasks wait until the driver has taken these.
             if any([self._work(host) for host in self._hosts]) | self._carry():  # noqa: C419
                 continue
             due = min(host.timers.next_deadline() for host in self._hosts) + TIMER_SLACK
