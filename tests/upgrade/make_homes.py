@@ -76,6 +76,7 @@ def record(archivist, reader, keeper):
         lambda: len([*keeper.folder.glob("mirror/*/maps"), *keeper.folder.glob("mirror/*/photos")]) == 2
     )
     leave_work_unfinished(archivist, reader, links)
+    leave_histories(archivist, reader, links)
     return links
 
 
@@ -96,6 +97,43 @@ def leave_work_unfinished(archivist, reader, links):
     shutil.copytree(archivist.home, archivist.folder / "backup", ignore=shutil.ignore_patterns("run"))
     links["diaries"] = archivist.ask("share", diaries, "--exclude", "1951.txt", "--all-new-files")["link"]
     archivist.ask("remove", "minutes")
+
+
+def leave_histories(archivist, reader, links):
+    """Adds what only the homes of a58953ad and later have."""
+
+    def share(label, *, unattended):
+        folder = archivist.folder / label.partition(",")[0]
+        id = archivist.api("share", path=str(folder), all_new_files=True, unattended=unattended)["id"]
+        archivist.wait_for(lambda: archivist.settled(id)["link"] not in (None, *links.values()))
+        links[label] = archivist.settled(id)["link"]
+
+    def edit(path, content):
+        (archivist.folder / path).write_bytes(content)
+        os.utime(archivist.folder / path, (DATE + 86_400, DATE + 86_400))
+
+    for name in "ledgers", "scans", "unchecked":
+        write(archivist, name, "a.txt", "b.txt", "c.txt")
+        share(f"{name}, first", unattended=False)
+    for name in "ledgers", "scans":
+        archivist.ask("verify", archivist.folder / name)
+
+    # A person redacts one file and removes another. Then a script adds one.
+    edit("ledgers/a.txt", b"redacted\n")
+    (archivist.folder / "ledgers/b.txt").unlink()
+    share("ledgers, edited", unattended=False)
+    write(archivist, "ledgers", "d.txt")
+    share("ledgers", unattended=True)
+
+    # A script adds a file, and later publishes the truncation of one file and the loss of that one.
+    for name in "scans", "unchecked":
+        write(archivist, name, "d.txt")
+        share(f"{name}, whole", unattended=True)
+        edit(f"{name}/a.txt", b"")
+        (archivist.folder / name / "d.txt").unlink()
+        share(name, unattended=True)
+
+    reader.ask("get", links["ledgers"], "--to", reader.folder / "room")
 
 
 def main(command, network_file, archive):

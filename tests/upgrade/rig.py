@@ -5,7 +5,7 @@ import tarfile
 from pathlib import Path
 
 from lanternfish.library.library import Library
-from lanternfish.library.stamps import identity_of
+from lanternfish.library.stamps import Stamp, create_stamp, identity_of
 from lanternfish.runtime import Home
 
 
@@ -18,7 +18,10 @@ def unpack(commit, folder):
 
 
 def as_if_made_here(home):
-    """Makes the identity files of format 3 match the key's file, as they did before the home was packed."""
+    """Makes a home's stamp, or format 3's identity files, match as they did before the home was packed."""
+    for label in [*home.glob("stamp-*.*")]:
+        label.unlink()
+        create_stamp(Home(home), Stamp.parse(label.name.removeprefix("stamp-").partition(".")[0]))
     for name in "identity", "seeding", "new":
         if (path := home / f"exclusions.{name}").exists():
             epoch = json.loads(path.read_text())[2]

@@ -35,7 +35,7 @@ def unpacked():
     unlock()
 
 
-@pytest.fixture(params=["c5145e2", "e2e0ed49", "3331745e"])
+@pytest.fixture(params=["c5145e2", "e2e0ed49", "3331745e", "a58953ad"])
 def people(request, unpacked, network_file):
     with contextlib.ExitStack() as stack:
         names = "archivist", "reader", "keeper", "stranger"
@@ -44,7 +44,7 @@ def people(request, unpacked, network_file):
         # The network on which the homes were made is gone, and only `join` moves a home to another.
         for saved in ROOT.glob("*/home/network.toml"):
             shutil.copyfile(network_file, saved)
-        if request.param != "3331745e":  # These homes seed, and cannot show that they are no backups.
+        if request.param in ("c5145e2", "e2e0ed49"):  # They seed, and cannot show that they are no backups.
             for user in users[0], users[2]:
                 assert user.ask("home", "confirm")["confirmed"]
         yield users

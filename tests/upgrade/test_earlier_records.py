@@ -20,10 +20,10 @@ from tests.upgrade.rig import as_if_made_here, unpack
 
 def is_asked_about(commit, home):
     """Whether a home seeds, and is from before homes could show that they are no backup."""
-    return commit != "3331745e" and home.parent.name in ("archivist", "keeper")
+    return commit in ("c5145e2", "e2e0ed49") and home.parent.name in ("archivist", "keeper")
 
 
-@pytest.mark.parametrize("commit", ["c5145e2", "e2e0ed49", "3331745e"])
+@pytest.mark.parametrize("commit", ["c5145e2", "e2e0ed49", "3331745e", "a58953ad"])
 def test_the_upgrade_asks_at_most_once_and_pauses_nothing(tmp_path, commit):
     unpack(commit, tmp_path)
     for home in tmp_path.glob("*/home"):
@@ -41,7 +41,7 @@ def test_the_upgrade_asks_at_most_once_and_pauses_nothing(tmp_path, commit):
 
 
 @pytest.mark.parametrize("error", [Killed, OSError(errno.ENOSPC, "full")])
-@pytest.mark.parametrize("commit", ["e2e0ed49", "3331745e"])
+@pytest.mark.parametrize("commit", ["e2e0ed49", "3331745e", "a58953ad"])
 def test_nor_does_an_upgrade_that_is_cut_short_at_any_step(tmp_path, commit, error):
     for step in range(100):
         unpack(commit, folder := tmp_path / str(step))

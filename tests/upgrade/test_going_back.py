@@ -11,7 +11,7 @@ from lanternfish.wire.stamps import FORMAT_VERSION_FILE_NAME, encode_format_stam
 from tests.library.rig import offer
 from tests.store.rig import put
 
-LAST_FORMAT_OF_3331745E = 3
+LAST_FORMAT_OF_A58953AD = 4
 
 
 @pytest.fixture
@@ -22,18 +22,18 @@ def folder(tmp_path):
 @pytest.fixture
 def home(tmp_path, folder):
     offer(folder, path := tmp_path / "home")
-    (path / FORMAT_VERSION_FILE_NAME).write_bytes(encode_format_stamp(LAST_FORMAT_OF_3331745E))
+    (path / FORMAT_VERSION_FILE_NAME).write_bytes(encode_format_stamp(LAST_FORMAT_OF_A58953AD))
     return Home(path)
 
 
 def test_a_new_home_is_closed_to_earlier_releases(tmp_path, folder):
     offer(folder, tmp_path / "home")
-    assert Home(tmp_path / "home").check_format() > LAST_FORMAT_OF_3331745E
+    assert Home(tmp_path / "home").check_format() > LAST_FORMAT_OF_A58953AD
 
 
 def test_so_is_an_earlier_home_once_a_daemon_has_started_there(home):
     assert Library(home, for_daemon=True).database.choices.paths
-    assert home.check_format() > LAST_FORMAT_OF_3331745E
+    assert home.check_format() > LAST_FORMAT_OF_A58953AD
 
 
 @pytest.mark.parametrize("running", ["daemon", "share"])
@@ -47,6 +47,6 @@ def test_a_home_is_not_upgraded_under_an_earlier_release_that_would_miss_new_exc
     ):
         with pytest.raises(Refused, match="earlier release"):
             Library(home).exclude_files(ExcludeFiles(str(folder), ["names"]))
-        assert home.check_format() == LAST_FORMAT_OF_3331745E
+        assert home.check_format() == LAST_FORMAT_OF_A58953AD
     Library(home).exclude_files(ExcludeFiles(str(folder), ["names"]))
-    assert home.check_format() > LAST_FORMAT_OF_3331745E
+    assert home.check_format() > LAST_FORMAT_OF_A58953AD
