@@ -18,5 +18,9 @@ guess already did as much for the first unknown bytes of a piece. A short last p
 since it would let the author test a file's last byte while knowing nothing else. A saved file that no longer matches its
 own manifest is not used at all.
 
+An unfinished file is compared at the second offset too, but only where both of the pieces under a new piece have arrived. A hole
+reads as zeros, so a piece that overlapped one would let the author test a single byte at each hole's edge. That costs one piece for
+each run of pieces that had arrived.
+
 Two changes of length, such as a new header and a new trailer, still cost everything between them. A file whose size has
 changed is read twice. `tests/store/test_editions.py` has the cases.

@@ -15,8 +15,8 @@ from lanternfish.library.requests import DownloadRequest
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.manifest import ShareUri
 from lanternfish.store import LOCAL_DISK, LocalCollection, downloads_saved_in_folder, staging_folder_name
-from lanternfish.store.place import settle_places_in, sole_collection_saved_in
-from lanternfish.store.saved import download_records_in_folder
+from lanternfish.store.place import edition_saved_as, settle_places_in, sole_collection_saved_in, successor_of
+from lanternfish.store.saved import download_records_in_folder, edition_identity
 from lanternfish.store.unfinished import drafts_in_folder
 
 
@@ -64,6 +64,23 @@ def with_earlier_edition(database: Database, request: DownloadRequest) -> Downlo
     ):
         return replace(request, replace=listed.name, update=True)
     return replace(request, replace=_sole_candidate(folder, uri)) if request.update else request
+
+
+def edition_replaced_by(database: Database, request: DownloadRequest) -> str | None:
+    """Returns the `replaces_edition` of a new request's transfer."""
+    folder = Path(request.to)
+    if not request.replace:
+        return successor_of(ShareUri.parse(request.link), folder)
+    if (saved := edition_saved_as(folder, request.replace)) or not request.update:
+        return saved
+    # The download that a guess names goes on until the manifest agrees, so it may be saved by then.
+    running = [
+        draft.path.parent
+        for draft in drafts_in_folder(LOCAL_DISK, LOCAL_DISK.resolve(folder))
+        if draft.manifest.name == request.replace and (link := str(draft.manifest.uri)) != request.link
+        if database.choices.transfers_with_link(link)
+    ]
+    return edition_identity(LOCAL_DISK, running[0]) if len(running) == 1 else ""
 
 
 def _sole_candidate(folder: Path, uri: ShareUri) -> str | None:

@@ -20,7 +20,7 @@ from lanternfish.library import rounds
 from lanternfish.library.changes import changed_keys
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
-from lanternfish.library.earlier_editions import with_earlier_edition
+from lanternfish.library.earlier_editions import edition_replaced_by, with_earlier_edition
 from lanternfish.library.known_files import KnownFiles
 from lanternfish.library.moves import follow_moves, locate_inner_paths
 from lanternfish.library.path_rules import (
@@ -84,7 +84,6 @@ from lanternfish.store import (
     mount_point,
 )
 from lanternfish.store.exclusions import resolve_exclusions
-from lanternfish.store.place import edition_saved_as, successor_of
 from lanternfish.store.source import FULL_DISK_ERRORS
 
 if TYPE_CHECKING:
@@ -423,9 +422,7 @@ class Library:
         match request:
             case DownloadRequest():
                 get = with_earlier_edition(self.database, self._validated_get(request))
-                if get.replace:
-                    return Transfer(get, replaces_edition=edition_saved_as(Path(get.to), get.replace))
-                return Transfer(get, replaces_edition=successor_of(ShareUri.parse(get.link), Path(get.to)))
+                return Transfer(get, replaces_edition=edition_replaced_by(self.database, get))
             case MirrorCatalogueRequest():
                 link, to = normalise_catalogue_link(request.link), absolute_path(request.to)
                 return Transfer(replace(request, link=link, to=to), limit_set_in=1)

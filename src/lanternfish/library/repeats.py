@@ -34,7 +34,7 @@ def asked_again(
             new = _in_place_of(old, new, before == again)  # A new round checks every copy again.
             return replace(new, limit_set_in=new.round), new.round
         case DownloadRequest() as before, DownloadRequest() as again if before.to == again.to:
-            if progress.name and again.replace not in (None, progress.name):
+            if progress.name and not again.update and again.replace not in (None, progress.name):
                 raise Refused(
                     f"This link is to {progress.name}, and not to an edition of {shown(again.replace)}."
                     " Check the link, or download it without --update or --replace."

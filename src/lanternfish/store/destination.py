@@ -32,7 +32,7 @@ from lanternfish import system
 from lanternfish.manifest import Manifest, ShareUri, shown
 from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, join_manifest_path
 from lanternfish.store.ledger import PieceLedger
-from lanternfish.store.locations import NAMELESS_FOLDER, SPARES_FOLDER, FileLocations
+from lanternfish.store.locations import FileLocations
 from lanternfish.store.mounts import is_mount_point
 from lanternfish.store.pieces import PieceStore
 from lanternfish.store.pieceset import PieceSet
@@ -58,11 +58,13 @@ from lanternfish.store.source import (
     require_disk_present,
 )
 from lanternfish.store.unfinished import (
+    KeptDraft,
     drafts_taken_over,
     forget_draft,
     is_still_useful,
-    keep_last_copies,
+    may_have_edits,
     other_drafts_named,
+    retire_draft,
     take_over_drafts,
 )
 from lanternfish.store.unjournaled import recover_unjournaled_update, unjournaled_updates
@@ -256,7 +258,8 @@ class DownloadDestination:
         self.reuse = None
         if lacks_pieces:
             earlier = update.earlier_edition() if update else self._earlier and self._earlier(manifest.name)
-            if (drafts := drafts_taken_over(disk, self._staging) + self._earlier_drafts()) or earlier:
+            drafts = drafts_taken_over(disk, self._staging) + self._earlier_drafts()
+            if (drafts := [one for one in drafts if not may_have_edits(disk, one)]) or earlier:
                 self.reuse = EarlierEditionPieceCopier(disk, store, earlier, drafts)
         return store
 
@@ -340,18 +343,9 @@ class DownloadDestination:
             if manifest := self.stored_manifest():
                 self._place = Place(self._disk, join_manifest_path(self.directory, manifest.name))
                 self._place.settle()
-            is_saved = self._place and all(map(self._disk.stat, [self._staging / "saved", self._place.path]))
-            if manifest and is_saved:
-                marks = DownloadRecord(self._disk, self._staging, None).saved_file_flags(manifest)
-                kept = {
-                    piece
-                    for file, mark in enumerate(marks)
-                    if mark
-                    for piece in manifest.pieces_of_file(file)
-                }
-                self._ledger.remove({*self._ledger.load_piece_numbers()} - kept)
-                for name in "draft", NAMELESS_FOLDER, SPARES_FOLDER:
-                    delete_working_files(self._disk, self._staging / name)
+            place = self._place
+            if manifest and place and all(map(self._disk.stat, [self._staging / "saved", place.path])):
+                self._discard_all_but_saved_files(manifest, place.path)
             else:
                 self._ledger.close()
                 self._clear()
@@ -359,24 +353,50 @@ class DownloadDestination:
             self._ledger.close()
             self._unlock()
 
-    def discard_drafts_taken_over(self, store: PieceStore) -> list[Path]:
-        """Deletes the unfinished editions that this saved one has taken over, unless they are in use.
+    def _discard_all_but_saved_files(self, manifest: Manifest, final: Path) -> None:
+        """A saved small file is verified and served as part of a piece, so the rest of that piece stays."""
+        disk, locations = self._disk, FileLocations(self._disk, manifest, self._staging / "draft", final)
+        marks = DownloadRecord(disk, self._staging, None).saved_file_flags(manifest)
+        kept = {
+            piece
+            for file, mark in enumerate(marks)
+            if mark and disk.stat(locations.path_under_root(final, file))
+            for piece in manifest.pieces_of_file(file)
+        }
+        locations.delete_drafts_except({span.file for piece in kept for span in manifest.file_spans(piece)})
+        self._ledger.remove({*self._ledger.load_piece_numbers()} - kept)  # Last, since it needs room.
 
-        Returns the folders that keep their complete files which this edition lacks.
+    def discard_drafts_taken_over(self, store: PieceStore) -> list[KeptDraft]:
+        """Retires the unfinished editions that this saved one has taken over, and has no more use for.
+
+        Returns what the user must be told of. After an error, the next save tries that draft again.
         """
-        disk, manifest, kept = self._disk, store.manifest, []
-        if not (drafts := drafts_taken_over(disk, self._staging)):
-            return []
-        held = {span.file for piece in store.pieces() for span in manifest.file_spans(piece)}
-        saved = {manifest.files[file].root for file in store.selected_files}
-        for draft in (one for one in drafts if not is_still_useful(disk, one, manifest, held)):
-            with contextlib.suppress(StoreError):
-                other = DownloadDestination(draft.manifest.uri, self.directory, disk=disk, begin=False)
-                with contextlib.closing(other):
-                    kept.append(keep_last_copies(disk, draft, saved))
-                    other.discard_partial_data()
-            forget_draft(disk, self._staging, draft)
-        return [*filter(None, kept)]
+        disk, kept = self._disk, []
+        saved = LocalCollection(store.path, store.manifest, store.selected_files)
+        try:
+            drafts = drafts_taken_over(disk, self._staging)
+        except OSError as error:  # The disk has gone since the save, which must not fail for that.
+            return [KeptDraft(self._staging.parent, error)] if self.replace else []
+        for draft in drafts:
+            try:
+                if is_still_useful(disk, draft, store.manifest, store.pieces()):
+                    continue
+                with contextlib.suppress(DestinationInUseError):  # The draft is left to that command.
+                    other = DownloadDestination(draft.manifest.uri, self.directory, disk=disk, begin=False)
+                    with contextlib.closing(other):
+                        if folder := retire_draft(disk, draft, saved):
+                            kept.append(KeptDraft(folder))
+                        other.discard_partial_data()
+                forget_draft(disk, self._staging, draft)
+            except (OSError, StoreError) as error:
+                kept.append(KeptDraft(self._whereabouts_of(draft), error))
+        return kept
+
+    def _whereabouts_of(self, draft: LocalCollection) -> Path:
+        with contextlib.suppress(OSError):
+            if self._disk.stat(draft.path):
+                return draft.path
+        return self._staging.parent
 
     def _clear(self) -> None:
         self._fresh = False

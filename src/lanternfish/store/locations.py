@@ -17,7 +17,7 @@ from pathlib import Path
 from lanternfish import system
 from lanternfish.manifest import PIECE_SIZE, FileSpan, Manifest, MerkleTree, shown
 from lanternfish.store.disk import Disk, EntryKind, FileStat, join_manifest_path, walk_folder_tree
-from lanternfish.store.removal import delete_if_copy_exists, delete_working_files
+from lanternfish.store.removal import delete_if_copy_exists, delete_working_files, remove_if_empty
 from lanternfish.store.retrying_reader import UNREADABLE_ERRORS, RetryingReader
 from lanternfish.store.saved import download_saved_at_path
 from lanternfish.store.source import (
@@ -35,8 +35,8 @@ from lanternfish.store.source import (
 _LEAVING_MARKER_PREFIX = "leaving-"
 # This marker exists from when a damaged file leaves the folder until the download is saved again.
 _MENDING_MARKER = "mending"
-NAMELESS_FOLDER = "nameless"
-SPARES_FOLDER = "spares"
+_NAMELESS_FOLDER = "nameless"
+_SPARES_FOLDER = "spares"
 _SHORT_NAME = re.compile(r"(?=.{2,12}\Z)[!-}]+~[!-}]+")  # What Windows may give a long name as its alias.
 
 
@@ -54,8 +54,8 @@ class FileLocations:
         # Unselected files that are kept under their numbers, only because they share a piece with a selected
         # file, and the disk may refuse their names.
         self.nameless: set[int] = set()
-        self._nameless_folder = draft.with_name(NAMELESS_FOLDER)
-        self._spares_folder = draft.with_name(SPARES_FOLDER)
+        self._nameless_folder = draft.with_name(_NAMELESS_FOLDER)
+        self._spares_folder = draft.with_name(_SPARES_FOLDER)
 
     def path_of(self, file: int) -> Path:
         if file in self.at_final_path:
@@ -111,6 +111,22 @@ class FileLocations:
             folders.append(self._nameless_folder)
         return folders
 
+    def create_empty_drafts(self, empty: Sequence[int], selected: Iterable[int]) -> None:
+        """Raises StoreError if that has emptied a `selected` file, as a short name on NTFS can."""
+        folders, files = self.create_parent_folders(self.draft, empty), self._manifest.files
+        for file in empty:
+            self._disk.write(self.path_of(file), 0, b"", 0)
+        self.sync([*map(self.path_of, empty), *folders])
+        for file in selected:
+            if files[file].size and file not in self.at_final_path:
+                draft = self._disk.stat(self.path_of(file))
+                if draft and not draft.size:
+                    name = shown("/".join(files[file].path))
+                    raise StoreError(
+                        f"this disk takes {name} and an empty file of the collection for the"
+                        " same file. Save the collection on another kind of disk"
+                    )
+
     def load_nameless_files(self, selected: Container[int]) -> None:
         """Finds the files that are kept under their numbers, and names those that are now selected."""
         disk, folder = self._disk, self._nameless_folder
@@ -125,6 +141,24 @@ class FileLocations:
                 self.sync(folders)
             else:
                 self.nameless.add(file)
+
+    def delete_drafts_except(self, kept: Collection[int]) -> None:
+        """Durably deletes every other file that is not saved. It writes nothing, so a disk may be full."""
+        disk = self._disk
+        drafts = self.scan_existing_files(self.draft)[0].keys() if kept else set()
+        if drafts.isdisjoint(kept):
+            delete_working_files(disk, self.draft)
+        for file in sorted(drafts - {*kept}):
+            delete_working_files(disk, self.path_under_root(self.draft, file))
+        for parts, entry in reversed([*walk_folder_tree(disk, self.draft)]):
+            if entry.kind is EntryKind.FOLDER:
+                disk.sync(self.draft.joinpath(*parts))
+                remove_if_empty(disk, self.draft.joinpath(*parts))
+        nameless = disk.list_folder(self._nameless_folder) if disk.stat(self._nameless_folder) else []
+        for name in sorted({*nameless} - {*map(str, kept)}):
+            delete_working_files(disk, self._nameless_folder / name)
+        delete_working_files(disk, self._spares_folder)
+        disk.sync(self.draft.parent)
 
     def path_under_root(self, root: Path, file: int) -> Path:
         return root.joinpath(*self._parts(file))

@@ -111,13 +111,7 @@ class PieceStore:
         self._serving_reader = RetryingReader(disk, self._staging / "manifest")
         locations.recover_interrupted_moves()
         locations.sync_spares()
-        if (
-            self._held
-            and not disk.stat(locations.draft)
-            and ((fetch_missing and not disk.stat(locations.final)) or self._awaits_earlier_edition())
-        ):
-            ledger.remove(self._held)
-            self._held = PieceSet()
+        self._forget_pieces_that_have_left()
         self._unaudited = self._held.copy()
         # The size and modification time of each large file after our last write, to detect writes by other
         # programs.
@@ -133,6 +127,23 @@ class PieceStore:
         self._remember_stats(
             file for file in [*drafts, *locations.at_final_path] if manifest.files[file].size > PIECE_SIZE
         )
+
+    def _forget_pieces_that_have_left(self) -> None:
+        """Saved files that went with their whole folder, or gave way to another edition, are not damaged."""
+        disk, locations, gone = self._disk, self._locations, self._held.copy()
+        if not gone:
+            return
+        if self._awaits_earlier_edition():
+            locations.load_nameless_files(())
+            there = {*locations.scan_existing_files(locations.draft)[0], *locations.nameless}
+            absent = (file for file in range(len(self.manifest.files)) if file not in there)
+            gone = PieceSet(gone.filter_members(itertools.chain(*map(self.manifest.pieces_of_file, absent))))
+        elif disk.stat(locations.draft) or not self.fetch_missing or disk.stat(locations.final):
+            return
+        if gone:
+            require_disk_present(disk, self._staging)
+            self._ledger.remove(gone)
+            self._held.difference_update(gone)
 
     def _take_back_sound_copies(self) -> None:
         """Restores the drafts of files that an earlier release set aside only because of read errors."""
@@ -444,11 +455,7 @@ class PieceStore:
                 entries[file] = self._replace_if_unreadable(file) or entries.get(file)
             # Empty files belong to no piece, so they have not been created yet.
             if empty := [f for f in self._files if not files[f].size and f not in locations.at_final_path]:
-                folders = locations.create_parent_folders(locations.draft, empty)
-                for file in empty:
-                    self._disk.write(locations.path_of(file), 0, b"", 0)
-                locations.sync([*map(locations.path_of, empty), *folders])
-                self._require_no_emptied_draft()
+                locations.create_empty_drafts(empty, self._files)
             locations.require_no_aliased_draft(self._files)
             ModificationTimes(self._disk, self._staging, self.manifest).record(entries)
             self._disk.sync(self._staging)
@@ -472,19 +479,6 @@ class PieceStore:
         self._place.save_files(self.manifest, locations, [file])
         self._unaudited.difference_update(self.manifest.pieces_of_file(file))
         return entry
-
-    def _require_no_emptied_draft(self) -> None:
-        """Creating an empty file truncates another if its name leads there, as a short name can on NTFS."""
-        locations, files = self._locations, self.manifest.files
-        for file in self._files:
-            if files[file].size and file not in locations.at_final_path:
-                draft = self._disk.stat(locations.path_of(file))
-                if draft and not draft.size:
-                    name = shown("/".join(files[file].path))
-                    raise StoreError(
-                        f"this disk takes {name} and an empty file of the collection for the"
-                        " same file. Save the collection on another kind of disk"
-                    )
 
     def _move_into_place(self) -> None:
         update = self._update

@@ -211,11 +211,7 @@ class EarlierEditionPieceCopier:
             for edition, index in self._editions
             if (same := index.get(root, index.get(path) if size > PIECE_SIZE else None)) is not None
         ]
-        sources += [
-            one._replace(shift=size - one.size)
-            for one in sources
-            if one.size != size > PIECE_SIZE and not one.is_draft
-        ]
+        sources += [one._replace(shift=size - one.size) for one in sources if one.size != size > PIECE_SIZE]
         return [
             one for one in sources if (entry := self._disk.stat(one.path)) and entry.kind is EntryKind.FILE
         ]
@@ -236,10 +232,19 @@ class EarlierEditionPieceCopier:
         return tree if tree.root == source.root else None
 
     def _shifted_tree(self, source: _Source) -> MerkleTree | None:
-        if not self._tree(source._replace(shift=0)):
+        if not (unshifted := self._tree(source._replace(shift=0))):
             return None
+
+        def touches_hole(at: int) -> bool:
+            """A hole's zeros are known, so a match beside one would test only a few bytes of the draft."""
+            ends = max(0, at - source.shift), max(0, at - source.shift + PIECE_SIZE - 1)
+            return source.is_draft and _HOLE_HASH in (unshifted.hash_at(0, one // PIECE_SIZE) for one in ends)
+
         size = source.size + source.shift
-        pieces = (self._read(source, at, PIECE_SIZE) for at in range(0, size, PIECE_SIZE))
+        pieces = (
+            b"" if touches_hole(at) else self._read(source, at, PIECE_SIZE)
+            for at in range(0, size, PIECE_SIZE)
+        )
         return MerkleTree(
             b"".join(
                 merkle.piece_hash(merkle.leaf_hashes(one), size) if len(one) == PIECE_SIZE else _ABSENT_HASH

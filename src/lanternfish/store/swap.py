@@ -35,6 +35,7 @@ from lanternfish.store.saved import (
     require_supported_staging_format,
 )
 from lanternfish.store.source import STAGING_FOLDER, StoreError, matches_merkle_root
+from lanternfish.store.unfinished import take_over_draft
 from lanternfish.store.update import EditionUpdate
 
 _SUSPENDED = "saved-earlier"
@@ -190,9 +191,16 @@ class EditionSwap:
             reopen_to_earlier_releases(disk, record)
 
     def _move_record(self, record: Path, kept: Path) -> None:
-        """Moves an earlier edition's staging folder beside its files, or a copy if a command is using it."""
+        """Moves an earlier edition's staging folder beside its files.
+
+        If the folder has a draft, or a command is using it, then it stays as that of an unfinished download.
+        """
         disk = self._disk
-        if not disk.stat(kept):
+        if disk.stat(record / "draft"):
+            if disk.stat(self._staging):
+                take_over_draft(disk, self._staging, record)
+                disk.sync(self._staging)
+        elif not disk.stat(kept):
             with contextlib.suppress(BlockingIOError):
                 disk.lock(record / "lock")()
                 disk.rename(record, kept)

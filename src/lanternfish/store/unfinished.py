@@ -5,21 +5,31 @@
 The update copies the pieces that it shares with such a draft (see `reuse`), and changes nothing there. The
 draft is discarded only after the update has been saved, so a crash or a cancelled update loses no piece. Its
 complete files that the new edition lacks are kept, as those of a saved edition are.
+
+That also holds for an edition of which a part was saved: the swap leaves its draft where it is.
 """
 
 import re
 from collections.abc import Container
-from dataclasses import replace
 from itertools import count
 from pathlib import Path
+from typing import NamedTuple
 
 from lanternfish.manifest import Manifest, MerkleTree
-from lanternfish.store.disk import Disk, EntryKind, join_manifest_path
+from lanternfish.store.disk import Disk, join_manifest_path
+from lanternfish.store.locations import FileLocations
 from lanternfish.store.removal import delete_if_copy_exists, delete_working_files
 from lanternfish.store.saved import DownloadRecord, LocalCollection, download_records_in_folder
-from lanternfish.store.source import REPLACED_FILES_FOLDER, hash_pieces
+from lanternfish.store.source import REPLACED_FILES_FOLDER, StoreError, hash_pieces
 
 _MARKER = "succeeds-"
+
+
+class KeptDraft(NamedTuple):
+    """Where an unfinished edition's last copies are. After an `error`, its incomplete files may be too."""
+
+    path: Path
+    error: OSError | StoreError | None = None
 
 
 def drafts_in_folder(disk: Disk, folder: Path) -> list[LocalCollection]:
@@ -37,8 +47,12 @@ def other_drafts_named(disk: Disk, staging: Path, name: str) -> list[Path]:
 def take_over_drafts(disk: Disk, staging: Path, name: str) -> None:
     """Notes the drafts that an update of this name takes over. The caller must sync the staging folder."""
     for other in other_drafts_named(disk, staging, name):
-        disk.write(_marker(staging, other), 0, b"", 0)
-        disk.sync(_marker(staging, other))
+        take_over_draft(disk, staging, other)
+
+
+def take_over_draft(disk: Disk, staging: Path, other: Path) -> None:
+    disk.write(_marker(staging, other), 0, b"", 0)
+    disk.sync(_marker(staging, other))
 
 
 def drafts_taken_over(disk: Disk, staging: Path) -> list[LocalCollection]:
@@ -47,38 +61,60 @@ def drafts_taken_over(disk: Disk, staging: Path) -> list[LocalCollection]:
     return [*filter(None, map(_draft_of, records))]
 
 
-def is_still_useful(disk: Disk, draft: LocalCollection, manifest: Manifest, held: set[int]) -> bool:
-    """Whether a draft has begun a file that the new edition lists, but that is not among its `held` files."""
-    lacking = {one.path for file, one in enumerate(manifest.files) if one.size and file not in held}
-    return any(
-        draft.manifest.files[file].path in lacking and disk.stat(draft.path_of(file)) for file in draft.files
-    )
+def may_have_edits(disk: Disk, draft: LocalCollection) -> bool:
+    """Whether a draft has copies of files that were being repaired, and no record says any longer which."""
+    return _locations(disk, draft).is_mending and not disk.stat(draft.path.with_name("saved"))
 
 
-def keep_last_copies(disk: Disk, draft: LocalCollection, saved: Container[bytes]) -> Path | None:
-    """Moves a draft's complete files to the `replaced` folder, except those whose roots are `saved`.
+def is_still_useful(disk: Disk, draft: LocalCollection, manifest: Manifest, held: Container[int]) -> bool:
+    """Whether a draft has begun a file, by name or by content, of which the new edition lacks a piece."""
+    lacking = {
+        key
+        for file, (path, _, root) in enumerate(manifest.files)
+        if not all(piece in held for piece in manifest.pieces_of_file(file))
+        for key in (path, root)
+    }
+    begun, _ = _locations(disk, draft).scan_existing_files(draft.path)
+    return any(key in lacking for file in begun for key in draft.manifest.files[file][::2])
 
-    Nobody may serve the earlier edition any more. Returns the folder that keeps them, if there are any.
-    A read error is raised before anything moves, since it does not show that a file is incomplete.
+
+def retire_draft(
+    disk: Disk, draft: LocalCollection, successor: LocalCollection, aside: Path | None = None
+) -> Path | None:
+    """Removes a draft that nobody has asked to discard. Returns where its last copies now are, if it had any.
+
+    Nobody may serve the earlier edition any more, so every complete file is kept unless `successor` has just
+    saved the same bytes. A read error is raised before anything changes, since it does not show that a file
+    is incomplete. The rest is deleted first, which makes room, and the last copies then move in one step.
     """
-    files, staging = draft.manifest.files, draft.path.parent
-    last = [file for file in draft.files if files[file].root not in saved and _is_complete(disk, draft, file)]
+    files, locations = draft.manifest.files, _locations(disk, draft)
+    saved = {successor.manifest.files[file][1:] for file in successor.files}
+    last = {
+        file
+        for file, size in locations.scan_existing_files(draft.path)[0].items()
+        if 0 < size == files[file].size and files[file][1:] not in saved
+        if MerkleTree(hash_pieces(disk, draft.path_of(file), size)).root == files[file].root
+    }
+    locations.delete_drafts_except(last)
+    if not last:
+        return None
+    aside = aside or _unused_place_for(disk, draft)
+    delete_if_copy_exists(disk, draft.path, aside=aside)
+    disk.sync(aside.parent)
+    return aside
+
+
+def _unused_place_for(disk: Disk, draft: LocalCollection) -> Path:
+    staging = draft.path.parent
     folders = (
         staging.with_name(REPLACED_FILES_FOLDER) / f"{staging.name[:8]}-unfinished-{n}" for n in count(1)
     )
-    folder = next(one for one in folders if not disk.stat(one))
-    aside = replace(draft, path=join_manifest_path(folder, draft.manifest.name))
-    for file in last:
-        delete_if_copy_exists(disk, draft.path_of(file), aside=aside.path_of(file))
-        disk.sync(aside.path_of(file).parent)
-    return aside.path if last else None
+    return join_manifest_path(next(one for one in folders if not disk.stat(one)), draft.manifest.name)
 
 
-def _is_complete(disk: Disk, draft: LocalCollection, file: int) -> bool:
-    path, (_, size, root) = draft.path_of(file), draft.manifest.files[file]
-    if not (size and (entry := disk.stat(path)) and entry[:2] == (EntryKind.FILE, size)):
-        return False
-    return MerkleTree(hash_pieces(disk, path, size)).root == root
+def _locations(disk: Disk, draft: LocalCollection) -> FileLocations:
+    final = join_manifest_path(draft.path.parents[2], draft.manifest.name)
+    return FileLocations(disk, draft.manifest, draft.path, final)
 
 
 def forget_draft(disk: Disk, staging: Path, draft: LocalCollection) -> None:

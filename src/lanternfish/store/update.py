@@ -40,6 +40,7 @@ from lanternfish.store.source import (
     StoreError,
     read_or_empty_if_damaged,
 )
+from lanternfish.store.unfinished import retire_draft
 
 _MARKER = "updating-"
 _MERGED = "merged-"
@@ -195,6 +196,13 @@ class EditionUpdate:
         disk, root = self._disk, self.aside.parent
         if not self.merge(saved_files) and disk.stat(self.aside):
             return self.aside  # The marker stays, so that the next `get` tries again.
+        for record in download_records_in_folder(root, disk):
+            # A swap by an earlier release has brought the edition's draft along.
+            if disk.stat(path := record.path / "draft") and not disk.stat(self.aside):
+                if not (manifest := record.manifest()):
+                    return path
+                new = LocalCollection(self.final, self._manifest, [*saved_files])
+                retire_draft(disk, LocalCollection(path, manifest, ()), new, self.aside)
         if not (kept := disk.stat(self.aside)) and disk.stat(root):
             disk.sync(root)
             for record in download_records_in_folder(root, disk):

@@ -17,6 +17,7 @@ from lanternfish.client.tasks.contents import DownloadContents
 from lanternfish.client.tasks.premises import SupersededError, is_superseded, remove_superseded
 from lanternfish.client.tasks.saved_copy import Deletions, SavedCopy, SavedCopyWatcher
 from lanternfish.client.tasks.stored_download import (
+    discard_stored_data,
     match_patterns,
     stored_progress,
     unmatched_pattern_message,
@@ -26,7 +27,6 @@ from lanternfish.library import rounds
 from lanternfish.library.records import Transfer
 from lanternfish.library.requests import DownloadRequest, RequestResult, seeder_visibility_of
 from lanternfish.library.roles import seeding_roles_of
-from lanternfish.library.validation import has_staging_folder
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import (
@@ -34,11 +34,12 @@ from lanternfish.store import (
     STAGING_FOLDER,
     DownloadDestination,
     PieceStore,
-    StoreError,
     join_manifest_path,
     staging_folder_name,
 )
+from lanternfish.store.place import successor_of
 from lanternfish.store.saved import DownloadRecord
+from lanternfish.store.unfinished import KeptDraft
 from lanternfish.store.update import UpdateRefusedError
 from lanternfish.swarm.download import Download, disk_job_queue_name
 
@@ -239,22 +240,32 @@ class DownloadTask(TransferTask):
             )
         for task in superseded:  # Each must first have released its folder.
             await self.host.await_blocking_job(task._queue, no_op_callback)
-        with contextlib.suppress(OSError, StoreError):  # A draft that stays only takes room.
-            conclude = partial(self._conclude, destination, download.store)
-            for kept in await self.host.await_blocking_job(self._queue, conclude):
-                message = (
-                    f"Files of the unfinished edition that the new one changed or removed are kept in {kept}"
-                )
-                self.emit_event(events.FileMovedAside(request.link, str(kept), message))
+        conclude = partial(self._conclude, destination, download.store)
+        for kept in await self.host.await_blocking_job(self._queue, conclude):
+            self._report_kept_draft(kept)
         if download.saved:
             self.update_resume_data(saved=path, part=download.store.part)
             self._note_result(RequestResult(saved=path, part=download.store.part))
         self.client.schedule_reconcile()
 
-    def _conclude(self, destination: DownloadDestination, store: PieceStore) -> list[Path]:
+    def _conclude(self, destination: DownloadDestination, store: PieceStore) -> list[KeptDraft]:
         """Returns the folders that keep the files of unfinished earlier editions. It runs as a job."""
         self.client.library.known_files.note_download(self.staging)
         return destination.discard_drafts_taken_over(store)
+
+    def _report_kept_draft(self, kept: KeptDraft) -> None:
+        message = (
+            f"Files of the unfinished edition that the new one changed or removed are kept in {kept.path}"
+        )
+        if kept.error:
+            message += (
+                f". Some may be incomplete, because tidying up failed: {user_message_for_error(kept.error)}."
+                " To try again, repeat this download"
+            )
+        earlier = self.resume_data.notice
+        self.emit_event(events.FileMovedAside(self.request.link, str(kept.path), message))
+        if earlier and message not in earlier:
+            self.update_resume_data(notice=f"{earlier.removesuffix('.')}. {message}")
 
     def _superseded(self, path: str) -> list["DownloadTask"]:
         """Returns the downloads that this one replaces.
@@ -283,11 +294,7 @@ class DownloadTask(TransferTask):
         """
 
         def find() -> list[DownloadTask]:
-            return [
-                task
-                for task in earlier
-                if has_staging_folder(self.request) and not has_staging_folder(task.request)
-            ]
+            return [task for task in earlier if successor_of(task._uri, Path(task.path))]
 
         def found(replaced: list[DownloadTask], now: float) -> None:
             for task in replaced:
@@ -297,7 +304,8 @@ class DownloadTask(TransferTask):
 
         others = self.client.transfers.values() if self.request.replace else ()
         downloads = (task for task in others if isinstance(task, DownloadTask) and task is not self)
-        if earlier := [task for task in downloads if task.resume_data.saved and self.is_update_of(task)]:
+        saved = (task for task in downloads if task.resume_data.saved and task.path == self.path)
+        if earlier := [task for task in saved if task.resume_data.name == self.request.replace]:
             self.host.run(self._queue, find, found, no_op_callback)
 
     def check_saved_files(self, now: float) -> None:
@@ -343,11 +351,8 @@ class DownloadTask(TransferTask):
 
     async def discard_partial_data(self) -> None:
         """Deletes the download's unfinished data. Call this only after the transfer has been removed."""
-        with contextlib.suppress(StoreError, OSError):  # The download may have no data on disk.
-            await self.host.await_blocking_job(
-                self._queue,
-                lambda: DownloadDestination(self._uri, Path(self.path), begin=False).discard_partial_data(),
-            )
+        discard = partial(discard_stored_data, self.client.library.home, self.request)
+        await self.host.await_blocking_job(self._queue, discard)
 
     def handle_event(self, event: Event) -> None:
         super().handle_event(event)
@@ -439,14 +444,17 @@ class DownloadTask(TransferTask):
         is_trickling = self.download and self.download.is_trickling
         return waiting is not None and waiting["stage"] not in ("checking", "turn") and not is_trickling
 
+    @property
+    def replaced_name(self) -> str | None:
+        """The collection that this download is known to update. A guess counts once the manifest agrees."""
+        request = self.request
+        name = self.resume_data.name or (None if request.update else request.replace)
+        return name if name == request.replace else None
+
     def is_update_of(self, other: "DownloadTask") -> bool:
         """Returns whether this download is an unfinished update of the folder in which `other` is saved."""
-        ours, theirs = self.request, other.request
-        is_update = bool(ours.replace) and self.resume_data.name in (None, ours.replace)
-        return is_update and (theirs.to, theirs.replace or other.resume_data.name) == (
-            ours.to,
-            ours.replace,
-        )
+        theirs = other.resume_data.name or other.replaced_name
+        return bool(theirs) and (other.path, theirs) == (self.path, self.replaced_name)
 
     def find_excluded_file(self) -> str | None:
         """Returns the name of a file that this download would seed although the user excluded it, or None."""

@@ -1,4 +1,4 @@
-"""Reads what a download that is not running has on disk. Every function here blocks, so it runs as a job."""
+"""Reads or discards what a stopped download has on disk. Every function here blocks, so it runs as a job."""
 
 import contextlib
 from fnmatch import fnmatchcase
@@ -6,7 +6,11 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish.library.requests import DownloadRequest
-from lanternfish.manifest import Manifest, ShareUri
+from lanternfish.library.validation import errors_as_refusals, has_staging_folder
+from lanternfish.manifest import Manifest, ShareUri, shown
+from lanternfish.runtime.disks import missing_disk_message
+from lanternfish.runtime.errors import Refused
+from lanternfish.runtime.home import Home
 from lanternfish.store import (
     LOCAL_DISK,
     STAGING_FOLDER,
@@ -41,6 +45,23 @@ def stored_progress(request: DownloadRequest, *, was_saved: bool) -> dict[str, A
         # The download's own checks report saved files that are missing, and those may come back.
         return figures if verified else None
     return figures | {"part": partial_copy_size(manifest, saved.files)}
+
+
+def discard_stored_data(home: Home, request: DownloadRequest) -> None:
+    """Deletes the unfinished data of a download that has been removed. Raises Refused if any may remain."""
+    folder = Path(request.to)
+    try:
+        with errors_as_refusals():
+            if has_staging_folder(request):
+                DownloadDestination(ShareUri.parse(request.link), folder, begin=False).discard_partial_data()
+            elif missing_disk_message(home, folder):
+                raise Refused("its disk is not connected")
+    except Refused as cause:
+        raise Refused(
+            f"The download was removed, but its unfinished data is still in {shown(folder / STAGING_FOLDER)}:"
+            f" {str(cause).removesuffix('.')}. To delete the data later, get the link there again, and"
+            " discard that download."
+        ) from None
 
 
 class PlaybackStore:
