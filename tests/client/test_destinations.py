@@ -80,7 +80,7 @@ def test_an_update_that_an_earlier_release_stored_replaces_only_this_homes_editi
     reader.do("get", link=first, to=update["to"])
     seeder.kill()
     with monkeypatch.context() as patch:
-        patch.setattr("lanternfish.library.library.edition_saved_as", lambda *_: None)
+        patch.setattr("lanternfish.library.earlier_editions.edition_saved_as", lambda *_: None)
         id = reader.call("get", link=second, **update)["id"]
     reader.kill()
     if overtaken:
