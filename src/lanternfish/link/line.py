@@ -9,6 +9,9 @@ The estimator aims at a nearly empty queue, and has three states:
 - **Contest.** A queue that outlasts the traffic left out is somebody else's, and cutting cannot remove it.
   The rate then slides to a fixed part of the line, and back whenever the queue is empty.
 
+No estimate grows without traffic to bear it out. Beyond the peak, and unless a ceiling is given, the rate
+rises only while it is being used in full. The peak rises only to a few times what has just been delivered.
+
 Rates are in bytes per second. A lag is the time until a change of rate shows in the readings.
 journal/access-line.md has the measurements, and the designs that lost.
 """
@@ -75,6 +78,8 @@ FAIR_SHARE, MIN_SHARE = 0.58, 0.125  # The part of a contested line that a node 
 SHARE_FALL_PER_S, SHARE_RISE_PER_S = 0.15, 0.45
 # A contest hides the line's capacity, so a competing node overflows the line this often to measure it.
 PEAK_LIFETIME_S = 90.0
+# If it has too little traffic for that, the peak doubles, but only until that traffic fills half of its part.
+MAX_PEAK_OVER_DELIVERED = 2 / FAIR_SHARE
 RECOVERY_S = 4.0  # The other flows then get this long to come back, even if the queue is empty.
 
 MIN_LAG_S = 0.15
@@ -169,6 +174,7 @@ class _Contest:
     began: float
     share: float
     is_measuring: bool = False
+    most_delivered: float = 0.0  # While it measures.
 
 
 class LineEstimator:
@@ -182,6 +188,7 @@ class LineEstimator:
         self.yields = yields
         self.ceiling = math.inf
         self.capacity: float | None = None  # The rate that the line last delivered to us alone.
+        self.most_delivered = 0.0  # The highest rate that our traffic has kept up on this line.
         self._is_downlink = rate == math.inf
         self.peak = 0.0 if self._is_downlink else rate  # The whole line's rate, when it has not dipped.
         self._measured = 0.0  # The level of the last deep drain.
@@ -253,6 +260,7 @@ class LineEstimator:
         surviving = min(1, (1 - reading.loss) / (1 - self._loss.random))
         self._goodput = max(MIN_LINE_BYTES_PER_S, reading.delivered * surviving)
         self._mean_goodput += (self._goodput - self._mean_goodput) * seconds / SMOOTHING_S
+        self.most_delivered = max(self.most_delivered, self._mean_goodput)
         if reading.loss < MAX_RANDOM_LOSS or self._is_downlink:
             self.peak = max(self.peak, self._mean_goodput)
         self.peak = min(self.peak, self.ceiling)
@@ -454,11 +462,13 @@ class LineEstimator:
         if contest.is_measuring:
             # TCP needs time, and more loss than it causes itself, before it gives up the whole line.
             self.rate *= 1.4 ** (seconds / max(1, self.lag_s))
+            contest.most_delivered = max(contest.most_delivered, self._mean_goodput)
             overflows = self._surges(now) or self._last.loss > self._loss.random + OVERFLOW_LOSS / 2
             if not overflows and now < self._limited_at + RECOVERY_S:
                 return
-            if not overflows:
-                self.peak *= 2  # The bottleneck is elsewhere, so this traffic fits into its part.
+            if not overflows:  # The bottleneck is elsewhere, so this traffic fits into its part.
+                borne_out = MAX_PEAK_OVER_DELIVERED * contest.most_delivered
+                self.peak = max(self.peak, min(2 * self.peak, borne_out))
             elif self._peak_is_a_guess:
                 self.peak = min(self.peak, self._mean_goodput / DIP_FRACTION)
             self._peak_measured_at = now

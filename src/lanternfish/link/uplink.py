@@ -58,8 +58,9 @@ FAIR_RATE_AVERAGING_UPDATES = 8
 CROWDED_BELOW_FAIR_CELLS_PER_S = 10_000 / 8 / CELL_WIRE_BYTES
 
 # A node without a bandwidth ceiling saves its uplink's measured rate under this key, and saves the rate again
-# whenever it has changed by this factor.
-SAVED_UPLINK_RATE_KEY = "uplink rate"
+# whenever it has changed by this factor. The key "uplink rate" is never read, because release 0.2.0 saved
+# rates there that no line had carried.
+SAVED_UPLINK_RATE_KEY = "delivered uplink rate"
 SAVE_RATE_AFTER_CHANGE_FACTOR = 1.25
 
 _DATA_KIND = int(CellKind.DATA)

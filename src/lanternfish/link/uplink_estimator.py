@@ -22,6 +22,7 @@ USABLE_FRACTION_OF_RATE_LIMIT = 0.98  # The rate never exceeds this fraction of 
 USABLE_FRACTION_OF_DOWNLINK = 0.6
 # The initial rate when no ceiling is configured and no rate was saved by an earlier run.
 INITIAL_UPLINK_BYTES_PER_S = 500_000.0
+MIN_PROVEN_FRACTION = 0.8  # A rate is proven once this part of it has been delivered.
 
 # When the event loop runs late, the shaper may catch up with a burst of SHAPER_BURST_CELLS cells, clamped to
 # between MIN_BURST_S and MAX_BURST_S seconds of traffic. Such a burst may queue in the modem at every hop of
@@ -88,13 +89,15 @@ class UplinkEstimator:
     def proven_rate(self) -> float | None:
         """A rate that the uplink is known to carry, or None if there is no evidence yet.
 
-        This is the measured capacity or, during the search, the rate before the latest doubling.
+        This is the measured capacity or, during the search, the rate before the latest doubling. Light
+        traffic leaves either a guess, so it counts only if about as much has been delivered.
         """
-        return self.line.capacity or (self.rate / 2 if self.rate > 2 * self._first_rate else None)
+        rate = self.line.capacity or (self.rate / 2 if self.rate > 2 * self._first_rate else math.inf)
+        return rate if MIN_PROVEN_FRACTION * rate <= self.line.most_delivered else None
 
     def resume_from_saved_rate(self, rate: float) -> None:
         """Starts the search for the capacity from a rate that an earlier run saved."""
-        self._first_rate = self.line.rate = rate
+        self._first_rate = self.line.rate = self.line.most_delivered = rate
         self._apply()
 
     def on_shaper_delay(self, seconds: float, now: float) -> None:
