@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import shutil
 from concurrent.futures import Future
 from random import Random
 from types import SimpleNamespace
@@ -123,3 +124,114 @@ def test_a_gateways_open_response_ends_when_its_file_is_no_longer_offered(owner,
     with pytest.raises(NotOffered):
         reader.run(room.fetch_manifest(link))
     assert 1 <= len(sent) <= 2
+
+
+def assert_not_offered(daemon, room, link):
+    for asking in (
+        room.answer("look", {"link": link}),
+        room.answer("files", {"id": link}),
+        room.fetch_manifest(link),
+    ):
+        with pytest.raises(NotOffered):
+            daemon.run(asking)
+
+
+@pytest.mark.parametrize("shared", ["the copy", "its parent"])
+@pytest.mark.parametrize("copy", ["mirror", "download", "removed download", "deleted download"])
+def test_a_file_that_is_excluded_from_any_copy_is_not_offered(owner, reader, copy, shared):
+    catalogue, link = publish(owner)
+    room, to = follow(reader, catalogue), reader.folder / "copies"
+    if copy == "mirror":
+        reader.do("mirror", link=catalogue, to=str(to))
+    else:
+        id = reader.do("get", link=link, to=str(to))["id"]
+        if copy != "download":
+            reader.call("remove", id=id)
+    assert reader.run(room.fetch_manifest(link)) and listed(reader, room) == [link]
+    [place] = to.glob("*/papers" if copy == "mirror" else "papers")
+    reader.do("share", path=str(place if shared == "the copy" else place.parent), exclude=["members.txt"])
+    if copy == "deleted download":
+        shutil.rmtree(to)
+    assert listed(reader, room) == []
+    assert_not_offered(reader, room, link)
+
+
+def test_leaving_a_whole_copy_out_of_a_share_does_not_withdraw_it(owner, reader):
+    catalogue, link = publish(owner)
+    room, to = follow(reader, catalogue), put(reader.folder / "copies", {"notes": b"Mine"})
+    reader.do("get", link=link, to=str(to))
+    reader.do("share", path=str(to), exclude=["papers"])
+    assert reader.run(room.fetch_manifest(link)) and listed(reader, room) == [link]
+
+
+def test_an_edition_that_quotes_a_withdrawn_file_is_not_offered(owner):
+    folder = put(owner.folder / "papers", {"bag-info.txt": b"External-Description: Told by a witness\n"})
+    publish(owner, public=True)
+    room = ReadingRoom(owner.api, owner.client)
+    assert "witness" in str(owner.run(room.answer("search", {})))
+    owner.do("share", path=str(folder), exclude=["bag-info.txt"], public=True)
+    assert owner.run(room.answer("catalogues", {})) == listed(owner, room) == []
+    owner.do("publish", keep=True, public=True)
+    assert listed(owner, room) and "witness" not in str(owner.run(room.answer("search", {})))
+
+
+@pytest.mark.parametrize("change", ["a hidden edition is signed", "the catalogue is unsubscribed"])
+def test_a_search_heeds_what_changes_while_it_runs(owner, reader, monkeypatch, change):
+    catalogue, link = publish(owner)
+    room, answers, search = follow(reader, catalogue), [], reader.api.catalogues.search
+    is_signed, has_changed = change == "a hidden edition is signed", False
+
+    async def slow_search(*query):
+        early = await search(*query)
+        while not has_changed:
+            await reader.client.host.sleep(1)
+        return await search(*query) if is_signed else early
+
+    async def visit():
+        answers.append(await room.answer("search", {}))
+
+    monkeypatch.setattr(reader.api.catalogues, "search", slow_search)
+    reader.client.host.spawn(visit())
+    reader.call("list")
+    reader.sim.run(3)
+    if is_signed:
+        publish(reader, "accounts")
+    else:
+        reader.call("unsubscribe", link=catalogue)
+    has_changed = True
+    reader.sim.run_until(lambda: answers, 30)
+    assert [one["link"] for one in answers[0]["collections"]] == [link] * is_signed
+
+
+@pytest.mark.parametrize("how", ["the page", "a command", "a mirror"])
+def test_a_catalogue_that_was_only_cited_is_offered_once_the_operator_subscribes(owner, reader, how):
+    catalogue, link = publish(owner)
+    reader.call("resolve", link=owner.call("cite", link=link, catalogue=catalogue, name="papers"))
+    room = ReadingRoom(reader.api, reader.client)
+    reader.stream("update_catalogues", links=[catalogue], only_followed=True)
+    reader.sim.run(30)
+    assert reader.run(room.answer("catalogues", {})) == listed(reader, room) == []
+    assert_not_offered(reader, room, link)
+    if how == "the page":
+        reader.call("subscribe", link=catalogue)
+    elif how == "a command":
+        reader.stream("update_catalogues", links=[catalogue])
+    else:
+        reader.do("mirror", link=catalogue, to=str(reader.folder / "mirror"))
+    reader.call("resolve", link=owner.call("cite", link=link, catalogue=catalogue, name="papers"))
+    assert listed(reader, room) == [link]
+
+
+def test_a_restored_home_offers_nothing_before_it_is_confirmed(owner, reader):
+    catalogue, link = publish(owner)
+    follow(reader, catalogue)
+    reader.do("get", link=link, to=str(reader.folder / "downloads"), seed=True)
+    reader.kill()
+    backup = shutil.copytree(reader.home, reader.folder / "backup")
+    shutil.rmtree(reader.home)
+    backup.rename(reader.home)
+    reader.start()
+    assert reader.client.is_unconfirmed
+    room = ReadingRoom(reader.api, reader.client)
+    assert reader.run(room.answer("catalogues", {})) == listed(reader, room) == []
+    assert_not_offered(reader, room, link)

@@ -233,7 +233,7 @@ class Lanternfish:
 
     def update(self) -> None:
         """Fetches the newest edition of every followed catalogue, including an invitation's."""
-        self._update([*self._client.library.database.read_snapshot().catalogues])
+        self._update([*self._client.library.database.read_snapshot().catalogues], only_followed=True)
 
     def search(self, words: str = "", **filters: str) -> list[CollectionInfo]:
         """Searches the followed catalogues on this machine, best match first.
@@ -288,10 +288,10 @@ class Lanternfish:
         assert isinstance(published, EditionPublished)
         return published.link
 
-    def _update(self, links: list[str]) -> None:
+    def _update(self, links: list[str], *, only_followed: bool = False) -> None:
         if links:
             self._require_confirmed_home()
-            update = coroutine_for_request(UpdateCatalogues(links, self._timeout_s))
+            update = coroutine_for_request(UpdateCatalogues(links, self._timeout_s, only_followed))
             self._bridge.run(run_to_end(self._client, update))
 
     def _resolve(self, link: str) -> LinkResolved:

@@ -198,6 +198,11 @@ class SearchResults:
         rows = (row for row in self.rows if is_wanted(*self.index.locate(row)))
         return SearchResults(self.index, array("I", rows))
 
+    def without_links(self, links: Iterable[str]) -> "SearchResults":
+        query = "SELECT row FROM entries WHERE link = ?"
+        unwanted = {row for link in links for (row,) in self.index.database.execute(query, [link])}
+        return SearchResults(self.index, array("I", (row for row in self.rows if row not in unwanted)))
+
     def sorted_by_link(self, rank: Callable[[str], float]) -> "SearchResults":
         """Sorts the results by the rank of their links. Those of equal rank keep their order."""
         ranks = array("d", [0]) * self.index.size

@@ -92,8 +92,8 @@ def gateway(
     def serve(server: "ApiServer", client: "Client") -> dict[str, str]:
         server.api.player.make_room(cache, MAX_OPEN_COLLECTIONS)
         settings = GatewaySettings(listen, names, proxies, visitor_limit)
-        GatewayServer(ReadingRoom(server.api, client), server.bridge, settings)
-        if not client.choices.catalogues:
+        GatewayServer(room := ReadingRoom(server.api, client), server.bridge, settings)
+        if not (room.offered_catalogues() or client.is_unconfirmed):
             print_notice("Visitors will find nothing until you run `lanternfish catalogue subscribe LINK`.")
         if ip_address(listen[0]).is_unspecified:
             print_notice(f"Visitors type this machine's own address or name in place of {listen[0]}.")

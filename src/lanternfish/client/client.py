@@ -34,10 +34,10 @@ from lanternfish.host import Event as Report
 from lanternfish.library import requests
 from lanternfish.library.changes import DerivedValues, changed_keys, keys_with
 from lanternfish.library.choices import LibrarySnapshot
+from lanternfish.library.gate import Gate
 from lanternfish.library.library import NO_SUCH_TRANSFER_MESSAGE, Library, new_transfer_id
 from lanternfish.library.records import Transfer
 from lanternfish.library.roles import SeedingRole
-from lanternfish.manifest import shown
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.errors import HOME_DISK_FULL_CAUSE, Refused, is_due_to_full_disk
 from lanternfish.swarm.download import ViewedPieces
@@ -51,7 +51,7 @@ FAILED_TRANSFER_RETRY_S = 120
 # After a start, answers wait this long for slow disks. A download that is still unread then shows no total.
 LEDGER_READING_PATIENCE_S = 5.0
 RECONCILE_INTERVAL_S = 10
-# While anything is seeded, the library is re-read this often, to notice files that another process has
+# While anything is served, the library is re-read this often, to notice files that another process has
 # excluded from sharing. So it is in a home that another process may confirm.
 LIBRARY_POLL_INTERVAL_S = 1
 
@@ -119,6 +119,8 @@ class Client:
         # The last choices whose transfers all got their tasks. After an error, the rest are tried again.
         self._synced = self.choices
         self.is_unconfirmed = False  # Likewise, whether the home is a copy, and so must contact nobody.
+        self.gate = Gate(self.choices)  # Says what may leave the home, under those two.
+        self.has_visitors = False  # Whether it serves as a gateway.
         self.transfers: dict[str, TransferTask] = {}  # Keyed by transfer id, with the oldest first.
         self.agenda = Agenda[TransferTask]()
         self._by_subject: dict[str, list[TransferTask]] = {}
@@ -475,6 +477,8 @@ class Client:
         self.is_unconfirmed = is_unconfirmed or database.is_unconfirmed
         if self.is_unconfirmed and not was_unconfirmed:
             self.host.report("waiting", **WAITING_FOR_CONFIRMATION.summary_fields())
+        if before is not self.choices or self.is_unconfirmed != was_unconfirmed:
+            self.gate = Gate(self.choices, is_unconfirmed=self.is_unconfirmed, earlier=self.gate)
         if before is not self.choices:
             self._apply_settings_and_exclusions(before, now)
         for id in changed_keys(self._synced.transfers, self.choices.transfers):
@@ -486,18 +490,9 @@ class Client:
             self.agenda.reconsider_all()
         if before.settings != self.choices.settings:
             self._apply_limits()
-        if (
-            before.paths != self.choices.paths
-            and self.choices.excluded_file_in_edition
-            and not before.excluded_file_in_edition
-        ):
-            for one in self._by_subject.get("", ()):
-                if isinstance(one.transfer.request, requests.PublishCatalogueRequest):
-                    # The publication restarts, and no longer serves the edition that names an excluded file.
-                    one.stop(now)
         for one in self._by_subject.get("", ()) if before.paths != self.choices.paths else ():
             if one.is_outdated_by_exclusions():
-                one.stop(now)  # It restarts without the collections that may contain excluded files.
+                one.stop(now)  # It restarts without what the gate now withholds.
 
     def _sync_task(self, id: str, transfer: Transfer | None, now: float) -> None:
         if task := self.transfers.get(id):
@@ -559,16 +554,8 @@ class Client:
             return WaitingEvent("paused", f"continue it with `lanternfish resume {task.id}`", None, task.link)
         if self.repairing and task.may_write_to_collection(self.repairing):
             return WaitingEvent("repair", "`verify` is repairing it", None, task.link)
-        if isinstance(task, DownloadTask) and (name := task.find_excluded_file()):
-            cause = (
-                f"it would seed {name}, which you excluded. Remove this download, and get it without --seed"
-            )
+        if cause := task.why_withheld():
             return WaitingEvent("excluded", cause, None, task.link)
-        if isinstance(task.transfer.request, requests.MirrorCatalogueRequest):
-            edition, name = self.choices.published_edition, self.choices.excluded_file_in_edition
-            if name and edition and edition.link == task.link and not self.choices.outdating_version:
-                cause = f"your last edition quotes {shown(name)}, which you excluded. Publish it again"
-                return WaitingEvent("excluded", cause, None, task.link)
         if reason := self._suspension:
             retry_s = reason.retry_s and round(reason.retry_s - (now - self._suspended_at))
             return WaitingEvent(reason.stage, reason.cause, retry_s)
@@ -597,10 +584,14 @@ class Client:
     async def _watch_other_commands(self) -> None:
         while not self._closed:
             await self.host.sleep(LIBRARY_POLL_INTERVAL_S)
-            database = self.library.database
-            if self.is_unconfirmed or self.choices.has_seeding_transfer:
+            if self.is_unconfirmed or self.has_visitors or self.choices.has_seeding_transfer:
                 # If the library cannot be read, the choices that were last read stay in force.
                 with contextlib.suppress(OSError, Refused):
                     await self.host.await_blocking_job("library", self.library.reload_from_database)
-                if database.choices is not self.choices or database.is_unconfirmed != self.is_unconfirmed:
-                    self.reconcile_tasks(self.host.now)
+                self.catch_up_with_library()
+
+    def catch_up_with_library(self) -> None:
+        """Reconciles the tasks and the gate, if any job has read or committed newer choices."""
+        database = self.library.database
+        if database.choices is not self.choices or database.is_unconfirmed != self.is_unconfirmed:
+            self.reconcile_tasks(self.host.now)

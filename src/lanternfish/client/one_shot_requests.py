@@ -37,4 +37,9 @@ def coroutine_for_request(request: requests.OneShotRequest) -> OneShotCoroutineF
             )
 
             links = [*map(normalise_catalogue_link, request.links)]
-            return partial(update_catalogues, links, request.patience, only_followed=request.only_followed)
+            return partial(
+                update_catalogues,
+                links,
+                request.patience,
+                purpose="update" if request.only_followed else "subscribe",
+            )

@@ -18,6 +18,7 @@ from lanternfish.host import ConditionVariable, Semaphore
 from lanternfish.library import served_links
 from lanternfish.library.changes import changed_keys
 from lanternfish.library.choices import ServableLink
+from lanternfish.library.gate import OwnCollection
 from lanternfish.library.records import PublishedEdition
 from lanternfish.manifest import Anthology, ShareUri, shown
 from lanternfish.rendezvous.service import Listing
@@ -129,8 +130,8 @@ class Seed:
                 f"links {self._disk}", partial(served_links.open_servable_link, database, self.offer)
             )
         await seeds.wait_for_edition_lookup(self.offer.root)
-        if name := self._client.choices.find_withdrawn_file(shared_path.manifest):
-            raise Refused(f"its link would give out {shown(name)}, the same as a file that you have excluded")
+        if reason := self._client.gate.why_withheld(OwnCollection(shared_path.manifest)):
+            raise Refused(reason)
         user, listing = self._client.user_node, Listing(seeds.catalogue_of(self.offer.link))
         with close_on_exit(
             host, user.start_seeding(shared_path, host.now, public=self.offer.public, listing=listing)
@@ -233,7 +234,7 @@ class SeedManager:
         if offers is self._offers:
             return
         choices, changed = self._client.choices, changed_keys(self._offers, offers)
-        self._offers = offers
+        self._offers, gate = offers, self._client.gate
         ended = [key for key in changed if key in self._seeds and offers.get(key) != self._seeds[key].offer]
         if choices.withdrawn_contents != self._withdrawn:
             self._withdrawn = choices.withdrawn_contents
@@ -241,7 +242,7 @@ class SeedManager:
                 key
                 for key, seed in self._seeds.items()
                 if seed.refusal
-                or (seed.shared_path and choices.find_withdrawn_file(seed.shared_path.manifest))
+                or (seed.shared_path and gate.why_withheld(OwnCollection(seed.shared_path.manifest)))
             ]
         for root, link in dict.fromkeys(ended):
             self._seeds.pop((root, link)).coroutine.cancel(now)

@@ -13,6 +13,7 @@ from lanternfish.client.events import DownloadSaved, Event, TaskFailed, WaitingE
 from lanternfish.directory import Side
 from lanternfish.host import ConditionVariable, Host, Semaphore
 from lanternfish.library.choices import LibrarySnapshot
+from lanternfish.library.gate import Gate
 from lanternfish.library.library import Library
 from lanternfish.library.records import ResumeData, Transfer
 from lanternfish.library.roles import SeedingRole
@@ -49,6 +50,7 @@ class TaskContext(Protocol):
     host: Host
     library: Library
     choices: LibrarySnapshot
+    gate: Gate
     news: ConditionVariable
     agenda: Agenda["TransferTask"]
     repairing: str | None
@@ -357,6 +359,14 @@ class TransferTask(Task):
     @abstractmethod
     def activity_status(self, now: float) -> dict[str, Any]:
         """Returns the running transfer's state, with rate, sent_bytes, waiting and circuits if relevant."""
+
+    def why_withheld(self) -> str | None:
+        """Returns why the gate does not let the transfer run at all, and what its owner can do."""
+        return None
+
+    def places_of(self, manifest: Manifest) -> tuple[str, ...]:
+        """Returns the real paths at which the transfer keeps a copy of this collection, or would."""
+        return ()
 
     def is_outdated_by_exclusions(self) -> bool:
         """Whether the task must restart, because it chose what to seed under exclusions that have changed."""

@@ -84,6 +84,13 @@ class SearchCatalogues(Request, tag="search", frozen=True):
     limit: Annotated[int, msgspec.Meta(ge=0, le=1000)] = 20
 
 
+class Shelves(NamedTuple):
+    """A part of what the home follows: some catalogues, less some of their collections. Both are links."""
+
+    catalogues: frozenset[str]
+    without: frozenset[str]
+
+
 class _Outline(NamedTuple):
     """All that the daemon keeps in memory of an edition."""
 
@@ -201,12 +208,12 @@ class CatalogueService:
                 self._begin_update(link)
             raise
 
-    async def search(self, asked: SearchCatalogues, without: str | None = None) -> dict[str, Any]:
-        """Searches every catalogue but the one whose link is `without`."""
+    async def search(self, asked: SearchCatalogues, shelves: Shelves | None = None) -> dict[str, Any]:
+        """Searches every catalogue, or only the given shelves."""
         if asked.filters.keys() - SEARCH_FILTERS:
             raise Refused(f"There is no such filter. The filters are {', '.join(SEARCH_FILTERS)}.")
         return await self._host.await_blocking_job(
-            SEARCH_INDEX_JOB_QUEUE, partial(self._with_index, partial(self._search, asked, without))
+            SEARCH_INDEX_JOB_QUEUE, partial(self._with_index, partial(self._search, asked, shelves))
         )
 
     async def count_seeders(self, catalogue: str | None) -> None:
@@ -252,7 +259,7 @@ class CatalogueService:
         self._end_update(link)
         self._update_began_at[link] = self._host.now
         self._updates[link] = self._client.start_one_shot(
-            partial(update_catalogues, [link], UPDATE_TIMEOUT_S)
+            partial(update_catalogues, [link], UPDATE_TIMEOUT_S, purpose="update")
         )
 
     def _end_update(self, link: str) -> None:
@@ -385,15 +392,16 @@ class CatalogueService:
             )
         return index.links_in([*self._outlines].index(catalogue))
 
-    def _search(self, asked: SearchCatalogues, without: str | None, index: SearchIndex) -> dict[str, Any]:
+    def _search(self, asked: SearchCatalogues, shelves: Shelves | None, index: SearchIndex) -> dict[str, Any]:
         headings = [_heading(link, self._indexed[link], one) for link, one in self._outlines.items()]
         news = [self._indexed[link].news for link in self._outlines]
         link = asked.link and normalise_share_link(asked.link)
         hits = index.search(asked.words, asked.filters, link=link, by_title=True)
         if within := asked.catalogue and normalise_catalogue_link(asked.catalogue):
             hits = hits.only(lambda at, _: headings[at]["link"] == within)
-        if without:
-            hits = hits.only(lambda at, _: headings[at]["link"] != without)
+        if shelves:
+            hits = hits.only(lambda at, _: headings[at]["link"] in shelves.catalogues)
+            hits = hits.without_links(shelves.without)
         if asked.only_news:
             hits = hits.only(lambda at, place: _change_status(news[at], place) is not None)
         if asked.scarce_first:

@@ -2,9 +2,10 @@
 
 This is an allow-list. A method that is added to the API, or a field that is added to a description of the
 operator's subscriptions or transfers, does not reach visitors unless it is named here too.
+
+The operator may withdraw something while an answer is being worked out, so the gate is asked afterwards.
 """
 
-import contextlib
 from collections.abc import Iterable, Mapping
 from functools import partial
 from typing import Any
@@ -13,10 +14,10 @@ from msgspec.structs import replace
 
 from lanternfish.client.client import Client
 from lanternfish.daemon.api import Api, InspectLink, ListTransferFiles, decode_request
-from lanternfish.daemon.catalogues import SearchCatalogues
+from lanternfish.daemon.catalogues import SearchCatalogues, Shelves
 from lanternfish.daemon.views import TransferSnapshot, list_files
 from lanternfish.host.bounds import evict_oldest_entries
-from lanternfish.library.requests import PublishCatalogueRequest
+from lanternfish.library.gate import CopiedCollection, Edition
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.runtime.errors import Refused
 
@@ -44,71 +45,73 @@ class ReadingRoom:
         # The links that have been found in the catalogues, for as long as those stay as they were.
         self._listed: dict[str, None] = {}
         self._shelves: object = None
-        # The links that have no excluded file, with their copies, for as long as the home's choices last.
-        self._cleared: dict[str, list[str]] = {}
-        self._cleared_under = client.choices
+        client.has_visitors = True
         self._host.spawn(self._keep_up_to_date())
 
     async def answer(self, method: str, params: Any) -> Any:
         match method:
             case "catalogues":
-                followed, withheld = await self._catalogues.describe_subscriptions(), self._withheld()
-                return [_only(_CATALOGUE_FIELDS, one) for one in followed if one["link"] != withheld]
+                followed = await self._catalogues.describe_subscriptions()
+                offered = self.offered_catalogues()
+                return [_only(_CATALOGUE_FIELDS, one) for one in followed if one["link"] in offered]
             case "search":
-                asked = replace(_decode(SearchCatalogues, params), scarce_first=False)
-                return await self._catalogues.search(asked, without=self._withheld())
+                return await self._search(replace(_decode(SearchCatalogues, params), scarce_first=False))
             case "look":
-                link = await self._require_listed(_decode(InspectLink, params).link)
+                await self._require_offered(link := _decode(InspectLink, params).link)
                 looked = await self.player.describe_link(link, InspectLink(link).patience)
+                await self._require_offered(link, self.player.manifest_if_known(link))
                 waiting = looked["waiting"] and _only(["stage"], looked["waiting"])
                 return _only(_COLLECTION_FIELDS, looked) | {"waiting": waiting}
             case "files":
                 query = _decode(ListTransferFiles, params)
                 # Visitors are not told which of the files the operator has chosen or saved.
-                contents = TransferSnapshot(await self.fetch_manifest(query.id), frozenset(), ())
+                contents = TransferSnapshot(manifest := await self.fetch_manifest(query.id), frozenset(), ())
                 listing = partial(list_files, contents, None, query.search, query.offset, query.limit)
-                return await self._host.await_blocking_job("visitors", listing)
+                files = await self._host.await_blocking_job("visitors", listing)
+                await self._require_offered(query.id, manifest)
+                return files
         raise NotOffered
 
     async def fetch_manifest(self, link: str) -> Manifest:
         """Refuses a collection that is not listed, or that holds a file which the operator has excluded."""
-        manifest = await self.player.fetch_manifest(await self._require_listed(link))
-        copies = [path for task in self.player.downloads_of_link(link) for path in task.collection_paths]
-        if (choices := self._client.choices) is not self._cleared_under:
-            self._cleared_under, self._cleared = choices, {}
-        if (cleared := self._cleared).get(link) != copies:
-            if await self._host.await_blocking_job(
-                "playback", partial(choices.find_withdrawn_file, manifest, copies or None)
-            ):
-                raise NotOffered
-            cleared[link] = copies
-            evict_oldest_entries(cleared, MAX_REMEMBERED_LINKS)
+        await self._require_offered(link)
+        manifest = await self.player.fetch_manifest(link)
+        await self._require_offered(link, manifest)
         return manifest
 
-    async def _require_listed(self, link: str) -> str:
-        if (shelves := (self._client.choices.catalogues, self._withheld())) != self._shelves:
-            self._shelves, self._listed = shelves, {}
-        listed = self._listed
-        if link not in listed:
-            with contextlib.suppress(ValueError):
+    def offered_catalogues(self) -> frozenset[str]:
+        self._client.catch_up_with_library()
+        editions = (Edition(link, one.version or 0) for link, one in self._client.choices.catalogues.items())
+        return frozenset(one.link for one in editions if not self._client.gate.why_withheld(one, "visitors"))
+
+    async def _search(self, asked: SearchCatalogues) -> dict[str, Any]:
+        def offered() -> Shelves:
+            return Shelves(self.offered_catalogues(), self._client.gate.withheld_links)
+
+        while True:
+            found = await self._catalogues.search(asked, shelves := offered())
+            if shelves == offered():
+                return found
+
+    async def _require_offered(self, link: str, manifest: Manifest | None = None) -> None:
+        while link not in (listed := self._listed_links()):
+            try:
                 asked = SearchCatalogues(link=str(ShareUri.parse(link)), limit=0)
-                if asked.link == link and (await self._catalogues.search(asked, shelves[1]))["matches"]:
-                    listed[link] = None
-                    evict_oldest_entries(listed, MAX_REMEMBERED_LINKS)
-        if link not in listed:
+            except ValueError:
+                raise NotOffered from None
+            if asked.link != link or not (await self._search(asked))["matches"]:
+                raise NotOffered
+            listed[link] = None
+            evict_oldest_entries(listed, MAX_REMEMBERED_LINKS)
+        tasks = self._client.transfers.values()
+        places = tuple(place for task in tasks for place in task.places_of(manifest)) if manifest else ()
+        if self._client.gate.why_withheld(CopiedCollection(link, manifest, places), "visitors"):
             raise NotOffered
-        return link
 
-    def _withheld(self) -> str | None:
-        """Returns the home's own catalogue, unless that is being published publicly.
-
-        A gateway that offered it would give away its hidden publisher's address.
-        """
-        own = self._client.choices.published_edition
-        requests = (task.transfer.request for task in self._client.transfers.values() if task.is_running)
-        is_seeded_publicly = any(isinstance(one, PublishCatalogueRequest) and one.public for one in requests)
-        # Until a public request has been signed, the last edition may still be a hidden one.
-        return None if not own or (own.public and is_seeded_publicly) else own.link
+    def _listed_links(self) -> dict[str, None]:
+        if (shelves := (self.offered_catalogues(), self._client.choices.catalogues)) != self._shelves:
+            self._shelves, self._listed = shelves, {}
+        return self._listed
 
     async def _keep_up_to_date(self) -> None:
         while True:

@@ -1,7 +1,7 @@
 """The user's committed choices as an immutable value, and what can be derived from them without I/O.
 
-`LibrarySnapshot.links_to_serve` is the single place that decides which of the user's own files this node
-serves.
+`LibrarySnapshot.links_to_serve` lists the user's own links that the transfers offer. `gate.py` decides what
+may leave the home.
 """
 
 import os
@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from lanternfish.archive.pointer import EDITION_VERSION_BYTES
 from lanternfish.library.changes import DerivedValues, changed_keys, keys_with
-from lanternfish.library.contents import ContentId, content_id, split_ids
+from lanternfish.library.contents import ContentId, split_ids
 from lanternfish.library.exclusion_rules import (
     EffectiveExclusionRules,
     ParentFolderExclusion,
@@ -24,6 +24,7 @@ from lanternfish.library.exclusion_rules import (
 from lanternfish.library.path_table import PathTable, components, folded_components, parents
 from lanternfish.library.records import (
     SINGLE_ROW_KEY,
+    CopiedFile,
     ExcludedFilesRecord,
     FixityCheckSchedule,
     IssuedLink,
@@ -41,7 +42,6 @@ from lanternfish.library.requests import (
     SeederVisibility,
     ShareRequest,
 )
-from lanternfish.manifest import Manifest
 from lanternfish.store import FileSelectionRules
 
 COPIED_HOME_REASON = "this home has been moved, restored or damaged, and may lack later exclusions"
@@ -288,39 +288,16 @@ class LibrarySnapshot:
         )
 
     @cached_property
-    def exclusions_version(self) -> int:
-        """A number that changes whenever `find_withdrawn_file` may give another answer."""
-        return hash((self.exclusion_rules_by_path, self.withdrawn_contents, self.withdrawn_links))
-
-    def find_withdrawn_file(self, manifest: Manifest, copies: Collection[str] | None = None) -> str | None:
-        """Returns a file that forbids seeding a manifest, or None. Shares, downloads and mirrors all ask.
-
-        No manifest is seeded if it has withdrawn content. One that was fetched, and has its `copies` at these
-        real paths, is also subject to their exclusions, and to those of the folders that issued its link.
-        """
-        for file in manifest.files if self.withdrawn_contents else ():
-            if content_id(file.size, file.root) in self.withdrawn_contents:
-                return "/".join(file.path)
-        if copies is None or not self.exclusion_rules_by_path:
-            return None
-        originals = self._roots_by_past_link.get(hashed_record_key(str(manifest.uri)), ())
-        # An exclusion of a whole copy is ignored, since it only keeps that folder out of a share.
-        for place in (*copies, *originals) if manifest.is_folder else ():
-            rules = self.effective_rules(
-                place, FileSelectionRules(exclude=tuple(self.own_exclusion_patterns(place)))
-            )
-            for file in manifest.files if rules.exclude or rules.others else ():
-                if rules.excludes(file.path):
-                    return "/".join(file.path)
-        return None
+    def excluded_copied_files(self) -> frozenset[CopiedFile]:
+        """The files of downloads and mirrors' copies that are excluded."""
+        paths = self.restricted_paths().values()
+        return frozenset(file for path in paths for file in path.excluded_copied_files())
 
     @cached_property
-    def _roots_by_past_link(self) -> dict[str, list[str]]:
-        roots: dict[str, list[str]] = {}
-        for path in self.paths.values():
-            for link in path.past_links:
-                roots.setdefault(link, []).extend(filter(None, [path.root]))
-        return roots
+    def exclusions_version(self) -> int:
+        """A number that changes whenever the gate may give another verdict on a collection."""
+        withdrawn = self.withdrawn_contents, self.withdrawn_links, self.excluded_copied_files
+        return hash((self.exclusion_rules_by_path, *withdrawn))
 
     def related_paths(self, root: str) -> dict[str, SharedPathRecord]:
         """Returns the records of the other shared paths that contain this path or lie inside it."""

@@ -23,6 +23,7 @@ from lanternfish.archive.pointer import SignedEditionPointer
 from lanternfish.archive.publisher import InMemoryEditionSource, sign_edition
 from lanternfish.library import issued_links, links
 from lanternfish.library.descriptions import CollectionMetadata, MetadataResolver
+from lanternfish.library.gate import Gate, OwnCollection
 from lanternfish.library.keys import load_or_create_signer
 from lanternfish.library.library import Library
 from lanternfish.library.lineage import (
@@ -171,7 +172,7 @@ def _allowed_editions(
     for issued in choices.issued_links_of_path(reading.root) if wanted else ():
         if issued.link in wanted and issued.listed and issued.link not in reading.excluded:
             old = issued_links.load_issued_link(library.database, reading.root, issued.document)
-            if old is None or choices.find_withdrawn_file(manifest := old.manifest):
+            if old is None or Gate(choices).why_withheld(OwnCollection(manifest := old.manifest)):
                 continue
             if not (
                 manifest.is_folder and any(reading.rules.omits_path(file.path) for file in manifest.files)

@@ -107,7 +107,7 @@ def new_transfer_id(taken: Collection[str]) -> str:
 
 def add_subscription(draft: LibrarySnapshot, link: str) -> None:
     followed = draft.catalogues.get(link, SubscriptionRecord())
-    draft.catalogues[link] = replace(followed, awaited=followed.document is None)
+    draft.catalogues[link] = replace(followed, awaited=followed.document is None, is_only_cited=False)
 
 
 class Library:

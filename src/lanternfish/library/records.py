@@ -4,7 +4,7 @@ import hashlib
 import os
 from functools import lru_cache
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -162,6 +162,14 @@ class PendingExclusionRules(StoredRecord, frozen=True):
     waived: tuple[ExclusionOverride, ...] = ()
 
 
+class CopiedFile(NamedTuple):
+    """A file of a download, or of a mirror's copy, that lies in a shared path."""
+
+    name: str  # Relative to that path.
+    link: str
+    content: bytes | None  # Its `ContentId`, unless it is empty.
+
+
 class SharedPathRecord(StoredRecord, frozen=True):
     """The record of a file or folder that has been shared. Its exclusions persist after sharing ends."""
 
@@ -183,6 +191,7 @@ class SharedPathRecord(StoredRecord, frozen=True):
     # been excluded since. See `withdrawals.py`.
     given_out: str | None = None
     withdrawn: bytes = b""
+    copied: tuple[CopiedFile, ...] = ()  # Those that were excluded at the last review. See `copied_files.py`.
     last_scan: LastScan | None = None
     agreed: str | None = None  # A hash of the new files of an approved request that has not issued its link.
     # The version of the newest edition from elsewhere in spite of which the user has shared this path.
@@ -214,6 +223,10 @@ class SharedPathRecord(StoredRecord, frozen=True):
 
     def may_exclude(self) -> bool:
         return not self.rules or bool(self.rules.exclude)
+
+    def excluded_copied_files(self) -> list[CopiedFile]:
+        rules = self.rules
+        return [file for file in self.copied if not rules or rules.excludes(tuple(file.name.split("/")))]
 
     def is_restricted(self) -> bool:
         """Whether anything may be excluded, withdrawn or held back here, as in few of an archive's paths."""
@@ -281,6 +294,7 @@ class SubscriptionRecord(StoredRecord, frozen=True):
     version: int | None = None
     document: str | None = None
     awaited: bool = False
+    is_only_cited: bool = False  # Whether it is followed only because a lasting link was opened.
     # The differences between the downloaded edition and the one downloaded before it.
     news: EditionChanges | None = None
     # The links that earlier editions listed and this one does not, oldest first. Each maps to the link that

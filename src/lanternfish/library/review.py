@@ -27,6 +27,7 @@ from lanternfish.archive.pointer import MAX_EDITION_VERSION
 from lanternfish.library import lineage, withdrawals
 from lanternfish.library.choices import COPIED_HOME_REASON, LibrarySnapshot
 from lanternfish.library.contents import ContentId, content_of_hashed, read_content, size_of
+from lanternfish.library.copied_files import find_excluded_copied_files, record_copied_files
 from lanternfish.library.damage import Survey, survey_files
 from lanternfish.library.database import Database
 from lanternfish.library.exclusion_rules import EffectiveExclusionRules
@@ -39,7 +40,13 @@ from lanternfish.library.questions import (
     first_unanswered,
     privacy_question,
 )
-from lanternfish.library.records import PublishedCollection, SharedPathRecord, Transfer, hashed_record_key
+from lanternfish.library.records import (
+    CopiedFile,
+    PublishedCollection,
+    SharedPathRecord,
+    Transfer,
+    hashed_record_key,
+)
 from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest
 from lanternfish.library.unchanged import state_of_files, terms_of_scan
 from lanternfish.library.validation import refuse_if_excluded_by_parent
@@ -94,6 +101,7 @@ class SharingReview(NamedTuple):
     selections: dict[str, FilesSelectedFromPath]  # The selected files of each shared path, by its real path.
     comparisons: dict[str, _Comparison]
     withdrawn: dict[str, set[ContentId]]  # The content that the requests' exclusions withdraw, by real path.
+    copied: dict[str, set[CopiedFile]]  # Likewise, the files of downloads that they exclude.
     has_excluded: bool  # Whether the home has excluded anything, counting these requests.
     damage_question: Question | None = None
     privacy_question: Question | None = None
@@ -112,6 +120,7 @@ class SharingReview(NamedTuple):
         if self.has_excluded:
             draft.mark_as_having_excluded()
         withdrawals.record_withdrawals(database, draft, self.withdrawn)
+        record_copied_files(draft, self.copied)
         for root in self.selections:
             if (path := draft.paths.get(key := hashed_record_key(root))) and (path.agreed or path.unreviewed):
                 draft.paths[key] = replace(path, agreed=None, unreviewed=(), unreviewed_code=None)
@@ -170,6 +179,9 @@ def review_files_to_share(
     withdrawn = withdrawals.find_withdrawals(
         database, before, draft, {root: (one.rules, one.selection) for root, one in selections.items()}
     )
+    copied_files = {
+        root: find_excluded_copied_files(draft, root, one.selection) for root, one in selections.items()
+    }
     requests = [draft.transfers[id].request for id in {*transfers.values()}]
     publication = next((one for one in requests if isinstance(one, PublishCatalogueRequest)), None)
     newer = lineage.find_newer_edition(database, before)
@@ -183,7 +195,7 @@ def review_files_to_share(
     )
     has_excluded = is_strict or draft.has_excluded or bool(publication and publication.left_out)
     if only_excluding:
-        return SharingReview(selections, {}, withdrawn, has_excluded)
+        return SharingReview(selections, {}, withdrawn, copied_files, has_excluded)
     listings = _listings_by_root(before, [draft.transfers[id] for id in {*transfers.values()}])
     # The newer edition may have withdrawn any file, so none counts as having been given out already.
     warning = f"{lineage.describe_newer_edition(newer)} " if newer and (publication or doubted) else ""
@@ -246,7 +258,16 @@ def review_files_to_share(
     question = first_unanswered([damage if is_asked else None, privacy], answers)
     supersedes = newer.version if newer else before.outdating_version
     return SharingReview(
-        selections, comparisons, withdrawn, has_excluded, damage, privacy, question, supersedes, is_strict
+        selections,
+        comparisons,
+        withdrawn,
+        copied_files,
+        has_excluded,
+        damage,
+        privacy,
+        question,
+        supersedes,
+        is_strict,
     )
 
 

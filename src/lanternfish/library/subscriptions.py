@@ -12,7 +12,7 @@ import contextlib
 import threading
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
@@ -31,6 +31,9 @@ _DECODED: WeakValueDictionary[str, Catalogue] = WeakValueDictionary()
 _WHOLE_EDITIONS_LOCK = threading.Lock()
 # Beyond this many links that one catalogue has stopped listing, the oldest are forgotten.
 MAX_FORMER_LINKS = 5000
+
+# Why a catalogue is fetched: to subscribe to it, to open a lasting link, or only if it is followed already.
+FetchPurpose = Literal["subscribe", "cite", "update"]
 
 
 @contextlib.contextmanager
@@ -98,15 +101,20 @@ class SubscriptionTable:
         return Subscription(uri, newest, None, None)
 
     def store_if_newer(
-        self, pointer: SignedEditionPointer, catalogue: Catalogue | None = None, *, subscribes: bool = True
+        self,
+        pointer: SignedEditionPointer,
+        catalogue: Catalogue | None = None,
+        purpose: FetchPurpose = "subscribe",
+        *,
+        may_add: bool = True,
     ) -> None:
         """Stores a pointer, and its edition if given, unless newer ones are stored already.
 
-        Without `subscribes`, nothing is stored for a catalogue that is not followed.
+        Without `may_add`, nothing is stored for a catalogue that is not followed.
         """
         with self._database.transaction() as draft:
-            if subscribes or str(CatalogueUri(pointer.key)) in draft.catalogues:
-                self.store_if_newer_in_transaction(draft, pointer, catalogue)
+            if may_add or str(CatalogueUri(pointer.key)) in draft.catalogues:
+                self.store_if_newer_in_transaction(draft, pointer, catalogue, purpose)
 
     def stored_document(self, uri: CatalogueUri) -> bytes | None:
         """Returns the stored edition's bytes. They were encoded anew, so they may differ from its file."""
@@ -117,10 +125,16 @@ class SubscriptionTable:
         return str(uri) in self._database.read_snapshot().catalogues
 
     def store_if_newer_in_transaction(
-        self, draft: LibrarySnapshot, pointer: SignedEditionPointer, catalogue: Catalogue | None
+        self,
+        draft: LibrarySnapshot,
+        pointer: SignedEditionPointer,
+        catalogue: Catalogue | None,
+        purpose: FetchPurpose = "subscribe",
     ) -> None:
         uri = CatalogueUri(pointer.key)
-        followed = draft.catalogues.get(str(uri), SubscriptionRecord())
+        followed = draft.catalogues.get(str(uri), SubscriptionRecord(is_only_cited=True))
+        if purpose == "subscribe":
+            followed = replace(followed, is_only_cited=False)
         if not followed.newest or SignedEditionPointer.decode(uri, followed.newest).version < pointer.version:
             followed = replace(followed, newest=pointer.encode())
         if catalogue and (followed.version or 0) <= pointer.version:

@@ -2,7 +2,7 @@
 
 An exclusion matches paths, but the same bytes may also lie in another share, a download or a mirror. So each
 shared path remembers what it has given out, even after its share is removed, and an exclusion withdraws that
-content from the whole home. `LibrarySnapshot.find_withdrawn_file` then stops every link that has it.
+content from the whole home. The gate then stops every link that has it.
 
 Only the request's own paths are read, so that no other disk can hold up a withdrawal.
 """

@@ -42,7 +42,8 @@ async def look_up_collection(cited: Citation, patience: float | None, one_shot: 
     # A lookup of the home's own catalogue could identify its publisher.
     if not (own and own.link == str(uri)):
         try:
-            await update_catalogues([str(uri)], HELD_EDITION_PATIENCE_S if held else patience, one_shot)
+            patience = HELD_EDITION_PATIENCE_S if held else patience
+            await update_catalogues([str(uri)], patience, one_shot, purpose="cite")
         except Refused:
             if not held:
                 raise

@@ -24,6 +24,7 @@ from lanternfish.client.tasks.stored_download import (
 )
 from lanternfish.host import no_op_callback
 from lanternfish.library import rounds
+from lanternfish.library.gate import CopiedCollection
 from lanternfish.library.records import Transfer
 from lanternfish.library.requests import DownloadRequest, RequestResult, seeder_visibility_of
 from lanternfish.library.roles import seeding_roles_of
@@ -68,8 +69,7 @@ class DownloadTask(TransferTask):
         self._claimer = DestinationClaimer(self, self._queue)
         self._is_outranked = False
         self._copy = SavedCopyWatcher(self.host, self.staging, self._on_copy_checked)
-        # A cache for `find_excluded_file`: the exclusion rules' hash and the real paths, and their result.
-        self._excluded: tuple[object, str | None] = None, None
+        self._located_under: int | None = None  # The version of the exclusions when the copy was last sought.
         self.contents = DownloadContents(client, self, self._uri)
         self._look_for_replaced_editions()
 
@@ -402,7 +402,7 @@ class DownloadTask(TransferTask):
         if not (self.download and self.download.saved and self.is_running) or self.failure:
             return super().is_settled()
         is_seeding = self.request.seed and self.goal_reached and self.manifest is not None
-        return is_seeding and not (self.request.replace or self.transfer.paused or self.find_excluded_file())
+        return is_seeding and not (self.request.replace or self.transfer.paused or self.why_withheld())
 
     @property
     def subject(self) -> str:
@@ -456,18 +456,21 @@ class DownloadTask(TransferTask):
         theirs = other.resume_data.name or other.replaced_name
         return bool(theirs) and (other.path, theirs) == (self.path, self.replaced_name)
 
-    def find_excluded_file(self) -> str | None:
-        """Returns the name of a file that this download would seed although the user excluded it, or None."""
+    def why_withheld(self) -> str | None:
         choices = self.client.choices
-        if not (self.request.seed and self.manifest):
+        if not (self.request.seed and (manifest := self.manifest)):
             return None
-        if self._excluded[0] != (key := (choices.exclusions_version, self._copy.found.real_paths)):
-            # Check the location again now, because the files may have just been moved.
-            if choices.exclusion_rules_by_path:
-                self._copy.check_soon()
-                self.check_saved_files(self.host.now)
-            self._excluded = key, choices.find_withdrawn_file(self.manifest, key[1])
-        return self._excluded[1]
+        if choices.exclusion_rules_by_path and self._located_under != choices.exclusions_version:
+            self._located_under = choices.exclusions_version
+            self._copy.check_soon()  # The files may have just been moved.
+            self.check_saved_files(self.host.now)
+        why = self.client.gate.why_withheld(
+            CopiedCollection(self.request.link, manifest, self.places_of(manifest))
+        )
+        return why and f"{why}. Remove this download, and get it without --seed"
+
+    def places_of(self, manifest: Manifest) -> tuple[str, ...]:
+        return self._copy.found.real_paths if manifest.uri == self._uri else ()
 
     @property
     def is_working_locally(self) -> bool:

@@ -26,7 +26,8 @@ from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE
 from lanternfish.host import TaskGroup
 from lanternfish.library import requests
 from lanternfish.library.database import Database
-from lanternfish.library.records import ResumeData, Transfer, hashed_record_key
+from lanternfish.library.gate import CopiedCollection, Edition
+from lanternfish.library.records import ResumeData, Transfer
 from lanternfish.library.roles import MirrorRole, seeding_roles_of
 from lanternfish.library.subscriptions import SubscriptionTable, holding_whole_editions
 from lanternfish.manifest import Manifest, ShareUri, shown
@@ -61,7 +62,6 @@ class MirrorTask(TransferTask):
         # The manifests that are in use, and those that were refused, so that the mirror can skip their links.
         self._manifests: WeakValueDictionary[str, Manifest] = WeakValueDictionary()
         self._refused: dict[str, Manifest] = {}
-        self._verdicts: dict[str, tuple[int, bool]] = {}  # By link, with the version of the exclusions.
 
     async def catch_up_with_destination(self) -> None:
         """Raises the home's figures to the copies that the folder records as saved."""
@@ -101,8 +101,7 @@ class MirrorTask(TransferTask):
         unstored = [] if client.library.database.for_daemon else [MirrorRole(request.link)]
         with await client.lock_seeding_roles(*seeding_roles_of(request), *unstored, task=self):
             real_folder = await self.host.await_blocking_job(job_queue_of(self.request.to), make_folder)
-            if real_folder != self._real_folder:
-                self._real_folder, self._verdicts = real_folder, {}
+            self._real_folder = real_folder
             on_disk = await self.host.await_blocking_job("mounts", partial(disk_name, real_folder))
             self._holdings, is_limit_recorded = None, await self._record_limit()
             self._mirror = CatalogueMirror(
@@ -210,7 +209,6 @@ class MirrorTask(TransferTask):
         if isinstance(event, MirrorFollowsNewEdition | MirrorUpToDate):
             self._outcome = event if isinstance(event, MirrorUpToDate) else None
             links = self._mirror.links if self._mirror else ()
-            self._verdicts = {link: one for link, one in self._verdicts.items() if link in links}
             self._refused = {link: one for link, one in self._refused.items() if link in links}
             self.client.schedule_reconcile()
         elif isinstance(event, MirrorHoldingsReport):
@@ -278,17 +276,23 @@ class MirrorTask(TransferTask):
         """Returns the store of a complete copy that is being seeded."""
         return self._mirror.stores.get(uri) if self._mirror and self.is_running else None
 
+    def why_withheld(self) -> str | None:
+        # A mirror must run to fetch a newer edition than its home's own.
+        why = self.client.gate.why_withheld(Edition(self.request.link, self.client.choices.outdating_version))
+        return why and f"your last edition is not served, since {why}. Publish it again"
+
+    def places_of(self, manifest: Manifest) -> tuple[str, ...]:
+        folder = mirrored_copy_folder(manifest.uri, self._real_folder)
+        return (str(join_manifest_path(folder, manifest.name)),)
+
     def _is_private(self, link: str) -> bool:
-        choices = self.client.choices
-        if (manifest := self._manifests.get(link)) is None:
-            return hashed_record_key(link) in choices.withdrawn_links
-        if self._verdicts.get(link, [None])[0] != choices.exclusions_version:
-            copy = join_manifest_path(mirrored_copy_folder(manifest.uri, self._real_folder), manifest.name)
-            is_private = choices.find_withdrawn_file(manifest, [str(copy)]) is not None
-            self._verdicts[link] = choices.exclusions_version, is_private
-            self._refused.pop(link, None)
-            self._refused |= {link: manifest} if is_private else {}
-        return self._verdicts[link][1] or hashed_record_key(link) in choices.withdrawn_links
+        manifest = self._manifests.get(link)
+        copy = CopiedCollection(link, manifest, self.places_of(manifest) if manifest else ())
+        is_private = bool(self.client.gate.why_withheld(copy))
+        self._refused.pop(link, None)
+        if is_private and manifest:
+            self._refused[link] = manifest
+        return is_private
 
     def _has_private_file(self, manifest: Manifest) -> bool:
         self._manifests[link := str(manifest.uri)] = manifest

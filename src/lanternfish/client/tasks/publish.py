@@ -20,6 +20,7 @@ from lanternfish.crypto import KEY_SIZE
 from lanternfish.directory import Side
 from lanternfish.host import TaskGroup, no_op_callback
 from lanternfish.library import editions, keys, lineage, links, requests
+from lanternfish.library.gate import Edition
 from lanternfish.library.records import PublishedEdition, ResumeData, Transfer
 from lanternfish.library.roles import seeding_roles_of
 from lanternfish.library.subscriptions import SubscriptionTable
@@ -48,9 +49,10 @@ class PublishTask(SeedingTask):
         self._announced: tuple[SignedEditionPointer, CataloguePointerAnnouncer, Seeding] | None = None
         self._opened: tuple[PublishedEdition, Catalogue] | None = None
         self._has_looked_up = False  # Whether this run has asked the ring for a newer edition before signing.
+        self._has_passed_gate = False  # Whether this run has been allowed to serve an edition.
 
     async def run(self) -> None:
-        client, self._has_looked_up = self.client, False
+        client, self._has_looked_up, self._has_passed_gate = self.client, False, False
         with (
             await client.lock_seeding_roles(*seeding_roles_of(self.request), tentatively=True, task=self),
             self._watching_seeds(),
@@ -153,7 +155,8 @@ class PublishTask(SeedingTask):
         A home that was restored from a backup may hold a revoked key or an outdated edition. Readers would
         ignore its pointer, and announcing that pointer could displace the newer one from the ring.
         """
-        await self.client.news.wait_until(lambda: not self.client.choices.excluded_file_in_edition)
+        await self.client.news.wait_until(lambda: not self._why_edition_is_withheld())
+        self._has_passed_gate = True
         # The edition was published anonymously, so seeding it publicly would reveal the publisher's address.
         if self.request.public and not edition.public:
             raise Refused("The last edition was hidden, so it is not seeded publicly. Publish it again.")
@@ -229,16 +232,16 @@ class PublishTask(SeedingTask):
 
     @property
     def error(self) -> str | None:
-        if (
-            self.failure
-            or self.transfer.has_pending_request
-            or not (quoted := self.client.choices.excluded_file_in_edition)
-        ):
+        if self.failure or self.transfer.has_pending_request or not (why := self._why_edition_is_withheld()):
             return self.failure
-        return (
-            f"The latest edition is not served, since it quotes {shown(quoted)}, which you have excluded."
-            " Publish it again"
-        )
+        return f"The latest edition is not served, since {why}. Publish it again"
+
+    def _why_edition_is_withheld(self) -> str | None:
+        edition = self.client.choices.published_edition
+        return self.client.gate.why_withheld(Edition(edition.link)) if edition else None
+
+    def is_outdated_by_exclusions(self) -> bool:
+        return self._has_passed_gate and bool(self._why_edition_is_withheld())
 
     def _current_outcome(self) -> Event | None:
         if self._announced is None:

@@ -39,7 +39,12 @@ from lanternfish.client.tasks.announcing import (
 from lanternfish.client.tasks.fetching import AwaitableDownload
 from lanternfish.directory import Side
 from lanternfish.host import ConditionVariable, TaskGroup, no_op_callback
-from lanternfish.library.subscriptions import Subscription, SubscriptionTable, holding_whole_editions
+from lanternfish.library.subscriptions import (
+    FetchPurpose,
+    Subscription,
+    SubscriptionTable,
+    holding_whole_editions,
+)
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import LOCAL_DISK, Disk, DownloadDestination, EntryKind, StoreError
@@ -72,13 +77,13 @@ class CatalogueSubscriber:
         disk: Disk = LOCAL_DISK,
         seed: bool = False,
         public: bool = False,
-        only_followed: bool = False,
+        purpose: FetchPurpose = "subscribe",
         job_queue: str = CATALOGUE_JOB_QUEUE,
     ) -> None:
         """Creates a subscriber that saves editions under `folder`.
 
         If `seed` is True, the subscriber also seeds the editions, starting with the one that it already has.
-        With `only_followed`, it never subscribes. A folder on a disk that may hang needs its own `job_queue`.
+        A folder on a disk that may hang needs its own `job_queue`.
         """
         self.uri = uri
         # Its catalogue is cut down to what a mirror needs, since a whole one can take 100 MB.
@@ -96,11 +101,12 @@ class CatalogueSubscriber:
         self._disk = disk
         self._job_queue = job_queue
         self._seed = seed
+        self._purpose = purpose
         self._public = public
         self._first_pointer_at = math.inf
         self._has_asked_ring = False
         # An update must not bring back a catalogue from which the user has unsubscribed since it began.
-        self._was_followed, self.is_unsubscribed = only_followed, False
+        self._was_followed, self.is_unsubscribed = purpose == "update", False
         self._has_stopped = False  # Nor must a job that outlives `run`, for instance on a hung disk.
         self._storage_error: str | None = None
         self._requested: SignedEditionPointer | None = None
@@ -392,8 +398,8 @@ class CatalogueSubscriber:
                 size = len(document or b"")
                 del document
                 if pointer:
-                    subscribes = not (self._was_followed or self._has_stopped)
-                    self._subscriptions.store_if_newer(pointer, catalogue, subscribes=subscribes)
+                    may_add = not (self._was_followed or self._has_stopped)
+                    self._subscriptions.store_if_newer(pointer, catalogue, self._purpose, may_add=may_add)
                 if not self._seed:
                     is_followed = self._subscriptions.is_followed(self.uri)
                     self.is_unsubscribed = self._was_followed and not is_followed
@@ -415,7 +421,7 @@ class CatalogueSubscriber:
 
 
 async def update_catalogues(
-    links: Sequence[str], patience: float | None, one_shot: OneShotTask, *, only_followed: bool = False
+    links: Sequence[str], patience: float | None, one_shot: OneShotTask, *, purpose: FetchPurpose
 ) -> None:
     """Downloads the newest edition of each catalogue, using a temporary folder inside the home folder.
 
@@ -428,9 +434,7 @@ async def update_catalogues(
     )
     subscriptions = SubscriptionTable(library.database)
     subscribers = [
-        CatalogueSubscriber(
-            user, CatalogueUri.parse(link), subscriptions, scratch, only_followed=only_followed
-        )
+        CatalogueSubscriber(user, CatalogueUri.parse(link), subscriptions, scratch, purpose=purpose)
         for link in links
     ]
     patience = math.inf if patience is None else patience

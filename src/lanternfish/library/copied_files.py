@@ -1,0 +1,55 @@
+"""Finds the files of downloads and mirrors' copies that a shared path excludes.
+
+They are recorded with the exclusion, so that the gate knows them although no transfer names their copy, the
+copy is deleted, or a later edition is saved elsewhere.
+"""
+
+import contextlib
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from lanternfish.library.choices import LibrarySnapshot
+from lanternfish.library.contents import content_id
+from lanternfish.library.path_table import components
+from lanternfish.library.records import CopiedFile, hashed_record_key
+from lanternfish.store import (
+    FileSelectionRules,
+    LocalCollection,
+    downloads_saved_in_folder,
+    join_manifest_path,
+)
+from lanternfish.store.selection import FileSelection
+
+
+def find_excluded_copied_files(
+    draft: LibrarySnapshot, root: str, selection: FileSelection
+) -> set[CopiedFile]:
+    """Reads the records of the downloads around and inside a path. This blocks."""
+    rules, top = FileSelectionRules(exclude=tuple(draft.own_exclusion_patterns(root))), components(root)
+    found = set()
+    for copy in _copies_near(Path(root), selection) if rules.has_patterns else ():
+        place, link = components(str(copy.path)), str(copy.manifest.uri)
+        if rules.excludes(place[len(top) :]):
+            continue  # An exclusion of a whole copy only keeps it out of the share.
+        for path, size, merkle_root in copy.manifest.files if copy.manifest.is_folder else ():
+            if (parts := place + path)[: len(top)] == top and rules.excludes(parts := parts[len(top) :]):
+                found.add(CopiedFile("/".join(parts), link, content_id(size, merkle_root) if size else None))
+    return found
+
+
+def record_copied_files(draft: LibrarySnapshot, found: Mapping[str, set[CopiedFile]]) -> None:
+    """Adds those files to their paths' records, and forgets any that are excluded no longer."""
+    for root, files in found.items():
+        if (path := draft.paths.get(key := hashed_record_key(root))) and (files or path.copied):
+            draft.paths[key] = replace(path, copied=tuple(sorted(files.union(path.excluded_copied_files()))))
+
+
+def _copies_near(root: Path, selection: FileSelection) -> Iterator[LocalCollection]:
+    for folder in *root.parents, *(join_manifest_path(root, *parts[:-1]) for parts in selection.staging):
+        # An unreadable record must not hold up the exclusion, which still applies to that place by name.
+        with contextlib.suppress(OSError):
+            for copy in downloads_saved_in_folder(folder):
+                if root.is_relative_to(copy.path) or copy.path.is_relative_to(root):
+                    yield copy

@@ -1,0 +1,92 @@
+"""Nothing leaves a home without the gate's consent."""
+
+import ast
+from pathlib import Path
+
+import pytest
+
+import lanternfish
+from lanternfish.daemon.reading_room import NotOffered, ReadingRoom
+from lanternfish.library.gate import Gate
+from tests.client.conftest import owner as owner
+from tests.client.conftest import reader as reader
+from tests.client.conftest import world as world
+from tests.client.test_reconciling import served
+from tests.daemon.test_reading_room import FILES, follow, listed, publish
+from tests.store.rig import put
+
+SOURCE = Path(lanternfish.__file__).parent
+# Each module above the node that starts to seed, how often it does, and the module that asks the gate for it.
+WAYS_TO_PEERS = {
+    "client/seeds.py": (1, "client/seeds.py"),
+    "client/anthologies.py": (1, "client/seeds.py"),  # An anthology serves only its members' open seedings.
+    "client/tasks/publish.py": (1, "client/tasks/publish.py"),
+    "client/tasks/download.py": (1, "client/tasks/download.py"),
+    "client/tasks/catalogue_mirror.py": (2, "client/tasks/mirror.py"),
+    "client/tasks/subscriber.py": (1, "client/tasks/mirror.py"),
+}
+
+
+def nodes(path, kind):
+    return [node for node in ast.walk(ast.parse((SOURCE / path).read_bytes())) if isinstance(node, kind)]
+
+
+def count_ways_to_peers(path):
+    calls = [call for call in nodes(path, ast.Call) if any(word.arg == "seed" for word in call.keywords)]
+    # Requests and settings have a field of that name too.
+    starts = [call for call in calls if not ast.unparse(call.func).endswith(("Request", "replace"))]
+    return len(starts) + sum(node.attr == "start_seeding" for node in nodes(path, ast.Attribute))
+
+
+def test_every_way_to_peers_is_listed_and_asks_the_gate():
+    found = {path.relative_to(SOURCE).as_posix(): count_ways_to_peers(path) for path in SOURCE.rglob("*.py")}
+    assert {path: count for path, count in found.items() if count} == {
+        path: count for path, (count, _) in WAYS_TO_PEERS.items()
+    }
+    for _, asker in WAYS_TO_PEERS.values():
+        assert ".gate.why_withheld(" in (SOURCE / asker).read_text()
+
+
+def test_every_way_to_visitors_is_among_those_that_the_next_test_tries():
+    cases = nodes("daemon/reading_room.py", ast.MatchValue)
+    assert {case.value.value for case in cases} == {"catalogues", "search", "look", "files"}
+    calls = nodes("daemon/page/gateway.py", ast.Call)
+    routes = [call for call in calls if ast.unparse(call.func).startswith("web.") and len(call.args) > 1]
+    assert {ast.unparse(route.args[-1]) for route in routes} == {"self._api", "self._content"}
+
+
+def test_a_closed_gate_lets_nothing_out(world, owner, reader, monkeypatch):
+    catalogue, link = publish(owner)
+    follow(reader, catalogue)
+    reader.do("mirror", link=catalogue, to=str(reader.folder / "mirror"))
+    reader.do("get", link=link, to=str(reader.folder / "downloads"), seed=True)
+    reader.do("share", path=str(put(reader.folder / "mine", {"diary": b"Rain"})))
+    assert served(owner) >= {*FILES} and served(reader) >= {*FILES, "diary"}
+    monkeypatch.setattr(Gate, "why_withheld", lambda *_: "the gate is closed")
+    for daemon in owner, reader:
+        daemon.kill()
+        daemon.start()
+    world.sim.run(30)
+    for daemon in owner, reader:
+        assert all(seeding.closed for seeding in daemon.client.user_node._seedings.values())
+    room = ReadingRoom(reader.api, reader.client)
+    assert reader.run(room.answer("catalogues", {})) == listed(reader, room) == []
+    for asking in (
+        room.answer("look", {"link": link}),
+        room.answer("files", {"id": link}),
+        room.fetch_manifest(link),
+    ):
+        with pytest.raises(NotOffered):
+            reader.run(asking)
+
+
+def test_a_file_that_is_excluded_from_a_mirrors_copy_stays_excluded_in_the_next_edition(world, owner, reader):
+    catalogue, _ = publish(owner)
+    reader.do("mirror", link=catalogue, to=str(reader.folder / "mirror"))
+    [copy] = (reader.folder / "mirror").glob("*/papers")
+    reader.do("share", path=str(copy), exclude=["members.txt"])
+    put(owner.folder / "papers", {"agenda.txt": b"Any other business"})
+    owner.do("publish", keep=True, paths=[str(put(owner.folder / "maps", {"quay": b"A map"}))])
+    reader.stream("update_catalogues", links=[catalogue])
+    world.sim.run(60)
+    assert served(reader) == {"minutes.txt", "quay"}
