@@ -128,6 +128,7 @@ If you read only a few entries, read these five:
 | [The first start](first-start.md) | How does a newcomer join a network, and how are collections described? |
 | [The web page](web-page.md) | How is the page built, and how does it play a recording that is still downloading? |
 | [Viewing files](reading-room.md) | How does the page show untrusted files safely and quickly, without saving them? |
+| [One gate](one-gate.md) | What decides whether a collection or an edition may leave a home? |
 | [What viewing costs](viewing-costs.md) | Why did viewing cost more than downloading, and how are scans, long PDFs and a gateway's visitors served? |
 | [The library](library.md) | How does the page search, publish and check collections, and which files are left out? |
 | [Other systems](other-systems.md) | How are the promises kept on Windows and macOS? |
