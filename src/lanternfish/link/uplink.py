@@ -239,6 +239,11 @@ class Uplink:
         parked = sum([len(each._cells) for flow_queues in self._parked.values() for each in flow_queues])
         return (self.queued - parked) * CELL_WIRE_BYTES / self.rate
 
+    @property
+    def is_idle(self) -> bool:
+        """Whether nothing waits for its turn, not even an endpoint that makes its cells on demand."""
+        return self._idle
+
     def count_departure(self, now: float) -> None:
         """Records that a cell is leaving, and holds back the next if the upload limit has been reached.
 

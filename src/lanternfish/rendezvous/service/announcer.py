@@ -35,6 +35,7 @@ from lanternfish.rendezvous.messages import (
     last_hop_failed,
 )
 from lanternfish.rendezvous.proof_of_work import NO_POW_SALT, ProofOfWork, ProofOfWorkQuote, ProofOfWorkSearch
+from lanternfish.rendezvous.service.uplink_share import UplinkShare
 from lanternfish.rendezvous.topic import (
     DESCRIPTOR_REPLICAS,
     HOT_TOPIC_REPLICAS,
@@ -104,6 +105,7 @@ class Announcer:
         self.public = public
         self._queue: deque[_Placement] = deque()
         self._in_flight = 0
+        self._share = UplinkShare(circuits.links.uplink)
         self._timer = host.timer(self._start_some)
         self._published: dict[PublishedDescriptor, None] = {}
         self._unreviewed: dict[PublishedDescriptor, None] = {}  # Those not yet compared with the new ring.
@@ -171,6 +173,9 @@ class Announcer:
         while self._queue and self._in_flight < MAX_CONCURRENT_ANNOUNCEMENTS:
             if wait := self.circuits.build_delay_s(now):
                 self._timer.set(now + max(wait, INITIAL_RETRY_BACKOFF_S))
+                return
+            if wait := self._share.claim(now):
+                self._timer.set(now + wait)
                 return
             self._in_flight += self._queue.popleft().start(now)
 
