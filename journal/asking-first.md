@@ -50,7 +50,7 @@ began a new one, which leaves nothing missing. These three are guesses, but a wr
 
 - A copy that has been edited, or has a new name and a new date, is a new file. So is a file that came and went in an excluded folder between two requests.
 - An earlier release did not record where its excluded files were, unless its daemon listed the folder. Until the first request, only its patterns are known.
-- `share PATH --exclude ''` for a single path lifts its exclusions without a question, even if the empty text came from a variable that was not set.
+- An empty pattern used to lift a path's exclusions, and [is now refused](bugs/unset_variable_lifts_exclusions.md).
 - A file that a wildcard has begun to match since its collection was last shared is unknown to requests for other collections.
 - Confirming ends the reminder of a missing file for the whole home, unless it comes back. An unedited file is still recognised afterwards by its size and its name or date.
 - Every request looks at every excluded file in the home, so a disk that hangs holds up the sharing of other folders if something on it is excluded.

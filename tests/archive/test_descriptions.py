@@ -247,7 +247,7 @@ def test_the_key_is_backed_up_only_where_nothing_would_give_it_out(owner):
     owner.call("back_up_key", folder=str(owner.folder))
     for method, params in ("share", {"path": str(owner.holdings)}), ("publish", {"paths": [owner.maps]}):
         with pytest.raises(Refused, match="your secret key"):
-            owner.call(method, exclude=[""], **params)
+            owner.call(method, lift_exclusions=True, **params)
 
     aside = renamed.rename(owner.folder / "aside")
     id = owner.call("share", path=owner.maps)["id"]
@@ -399,7 +399,9 @@ def test_a_description_outlasts_a_gap_and_does_not_go_to_a_namesake(owner):
 
 def test_a_preview_shows_what_nested_folders_would_lift_together(owner):
     publish(owner, paths=[str(owner.holdings), owner.maps], exclude=["*.tif"])
-    rows = owner.call("preview_edition", keep=True, exclude=[""])["collections"]
+    rows = owner.call("preview_edition", paths=[str(owner.holdings), owner.maps], lift_exclusions=True)[
+        "collections"
+    ]
     assert [row["added"] for row in rows] == [1, 1]
 
 

@@ -80,7 +80,7 @@ def test_the_waiver_covers_one_request(owner, voices, maps):
 @pytest.mark.parametrize("event", ["lifted", "damaged"])
 def test_the_condition_is_permanent(owner, voices, maps, event):
     owner.do("share", path=voices, exclude=["*.csv"])
-    owner.do("share", path=voices, exclude=[""], all_new_files=True)
+    owner.do("share", path=voices, lift_exclusions=True, all_new_files=True)
     owner.call("remove", id="voices")
     if event == "damaged":
         owner.kill()

@@ -32,7 +32,7 @@ def test_a_new_exclusion_is_added_to_the_others(owner, voices):
     owner.do("publish", paths=[voices], exclude=["notes"])
     owner.do("share", path=voices, exclude=[])
     assert served(owner) == {"tape"}
-    confirm(owner, "share", path=voices, exclude=["", "*.csv"])
+    confirm(owner, "share", path=voices, lift_exclusions=True, exclude=["*.csv"])
     assert served(owner) == PUBLIC
 
 
@@ -43,9 +43,9 @@ def test_what_an_outer_folder_excludes_is_shared_only_when_that_is_expressly_ask
     id = owner.do("share", path=path)["id"]
     owner.do("share", path=voices, exclude=["interviews"])
     assert served(owner) == {"tape"} and "excluded" in owner.call("summary", id=id)["error"]
-    with pytest.raises(Refused, match="--exclude ''"):
+    with pytest.raises(Refused, match="--lift-exclusions"):
         owner.call("publish", paths=[f"{voices}/tape", path], title="Harbour")
-    confirm(owner, "share", path=path, exclude=[""])
+    confirm(owner, "share", path=path, lift_exclusions=True)
     owner.start()
     assert "names.csv" in settle(owner)
     owner.do("share", path=voices, exclude=["*.csv"])
@@ -101,7 +101,7 @@ def test_an_excluded_file_is_recognised_after_it_has_been_moved(owner, voices, c
     request = {"paths": [str(path)], "title": "Harbour", "exclude": ["names.csv"]}
     confirm(owner, "publish", **request)
     assert served(owner) == PUBLIC
-    confirm(owner, "publish", paths=[str(path)], exclude=[""])
+    confirm(owner, "publish", paths=[str(path)], lift_exclusions=True)
     owner.do("publish", paths=[str(path)])
     assert "names.csv" in served(owner)
 
@@ -173,8 +173,8 @@ def test_a_double_star_pattern_also_matches_zero_folders(pattern):
 
 def test_a_folder_that_is_excluded_anew_is_no_longer_shared_by_itself(owner, voices):
     owner.do("share", path=voices, exclude=["interviews"])
-    confirm(owner, "share", path=f"{voices}/interviews", exclude=[""])
-    confirm(owner, "share", path=voices, exclude=[""])
+    confirm(owner, "share", path=f"{voices}/interviews", lift_exclusions=True)
+    confirm(owner, "share", path=voices, lift_exclusions=True)
     owner.do("share", path=voices, exclude=["interviews"])
     assert settle(owner) == {"tape"}
 
@@ -182,14 +182,23 @@ def test_a_folder_that_is_excluded_anew_is_no_longer_shared_by_itself(owner, voi
 def test_a_refused_request_lifts_no_exclusion_for_the_next_request(owner, voices):
     owner.do("publish", paths=[voices], title="Harbour", exclude=["*.csv"])
     with pytest.raises(Refused, match="not a valid bag"):
-        confirm(owner, "publish", paths=[voices, str(put(owner.folder / "bag", INVALID_BAG))], exclude=[""])
+        confirm(
+            owner,
+            "publish",
+            paths=[voices, str(put(owner.folder / "bag", INVALID_BAG))],
+            lift_exclusions=True,
+        )
     confirm(owner, "publish", paths=[str(owner.folder / "holdings")])
     assert served(owner) == PUBLIC and not owner.call("search", words="names")["matches"]
 
 
 def test_an_empty_pattern_does_not_lift_an_exclusion_of_the_same_request(owner, voices):
     owner.do(
-        "publish", paths=[voices], title="Harbour", exclude=["*.csv"], choices={voices: {"exclude": [""]}}
+        "publish",
+        paths=[voices],
+        title="Harbour",
+        exclude=["*.csv"],
+        choices={voices: {"lift_exclusions": True}},
     )
     assert served(owner) == PUBLIC
 
@@ -214,15 +223,17 @@ def test_a_large_excluded_folder_does_not_crowd_out_another_file(owner, voices):
 def test_two_folders_release_their_files_in_one_edition(owner, voices):
     paths = [voices, str(put(owner.folder / "maps", {"map": b"map", "survey.csv": b"survey"}))]
     owner.do("publish", paths=paths, title="Harbour", exclude=["*.csv"])
-    text, code = question(owner, "publish", paths=paths, exclude=[""])  # which may have been meant for one
+    text, code = question(
+        owner, "publish", paths=paths, lift_exclusions=True
+    )  # which may have been meant for one
     assert "names.csv" in text and "survey.csv" in text
-    owner.do("publish", paths=paths, exclude=[""], confirm=code)
+    owner.do("publish", paths=paths, lift_exclusions=True, confirm=code)
     owner.do("publish", paths=paths)
 
 
 def test_consent_to_share_an_excluded_folder_does_not_cover_publishing_it(owner, voices):
     owner.do("share", path=voices, exclude=["interviews"])
-    confirm(owner, "share", path=f"{voices}/interviews", exclude=[""])
+    confirm(owner, "share", path=f"{voices}/interviews", lift_exclusions=True)
     owner.do("share", path=f"{voices}/interviews")
     with pytest.raises(Refused, match="is excluded from"):
         owner.call("publish", paths=[f"{voices}/tape", f"{voices}/interviews"], title="Harbour")
@@ -244,7 +255,7 @@ def test_a_request_may_list_a_folder_that_it_excludes_only_expressly(owner, voic
     request = {"paths": [inner, voices], "title": "Harbour", "choices": {voices: {"exclude": ["interviews"]}}}
     with pytest.raises(Refused, match="is excluded from"):
         owner.call("publish", **request)
-    request["choices"][inner] = {"exclude": [""]}
+    request["choices"][inner] = {"lift_exclusions": True}
     owner.do("publish", **request)
 
 
@@ -265,7 +276,7 @@ def test_a_folder_that_has_moved_behind_a_symbolic_link_is_served_only_by_its_ne
 
 def test_files_shared_by_explicit_consent_are_still_recognised_in_the_parent_folder(owner, voices):
     owner.do("share", path=voices, exclude=["interviews"])
-    confirm(owner, "share", path=f"{voices}/interviews", exclude=[""])
+    confirm(owner, "share", path=f"{voices}/interviews", lift_exclusions=True)
     Path(voices, "interviews").rename(Path(voices, "1974"))
     with pytest.raises(Refused, match=r"names\.csv"):
         owner.call("share", path=voices)
@@ -285,7 +296,7 @@ def test_an_exclusion_follows_a_folder_behind_a_symbolic_link_until_it_is_lifted
     link(Path(voices), Path(voices).rename(owner.folder / "larger disk"))
     owner.do("publish", keep=True)
     assert served(owner) == PUBLIC
-    confirm(owner, "publish", keep=True, exclude=[""])
+    confirm(owner, "publish", keep=True, paths=[voices], lift_exclusions=True)
     owner.do("publish", keep=True)
     assert "names.csv" in served(owner)
 
@@ -483,7 +494,7 @@ def test_an_exclusion_that_is_forgotten_after_damage_is_asked_about(owner, voice
 
 def test_a_file_whose_exclusion_was_lifted_is_not_asked_about_again(owner, voices):
     owner.do("share", path=voices, exclude=["*.csv"])
-    confirm(owner, "share", path=voices, exclude=[""])
+    confirm(owner, "share", path=voices, lift_exclusions=True)
     owner.do("share", path=voices)
 
 
@@ -537,7 +548,7 @@ def test_lifting_several_paths_lists_a_file_that_was_excluded_since_the_last_req
     paths = [voices, str(put(owner.folder / "maps", {"sheet": b"sheet"}))]
     owner.do("publish", paths=paths, title="Harbour", exclude=["interviews"])
     put(Path(voices), {"interviews/later": b"added since"})
-    assert "interviews/later" in question(owner, "publish", paths=paths, exclude=[""])[0]
+    assert "interviews/later" in question(owner, "publish", paths=paths, lift_exclusions=True)[0]
 
 
 @pytest.mark.parametrize("name", ["donors", "renamed"])
@@ -599,7 +610,8 @@ def test_keep_drops_no_folder_that_an_unfinished_command_merely_did_not_name(own
 
 def test_files_can_be_excluded_without_a_new_edition(owner, voices):
     owner.do("publish", paths=[voices], title="Harbour", exclude=["notes"])
-    owner.call("exclude", path=voices, exclude=["", "*.csv"])
+    with pytest.raises(Refused, match="is empty"):
+        owner.call("exclude", path=voices, exclude=["", "*.csv"])
     assert "names.csv" not in served(owner)
     owner.start()
     owner.do("publish", keep=True)
@@ -693,7 +705,9 @@ def test_a_withdrawn_collection_does_not_come_back_after_a_move_or_damage(owner,
 def test_an_edition_that_lifts_exclusions_lists_what_it_would_give_out(owner, voices):
     owner.do("publish", paths=[voices], title="Harbour", exclude=["notes"])
     owner.call("exclude", path=voices, exclude=["*.csv"])
-    assert "names.csv" in question(owner, "publish", keep=True, choices={voices: {"exclude": [""]}})[0]
+    assert (
+        "names.csv" in question(owner, "publish", keep=True, choices={voices: {"lift_exclusions": True}})[0]
+    )
 
 
 def test_a_mirror_does_not_betray_its_homes_link_that_has_no_excluded_file(world, owner, voices, tmp_path):

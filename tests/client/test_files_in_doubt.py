@@ -122,7 +122,7 @@ def test_the_waiver_accepts_no_bad_copy_of_a_file_whose_exclusion_is_lifted(owne
     owner.do("share", path=voices)
     owner.do("share", path=voices, exclude=["*.csv"])
     overwrite_keeping_the_date(Path(voices, "interviews/names.csv"))
-    damage_code(owner, "share", path=voices, exclude=[""], all_new_files=True)
+    damage_code(owner, "share", path=voices, lift_exclusions=True, all_new_files=True)
 
 
 @pytest.mark.parametrize("touch", [lambda path: path.chmod(0o600), shift_date, os.utime])

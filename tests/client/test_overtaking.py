@@ -13,7 +13,7 @@ from tests.store.rig import put
 # ruff: noqa: F811
 
 
-@pytest.mark.parametrize("flag", [{"hidden": True}, {"exclude": [""]}])
+@pytest.mark.parametrize("flag", [{"hidden": True}, {"lift_exclusions": True}])
 def test_a_request_fails_if_another_for_its_folder_has_cancelled_its_rules(owner, voices, flag):
     owner.do("share", path=str(put(Path(voices), {".htaccess": b"rules"})), exclude=["*.csv"])
     owner.client.set_network_suspended(WAITING_FOR_NETWORK, owner.sim.now)  # This holds up both requests.

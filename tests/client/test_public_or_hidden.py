@@ -28,7 +28,7 @@ def test_a_home_keeps_its_kind_until_its_owner_changes_it_by_hand(owner, voices,
     if is_library_lost:
         (owner.home / "library.db").unlink()
     owner.start()
-    request = {"path": voices, "public": not public, "exclude": [""], "all_new_files": True}
+    request = {"path": voices, "public": not public, "lift_exclusions": True, "all_new_files": True}
     with pytest.raises(Refused, match="--home"):
         owner.call("share", **request)
     change_kind(owner.home, "hidden" if public else "public")

@@ -97,7 +97,7 @@ def test_a_publication_that_fails_lifts_no_exclusion_and_keeps_its_edition(owner
     before = owner.do("publish", paths=[voices], title="Harbour", exclude=["*.csv"])
     bag = str(put(owner.folder / "bag", INVALID_BAG))
     with pytest.raises(Refused, match="not a valid bag"):
-        confirm(owner, "publish", paths=[voices, bag], title="Another", exclude=[""])
+        confirm(owner, "publish", paths=[voices, bag], title="Another", lift_exclusions=True)
     assert settle(owner) == {"tape", "notes"}
     after = owner.call("summary", id=before["id"])
     assert (after["state"], after["name"]) == ("seeding", "Harbour") and "not a valid bag" in after["notice"]
@@ -185,7 +185,7 @@ def test_a_daemon_whose_library_is_deleted_keeps_its_transfers_and_serves_nothin
 def test_a_folder_and_one_inside_it_can_change_their_exclusions_together(owner, voices):
     paths = [voices, f"{voices}/interviews"]
     owner.do("publish", paths=paths, title="Harbour", exclude=["*.csv"])
-    confirm(owner, "publish", paths=paths, exclude=[""])
+    confirm(owner, "publish", paths=paths, lift_exclusions=True)
     assert "names.csv" in served(owner)
 
 

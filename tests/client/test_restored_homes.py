@@ -332,7 +332,7 @@ def test_an_exclusion_that_is_lifted_after_a_restore_stays_lifted(owner, voices)
     backup = back_up(owner)
     owner.do("share", path=voices, exclude=["*.csv"])
     restore(owner, backup)
-    confirm(owner, "share", path=voices, exclude=[""])
+    confirm(owner, "share", path=voices, lift_exclusions=True)
     restore(owner, back_up(owner, "later"))
     assert "names.csv" in settle(owner)
 

@@ -79,7 +79,7 @@ def test_a_rotten_file_that_is_renamed_does_not_pass_for_a_new_one(owner, voices
 def test_a_file_that_was_excluded_between_two_requests_needs_consent_again(owner, voices):
     owner.do("share", path=voices)
     owner.call("exclude", path=voices, exclude=["*.csv"])
-    assert "names.csv" in question(owner, "share", path=voices, exclude=[""])[0]
+    assert "names.csv" in question(owner, "share", path=voices, lift_exclusions=True)[0]
     owner.do("share", path=voices)
     assert settle(owner) == {"tape", "notes"}
 

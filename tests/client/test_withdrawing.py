@@ -55,7 +55,7 @@ def test_withdrawn_content_is_not_served_from_another_collection(
     assert settle(owner) == {"tape", "notes"}
     owner.start()
     assert settle(owner) == {"tape", "notes"}
-    confirm(owner, "share", path=voices, exclude=[""])
+    confirm(owner, "share", path=voices, lift_exclusions=True)
     assert "list" in settle(owner)
 
 

@@ -8,9 +8,9 @@ import pytest
 from lanternfish import system
 from lanternfish.archive import bags
 from lanternfish.client.tasks.fixity_check import FixityCheck
-from lanternfish.library.choices import LibrarySnapshot
-from lanternfish.library.descriptions import expand_publish_request
+from lanternfish.library.database import Database
 from lanternfish.library.library import Library
+from lanternfish.library.publication import interpret_publication
 from lanternfish.library.requests import FixityCheckOptions, PublishCatalogueRequest
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import FileSelectionRules
@@ -142,7 +142,9 @@ def test_a_file_that_is_flagged_as_hidden_stays_at_home_and_its_earlier_link_liv
 def test_a_bin_is_not_made_a_collection(folder, flag):
     put(folder, {"#recycle/a": b"a", "flagged/a": b"a"})
     flag(folder / "flagged")
-    request = expand_publish_request(PublishCatalogueRequest(subfolders=[str(folder)]), LibrarySnapshot())
+    request = interpret_publication(
+        Database(Home(folder.parent / "home")), PublishCatalogueRequest(subfolders=[str(folder)])
+    )
     assert request.paths == [str(folder / "tapes")]
 
 

@@ -16,7 +16,7 @@ from lanternfish.archive.fixity import has_fixity_record
 from lanternfish.client.tasks import fixity_check
 from lanternfish.client.tasks.claiming import DestinationClaimer
 from lanternfish.client.tasks.download import DownloadTask
-from lanternfish.library import library, path_rules
+from lanternfish.library import library, path_rules, stated_rules
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
 from lanternfish.library.records import hashed_record_key
@@ -192,7 +192,7 @@ def exclude_matches_nothing():
     """A pattern is taken as it was typed, even if it is an absolute path."""
     return [
         patch.object(
-            library, "resolve_exclusions", lambda roots, typed, **_: dict.fromkeys(roots, tuple(typed))
+            stated_rules, "resolve_exclusions", lambda roots, typed, **_: dict.fromkeys(roots, tuple(typed))
         )
     ]
 

@@ -17,6 +17,11 @@ PUBLICATION = ("publish", "")
 patterns = st.lists(st.sampled_from(["", "*.csv", "private", "Smith*", "voices", "notes.txt"]), max_size=2)
 
 
+def rules_for(exclude: list[str]) -> dict:
+    """The empty pattern stands for lifting the earlier ones."""
+    return {"exclude": [*filter(None, exclude)], "lift_exclusions": "" in exclude}
+
+
 def matches(path: Path, root: Path, pattern: str) -> bool:
     return path.is_relative_to(root) and any(
         fnmatchcase(name, pattern) for name in path.relative_to(root).parts
@@ -40,12 +45,12 @@ class Nesting(Scene):
     @rule(which=picks, exclude=patterns, fault=faults)
     def share_a_folder(self, which, exclude, fault):
         root = pick(self._folders(), which)
-        self._offer(("share", str(root)), {root: exclude}, fault, path=str(root), exclude=exclude)
+        self._offer(("share", str(root)), {root: exclude}, fault, path=str(root), **rules_for(exclude))
 
     @rule(chosen=st.dictionaries(picks, patterns, min_size=1, max_size=2), fails=st.booleans(), fault=faults)
     def publish_folders(self, chosen, fails, fault):
         stated = {pick(self._folders(), which): exclude for which, exclude in chosen.items()}
-        choices = {str(root): {"exclude": exclude} for root, exclude in stated.items()}
+        choices = {str(root): rules_for(exclude) for root, exclude in stated.items()}
         paths = [*choices, *[str(self.bag)] * fails]
         self._offer(PUBLICATION, stated, fault, fails, paths=paths, choices=choices, title="Harbour")
 

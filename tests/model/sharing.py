@@ -112,7 +112,7 @@ class Sharing(Scene):
     def make_an_invalid_request(self, name, flaw):
         """Each request would also lift the exclusions and let hidden files out, if it had any effect."""
         path = str(self.folders[name].path)
-        method, params = "share", {"path": path, "public": True, "hidden": True, "exclude": [""]}
+        method, params = "share", {"path": path, "public": True, "hidden": True, "lift_exclusions": True}
         if flaw == "idle pattern":
             params["exclude"] = ["no-such-file"]
         elif flaw == "mixed visibility" and any(kind != "get" for kind, _ in self.paused):
@@ -376,8 +376,7 @@ class Sharing(Scene):
     def _rules(folder: Folder, exclude: list[str] | None, hidden: bool | None) -> dict:
         if exclude is not None:
             exclude = [str(folder.path / "private") if one == COMPLETED else one for one in exclude]
-            exclude.insert(0, "")  # so that these replace the earlier ones
-        return {"exclude": exclude, "hidden": hidden}
+        return {"exclude": exclude, "lift_exclusions": exclude is not None, "hidden": hidden}
 
     def _rules_shown(self, name: str) -> set[str] | None:
         """The files that the daemon says it would share, or None if it would refuse."""

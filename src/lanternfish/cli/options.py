@@ -234,9 +234,10 @@ def rules(function: CommandFunction) -> CommandFunction:
         multiple=True,
         help=(
             "A name, path or wildcard to leave out, which must match something. Repeatable. Remembered,"
-            " and added to earlier patterns; '' clears those."
+            " and added to earlier patterns."
         ),
     )
+    @click.option("--lift-exclusions", is_flag=True, help="End the named folders' earlier exclusions.")
     # `--skip-bad-names` shares the rest of a folder that has symbolic links or unsafe names, which is not a
     # measured gain. It is off so that an archive never lacks a file without its owner knowing. Turn it on
     # after reading the refused names. The journal has no entry on this flag; journal/library.md covers what
@@ -256,11 +257,22 @@ def rules(function: CommandFunction) -> CommandFunction:
     @click.option("--all-new-files", is_flag=True, help="Give out new files without asking, this time only.")
     @functools.wraps(function)
     def command(
-        *first: Any, hidden: bool | None, exclude: tuple[str, ...], skip_bad_names: bool | None, **rest: Any
+        *first: Any,
+        hidden: bool | None,
+        exclude: tuple[str, ...],
+        skip_bad_names: bool | None,
+        lift_exclusions: bool,
+        **rest: Any,
     ) -> Any:
-        from lanternfish.store import FileSelectionRules
+        from lanternfish.library.requests import RequestWithExclusionRules
 
-        return function(*first, rules=FileSelectionRules(hidden, exclude or None, skip_bad_names), **rest)
+        stated = RequestWithExclusionRules(
+            hidden=hidden,
+            exclude=exclude or None,
+            skip_bad_names=skip_bad_names,
+            lift_exclusions=lift_exclusions,
+        )
+        return function(*first, rules=stated, **rest)
 
     return command
 

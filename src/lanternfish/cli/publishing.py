@@ -4,7 +4,6 @@ import os
 import re
 import time
 from collections.abc import Sequence
-from dataclasses import asdict
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, BinaryIO
 
@@ -38,8 +37,11 @@ from lanternfish.runtime import Refused
 if TYPE_CHECKING:
     from lanternfish.client.client import Limits
     from lanternfish.library.library import Library
-    from lanternfish.library.requests import CollectionDescription, PublishCatalogueRequest
-    from lanternfish.store import FileSelectionRules
+    from lanternfish.library.requests import (
+        CollectionDescription,
+        PublishCatalogueRequest,
+        RequestWithExclusionRules,
+    )
 
 
 @click.command()
@@ -110,21 +112,20 @@ def publish(
     end_edition: tuple[str, ...],
     preview: bool,
     yes: bool,
-    rules: "FileSelectionRules",
+    rules: "RequestWithExclusionRules",
     confirm: str | None,
     all_new_files: bool,
     limits: "Limits",
 ) -> None:
     """Share each PATH, and list them all in your catalogue. Run it again to publish a new edition."""
-    from msgspec.structs import replace
+    from msgspec.structs import asdict, replace
 
-    from lanternfish.library.descriptions import expand_publish_request, skipped_subfolders
     from lanternfish.library.keys import describe_catalogue_key
     from lanternfish.library.library import Library
-    from lanternfish.library.requests import PublishCatalogueRequest, RequestWithExclusionRules
+    from lanternfish.library.publication import interpret_publication, skipped_subfolders
+    from lanternfish.library.requests import PublishCatalogueRequest
     from lanternfish.library.spreadsheets import decode_spreadsheet
     from lanternfish.library.validation import errors_as_refusals
-    from lanternfish.store import KEEP_STORED_RULES
 
     if not (paths or subfolders or keep):
         raise click.UsageError("Say what to list: give a PATH, --subfolders FOLDER or --keep.")
@@ -163,22 +164,20 @@ def publish(
         keep=keep,
         subfolders=[*map(os.path.abspath, subfolders)],
         without=[*map(os.path.abspath, without)],
+        **asdict(rules),
     )
-    excluding = [] if preview else [replace(typed, exclude=rules.exclude)]
+    excluding = [] if preview else [typed]
     with withdrawing_first(library, excluding, (*paths, *subfolders)) as code, errors_as_refusals():
         if csv:  # Only now, since an exclusion must take effect even if the file is refused.
             typed = replace(typed, csv=decode_spreadsheet(csv.read(), csv.name))
-        wanted = expand_publish_request(typed, library.snapshot_with_daemon_transfers())
+        choices = library.snapshot_with_daemon_transfers()
+        wanted = interpret_publication(
+            library.database, typed, choices=choices, cwd=Path.cwd(), must_exist=not preview
+        )
         refuse_expanded_wildcards(paths, wanted.paths)
-        each = library.resolve_exclusion_patterns(wanted.paths, rules, Path.cwd())
         if skipped := skipped_subfolders(typed.subfolders, wanted.paths):
             print_notice(f"Left out as hidden or system folders: {', '.join(skipped)}. Name one to list it.")
-    choices = {
-        path: RequestWithExclusionRules(**asdict(its_rules))
-        for path, its_rules in each.items()
-        if its_rules != KEEP_STORED_RULES
-    }
-    wanted = replace(wanted, choices=choices, exclude_as_is=True, confirm=confirm or code)
+    wanted = replace(wanted, confirm=confirm or code)
     if preview:
         from lanternfish.daemon.edition_preview import preview_edition
 
@@ -195,7 +194,7 @@ def publish(
 
 def _ask_before_withdrawing(library: "Library", request: "PublishCatalogueRequest") -> None:
     """Asks about the last edition's collections that a request neither lists nor leaves out by name."""
-    from lanternfish.library.descriptions import paths_dropped_by
+    from lanternfish.library.publication import paths_dropped_by
     from lanternfish.store.selection import join_truncated
 
     if not (

@@ -3,7 +3,6 @@
 import contextlib
 import os
 from collections.abc import Iterator
-from dataclasses import asdict
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -38,9 +37,9 @@ from lanternfish.runtime.units import format_size
 
 if TYPE_CHECKING:
     from lanternfish.client.client import Limits
+    from lanternfish.library.requests import RequestWithExclusionRules
     from lanternfish.manifest import ShareUri
     from lanternfish.manifest.citation import Citation
-    from lanternfish.store import FileSelectionRules
 
 
 @click.command()
@@ -174,7 +173,7 @@ def share(
     common: CommonOptions,
     paths: tuple[str, ...],
     public: bool,
-    rules: "FileSelectionRules",
+    rules: "RequestWithExclusionRules",
     confirm: str | None,
     all_new_files: bool,
     limits: "Limits",
@@ -186,12 +185,13 @@ def share(
     from lanternfish.archive.downloads import moved_download_entered_as, record_folder_of
     from lanternfish.library.library import Library
     from lanternfish.library.requests import ShareRequest
+    from lanternfish.library.stated_rules import bind_rules
 
     library, places = Library(common.home), [*map(os.path.abspath, paths)]
     typed = [ShareRequest(place, exclude=rules.exclude) for place in places]
     with withdrawing_first(library, typed, paths) as code:
         refuse_expanded_wildcards(paths)
-        each = library.resolve_exclusion_patterns(places, rules, Path.cwd())
+        each = bind_rules(library.database, rules, places, cwd=Path.cwd())
     for download in filter(None, map(moved_download_entered_as, paths)):
         library.known_files.note_download(record_folder_of(download))
     wanted = [
@@ -202,8 +202,7 @@ def share(
             confirm=confirm or code,
             all_new_files=all_new_files,
             unattended=not is_attended(common),
-            **asdict(its_rules),
-        )
+        ).with_rules(its_rules)
         for path, its_rules in each.items()
     ]
     perform_transfers(common, "share", wanted, limits, print_event_json if common.json else EventPrinter())

@@ -84,10 +84,10 @@ def withdrawing_first(
     for the request's `confirm`, without which the daemon would take it for a second exclusion.
     """
     from lanternfish.library.first_withdrawal import withdraw_before_reading
-    from lanternfish.library.requests import states_exclusions
+    from lanternfish.library.requests import takes_something_back
     from lanternfish.library.validation import refusal_after_withdrawal
 
-    is_excluding = all(paths) and any(map(states_exclusions, requests))
+    is_excluding = all(paths) and any(map(takes_something_back, requests))
     code = os.urandom(8).hex()
     withdrawn = withdraw_before_reading(library, requests, Path.cwd(), code) if is_excluding else []
     try:

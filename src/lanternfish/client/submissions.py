@@ -46,7 +46,7 @@ async def _withdraw_before_reading(
     """Withdraws what a request with several paths excludes, even while one of their disks hangs."""
     offers = [one for one in wanted if isinstance(one, requests.RequestWithExclusionRules)]
     has_several = len(offers) > 1 or isinstance(wanted[0], requests.PublishCatalogueRequest)
-    if not any(map(requests.states_exclusions, offers)):
+    if not any(map(requests.takes_something_back, offers)):
         return []
     if not (has_several or any(path.unreviewed for path in client.choices.restricted_paths().values())):
         return []

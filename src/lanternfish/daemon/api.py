@@ -489,9 +489,7 @@ class Api:
         library = self._client.library
         return await self._host.await_blocking_job(
             "previews",
-            lambda: folders.preview_share(
-                library, Path(require_readable_path(query.path)), query.selection_rules
-            ),
+            lambda: folders.preview_share(library, Path(require_readable_path(query.path)), query),
         )
 
     def _describe(self, task: TransferTask) -> dict[str, Any]:

@@ -8,14 +8,15 @@ from typing import Any
 from msgspec.structs import replace
 
 from lanternfish.library.contents import content_of_hashed, read_content
-from lanternfish.library.descriptions import MetadataResolver, expand_publish_request, skipped_subfolders
+from lanternfish.library.descriptions import MetadataResolver
 from lanternfish.library.library import Library
 from lanternfish.library.lineage import last_published_catalogue
+from lanternfish.library.publication import interpret_publication, require_fit_cover, skipped_subfolders
 from lanternfish.library.records import PublishedCollection
 from lanternfish.library.requests import PublishCatalogueRequest
 from lanternfish.library.review import SharingReview
 from lanternfish.library.spreadsheets import read_descriptions_from_csv
-from lanternfish.library.validation import absolute_path, errors_as_refusals
+from lanternfish.library.validation import errors_as_refusals
 from lanternfish.manifest import shown
 from lanternfish.runtime import Refused
 from lanternfish.store import LOCAL_DISK, join_manifest_path
@@ -33,16 +34,14 @@ def preview_edition(library: Library, request: PublishCatalogueRequest) -> dict[
     """
     with errors_as_refusals():
         choices, last = library.database.read_snapshot(), last_published_catalogue(library.database)
-        csv, folders, request = request.csv, request.subfolders, expand_publish_request(request, choices)
+        csv, folders = request.csv, request.subfolders
+        request = interpret_publication(library.database, request, must_exist=False)
         skipped = skipped_subfolders(folders, request.paths)
         imported = {} if csv is None else read_descriptions_from_csv(csv, request.paths)
         describer = MetadataResolver(library.database, request, last)
         there = [path for path in request.paths if os.access(path, os.R_OK)]
-        own = {path: rules for path, rules in request.choices.items() if absolute_path(path) in there}
-        review = library.review_files_to_share(
-            library.with_rules_resolved(replace(request, paths=there, choices=own))
-        )
-        rows = [_row(library, describer, path, review) for path in request.paths]
+        review = library.review_files_to_share(replace(request, paths=there))
+        rows = [_row(library, request, describer, path, review) for path in request.paths]
     for row in rows:
         if stated := imported.get(row["path"]):
             row["imported"] = stated.specified_elements()
@@ -72,7 +71,13 @@ def _blank(path: str, status: str) -> dict[str, Any]:
     )
 
 
-def _row(library: Library, describer: MetadataResolver, path: str, review: SharingReview) -> dict[str, Any]:
+def _row(
+    library: Library,
+    request: PublishCatalogueRequest,
+    describer: MetadataResolver,
+    path: str,
+    review: SharingReview,
+) -> dict[str, Any]:
     selected = review.selections.get(str(root := LOCAL_DISK.resolve(Path(path))))
     listing, item = describer.previous_record_and_entry(path)
     row = _blank(path, "changed" if listing else "new")
@@ -102,6 +107,7 @@ def _row(library: Library, describer: MetadataResolver, path: str, review: Shari
             "withdrawn": sum(rules.excludes(tuple(name.split("/"))) for name in before if name),
         }
         with errors_as_refusals():
+            require_fit_cover(library.database.choices, request, path)
             entry = describer.metadata_for_path(
                 path,
                 now,

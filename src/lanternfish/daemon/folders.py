@@ -1,6 +1,5 @@
 """Lists local folders for the web page, which cannot learn real paths from the browser's own file dialog."""
 
-import dataclasses
 import heapq
 import os
 from pathlib import Path
@@ -8,12 +7,12 @@ from typing import Any
 
 from lanternfish import system
 from lanternfish.library.library import Library
-from lanternfish.library.requests import ShareRequest
+from lanternfish.library.requests import RequestWithExclusionRules, ShareRequest
+from lanternfish.library.stated_rules import bind_rules, refuse_empty_pattern
 from lanternfish.library.validation import errors_as_refusals
 from lanternfish.manifest import shown
 from lanternfish.runtime import Refused, describe_os_error
 from lanternfish.runtime.home import refuse_to_share_home
-from lanternfish.store import FileSelectionRules
 from lanternfish.store.selection import PathComponents, is_hidden_file
 
 MAX_FOLDER_SUGGESTIONS = 50
@@ -63,16 +62,17 @@ def _is_folder(entry: os.DirEntry[str]) -> bool:
         return False
 
 
-def preview_share(library: Library, path: Path, asked: FileSelectionRules) -> dict[str, Any]:
+def preview_share(library: Library, path: Path, stated: RequestWithExclusionRules) -> dict[str, Any]:
     """Returns the files that sharing a path would include and leave out, without changing anything."""
-    trouble = None
+    refuse_empty_pattern(stated.exclude or ())
+    asked, trouble = stated.selection_rules, None
     try:
-        asked = library.resolve_exclusion_patterns([str(path)], asked)[str(path)]
+        asked = bind_rules(library.database, stated, [str(path)])[str(path)]
     except Refused as refusal:
         trouble = str(refusal)
     with errors_as_refusals():
         refuse_to_share_home(os.path.realpath(path), os.path.realpath(library.home.path))
-        review = library.review_files_to_share(ShareRequest(str(path), **dataclasses.asdict(asked)))
+        review = library.review_files_to_share(ShareRequest(str(path)).with_rules(asked))
     [(rules, selection, fault)] = review.selections.values()
     if selection.unacceptable and not rules.skip_bad_names and selection.files:
         fault = None  # Omit the summary error, because the reply's `unacceptable` list gives the details.

@@ -1,6 +1,5 @@
 """Builds and signs a new edition of the user's catalogue, and commits it together with its links."""
 
-from pathlib import PurePath
 from typing import NamedTuple
 
 import msgspec
@@ -21,7 +20,8 @@ from lanternfish.archive.covers import (
 )
 from lanternfish.archive.pointer import SignedEditionPointer
 from lanternfish.archive.publisher import InMemoryEditionSource, sign_edition
-from lanternfish.library import issued_links, links
+from lanternfish.library import issued_links, links, taken_back
+from lanternfish.library.cover_files import describe_unfit_cover
 from lanternfish.library.descriptions import CollectionMetadata, MetadataResolver
 from lanternfish.library.gate import Gate, OwnCollection
 from lanternfish.library.keys import load_or_create_signer
@@ -42,7 +42,6 @@ from lanternfish.library.records import (
 from lanternfish.library.requests import PublishCatalogueRequest, seeder_visibility_of
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.library.withdrawals import end_links_in_doubt
-from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import SharedPath
 from lanternfish.wire import Malformed
@@ -77,16 +76,17 @@ def draft_edition(
     room_for_cover = min(
         MAX_COVER_BYTES, MAX_TOTAL_COVER_BYTES // max(1, sum(bool(one.cover) for one in entries.values()))
     )
-    items = {}
+    items, choices = {}, library.database.choices
+    asked, ended = {*request.allow_editions} - taken_back.firmly(choices), choices.current_settings.taken_back
     for path, reading in readings.items():
         cover = _cover(path, reading.shared_path, entries[path], describer, room_for_cover)
         item = _item(reading.shared_path, entries[path], cover, room_for_names)
         _, before = describer.previous_record_and_entry(path)
-        allowed = {*request.allow_editions, *(old.link for old in (before and before.earlier) or ())}
+        allowed = asked | {old.link for old in (before and before.earlier) or () if old.link not in ended}
         if earlier := _allowed_editions(library, reading, allowed - {item.link, *request.end_editions}):
             item = replace(item, earlier=earlier)
         items[item.link] = item
-    if {*request.allow_editions} - {old.link for item in items.values() for old in item.earlier or ()}:
+    if asked - {old.link for item in items.values() for old in item.earlier or ()}:
         raise Refused(
             "An edition can be allowed only if your catalogue used to list it for one of these collections,"
             " and it has no file that is excluded or left out now"
@@ -152,6 +152,8 @@ def commit_published_edition(
             draft.published_edition.number + 1 if draft.published_edition else 1,
         )
         draft.remember_unsigned_publication(None)
+        allowed = (one.link for one in catalogue.allowed_editions())
+        taken_back.note_signed(draft, [*allowed, *(one.root for one in listings)])
         subscriptions.store_if_newer_in_transaction(draft, pointer, catalogue)
 
 
@@ -206,10 +208,7 @@ def _cover(
     except ValueError as error:
         if entry.typed.cover is None:
             return None
-        raise Refused(
-            f"{shown(entry.cover)} cannot be the cover of {shown(PurePath(path).name)}, since {error}."
-            " Choose another"
-        ) from None
+        raise Refused(describe_unfit_cover(path, entry.cover, error)) from None
 
 
 def _item(

@@ -6,17 +6,16 @@ nothing, apart from withdrawing files.
 """
 
 import contextlib
-import dataclasses
 import os
 import threading
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TypeVar
 
 from msgspec.structs import replace
 
 from lanternfish import system
-from lanternfish.library import rounds
+from lanternfish.library import rounds, taken_back
 from lanternfish.library.changes import changed_keys
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
@@ -57,6 +56,7 @@ from lanternfish.library.requests import (
     states_exclusions,
 )
 from lanternfish.library.roles import SeedingRoleLocks, seeding_roles_of
+from lanternfish.library.stated_rules import bind_rules, refuse_empty_pattern
 from lanternfish.library.validation import (
     absolute_path,
     errors_as_refusals,
@@ -69,7 +69,6 @@ from lanternfish.library.validation import (
 from lanternfish.library.withdrawals import (
     before_first_withdrawal,
     end_links_in_doubt,
-    names_given_out,
     with_files_given_out,
 )
 from lanternfish.manifest import ShareUri
@@ -77,17 +76,15 @@ from lanternfish.runtime.disks import missing_disk_message
 from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.home import Home
 from lanternfish.store import (
-    KEEP_STORED_RULES,
-    LOCAL_DISK,
     DownloadDestination,
-    FileSelectionRules,
     mount_point,
 )
-from lanternfish.store.exclusions import resolve_exclusions
 from lanternfish.store.source import FULL_DISK_ERRORS
 
 if TYPE_CHECKING:
     from lanternfish.library.review import SharingReview
+
+RulesT = TypeVar("RulesT", bound=RequestWithExclusionRules)
 
 NO_SUCH_TRANSFER_MESSAGE = "There is no such collection. Give an id or name that `list` shows."
 
@@ -163,17 +160,19 @@ class Library:
         if not (isinstance(request, ShareRequest | PublishCatalogueRequest) and states_exclusions(request)):
             return False
         with contextlib.suppress(Refused), errors_as_refusals():
-            if isinstance(request, PublishCatalogueRequest):
-                from lanternfish.library.descriptions import expand_publish_request
+            # Only the added patterns are kept, so nothing is lifted. The rest may be what is wrong.
+            if isinstance(request := _only_added_patterns(request), PublishCatalogueRequest):
+                from lanternfish.library.publication import interpret_publication
 
-                request = replace(request, allow_editions=[], end_editions=[])  # They may be what is wrong.
-                request = expand_publish_request(request, self.database.read_snapshot())
-                request = self.with_rules_resolved(request)
+                own = {path: _only_added_patterns(one) for path, one in request.choices.items()}
+                request = replace(
+                    request, choices=own, descriptions={}, csv=None, allow_editions=[], end_editions=[]
+                )
+                request = interpret_publication(self.database, request, must_exist=False)
             else:
                 request = self._validated_share(request)
-            # Only the added patterns are kept, so nothing is lifted.
             shares = [
-                ShareRequest(path, hidden=rules.hidden, exclude=tuple(filter(None, rules.exclude or ())))
+                ShareRequest(path, hidden=rules.hidden, exclude=rules.exclude)
                 for path, rules in exclusion_rules_by_path(request).items()
                 if os.path.exists(path)
             ]
@@ -206,9 +205,10 @@ class Library:
         """Stores more exclusions for a path. It removes none, and gives out nothing."""
         with errors_as_refusals():
             share = self._validated_share(
-                ShareRequest(request.path, exclude=tuple(filter(None, request.exclude)))
+                _only_added_patterns(ShareRequest(request.path, exclude=request.exclude))
             )
             self._commit_exclusions([share], self.review_files_to_share(share, only_excluding=True))
+        refuse_empty_pattern(request.exclude)
 
     def _commit_exclusions(self, shares: Sequence[ShareRequest], review: "SharingReview") -> None:
         roots = {root: share.selection_rules for share in shares for root in _roots_of(share).values()}
@@ -395,27 +395,6 @@ class Library:
                     if id in latest and id in draft.transfers:
                         draft.resume_data[id] = latest[id]
 
-    def resolve_exclusion_patterns(
-        self, paths: Sequence[str], asked: FileSelectionRules, cwd: Path | None = None
-    ) -> dict[str, FileSelectionRules]:
-        """Converts typed exclusions into rules for each path. Refuses an exclusion that matches nothing."""
-        if not asked.exclude:
-            return dict.fromkeys(paths, asked)
-        with errors_as_refusals():
-            choices = self.database.read_snapshot()
-            remembered = {
-                Path(path): choices.own_exclusion_patterns(str(LOCAL_DISK.resolve(Path(path))))
-                for path in paths
-            }
-            patterns = resolve_exclusions(
-                [*map(Path, paths)],
-                asked.exclude,
-                cwd=cwd,
-                remembered=remembered,
-                given_out=lambda path: names_given_out(self.database, choices, str(LOCAL_DISK.resolve(path))),
-            )
-        return {path: dataclasses.replace(asked, exclude=patterns.get(Path(path))) for path in paths}
-
     # Methods that validate a request before the transaction begins.
 
     def _validated(self, request: TransferRequest) -> Transfer:
@@ -434,10 +413,8 @@ class Library:
 
     def _validated_share(self, request: ShareRequest) -> ShareRequest:
         request = replace(request, path=require_readable_path(request.path))
-        if request.exclude_as_is:
-            return request
-        rules = self.resolve_exclusion_patterns([request.path], request.selection_rules)[request.path]
-        return replace(request, exclude=rules.exclude)
+        rules = bind_rules(self.database, request, [request.path], as_is=request.exclude_as_is)
+        return request.with_rules(rules[request.path])
 
     def _validated_get(self, request: DownloadRequest) -> DownloadRequest:
         files = (request.files or []) if request.only else request.files
@@ -464,32 +441,17 @@ class Library:
 
     def _validated_publish(self, request: PublishCatalogueRequest) -> PublishCatalogueRequest:
         # Imported here, so that downloads start faster.
-        from lanternfish.library import descriptions, keys, lineage
+        from lanternfish.library import keys, lineage, publication
 
-        request = descriptions.expand_publish_request(request, self.database.read_snapshot())
-        if not (paths := [*map(require_readable_path, request.paths)]):
+        request = publication.interpret_publication(self.database, request)
+        if not request.paths:
             raise Refused("A catalogue must list something. Give the path of a file or folder.")
         keys.require_key_of_edition(self.home, self.database.choices.published_edition)
         if not request.title:
             lineage.require_previous_edition(self.database)
-        return self.with_rules_resolved(replace(request, paths=paths))
-
-    def with_rules_resolved(self, request: PublishCatalogueRequest) -> PublishCatalogueRequest:
-        """Converts a request's typed exclusions into rules for each path, stored in its `choices` field."""
-        paths, own = request.paths, {path: choice.selection_rules for path, choice in request.choices.items()}
-        rules = dict.fromkeys(paths, request.selection_rules)
-        if not request.exclude_as_is:
-            rules = self.resolve_exclusion_patterns(paths, request.selection_rules)
-            own = {
-                path: self.resolve_exclusion_patterns([path], stated)[path] for path, stated in own.items()
-            }
-        asked = {path: own.get(path, KEEP_STORED_RULES).combined_with_general(rules[path]) for path in paths}
-        choices = {
-            path: RequestWithExclusionRules(**dataclasses.asdict(rules))
-            for path, rules in asked.items()
-            if rules != KEEP_STORED_RULES
-        }
-        return replace(request, choices=choices, **dataclasses.asdict(KEEP_STORED_RULES))
+        for path in request.descriptions:
+            publication.require_fit_cover(self.database.choices, request, path)
+        return request
 
     def _require_shareable(self, transfers: Sequence[Transfer]) -> "SharingReview":
         """Raises Refused if any path cannot be shared, or if possibly private files need confirmation."""
@@ -511,6 +473,7 @@ class Library:
         request = new.request
         if isinstance(request, PublishCatalogueRequest) and draft.published_edition:
             new = replace(new, follows=draft.published_edition.number)
+            taken_back.note_named_again(draft, {*new.roots.values(), *request.allow_editions})
         if (id := find_repeated_transfer(draft, request)) is None:
             id = new_transfer_id(draft.transfers)
             if isinstance(request, DownloadRequest):
@@ -562,6 +525,10 @@ class Library:
                 system.write_file_at_offset(
                     self.home.path / DISK_RESERVE_FILE, 0, os.urandom(DISK_RESERVE_BYTES), DISK_RESERVE_BYTES
                 )
+
+
+def _only_added_patterns(stated: RulesT) -> RulesT:
+    return replace(stated, exclude=tuple(filter(None, stated.exclude or ())), lift_exclusions=False)
 
 
 def _roots_of(request: ShareRequest | PublishCatalogueRequest) -> dict[str, str]:

@@ -52,7 +52,7 @@ def merged_rules_for_path(
         )
         raise Refused(
             f"The record of what is excluded from {shown(root)} may have been lost to damage, so nothing"
-            f" in it is shared. Share it with every --exclude that it needs, or --exclude '' for"
+            f" in it is shared. Share it with every --exclude that it needs, or --lift-exclusions for"
             f" none{way_out}"
         )
     return asked.applied_on_top_of(known or KEEP_STORED_RULES)

@@ -338,6 +338,8 @@ class Settings(StoredRecord, frozen=True):
     # A command's publication that has not been signed, after the `number` of the edition that it follows.
     # Only the daemon stores its transfers, and the next attempt must not restore what this one left out.
     unsigned_publication: tuple[int, PublishCatalogueRequest] | None = None
+    # The last edition's real paths and allowed links that requests have taken back. See `taken_back.py`.
+    taken_back: dict[str, Literal["firmly", "unless named"]] = {}
 
     def federation_name_for_network(self, network_digest: bytes) -> str | None:
         return self.invited_by[1] if self.invited_by and self.invited_by[0] == network_digest else None

@@ -4,7 +4,7 @@ The command line, the web page and the Python interface all create these objects
 them. A request's tag is its method name in the daemon's API (docs/api.md), and its fields are the parameters.
 """
 
-from typing import Annotated, Literal
+from typing import Annotated, Literal, Self
 
 import msgspec
 
@@ -38,10 +38,21 @@ class RequestWithExclusionRules(Request, tag="rules", frozen=True, kw_only=True)
     hidden: bool | None = None
     exclude: tuple[str, ...] | None = None
     skip_bad_names: bool | None = None
+    lift_exclusions: bool = False  # Whether `exclude` replaces the earlier patterns, to which it would add.
 
     @property
     def selection_rules(self) -> FileSelectionRules:
-        return FileSelectionRules(self.hidden, self.exclude, self.skip_bad_names)
+        exclude = ("", *(self.exclude or ())) if self.lift_exclusions else self.exclude
+        return FileSelectionRules(self.hidden, exclude, self.skip_bad_names)
+
+    def with_rules(self, rules: FileSelectionRules) -> Self:
+        return msgspec.structs.replace(
+            self,
+            hidden=rules.hidden,
+            exclude=tuple(filter(None, rules.exclude or ())) or None,
+            skip_bad_names=rules.skip_bad_names,
+            lift_exclusions=rules.clears_exclusions,
+        )
 
 
 class CollectionDescription(DublinCore, frozen=True, forbid_unknown_fields=True):
@@ -196,6 +207,14 @@ def seeder_visibility_of(request: TransferRequest) -> SeederVisibility | None:
 def states_exclusions(request: ShareRequest | PublishCatalogueRequest) -> bool:
     own = request.choices.values() if isinstance(request, PublishCatalogueRequest) else ()
     return any(any(one.exclude or ()) for one in (request, *own))
+
+
+def takes_something_back(request: ShareRequest | PublishCatalogueRequest) -> bool:
+    """Whether a request may restrict what was given out. Even a refused request does that."""
+    is_narrower = isinstance(request, PublishCatalogueRequest) and bool(
+        request.end_editions or request.without or request.left_out
+    )
+    return is_narrower or states_exclusions(request)
 
 
 def exclusion_rules_by_path(request: ShareRequest | PublishCatalogueRequest) -> dict[str, FileSelectionRules]:

@@ -2,10 +2,9 @@
 
 import csv
 import io
-import os
 import re
 import unicodedata
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import PurePath
 
 from msgspec.structs import replace
@@ -41,7 +40,9 @@ def decode_spreadsheet(content: bytes, name: str) -> str:
         ) from None
 
 
-def read_descriptions_from_csv(text: str, paths: Sequence[str]) -> dict[str, CollectionDescription]:
+def read_descriptions_from_csv(
+    text: str, paths: Sequence[str], cover_fault: Callable[[str, str], str | None] = lambda *_: None
+) -> dict[str, CollectionDescription]:
     """Parses a CSV file into descriptions by path, ignoring empty cells.
 
     Raises Refused with the number and fault of each invalid line.
@@ -67,6 +68,8 @@ def read_descriptions_from_csv(text: str, paths: Sequence[str]) -> dict[str, Col
             elif any(map(str.strip, row)):
                 try:
                     path, description = _row(columns, row, by_name)
+                    if unfit := description.cover and cover_fault(path, description.cover):
+                        raise ValueError(unfit)
                     if descriptions.setdefault(path, description) is not description:
                         raise ValueError(f"{shown(PurePath(path).name)} has an earlier row, so keep only one")
                 except ValueError as fault:
@@ -103,7 +106,7 @@ def export_descriptions(database: Database, usage: UsageTotals) -> str:
                 FOLDER: name if len(by_name[_spelling(name)]) == 1 else shown(listing.path),
                 **about.specified_elements(),
                 "subject": "; ".join(about.subject or ()),
-                COVER: listing.cover,
+                COVER: listing.cover if item.cover else None,
                 "link": item.link,
                 "lasting_link": ListedCollection(key, item.name),
                 "files": item.files,
@@ -147,8 +150,6 @@ def _row(
     )
     if objection := description.validation_error():
         raise ValueError(objection)
-    if description.cover and not os.path.isfile(os.path.join(found[0], description.cover)):
-        raise ValueError(f"{shown(folder)} has no file '{shown(description.cover)}' for its cover")
     return found[0], description
 
 

@@ -86,7 +86,7 @@ def refuse_if_excluded_by_parent(root: str, rules: EffectiveExclusionRules) -> N
     for outer, pattern in rules.barred_by:
         raise Refused(
             f"{shown(root)} is excluded from {shown(outer)}, by '{shown(pattern)}'. Leave it off the list of"
-            " paths. To share it anyway, state its own exclusions again, beginning with --exclude ''"
+            " paths. To share it anyway, state its own exclusions again, with --lift-exclusions"
         )
 
 

@@ -22,6 +22,7 @@ def resolve_exclusions(
     roots: Sequence[Path],
     typed: Sequence[str],
     *,
+    unnamed: Sequence[Path] = (),
     cwd: Path | None = None,
     remembered: Mapping[Path, Collection[str]] | None = None,
     given_out: Callable[[Path], Iterable[PathComponents]] = lambda _: (),
@@ -32,21 +33,26 @@ def resolve_exclusions(
     only absolute patterns are interpreted as paths on this machine. A `remembered` pattern was accepted
     earlier for the same path, so it may be repeated even after the files that it matched have been deleted.
     A pattern may also match a file that was `given_out` and has been deleted, whose copies it withdraws.
+
+    The `unnamed` paths are shared too, but a pattern applies to them only as a path that leads into them.
     """
     resolved: dict[Path, list[str]] = {}
     for pattern in typed:
-        interpretations = _interpretations(roots, pattern, cwd)
+        interpretations = _interpretations(roots, pattern, cwd, unnamed)
         is_new = not remembered or all(
             {*patterns}.isdisjoint(remembered[root]) for root, patterns in interpretations.items()
         )
         if pattern and len(roots) > 1:
             _refuse_whole_root(roots, pattern, cwd)
+        for root in unnamed:
+            if _covers(root, pattern, _cwd_for_unnamed(LOCAL_DISK.resolve(root), pattern, cwd)):
+                _refuse_whole_root([root], pattern, cwd)
         matches = (
             _matches(root, patterns) or any(map(_rules(patterns).excludes, given_out(root)))
             for root, patterns in interpretations.items()
         )
         if pattern and is_new and not any(matches):
-            where = shown(roots[0]) if len(roots) == 1 else "any of the folders to share"
+            where = shown(roots[0]) if len(roots) == 1 else "any of the folders that you named"
             raise StoreError(
                 f"The exclusion '{shown(pattern)}' matches nothing inside {where}, so nothing was changed."
                 " Check its spelling, or give the path of the file or folder to leave out."
@@ -56,18 +62,34 @@ def resolve_exclusions(
     return {root: tuple(dict.fromkeys(patterns)) for root, patterns in resolved.items()}
 
 
-def interpret_without_reading(spellings: Sequence[Path], pattern: str, cwd: Path | None) -> list[str]:
-    """Returns the patterns that a typed one may stand for in one folder, following no symbolic link."""
+def interpret_without_reading(
+    spellings: Sequence[Path], pattern: str, cwd: Path | None, *, is_named: bool = True
+) -> list[str]:
+    """Returns the patterns that a typed one may stand for in one folder, following no symbolic link.
+
+    The last of the folder's `spellings` is its real path.
+    """
+    cwd = cwd if is_named else _cwd_for_unnamed(spellings[-1], pattern, cwd)
     path = Path(os.path.normpath((cwd or Path()) / os.path.expanduser(pattern)))
     rests = (rest for top in spellings if path.is_absolute() for rest in _remainders(path.parts, top.parts))
     inner = {"/".join(to_manifest_names(rest)) for rest in rests if rest}
     inner.discard(pattern.removeprefix("./").rstrip("/"))
-    return [pattern, *(ROOT_ANCHORED_PATTERN_PREFIX + rest for rest in sorted(inner))]
+    return [pattern] * is_named + [ROOT_ANCHORED_PATTERN_PREFIX + rest for rest in sorted(inner)]
 
 
-def _interpretations(roots: Sequence[Path], pattern: str, cwd: Path | None) -> dict[Path, list[str]]:
+def _cwd_for_unnamed(root: Path, pattern: str, cwd: Path | None) -> Path | None:
+    """Returns `cwd` if a relative pattern would have to spell out its way from there into a folder."""
+    return None if cwd is None or cwd.is_relative_to(root) or pattern.startswith("*") else cwd
+
+
+def _interpretations(
+    roots: Sequence[Path], pattern: str, cwd: Path | None, unnamed: Sequence[Path]
+) -> dict[Path, list[str]]:
     """Returns the exclusion patterns that one typed pattern stands for, by shared path."""
     inner = {root: rests for root in roots if (rests := _relative_to(root, pattern, cwd))}
+    for root in unnamed:
+        if rests := _relative_to(root, pattern, _cwd_for_unnamed(LOCAL_DISK.resolve(root), pattern, cwd)):
+            inner[root] = rests
     # A file path that points inside one shared folder does not apply to the other shared folders, unless it
     # also matches something as a relative pattern.
     is_only_a_path = (
@@ -124,13 +146,16 @@ def _refuse_whole_root(roots: Sequence[Path], pattern: str, cwd: Path | None) ->
     """Refuses a pattern that matches an entire shared path, because that path would still be shared."""
     for root in roots:
         by_name = FileSelectionRules(exclude=(pattern,)).excludes(to_manifest_names([root.name]))
-        by_path = any(() in _remainders(path.parts, root.parts) for path in _spellings(pattern, cwd))
-        if by_name or by_path:
+        if by_name or _covers(root, pattern, cwd):
             raise StoreError(
                 f"The exclusion '{shown(pattern)}' matches all of {shown(root)}, so nothing was changed."
                 " To keep that private, take it off the list of paths to share. To leave out something"
                 " inside a folder, give its whole path."
             )
+
+
+def _covers(root: Path, pattern: str, cwd: Path | None) -> bool:
+    return any(() in _remainders(path.parts, root.parts) for path in _spellings(pattern, cwd))
 
 
 def _matches(root: Path, patterns: Sequence[str]) -> bool:

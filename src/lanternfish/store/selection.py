@@ -66,7 +66,7 @@ class FileSelectionRules:
     def clears_exclusions(self) -> bool:
         """Whether the patterns include the empty one, which clears all earlier exclusions.
 
-        Every other pattern is added to the earlier exclusions.
+        Only a request's `lift_exclusions` puts it there. Every other pattern is added to the earlier ones.
         """
         return "" in (self.exclude or ())
 

@@ -38,7 +38,7 @@ _REWORDINGS = [
         "Give one with --title": "Fill in its title",
         r"repeat the command with --confirm \w+": "review the files, and tick the box that confirms them",
         "with every --exclude .* for none": "again, and leave out what is private",
-        ", beginning with --exclude ''": "",
+        ", with --lift-exclusions": "",
         "Add an --exclude or --without": "Choose “Leave out”",
         "add an --exclude|give it to --without": "choose “Leave out”",
         "(?<= )--exclude": "“Leave out” among its files",

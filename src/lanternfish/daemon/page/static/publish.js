@@ -133,7 +133,7 @@ function Edition({ publication, hasEdition }) {
   }
   // New exclusions are stored at once, so that they outlast the draft. Only publishing can lift one.
   async function saveRules(path, rules) {
-    if (rules.exclude.some(Boolean)) await call("exclude", { path, exclude: rules.exclude });
+    if (rules.exclude.length > 0) await call("exclude", { path, exclude: rules.exclude });
     await change(setting("choices", path, rules));
   }
   // A description that would keep its collection from being published is refused in its dialog.
@@ -300,22 +300,22 @@ function useReview(path, initial) {
   const [typed, setTyped] = useState(null);
   const { result: preview, error, isStale } = useQuery("preview", { path, ...asked }, { every: null });
   const stored = useRef(); // The exclusions that the path had when the form was opened.
-  if (preview) stored.current ??= [...(initial?.exclude?.includes("") ? [""] : []), ...preview.rules.exclude];
+  if (preview) stored.current ??= preview.rules.exclude;
   if (!preview) return { form: error ? html`<${Notice} bad>${error}<//>` : html`<${Busy}>${t("publish.comparing")}<//>` };
   const rules = { ...preview.rules, ...asked };
   const toggle = (name) => ({ checked: rules[name], onChange: () => setAsked({ ...asked, [name]: !rules[name] }) });
-  const exclusions = typed ?? rules.exclude.filter(Boolean).join("\n");
+  const exclusions = typed ?? rules.exclude.join("\n");
   function exclude(text) {
     setTyped(text);
     const lines = text.split("\n").filter((line) => line.trim());
-    // Patterns only add to the stored ones, unless an empty pattern comes first.
-    setAsked({ ...asked, exclude: stored.current.every((one) => lines.includes(one)) ? lines : ["", ...lines] });
+    const isLifting = Boolean(initial?.lift_exclusions) || stored.current.some((one) => !lines.includes(one));
+    setAsked({ ...asked, exclude: lines, lift_exclusions: isLifting });
   }
   // The button that excludes one file. The leading // anchors the pattern at the collection's top folder, and
   // wildcard characters in the file's name are escaped.
   const leaveOut = (file) => html`
     <button type="button" class="quiet" aria-label=${t("review.leaveNamed", { name: file })}
-      onClick=${() => exclude([...rules.exclude.filter(Boolean), `//${file.replace(/[[*?]/g, "[$&]")}`].join("\n"))}>${t("review.leave")}</button>`;
+      onClick=${() => exclude([...rules.exclude, `//${file.replace(/[[*?]/g, "[$&]")}`].join("\n"))}>${t("review.leave")}</button>`;
   function list(name, summary) {
     const { count, names } = preview[name];
     return count > 0 && html`

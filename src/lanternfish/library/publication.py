@@ -1,0 +1,249 @@
+"""Interprets a request to publish: which paths it lists, and the rules and description of each.
+
+The terminal, the API, Python and the page all come here. Every function here blocks.
+"""
+
+import os
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from lanternfish.library import taken_back
+from lanternfish.library.choices import LibrarySnapshot
+from lanternfish.library.cover_files import cover_fault
+from lanternfish.library.database import Database
+from lanternfish.library.descriptions import as_description
+from lanternfish.library.requests import (
+    CollectionDescription,
+    PublishCatalogueRequest,
+    RequestWithExclusionRules,
+    exclusion_rules_for_path,
+)
+from lanternfish.library.spreadsheets import read_descriptions_from_csv
+from lanternfish.library.stated_rules import bind_rules
+from lanternfish.library.validation import absolute_path, normalise_share_link, require_readable_path
+from lanternfish.library.wording import MAX_NAMES_SHOWN
+from lanternfish.manifest import shown
+from lanternfish.runtime.errors import Refused
+from lanternfish.store import KEEP_STORED_RULES, LOCAL_DISK, STAGING_FOLDER, EntryKind
+from lanternfish.store.selection import is_hidden_file, join_truncated
+
+
+def interpret_publication(
+    database: Database,
+    request: PublishCatalogueRequest,
+    *,
+    choices: LibrarySnapshot | None = None,
+    cwd: Path | None = None,
+    must_exist: bool = True,
+) -> PublishCatalogueRequest:
+    """Returns the same request with only `paths`, and `choices` and `descriptions` for single paths.
+
+    Interpreting the result again changes nothing. A folder that is reachable by several paths, through
+    symbolic links, is listed once, under the first path.
+    """
+    choices = choices or database.read_snapshot()
+    listed = (
+        [listing.path for listing in choices.published_edition.listings] if choices.published_edition else []
+    )
+    unsigned = _unsigned_request(request, choices)
+    if request.keep and not choices.published_edition:
+        raise Refused(
+            "This home has no record of the folders in a last edition, so --keep would keep none of them."
+            " Name every folder to list instead."
+        )
+    inner = [
+        path
+        for folder in request.subfolders
+        for path in _subfolders(require_readable_path(folder), {*listed})
+    ]
+    named = [*map(absolute_path, request.paths), *inner]
+    still_out = _still_left_out(request, named, listed, unsigned, choices) if request.keep else set()
+    kept = [path for path in listed if request.keep and path not in still_out]
+    by_root: dict[Path, str] = {}
+    for path in *kept, *named:
+        by_root.setdefault(_root_of(path), path)
+    known = {*by_root, *map(_root_of, still_out)}
+    by_root = {root: by_root[root] for root in _without(request.without, by_root, known)}
+
+    def listed_as(path: str) -> str:
+        if (root := _root_of(path)) not in by_root:
+            raise Refused(f"{shown(path)} is not among the paths to publish.")
+        return by_root[root]
+
+    paths = [*map(require_readable_path, by_root.values())] if must_exist else [*by_root.values()]
+    chosen = {*map(_root_of, named)}
+    rules = bind_rules(
+        database,
+        request,
+        [path for root, path in by_root.items() if root in chosen],
+        kept=[path for root, path in by_root.items() if root not in chosen],
+        cwd=cwd,
+        as_is=request.exclude_as_is,
+    )
+    for spelling, own in request.choices.items():
+        if _root_of(spelling) in by_root or _root_of(spelling) not in known:
+            path = listed_as(spelling)
+            as_is = request.exclude_as_is or not os.access(path, os.R_OK)
+            bound = bind_rules(database, own, [path], cwd=cwd, as_is=as_is)[path]
+            rules[path] = bound.combined_with_general(rules[path])
+
+    def fault_of_cover(path: str, cover: str) -> str | None:
+        return cover_fault(choices, path, cover, rules[path])
+
+    descriptions: dict[str, CollectionDescription] = {}
+    for spelling, earlier in unsigned.descriptions.items() if unsigned else ():
+        if _root_of(spelling) in by_root:
+            path, typed = listed_as(spelling), as_description(earlier)
+            is_unfit = typed.cover and fault_of_cover(path, typed.cover)  # It would fail every later request.
+            descriptions[path] = replace(typed, cover=None) if is_unfit else typed
+    imported = {} if request.csv is None else read_descriptions_from_csv(request.csv, paths, fault_of_cover)
+    for path, stated in (*imported.items(), *request.descriptions.items()):
+        typed = as_description(stated).with_defaults_from(
+            descriptions.get(listed_as(path), CollectionDescription())
+        )
+        if objection := typed.validation_error():
+            raise Refused(f"In the description of {shown(path)}, {objection}.")
+        descriptions[listed_as(path)] = typed
+    allowed = [*map(normalise_share_link, request.allow_editions)]
+    ended = {taken_back.require_older_edition(link, choices) for link in request.end_editions}
+    if not ended.isdisjoint(allowed):
+        raise Refused("An edition cannot be both allowed and ended, so it counts as ended. Publish again.")
+    ended.update(link for link in (unsigned.end_editions if unsigned else ()) if link not in allowed)
+    return replace(
+        request.with_rules(KEEP_STORED_RULES),
+        paths=paths,
+        title=request.title or (unsigned.title if unsigned else None),
+        publisher=unsigned.publisher if unsigned and request.publisher is None else request.publisher,
+        descriptions={**descriptions},
+        choices={
+            path: RequestWithExclusionRules().with_rules(rules[path])
+            for path in paths
+            if rules[path] != KEEP_STORED_RULES
+        },
+        exclude_as_is=True,
+        # If this request fails too, the next one must know what was left out on purpose.
+        left_out=[
+            *(str(_root_of(path)) for path in (*request.left_out, *request.without)),
+            *sorted(str(root) for root in map(_root_of, still_out) if root not in by_root),
+        ],
+        allow_editions=allowed,
+        end_editions=sorted(ended),
+        keep=False,
+        subfolders=[],
+        without=[],
+        csv=None,
+    )
+
+
+def require_fit_cover(choices: LibrarySnapshot, request: PublishCatalogueRequest, path: str) -> None:
+    """Raises Refused if an interpreted request names a cover for a path that cannot be one."""
+    cover = as_description(request.descriptions.get(path, "")).cover
+    if fault := cover and cover_fault(choices, path, cover, exclusion_rules_for_path(request, path)):
+        raise Refused(f"{fault}.")
+
+
+def paths_dropped_by(choices: LibrarySnapshot, paths: Collection[str]) -> list[str]:
+    """Returns the collections of the last edition that are none of these paths, under any name."""
+    listings, named = choices.published_edition.listings if choices.published_edition else (), {*paths}
+    if others := [one for one in listings if one.path not in named]:
+        named.update(map(os.path.realpath, paths))
+    return [shown(one.path) for one in others if one.root not in named]
+
+
+def _root_of(path: str) -> Path:
+    return LOCAL_DISK.resolve(Path(absolute_path(path)))
+
+
+def _unsigned_request(
+    request: PublishCatalogueRequest, choices: LibrarySnapshot
+) -> PublishCatalogueRequest | None:
+    """Returns the last publish request if it is pending or failed, so that its metadata can be kept."""
+    number = choices.published_edition.number if choices.published_edition else 0
+    # The daemon's requests erase a command's, so one that is stored is the later.
+    follows, stored = choices.current_settings.unsigned_publication or (None, None)
+    stored = stored if follows == number else None
+    for transfer in choices.transfers.values():
+        if isinstance(transfer.request, PublishCatalogueRequest) and transfer.follows == number:
+            if request.keep and transfer.has_pending_request and not choices.outdating_version:
+                raise Refused(
+                    "The edition that you asked for last has not been signed yet. Let the daemon finish it,"
+                    " or remove it."
+                )
+            return stored or transfer.request
+    return stored
+
+
+def _still_left_out(
+    request: PublishCatalogueRequest,
+    named: Collection[str],
+    listed: Sequence[str],
+    unsigned: PublishCatalogueRequest | None,
+    choices: LibrarySnapshot,
+) -> set[str]:
+    """Returns the `listed` paths that `--keep` does not restore, as a failed request left them out.
+
+    The daemon shows a failed request until it is removed. A command may have been cancelled for the very
+    reason that it lacked `--keep`, so of its omissions only those made with `--without` are certain.
+    """
+    listings = choices.published_edition.listings if choices.published_edition else ()
+    taken = {one.path for one in listings if one.root in choices.current_settings.taken_back}
+    if unsigned is None:
+        return taken
+    asked = {*unsigned.paths}
+    omitted = {path for path in listed if path not in asked}
+    _, of_a_command = choices.current_settings.unsigned_publication or (None, None)
+    if unsigned is not of_a_command:
+        return omitted | taken
+    unwanted = {*unsigned.left_out}
+    certain = taken | {path for path in omitted if str(_root_of(path)) in unwanted}
+    settled = {*map(_root_of, (*named, *request.without))}
+    unsure = [path for path in sorted(omitted - certain) if _root_of(path) not in settled]
+    # Unless `--keep` has some other folder to keep, it can only have been added for the omitted ones.
+    if unsure and any(path in asked and _root_of(path) not in settled for path in listed):
+        raise Refused(
+            "An earlier `publish`, which did not finish, left out these folders of the last edition:"
+            f" {join_truncated([shown(path) for path in unsure], MAX_NAMES_SHOWN)}."
+            " Name each one to keep it, or give it to --without."
+        )
+    return certain
+
+
+def _without(unwanted: Sequence[str], by_root: Mapping[Path, str], known: Collection[Path]) -> list[Path]:
+    """Returns the paths to publish without the `unwanted` ones.
+
+    A mistyped name is refused, because the folder that the user meant to leave out would still be published.
+    """
+    dropped = {_root_of(path): path for path in unwanted}
+    for root, path in dropped.items():
+        if root not in known:
+            raise Refused(f"{shown(path)} is not among the paths to publish, so it cannot be left out.")
+        for outer in (by_root[one] for one in root.parents if one in by_root and one not in dropped):
+            raise Refused(f"{shown(path)} would still go out inside {shown(outer)}. Use --exclude instead.")
+    return [root for root in by_root if root not in dropped]
+
+
+def _subfolders(folder: str, listed: Collection[str]) -> list[str]:
+    """Lists a folder's subfolders, except hidden ones.
+
+    A symbolic link could lead to something private, so it is included only if it is `listed` already.
+    """
+    if found := [path for path, is_hidden in _folders_in(folder, listed) if not is_hidden]:
+        return found
+    raise Refused(f"{shown(folder)} has no subfolders. Add it as one collection instead.")
+
+
+def skipped_subfolders(folders: Sequence[str], paths: Collection[str]) -> list[str]:
+    """Returns the subfolders that are not among the `paths` because they are hidden, or named like a bin."""
+    found = (one for folder in folders for one in _folders_in(require_readable_path(folder), ()))
+    return [shown(path) for path, is_hidden in found if is_hidden and path not in paths]
+
+
+def _folders_in(folder: str, listed: Collection[str]) -> Iterator[tuple[str, bool]]:
+    """Yields each subfolder, and whether it is hidden."""
+    for name in LOCAL_DISK.list_folder(Path(folder)):
+        path = os.path.join(folder, name)
+        entry = None if name == STAGING_FOLDER else LOCAL_DISK.stat(Path(path))
+        if entry and (entry.kind is EntryKind.FOLDER or (path in listed and os.path.isdir(path))):
+            yield path, entry.is_hidden or is_hidden_file((name,))

@@ -1,0 +1,70 @@
+"""Remembers which of the last edition's collections and allowed editions the next one must not inherit.
+
+They are recorded before the request is validated, so no refusal or failure makes the home forget them. A
+later request may name one again, which counts only if that request is signed. Nothing here performs I/O.
+"""
+
+import contextlib
+from collections.abc import Collection
+from typing import Literal
+
+from msgspec.structs import replace
+
+from lanternfish.library.choices import LibrarySnapshot
+from lanternfish.library.records import SINGLE_ROW_KEY, hashed_record_key
+from lanternfish.library.requests import PublishCatalogueRequest
+from lanternfish.library.validation import absolute_path, normalise_share_link
+from lanternfish.runtime.errors import Refused
+
+
+def stated_by(request: PublishCatalogueRequest, choices: LibrarySnapshot) -> list[str]:
+    """Returns the real paths and links that a request takes back, whatever else is wrong with it."""
+    links, unwanted = [], set()
+    for link in request.end_editions:
+        with contextlib.suppress(Refused):
+            links.append(require_older_edition(link, choices))
+    for path in (*request.without, *request.left_out):
+        with contextlib.suppress(Refused):
+            unwanted.add(absolute_path(path))
+    listings = choices.published_edition.listings if choices.published_edition else ()
+    return [*links, *(one.root for one in listings if one.path in unwanted or one.root in unwanted)]
+
+
+def require_older_edition(link: str, choices: LibrarySnapshot) -> str:
+    """Normalises the link of an edition to end, which may have ended already.
+
+    Any other link is refused, because the edition that the user meant to end would still be served.
+    """
+    key = hashed_record_key(link := normalise_share_link(link))
+    for listing in choices.published_edition.listings if choices.published_edition else ():
+        record = choices.paths.get(hashed_record_key(listing.root))
+        if record and key in record.past_links and link != listing.link:
+            return link
+    raise Refused(
+        f"{link} is not an older edition of a collection in your catalogue, so it cannot be ended."
+        " Give the link that you allowed."
+    )
+
+
+def record(draft: LibrarySnapshot, subjects: Collection[str]) -> None:
+    _store(draft, {**draft.current_settings.taken_back, **dict.fromkeys(subjects, "firmly")})
+
+
+def note_named_again(draft: LibrarySnapshot, named: Collection[str]) -> None:
+    """Lets the request that is being accepted list these, unless a still later one takes them back."""
+    known = draft.current_settings.taken_back
+    _store(draft, {one: "unless named" if one in named else "firmly" for one in known})
+
+
+def firmly(choices: LibrarySnapshot) -> set[str]:
+    return {one for one, how in choices.current_settings.taken_back.items() if how == "firmly"}
+
+
+def note_signed(draft: LibrarySnapshot, listed: Collection[str]) -> None:
+    """Forgets all but what was taken back too late for the edition that has just been signed."""
+    _store(draft, dict.fromkeys(sorted(firmly(draft).intersection(listed)), "firmly"))
+
+
+def _store(draft: LibrarySnapshot, taken_back: dict[str, Literal["firmly", "unless named"]]) -> None:
+    if taken_back != draft.current_settings.taken_back:
+        draft.settings[SINGLE_ROW_KEY] = replace(draft.current_settings, taken_back=taken_back)

@@ -1,0 +1,91 @@
+"""A request changes only what it names, and a refused one only restricts, by whichever way it comes."""
+
+import pytest
+from playwright.sync_api import expect
+
+from lanternfish.runtime import Refused
+from tests.cli.browser import click, page, pick, visit  # noqa: F401
+from tests.cli.publishers import publish, signed, through_all, through_commands  # noqa: F401
+from tests.store.rig import put
+
+# ruff: noqa: F811
+
+pytestmark = pytest.mark.slow
+
+SHEET = "folder,description,cover\nsilva,Names the donor,\nokafor,,notes.jpg\n"
+
+
+@pytest.fixture
+def folders(archivist):
+    files = "tapes/interview.wav", "notes.jpg", "notes.bak"
+    return [
+        put(archivist.folder / name, {file: f"{archivist.folder}/{name}/{file}".encode() for file in files})
+        for name in ("silva", "okafor")
+    ]
+
+
+@through_commands
+def test_flags_apply_only_to_the_folder_that_is_named(publish, folders):
+    before = publish(*folders)
+    after = publish(folders[0], hidden=True, exclude=["tapes/interview.wav"])
+    assert after["silva"].names == ("notes.bak", "notes.jpg")
+    assert after["okafor"] == before["okafor"]
+    with pytest.raises(Refused, match="Name each folder"):
+        publish(hidden=True)
+
+
+@through_commands
+def test_only_its_own_flag_lifts_an_exclusion(publish, folders):
+    publish(*folders, exclude=["tapes"])
+    with pytest.raises(Refused, match="is empty"):
+        publish(folders[0], exclude=[""], all_new_files=True)
+    after = publish(folders[0], lift_exclusions=True, all_new_files=True)
+    assert (after["silva"].files, after["okafor"].files) == (2, 1)
+
+
+@through_all
+def test_a_refused_request_still_ends_an_edition(publish, folders):
+    silva, okafor = folders
+    old = publish(*folders)["silva"].link
+    put(silva, {"notes.jpg": b"redacted"})
+    assert publish(allow_editions=[old])["silva"].earlier
+    away = okafor.rename(okafor.with_name("unplugged"))
+    with pytest.raises(Refused, match="missing"):
+        publish(end_editions=[old], descriptions={str(silva): {"title": "A draft"}})
+    away.rename(okafor)
+    after = publish()["silva"]
+    assert not after.earlier and not after.about
+
+
+@through_commands
+def test_a_refused_spreadsheet_leaves_nothing_behind(publish, folders):
+    before = publish(*folders)
+    with pytest.raises(Refused, match=r"Line 3: notes\.jpg cannot be the cover"):
+        publish(csv=SHEET)
+    assert publish() == before
+
+
+def test_the_page_changes_one_folders_rules_and_refuses_an_unfit_cover_at_once(page, archivist, folders):
+    visit(page, archivist)
+    archivist.ask("catalogue", "publish", *folders, "--title", "Harbour", "--public", "--exclude", "tapes")
+    before = signed(archivist)
+    click(page, "Publish")
+    expect(page.locator("#go")).to_be_enabled()
+    (sheet := archivist.folder / "sheet.csv").write_text(SHEET)
+    page.locator("input[type=file]").set_input_files(sheet)
+    expect(page.get_by_text("Line 3: notes.jpg cannot be the cover")).to_be_visible()
+    page.locator("section input[type=search]").fill("silva")
+    click(page, "Describe silva")
+    page.get_by_label("Cover picture").fill("notes.jpg")
+    click(page, "Save")
+    expect(page.get_by_role("dialog")).to_contain_text("cannot be the cover")
+    click(page, "Cancel")
+    click(page, "Files of silva")
+    page.get_by_label("Include hidden and system files").check()
+    page.get_by_label("Files and folders to leave out").fill("")
+    expect(page.locator("[data-part=files] bdi")).to_have_count(3)
+    click(page, "Save")
+    page.get_by_label("None of these files is private").check()
+    page.locator("#go").click()
+    archivist.wait_for(lambda: signed(archivist)["silva"].files == 3)
+    assert signed(archivist)["okafor"] == before["okafor"] and not signed(archivist)["silva"].description

@@ -1,0 +1,119 @@
+"""A request changes only what it names, and a refused one keeps its restrictions and nothing else."""
+
+from pathlib import Path
+
+import pytest
+
+from lanternfish.library.first_withdrawal import withdraw_before_reading
+from lanternfish.library.library import Library
+from lanternfish.library.publication import interpret_publication
+from lanternfish.library.requests import PublishCatalogueRequest
+from lanternfish.runtime import Home, Refused
+from tests.archive.test_descriptions import picture
+from tests.cli.publishers import signed
+from tests.client.test_reconciling import INVALID_BAG, served, settle, voices  # noqa: F401
+from tests.store.rig import put
+
+# ruff: noqa: F811
+
+
+@pytest.fixture
+def maps(owner, voices):
+    maps = str(
+        put(owner.folder / "holdings" / "maps", {"sheet": b"sheet", "interviews/names.csv": b"streets"})
+    )
+    owner.do("publish", paths=[voices, maps], title="Harbour", public=True)
+    return maps
+
+
+@pytest.mark.parametrize(
+    ("cwd", "pattern", "reached"),
+    [
+        (".", "interviews/names.csv", ["voices"]),
+        (".", "**/names.csv", ["voices"]),
+        ("holdings/maps", "interviews/names.csv", ["voices"]),
+        ("holdings", "maps/interviews/names.csv", ["maps"]),
+        (".", "holdings/*/interviews", ["voices", "maps"]),
+    ],
+)
+def test_an_exclusion_reaches_a_kept_folder_only_as_a_path_into_it(
+    owner, voices, maps, cwd, pattern, reached
+):
+    library, request = (
+        Library(Home(owner.home)),
+        PublishCatalogueRequest([voices], keep=True, exclude=(pattern,)),
+    )
+    withdraw_before_reading(library, [request], owner.folder / cwd)
+    at_once = filter(library.database.read_snapshot().own_exclusion_patterns, (voices, maps))
+    for paths in at_once, interpret_publication(library.database, request, cwd=owner.folder / cwd).choices:
+        assert [Path(path).name for path in paths] == reached
+
+
+def test_a_pattern_that_only_a_kept_folder_has_is_refused(owner, voices, maps):
+    for pattern, complaint in ("sheet", "matches nothing inside"), (maps, "matches all of"):
+        with pytest.raises(Refused, match=complaint):
+            owner.call("publish", paths=[voices], keep=True, exclude=[pattern], public=True)
+    assert "sheet" in served(owner)
+
+
+def test_an_empty_pattern_lifts_nothing_and_holds_up_no_withdrawal(owner, voices):
+    owner.do("share", path=voices, exclude=["*.csv"])
+    for as_is in False, True:
+        with pytest.raises(Refused, match="is empty"):
+            owner.call("share", path=voices, exclude=["", "notes"], exclude_as_is=as_is, all_new_files=True)
+    assert owner.client.choices.own_exclusion_patterns(voices) == {"*.csv", "notes"}
+    assert not settle(owner)
+
+
+def test_a_folder_that_a_refused_request_left_out_stays_out_until_it_is_named(owner, voices, maps):
+    with pytest.raises(Refused, match="no rows"):
+        owner.call("publish", keep=True, without=[voices], csv="", public=True)
+    owner.do("publish", keep=True, public=True)
+    assert [*signed(owner)] == ["maps"]
+    for paths in [voices], []:
+        owner.do("publish", keep=True, paths=paths, public=True, all_new_files=True)
+        assert [*signed(owner)] == ["maps", "voices"]
+
+
+def test_an_ending_outlasts_a_failed_allowance_and_overtakes_one_that_is_being_prepared(owner, voices, maps):
+    old, terms = signed(owner)["voices"].link, {"keep": True, "public": True}
+    put(Path(voices), {"tape": b"redacted"})
+    owner.do("publish", allow_editions=[old], **terms)
+    with pytest.raises(Refused, match="no rows"):
+        owner.call("publish", end_editions=[old], csv="", **terms)
+    with pytest.raises(Refused, match="bag"):
+        owner.do(
+            "publish", paths=[str(put(owner.folder / "bag", INVALID_BAG))], allow_editions=[old], **terms
+        )
+    owner.do("publish", **terms)
+    assert not signed(owner)["voices"].earlier
+
+    id = owner.call("publish", allow_editions=[old], **terms)["id"]
+    owner.call("pause", id=id)
+    with pytest.raises(Refused, match="not been signed yet"):
+        owner.call("publish", end_editions=[old], **terms)
+    owner.do("resume", id=id)
+    assert not signed(owner)["voices"].earlier
+    owner.do("publish", allow_editions=[old], **terms)
+    owner.do("publish", **terms)
+    assert signed(owner)["voices"].earlier
+
+
+def test_a_failed_requests_cover_does_not_fail_later_ones(owner, voices, maps):
+    put(Path(maps), {"quay.png": picture()})
+    typed = {maps: {"cover": "quay.png", "title": "Maps"}}
+    with pytest.raises(Refused, match="bag"):
+        bag = str(put(owner.folder / "bag", INVALID_BAG))
+        owner.do("publish", keep=True, paths=[bag], descriptions=typed, public=True)
+    Path(maps, "quay.png").unlink()
+    owner.do("publish", keep=True, public=True)
+    assert signed(owner)["maps"].about.title == "Maps"
+
+
+def test_a_spreadsheets_cover_may_be_typed_in_any_spelling_but_must_be_shared(owner, maps):
+    put(Path(maps), {"cafe\N{COMBINING ACUTE ACCENT}.png": picture()})
+    terms = {"keep": True, "public": True, "csv": "folder,cover\nmaps,Caf\xe9.png\n"}
+    with pytest.raises(Refused, match=r"Line 2: .* not among the files that are shared"):
+        owner.call("publish", exclude=["*.png"], **terms)
+    owner.do("publish", **terms)
+    assert signed(owner)["maps"].cover
