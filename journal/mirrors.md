@@ -73,7 +73,7 @@ downloads preferred public seeders, it fell only from 6.23 to 5.60, and from 5.8
 
 The count of seeders can be faked, so it never justifies a deletion. The mirror stops seeding its copy, and then fetches
 every piece from one other seeder. The order matters: if the copy stays on offer, the test of two mirrors that give up
-one collection together fails. A seeder that passes can still leave a minute later, and nothing here prevents that. At
+one collection together fails. A seeder that passes can still leave a minute later, so [only the publisher now counts](bugs/mirror_deletes_on_a_strangers_word.md). At
 first 16 random pieces were thought enough; [deleting.md](deleting.md) says why they were not.
 
 ## Being found

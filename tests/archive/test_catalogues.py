@@ -72,6 +72,13 @@ def signed(
     return issue(CatalogueSigner.from_master_key(secret), catalogue, new_subscriptions(), version)
 
 
+def as_publisher(seeder, signer=None):
+    """Has a running seeder vouch for all that it seeds, by default with the key of `URI`."""
+    signer = signer or CatalogueSigner.from_master_key(SECRET)
+    seeder.machine.node.vouch_with(lambda seeding: signer.vouch_for_seeder(seeding.manifest.uri, seeding.key))
+    return seeder
+
+
 class Person:
     def __init__(self, world: World) -> None:
         self.world = world

@@ -14,7 +14,7 @@ from lanternfish.rendezvous.messages import MAX_TALLIES_PER_REQUEST
 from lanternfish.rendezvous.topic import DESCRIPTOR_REPLICAS
 from lanternfish.swarm import messages
 from lanternfish.swarm.download import availability_check
-from tests.archive.test_catalogues import HOME, Person, signed
+from tests.archive.test_catalogues import HOME, Person, as_publisher, signed
 
 SIZE = 300_000
 MAPS, TALK = Original.make("maps", [SIZE]), Original.make("talk", [SIZE])
@@ -56,6 +56,7 @@ def crowd_for(world, original, downloads=40):
 
 def test_it_takes_up_what_becomes_popular_and_trades_it_for_what_becomes_more_so(world):
     seeders = [world.seeder(MAPS, TALK) for _ in range(2)]
+    as_publisher(seeders[0])
     world.settle()
     publish(world, MAPS, TALK)
     mirror = start(Person(world))

@@ -125,3 +125,19 @@ def test_a_large_rescue_is_not_given_up_for_a_small_one_that_would_fit_its_share
     before = shelf.run()
     shelf.policy.estimates["small"] = seen(0, 1)
     assert shelf.run(50) == before
+
+
+def test_a_copy_that_can_never_be_deleted_does_not_hold_up_the_others():
+    shelf = Shelf(**many("old", 10, 1))
+    shelf.run()
+    del shelf.offered["old0"]  # An unlisted copy is always the first to be tried.
+    shelf.offered["new"], shelf.policy.estimates["new"], kept_until = SIZE, seen(50), 0
+    for period in range(100):
+        kept = ["old0"] if period < kept_until else []
+        plan = shelf.policy.plan_downloads_and_deletions(shelf.offered, shelf.held, kept, math.inf)
+        if plan.drop == ["old0"]:
+            shelf.policy.refund_deletion("old0")
+            kept_until = period + 6
+        elif plan.drop:
+            break
+    assert plan.take == ["new"] and plan.drop != ["old0"]

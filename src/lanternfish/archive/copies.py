@@ -1,17 +1,17 @@
 """Manages the collections in a mirror's folder, and tracks which of them the mirror may delete.
 
     DIR/ID/NAME                        a mirrored collection, stored as an ordinary download
-    DIR/ID.withdrawn/NAME              the same copy, while the mirror looks for another seeder that has it
+    DIR/ID.withdrawn/NAME              the same copy, while the mirror checks that its publisher has it
     DIR/.mirror/CATALOGUE-ID           this mirror made DIR/ID, and may delete it
     DIR/.mirror/CATALOGUE-ID.keep      this mirror serves DIR/ID and may not delete it, so no other may either
-    DIR/.mirror/CATALOGUE-ID.leaving   another seeder has served every piece, and deletion has begun
+    DIR/.mirror/CATALOGUE-ID.leaving   the publisher has served every piece, and deletion has begun
     DIR/.mirror/CATALOGUE-ID-repaired  this mirror has deleted the copy, and lists the damaged files it left
     DIR/.mirror/CATALOGUE.limit        the disk limit that was last requested, which outlasts a home's restore
 
 A marker file is created before its collection's folder and removed after it, so a crash never leaves a copy
 unaccounted for.
 
-Before deleting a copy, the mirror checks that another seeder has the collection. The copy's folder is renamed
+Before deleting a copy, the mirror checks that the publisher has the collection. The copy's folder is renamed
 before that check, so that a program serving the same files fails to read them, and cannot be mistaken for an
 independent copy. A bind mount or a network export follows a renamed folder, so one file is also moved out of
 the folder, to DIR/ID.withdrawn/.lanternfish/apart. Every function here blocks.

@@ -124,6 +124,11 @@ class MirrorPolicy(Generic[CollectionKeyT]):
         self.estimates: dict[CollectionKeyT, DemandEstimate] = {}
         # The bytes that may still be deleted. Deleting one large collection can make this negative.
         self._deletable_bytes = 0.0
+        self._charged: dict[CollectionKeyT, int] = {}  # What the last plan has taken from that allowance.
+
+    def refund_deletion(self, key: CollectionKeyT) -> None:
+        """Call this if a copy had to be kept. Its attempts could otherwise use up the allowance for ever."""
+        self._deletable_bytes += self._charged.pop(key, 0)
 
     def plan_downloads_and_deletions(
         self,
@@ -142,6 +147,7 @@ class MirrorPolicy(Generic[CollectionKeyT]):
             self._deletable_bytes + DELETE_FRACTION_PER_PERIOD * self.disk,
             MAX_ACCRUED_DELETE_FRACTION * self.disk,
         )
+        self._charged = {}
         kept = {key for key in held if key in kept or not self.estimates[key].seeders}
         ideal = self._ideal_holdings(offered, held, kept, upload)
         spare = [key for key in held if key not in ideal]
@@ -164,6 +170,7 @@ class MirrorPolicy(Generic[CollectionKeyT]):
                 plan.drop.append(spare.pop())
                 free += held[plan.drop[-1]]
                 self._deletable_bytes -= held[plan.drop[-1]]
+                self._charged[plan.drop[-1]] = held[plan.drop[-1]]
             plan.take.append(key)
             free -= offered[key]
         return plan

@@ -50,6 +50,11 @@ def key_certificate_bytes_to_sign(generation: int, working_key: bytes) -> bytes:
     return b"lanternfish deed" + generation.to_bytes(EDITION_VERSION_BYTES) + working_key
 
 
+def voucher_bytes_to_sign(collection: ShareUri, seeder_key: bytes) -> bytes:
+    """Returns the bytes that a publisher signs to say that a seeder of a collection is its own."""
+    return b"lanternfish voucher" + collection.info_hash + seeder_key
+
+
 @dataclass(frozen=True, slots=True)
 class CatalogueUri:
     """A catalogue's permanent link, which consists of its publisher's public key."""
@@ -132,6 +137,11 @@ class SignedEditionPointer:
     def has_key_certificate(self, deed: bytes) -> bool:
         """Whether the pointer was signed under this deed. The catalogue's own key has the empty one."""
         return self._signed[_STATED + SIGNATURE_SIZE :] == deed
+
+    def vouches_for_seeder(self, collection: ShareUri, seeder_key: bytes, voucher: bytes) -> bool:
+        """Whether the key that signed this pointer, and so none that it has replaced, signed the voucher."""
+        signer = self._signed[_STATED + SIGNATURE_SIZE :][:KEY_SIZE] or self.key
+        return verify_signature(signer, voucher_bytes_to_sign(collection, seeder_key), voucher)
 
     def encode(self) -> bytes:
         """Encodes the pointer, padded so that ring relays cannot tell it from a seeder's descriptor."""

@@ -15,6 +15,7 @@ from lanternfish.archive.pointer import (
     CatalogueUri,
     SignedEditionPointer,
     key_certificate_bytes_to_sign,
+    voucher_bytes_to_sign,
 )
 from lanternfish.crypto import KEY_SIZE, SigningKey
 from lanternfish.manifest import ShareUri
@@ -70,6 +71,9 @@ class CatalogueSigner:
     @property
     def lowest_edition_version(self) -> int:
         return self.generation << VERSION_TIMESTAMP_BITS
+
+    def vouch_for_seeder(self, collection: ShareUri, seeder_key: bytes) -> bytes:
+        return SigningKey(self.secret).sign(voucher_bytes_to_sign(collection, seeder_key))
 
     def sign_pointer(self, version: int, edition: ShareUri) -> SignedEditionPointer:
         return SignedEditionPointer.sign(self.secret, version, edition).with_key_certificate(

@@ -199,13 +199,20 @@ class UserNode:
         )
 
     def check_availability(
-        self, manifest: Manifest, now: float, on_verdict: Callable[[bool, float], object]
+        self,
+        manifest: Manifest,
+        check_voucher: Callable[[bytes, bytes], bool],
+        now: float,
+        on_verdict: Callable[[bool, float], object],
     ) -> AvailabilityCheck:
         circuits = self.circuit_manager(Side.DOWNLOAD)
         new_pool = partial(ConnectionPool, self.host, circuits, self.directory_client, manifest.uri)
         return AvailabilityCheck(
-            self.host, manifest, new_pool, self._throttle, now, self._is_own_key, on_verdict
+            self.host, manifest, new_pool, self._throttle, now, self._is_own_key, check_voucher, on_verdict
         )
+
+    def vouch_with(self, voucher_for: Callable[[Seeding], bytes] | None) -> None:
+        self._seeder.voucher_for = voucher_for
 
     def open_on_demand_fetcher(
         self, uri: ShareUri, now: float, on_news: Callable[[float], object], manifest: Manifest | None = None

@@ -33,7 +33,7 @@ class DuplicateFileEvidence:
 
 @dataclass(frozen=True, slots=True)
 class OtherSeederEvidence:
-    """Evidence for deleting a file: another seeder has just served every piece with this size and root."""
+    """Evidence for deleting a file: its publisher has just served every piece with this size and root."""
 
     size: int
     root: bytes

@@ -9,6 +9,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from enum import IntEnum
 
+from lanternfish.crypto import SIGNATURE_SIZE
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.manifest.manifest import MAX_PIECES_PER_COLLECTION
 from lanternfish.manifest.share_uri import MAX_MANIFEST_BYTES
@@ -200,9 +201,10 @@ class DownloaderHello:
     seeds: bool  # Whether the downloader will seed the pieces that it receives.
     # An optional first request, which the seeder serves without waiting for a WANT.
     share: FirstPieceShare | None = None
+    wants_voucher: bool = False  # Asks a publisher to greet with its signature, in the manifest's place.
 
     def encode(self) -> bytes:
-        flags = self.watch | self.wants_manifest << 1 | self.seeds << 2
+        flags = self.watch | self.wants_manifest << 1 | self.seeds << 2 | self.wants_voucher << 3
         hints = (min(value, 0xFFFF).to_bytes(2) for value in (self.fair_rate, round(self.rtt * 10)))
         # Every hello has the same length, because the introduction point can see the length.
         share = self.share or FirstPieceShare(0, 0)
@@ -219,7 +221,8 @@ class DownloaderHello:
         flags = reader.uint(1)
         piece, part = reader.uint(3), reader.uint(1)
         share = FirstPieceShare(piece, part) if 1 <= part <= FIRST_PIECE_SHARES else None
-        return cls(token, fair_rate, tenths / 10, bool(flags & 1), bool(flags & 2), bool(flags & 4), share)
+        watch, wants_manifest, seeds, wants_voucher = (bool(flags & flag) for flag in (1, 2, 4, 8))
+        return cls(token, fair_rate, tenths / 10, watch, wants_manifest, seeds, share, wants_voucher)
 
 
 FULL_BITSET = -1  # The bitset that contains every number.
@@ -246,6 +249,11 @@ def read_enclosed_manifest(greeting: bytes, uri: ShareUri) -> bytes:
     Only the info hash can confirm that they are.
     """
     return greeting[1 : 1 + uri.manifest_size]
+
+
+def read_voucher(greeting: bytes) -> bytes:
+    """Returns the bytes of a greeting that may be a publisher's signature."""
+    return greeting[1 : 1 + SIGNATURE_SIZE]
 
 
 def read_seeder_greeting(greeting: bytes) -> int:

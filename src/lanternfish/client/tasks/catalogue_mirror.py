@@ -202,6 +202,10 @@ class CatalogueMirror:
         self._start_keepers()
         self._news.notify()
 
+    def is_publishers_seeder(self, uri: ShareUri, key: bytes, voucher: bytes) -> bool:
+        known = self._subscriber.subscription
+        return known is not None and known.newest.vouches_for_seeder(uri, key, voucher)
+
     def _start_keepers(self) -> None:
         while self._without_keeper and len(self._before_first_turn) < MAX_QUEUED_MIRROR_DOWNLOADS:
             self._before_first_turn[uri := self._without_keeper.popleft()] = None

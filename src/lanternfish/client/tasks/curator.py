@@ -4,8 +4,8 @@ Once in each period, the curator asks the ring for every collection's seeders an
 policy, and deletes copies to make room. It runs on its own schedule and uses delayed, noisy counts, so a
 mirror's download cannot be traced to any one reader's request.
 
-Before a copy is deleted, it is withdrawn from seeding, and another seeder must then serve every piece of it.
-Two mirrors that drop the same collection at once therefore cannot each rely on the other's copy.
+Before a copy is deleted, it is withdrawn from seeding, and the catalogue's publisher must then serve every
+piece of it. No other seeder counts, since none has undertaken to keep the collection.
 """
 
 import math
@@ -65,6 +65,8 @@ class MirrorDownloadControl(Protocol):
 
     def set_wanted_collections(self, uris: Iterable[ShareUri]) -> None:
         """Downloads and seeds these collections, in this order, and stops all others."""
+
+    def is_publishers_seeder(self, uri: ShareUri, key: bytes, voucher: bytes) -> bool: ...
 
 
 class MirrorCurator:
@@ -215,7 +217,7 @@ class MirrorCurator:
         return await self._find_shared(uris) if self._find_shared else ()
 
     async def _evict(self, uri: ShareUri) -> None:
-        """Deletes a copy if another seeder proves to have all of it, and otherwise resumes seeding it."""
+        """Deletes a copy if its publisher proves to have all of it, and otherwise resumes seeding it."""
         host, place = self._host, self._copies.folder_of_copy(uri)
         # Use the download's own job queue, so that the copy is moved only after the download has closed its
         # files.
@@ -226,24 +228,27 @@ class MirrorCurator:
         self._update_keeper()
         try:
             manifest = await host.await_blocking_job(queue, partial(self._copies.mark_for_deletion, uri))
-            if not await host.await_callback(partial(self._user.check_availability, manifest, host.now)):
-                raise StoreError("no other seeder proved to have a complete copy")
+            is_witness = partial(self._keeper.is_publishers_seeder, uri)
+            check = partial(self._user.check_availability, manifest, is_witness, host.now)
+            if not await host.await_callback(check):
+                raise StoreError("the catalogue's publisher did not prove to have a complete copy")
             if await self._shared_among(uri):
                 raise StoreError("you share or publish it")
             await host.await_blocking_job(queue, partial(self._copies.delete_marked_copy, uri))
             del self._held[uri]
             event: Event = MirrorCopyDeleted(
-                str(uri), f"Deleted the copy in {place} to make room. Other users seed it."
+                str(uri), f"Deleted the copy in {place} to make room. Its publisher seeds it."
             )
         except UnfinishedDeletionError as error:
             del self._held[uri]
             self._to_fetch = []  # The room is not free yet.
             event = MirrorCopyDeleted(
                 str(uri),
-                f"Began to delete the copy in {place}, which other users seed, and will finish later:"
+                f"Began to delete the copy in {place}, which its publisher seeds, and will finish later:"
                 f" {user_message_for_error(error)}.",
             )
         except (OSError, StoreError) as error:
+            self._policy.refund_deletion(uri)
             self._kept_until[uri] = host.now + EVICTION_RETRY_PERIODS * self._period
             event = MirrorCopyDeletionSkipped(
                 str(uri),

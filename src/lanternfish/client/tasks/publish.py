@@ -16,6 +16,7 @@ from lanternfish.client.tasks.announcing import (
     look_up_catalogue_pointer,
 )
 from lanternfish.client.tasks.share import SeedingTask
+from lanternfish.client.tasks.vouching import vouching_for_seeds
 from lanternfish.crypto import KEY_SIZE
 from lanternfish.directory import Side
 from lanternfish.host import TaskGroup, no_op_callback
@@ -177,6 +178,7 @@ class PublishTask(SeedingTask):
         listing = Listing(is_edition=bool(topic))
         with (
             self.client.seeds.serving(anthology, public=self.request.public),
+            vouching_for_seeds(self.client, edition),
             close_on_exit(
                 host, user.start_seeding(document, host.now, public=self.request.public, listing=listing)
             ) as seeding,

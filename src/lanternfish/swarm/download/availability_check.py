@@ -1,4 +1,6 @@
-"""Checks that another seeder has a whole collection, by fetching every piece without storing any.
+"""Checks that a publisher still has a whole collection, by fetching every piece without storing any.
+
+Any other seeder may leave a minute later, and may have come only to make a mirror delete the last copy.
 
 Anybody with the share URI can forge descriptors and claims to have pieces, but not the pieces themselves.
 Checking a sample would not be enough: an honest seeder advertises a piece until it fails to read it, and one
@@ -12,7 +14,7 @@ from lanternfish.manifest import Manifest
 from lanternfish.rendezvous import SeederDescriptor
 from lanternfish.swarm import bits
 from lanternfish.swarm.download.connection import PeerState
-from lanternfish.swarm.download.connection_pool import ConnectionPool, ConnectionPoolOwner
+from lanternfish.swarm.download.connection_pool import ConnectionPool, ConnectionPoolOwner, VoucherCheck
 from lanternfish.swarm.download.fetch import PieceFetcher
 from lanternfish.swarm.download.throttle import DownloadRateLimiter
 from lanternfish.swarm.messages import manifest_parcel_count
@@ -27,7 +29,7 @@ AVAILABILITY_REVIEW_INTERVAL_S = 0.5
 
 
 class AvailabilityCheck:
-    """Verifies that one seeder other than this node can serve every piece of a collection.
+    """Verifies that one other seeder, which has a voucher, can serve every piece of a collection.
 
     It calls `on_verdict` once, with the result.
     """
@@ -40,6 +42,7 @@ class AvailabilityCheck:
         throttle: DownloadRateLimiter,
         now: float,
         is_own_key: Callable[[SeederDescriptor], bool],
+        check_voucher: VoucherCheck,
         on_verdict: Callable[[bool, float], object],
     ) -> None:
         self._host = host
@@ -47,6 +50,7 @@ class AvailabilityCheck:
         self._new_pool = new_pool
         self._throttle = throttle
         self._is_own_key = is_own_key
+        self._check_voucher = check_voucher
         self._on_verdict = on_verdict
         self._everything = bits.lowest_n_bits(manifest_parcel_count(manifest.uri) + manifest.piece_count)
         self._tried: list[bytes] = []  # The keys of the seeders that have been tried.
@@ -72,6 +76,7 @@ class AvailabilityCheck:
             on_manifest=no_op_callback,
             on_piece=self._on_piece,
         )
+        self._fetch.pool.check_voucher = self._check_voucher
         self._fetch.disable_endgame()
 
     def _choose_seeder(self, now: float) -> None:

@@ -48,6 +48,8 @@ HOLDINGS_REFRESH_INTERVAL_S = 15.0
 # The enum member is converted once here, because looking it up for every chunk would be slow.
 _CHUNK = int(SeederMessage.CHUNK)
 
+VoucherCheck = Callable[[bytes, bytes], bool]
+
 
 class ConnectionPoolOwner(Protocol):
     """The user of a connection pool, such as a download, which receives its chunks and events."""
@@ -94,6 +96,8 @@ class ConnectionPool:
         self.multipath = MultipathController(tuning, now, size)
         self.turns = TurnTaking(now)
         self.seeds = False  # Whether the downloader will seed the pieces that this pool fetches.
+        # If set, only peers are used whose key and voucher it accepts. Their greetings have no manifest.
+        self.check_voucher: VoucherCheck | None = None
         # Called when the owner has finished with the pool. Code that replaces this callback must eventually
         # close the pool.
         self.on_released: Callable[[float], None] = self.close
@@ -361,6 +365,7 @@ class ConnectionPool:
             wants_manifest=self._owner.wants_manifest() and not self._is_enclosed(peer),
             seeds=self.seeds,
             share=self._owner.first_piece_request(peer, now),
+            wants_voucher=self.check_voucher is not None,
         ).encode()
 
     def _is_enclosed(self, peer: PeerState) -> bool:
@@ -373,6 +378,11 @@ class ConnectionPool:
             has = messages.read_seeder_greeting(established.greeting)
         except Malformed:
             self.ban(peer, now)
+        check = self.check_voucher
+        if check and not (
+            peer.connections or check(peer.descriptor.key, messages.read_voucher(established.greeting))
+        ):
+            peer.ban()
         if peer.banned:
             established.circuit.close(now)
             return

@@ -78,6 +78,8 @@ class Seeder:
     def __init__(self, host: Host, uplink: Uplink) -> None:
         self.host = host
         self.cache = ParcelCache()
+        # Set by a publisher. It returns its signature for a seeding of its catalogue, or else nothing.
+        self.voucher_for: Callable[[Seeding], bytes] | None = None
         self._uplink = uplink
         self.uplink_wait_s = uplink.estimator.line.longest_wait_s
         self._connections: dict[UploadConnection, Seeding] = {}  # Oldest first, each with its collection.
@@ -338,15 +340,17 @@ class Seeding:
 
     def _admit(self, hello: bytes, now: float) -> bytes | None:
         try:
-            token = DownloaderHello.decode(hello).token
+            asked = DownloaderHello.decode(hello)
         except Malformed:
             self._host.drops["malformed hello"] += 1
             return None
-        if not self._seeder.make_room(token, self, now):
+        if not self._seeder.make_room(asked.token, self, now):
             self._host.drops["no room for a downloader"] += 1
             return None
         held = messages.FULL_BITSET if self.is_complete else self._piece_reader.held
-        return messages.encode_seeder_greeting(held, self.manifest.encoded)
+        # Without a voucher, a publisher's greeting is like anybody else's.
+        voucher = asked.wants_voucher and self._seeder.voucher_for and self._seeder.voucher_for(self)
+        return messages.encode_seeder_greeting(held, voucher or self.manifest.encoded)
 
     def _on_open(self, established: Connection, now: float) -> None:
         connection = UploadConnection(
