@@ -66,12 +66,11 @@ def test_a_copy_that_was_there_first_or_is_another_mirrors_is_counted_and_never_
 
 
 @pytest.mark.parametrize("withdrawn", [False, True])
-@pytest.mark.parametrize("keep", [False, True])
-def test_a_copy_that_another_mirror_has_come_to_serve_is_never_deleted(keep, withdrawn):
+def test_a_copy_that_another_mirror_has_come_to_serve_is_never_deleted(withdrawn):
     disk, copies = mirrored()
     if withdrawn:
         copies.mark_for_deletion(MAPS.uri)
-    MirrorFolder(disk, FOLDER, OTHER_CATALOGUE).open_copy(MAPS.uri, keep=keep).close()
+    MirrorFolder(disk, FOLDER, OTHER_CATALOGUE).open_copy(MAPS.uri).close()
     with pytest.raises(StoreError):
         copies.delete_marked_copy(MAPS.uri) if withdrawn else drop(copies)
     assert not copies.list_copies({})[MAPS.uri].ours

@@ -5,6 +5,7 @@ from random import Random
 import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
+from tests.daemon.test_player import read
 from tests.store.rig import contents, put
 
 MAPS = {"sheet": Random(1).randbytes(4_000_000)}
@@ -85,3 +86,12 @@ def test_an_update_that_proved_to_be_another_collection_can_be_repeated(world, r
     begin(world, reader, maps := offer("Maps", MAPS), room, update=True)
     reader.do("get", link=maps, to=str(room), update=True)
     assert (contents(room / "Maps"), contents(room / "Letters")) == (MAPS, {"a": b"1"})
+
+
+def test_playing_the_saved_edition_does_not_hold_up_its_update(world, reader, offer, room):
+    first, second = offer("Letters", {"a": b"1"}), offer("Letters", {"a": b"2"})
+    reader.do("get", link=first, to=str(room))
+    world.sim.run(1)
+    assert read(reader, first, 0) == b"1"
+    reader.do("get", link=second, to=str(room), update=True)
+    assert not [one for one in reader.events if one.get("stage") == "disk"]

@@ -3,7 +3,7 @@
     DIR/ID/NAME                        a mirrored collection, stored as an ordinary download
     DIR/ID.withdrawn/NAME              the same copy, while the mirror checks that its publisher has it
     DIR/.mirror/CATALOGUE-ID           this mirror made DIR/ID, and may delete it
-    DIR/.mirror/CATALOGUE-ID.keep      this mirror serves DIR/ID and may not delete it, so no other may either
+    DIR/.mirror/CATALOGUE-ID.keep      this mirror serves DIR/ID but did not make it, so none may delete it
     DIR/.mirror/CATALOGUE-ID.leaving   the publisher has served every piece, and deletion has begun
     DIR/.mirror/CATALOGUE-ID-repaired  this mirror has deleted the copy, and lists the damaged files it left
     DIR/.mirror/CATALOGUE.limit        the disk limit that was last requested, which outlasts a home's restore
@@ -22,8 +22,9 @@ import hashlib
 import math
 import os
 import re
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from lanternfish.archive.pointer import CatalogueUri
@@ -124,6 +125,7 @@ class MirrorFolder:
         self._marks = folder / _MARKS
         self.name = hashlib.sha256(catalogue.key).hexdigest()[:12]
         self._quota = DiskQuota(limit)
+        self._measured: dict[ShareUri, int] = {}  # What each copy would take if it shared no file.
         self._limit, self._limit_file = limit, self._marks / f"{self.name}.limit"
 
     def record_limit(self) -> None:
@@ -159,10 +161,9 @@ class MirrorFolder:
         uri: ShareUri,
         earlier: Callable[[str], LocalCollection | None] | None = None,
         *,
-        keep: bool = False,
         former_links: Callable[[], Iterable[str]] = list,
     ) -> DownloadDestination:
-        """Opens a copy for downloading and seeding. With `keep`, no mirror may ever delete a new copy.
+        """Opens a copy for downloading and seeding.
 
         Pieces are reused from the `earlier` edition, and from unfinished copies of its `former_links`.
         """
@@ -177,7 +178,7 @@ class MirrorFolder:
             for folder in [*reversed(self._marks.parents), self._marks]:
                 if not disk.stat(disk.resolve(folder)):
                     disk.make_folder(folder)
-            mark = self._mark(place, _KEEP if keep or self._is_occupied(place) else "")
+            mark = self._mark(place, _KEEP if self._is_occupied(place) else "")
             if not disk.stat(mark):
                 disk.write(mark, 0, b"", 0)
             for path in mark, self._marks, disk.resolve(self._folder):
@@ -208,7 +209,7 @@ class MirrorFolder:
         The scan also finishes interrupted deletions, and restores copies that were withdrawn when the mirror
         last stopped.
         """
-        disk, found = self._disk, {}
+        disk, found, measured = self._disk, {}, {}
         listed = {self.folder_of_copy(uri): uri for uri in offered}
         marks = self._marks_by_place()
         for name in disk.list_folder(self._folder) if disk.stat(self._folder) else []:
@@ -217,10 +218,11 @@ class MirrorFolder:
             if self._mark(place) in marked or self._mark(place, _LEAVING) in marked:
                 self._recover(place)
             uri = listed.get(place)
-            if uri and (measured := self._quota.reserved_bytes_of(uri)):
-                size = measured
+            if uri and uri in self._measured:
+                size = measured[uri] = self._measured[uri]
             elif (uri or self._mark(place) in marked) and (manifest := self._manifest(place)):
                 uri, size = manifest.uri, _measure(manifest)
+                measured[uri] = size
             elif uri:
                 size = offered[uri]
             else:
@@ -232,8 +234,31 @@ class MirrorFolder:
                 found[uri] = MirroredCopy(
                     size, bool(disk.stat(staging / "saved")), marked == [self._mark(place)]
                 )
-        self._quota.reset_to_measured_sizes({uri: copy.size for uri, copy in found.items()})
+        self._measured = measured
+        # Unlisted editions can seldom be deleted, so they pay for the files that they share with later ones.
+        for uri, size in self._bytes_stored_already(sorted(found, key=offered.__contains__)).items():
+            found[uri] = replace(found[uri], size=max(0, found[uri].size - size))
+        self._quota.reset_to_measured_sizes({uri: copy.size for uri, copy in found.items()}, measured)
         return found
+
+    def _bytes_stored_already(self, uris: list[ShareUri]) -> Counter[ShareUri]:
+        """Returns how much of each copy consists of hard links to files of the copies before it."""
+        disk, editions, shared = self._disk, defaultdict(list), Counter[ShareUri]()
+        for uri in uris:
+            for name in {*disk.list_folder(self.folder_of_copy(uri))} - {STAGING_FOLDER}:
+                editions[name].append(uri)
+        for name in (name for name in editions if len(editions[name]) > 1):
+            counted: dict[tuple[int, int], Path] = {}
+            for uri in editions[name]:
+                root = self.folder_of_copy(uri) / name
+                with contextlib.suppress(OSError):  # What cannot be examined is charged in full.
+                    for parts, entry in walk_folder_tree(disk, root):
+                        if entry.kind is EntryKind.FILE:
+                            path = root.joinpath(*parts)
+                            first = counted.setdefault(disk.inode_and_ctime(path), path)
+                            if first != path and disk.is_same_file(first, path):
+                                shared[uri] += entry.size
+        return shared
 
     def measure_replaced_files(self) -> int:
         """Returns the bytes of the damaged files that repairs have set aside. Only a user may delete those.

@@ -1,7 +1,7 @@
 """A limit on the total disk space that several downloads use."""
 
 import threading
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 
 from lanternfish.manifest import ShareUri
 
@@ -14,9 +14,6 @@ class DiskQuota:
         self._lock = threading.Lock()
         self._sizes: dict[ShareUri, int] = {}
         self._recent: set[ShareUri] = set()  # The collections that reserved space since the last recount.
-
-    def reserved_bytes_of(self, uri: ShareUri) -> int | None:
-        return self._sizes.get(uri)
 
     def reserve(self, uri: ShareUri, size: int) -> bool:
         """Reserves `size` bytes. Returns False if the collection is new and would exceed the limit."""
@@ -33,11 +30,12 @@ class DiskQuota:
             self._sizes.pop(uri, None)
             self._recent.discard(uri)
 
-    def reset_to_measured_sizes(self, on_disk: Mapping[ShareUri, int]) -> None:
-        """Replaces the tracked sizes with those measured on disk.
+    def reset_to_measured_sizes(self, on_disk: Mapping[ShareUri, int], exact: Container[ShareUri]) -> None:
+        """Replaces the tracked sizes with those of the copies on disk, of which some are `exact`.
 
         A reservation that has not stored anything yet is kept until the following recount.
         """
         with self._lock:
-            self._sizes = {**on_disk, **{uri: self._sizes[uri] for uri in self._recent}}
+            pending = (uri for uri in self._recent if not (uri in on_disk and uri in exact))
+            self._sizes = {**on_disk, **{uri: self._sizes[uri] for uri in pending}}
             self._recent = set()

@@ -22,12 +22,12 @@ from lanternfish.client.events import (
     Event,
     MirrorFollowsNewEdition,
     MirrorUpToDate,
-    TaskFailed,
 )
-from lanternfish.client.task import close_on_exit, user_message_for_error
+from lanternfish.client.task import close_on_exit
 from lanternfish.client.tasks.curator import MirrorCurator, SharedCopyFinder
-from lanternfish.client.tasks.fetching import AwaitableDownload
+from lanternfish.client.tasks.fetching import AwaitableDownload, event_for_disk_error
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, CatalogueSubscriber
+from lanternfish.client.tasks.unstored_edition import UnstoredEditionReader
 from lanternfish.host import Semaphore, TaskGroup, no_op_callback
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.manifest import Manifest, ShareUri
@@ -141,6 +141,7 @@ class CatalogueMirror:
             public=public,
             job_queue=f"{CATALOGUE_JOB_QUEUE} {disk_name}",
         )
+        self._unstored = UnstoredEditionReader(user, self._subscriber, subscriptions)
         self._news = self._subscriber.news
         self._earlier: dict[ShareUri, CatalogueEntry] = {}
         self._slots = Semaphore(user.host, MAX_CONCURRENT_MIRROR_DOWNLOADS)
@@ -161,7 +162,13 @@ class CatalogueMirror:
 
     @property
     def is_current(self) -> bool:
-        return self._subscriber.is_current
+        return self._subscriber.is_current and not self.awaits_room_for_edition
+
+    @property
+    def awaits_room_for_edition(self) -> bool:
+        """Whether the edition that is being followed is one that a disk could not take."""
+        known, unstored = self._subscriber.subscription, self._unstored.edition
+        return unstored is not None and unstored[0] > ((known and known.version) or 0)
 
     async def run(self) -> None:
         subscriber = self._subscriber
@@ -171,6 +178,7 @@ class CatalogueMirror:
             TaskGroup(self._host) as self._keepers,
         ):
             parts.spawn(subscriber, subscriber.run())
+            parts.spawn(self._unstored, self._unstored.run())
             if self._curator:
                 parts.spawn("pruning", subscriber.prune_editions())
             while not await self._news.wait_until(self._edition, MIRROR_REVIEW_INTERVAL_S):
@@ -216,6 +224,8 @@ class CatalogueMirror:
 
         This edition is mirrored even if a newer one is known, because the newer one may have no seeders.
         """
+        if self.awaits_room_for_edition:
+            return self._unstored.edition
         known = self._subscriber.subscription
         return (
             (known.version, known.catalogue)
@@ -290,7 +300,7 @@ class CatalogueMirror:
             try:
                 has_failed = await self._fetch_and_seed(uri)
             except (StoreError, OSError) as error:
-                self._report(TaskFailed(str(uri), user_message_for_error(error)))
+                self._report(event_for_disk_error(error, str(uri), MIRROR_STALL_TIMEOUT_S))
             finally:
                 self.started.discard(uri)
                 if has_failed:
@@ -322,7 +332,7 @@ class CatalogueMirror:
 
         def claim() -> DownloadDestination:
             destination = self._copies.open_copy(
-                uri, self._editions.latest_saved_edition, keep=not self._curator, former_links=former_links
+                uri, self._editions.latest_saved_edition, former_links=former_links
             )
             with contextlib.suppress(OSError):
                 held.extend(

@@ -14,8 +14,7 @@ from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.store import PartialCopySize, PieceSet
 from lanternfish.swarm.download import Download, disk_job_queue_name
 
-# A stopped download's files can be opened for playback. They are closed again after this long without a read,
-# so that other commands can lock them.
+# A stopped download's files can be opened for playback. They are closed again after this long without a read.
 PLAYBACK_STORE_IDLE_S = 20
 
 

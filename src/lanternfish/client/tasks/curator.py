@@ -235,7 +235,7 @@ class MirrorCurator:
             if await self._shared_among(uri):
                 raise StoreError("you share or publish it")
             await host.await_blocking_job(queue, partial(self._copies.delete_marked_copy, uri))
-            del self._held[uri]
+            await self._note_deletion(uri)
             event: Event = MirrorCopyDeleted(
                 str(uri), f"Deleted the copy in {place} to make room. Its publisher seeds it."
             )
@@ -261,6 +261,16 @@ class MirrorCurator:
         await host.await_blocking_job(queue, no_op_callback)  # Wait for the job that restores the copy.
         self._withdrawn = None
         self._report(event)
+
+    async def _note_deletion(self, deleted: ShareUri) -> None:
+        """Frees only the room of the files that no other edition shares with the copy."""
+        try:
+            found = await self._host.await_blocking_job(
+                self._keeper.job_queue, partial(self._copies.list_copies, self._offered)
+            )
+        except (OSError, StoreError):
+            found, self._to_fetch = {}, []
+        self._held = {uri: found.get(uri, copy) for uri, copy in self._held.items() if uri != deleted}
 
     def _update_estimates(self, tallies: dict[ShareUri, list[TopicTally]]) -> None:
         known, started = self._policy.estimates, self._keeper.started

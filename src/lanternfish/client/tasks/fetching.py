@@ -5,11 +5,21 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Self
 
+from lanternfish.client.events import TaskFailed, WaitingEvent
+from lanternfish.client.task import user_message_for_error
 from lanternfish.host import ConditionVariable, Host
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.store import DownloadDestination, StoreError
+from lanternfish.store.source import FULL_DISK_ERRORS
 from lanternfish.swarm.download import Download, disk_job_queue_name
+
+
+def event_for_disk_error(error: OSError | StoreError, link: str, retry_s: float) -> TaskFailed | WaitingEvent:
+    """Reports that a download could not begin. A full disk is waited out, and so is no failure."""
+    if isinstance(error, OSError) and error.errno in FULL_DISK_ERRORS:
+        return WaitingEvent("disk", f"{error.strerror}. Nothing is lost: make room", retry_s, link)
+    return TaskFailed(link, user_message_for_error(error))
 
 
 class AwaitableDownload:

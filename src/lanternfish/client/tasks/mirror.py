@@ -40,6 +40,7 @@ from lanternfish.store import (
     join_manifest_path,
 )
 from lanternfish.store.selection import join_truncated
+from lanternfish.store.source import FULL_DISK_ERRORS
 
 # The most collections that one node's mirrors may list in all, since each takes about 800 bytes of memory.
 # Beyond this, the mirror with the longest list fails, so that one publisher cannot stop the smaller mirrors.
@@ -92,7 +93,11 @@ class MirrorTask(TransferTask):
         def make_folder() -> Path:
             # If the folder's disk is missing, the mirror waits for the disk instead.
             if not missing_disk_message(home, folder):
-                folder.mkdir(parents=True, exist_ok=True)
+                try:
+                    folder.mkdir(parents=True, exist_ok=True)
+                except OSError as error:
+                    if error.errno not in FULL_DISK_ERRORS:  # Its downloads wait for room, and make it.
+                        raise
                 remember_mount_point(home, folder)
             return LOCAL_DISK.resolve(folder)
 
@@ -318,11 +323,14 @@ class MirrorTask(TransferTask):
     def activity_status(self, now: float) -> dict[str, Any]:
         following = self._mirror and self._mirror.title is not None
         wait = self._latest.get(WaitingEvent)
+        if self._mirror and self._mirror.awaits_room_for_edition:
+            cause = "the newest edition cannot be stored. Check that the disks are there, and have room"
+            wait = WaitingEvent("disk", cause, None)
         return {
             "state": "seeding" if self._outcome else "downloading" if following else "looking",
-            # Once there is an edition, only a wait that blocks the whole node is shown. Any other may concern
-            # a single collection while the rest are downloading.
+            # Once there is an edition, only a wait that blocks the node or the disk is shown. Any other may
+            # concern a single collection while the rest are downloading.
             "waiting": wait.summary_fields()
-            if isinstance(wait, WaitingEvent) and (wait.stage == "blocked" or not following)
+            if isinstance(wait, WaitingEvent) and (wait.stage in ("blocked", "disk") or not following)
             else None,
         }

@@ -113,6 +113,7 @@ class PlaybackStore:
             if (manifest := self._destination.stored_manifest()) is None:
                 raise StoreError("no part of this collection is stored on disk")
             self._store = self._destination.open_piece_store(manifest, request.files)
+            self._destination.release_lock_and_files()  # A player must not hold up an update.
         return self._store
 
 

@@ -36,7 +36,7 @@ from lanternfish.client.tasks.announcing import (
     CataloguePointerAnnouncer,
     look_up_catalogue_pointer,
 )
-from lanternfish.client.tasks.fetching import AwaitableDownload
+from lanternfish.client.tasks.fetching import AwaitableDownload, event_for_disk_error
 from lanternfish.directory import Side
 from lanternfish.host import ConditionVariable, TaskGroup, no_op_callback
 from lanternfish.library.subscriptions import (
@@ -159,6 +159,17 @@ class CatalogueSubscriber:
     @property
     def _is_newest_unobtainable(self) -> bool:
         return bool(self.refusal or (self.subscription and self._is_stalled(self.subscription.newest)))
+
+    @property
+    def held_up_by_disk(self) -> SignedEditionPointer | None:
+        """The newest pointer, if its edition is lacking, and its download cannot begin or cannot store it."""
+        known = self.subscription
+        pointers = filter(None, [self.newest_on_ring, known.newest if known else None])
+        newest = max(pointers, key=lambda one: one.version, default=None)
+        if not newest or self.refusal or (known and (known.version or 0) >= newest.version):
+            return None
+        fetching = self._fetching.get(newest.version)
+        return None if fetching and not fetching.download.has_disk_trouble else newest
 
     def _is_stalled(self, pointer: SignedEditionPointer) -> bool:
         fetching = self._fetching.get(pointer.version)
@@ -361,7 +372,7 @@ class CatalogueSubscriber:
                 self.news.notify()
                 return
             except (StoreError, OSError) as error:
-                self._report(TaskFailed(str(uri), user_message_for_error(error)))
+                self._report(event_for_disk_error(error, str(uri), EDITION_RETRY_S))
             await host.sleep(EDITION_RETRY_S)
 
     def _read(self, path: Path) -> bytes:
@@ -379,11 +390,8 @@ class CatalogueSubscriber:
             return known
         if self._seed:
             self.edition_bytes = self.edition_bytes or len(whole.encode())
-        needed = whole.collections if self._seed else ()
-        items = tuple(
-            CatalogueEntry(one.name, one.link, one.files, one.bytes, earlier=one.earlier) for one in needed
-        )
-        return replace(known, catalogue=Catalogue(whole.title, whole.publisher, items))
+        needed = as_needed_by_mirror(whole) if self._seed else Catalogue(whole.title, whole.publisher, ())
+        return replace(known, catalogue=needed)
 
     async def _remember(
         self, pointer: SignedEditionPointer | None, edition: Path | None = None
@@ -418,6 +426,14 @@ class CatalogueSubscriber:
             except (OSError, Refused) as error:
                 self._storage_error = user_message_for_error(error)
             await self._host.sleep(DISK_RETRY_INTERVAL_S)
+
+
+def as_needed_by_mirror(whole: Catalogue) -> Catalogue:
+    items = (
+        CatalogueEntry(one.name, one.link, one.files, one.bytes, earlier=one.earlier)
+        for one in whole.collections
+    )
+    return Catalogue(whole.title, whole.publisher, tuple(items))
 
 
 async def update_catalogues(

@@ -134,6 +134,10 @@ class Download:
         return self._disk_queue.busy and not self._disk_queue.trouble
 
     @property
+    def has_disk_trouble(self) -> bool:
+        return bool(self._disk_queue.trouble)
+
+    @property
     def is_trickling(self) -> bool:
         return self._waiting is TRICKLING
 
