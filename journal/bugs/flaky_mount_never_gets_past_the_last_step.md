@@ -10,11 +10,13 @@ repeated audit lost all its progress at each error.
 **Fix.** A piece leaves the audit's backlog as soon as it has passed, and only a wait during which the audit makes no progress expires it.
 Progress means that the backlog reaches a new low.
 
-Open, as in earlier releases: the last step must read all the small files without an error, so a collection of many waits until the mount is sound.
-Keeping that progress across attempts was not attempted.
+The last step also had to read all the small files without an error, so a collection of many was never saved (K40). They now join
+each audit once, and count in its backlog from its start. One is read again if its size or date changes, if the audit expires, or if
+the step fails for any other reason than a read.
 
 **Test.** `test_a_download_is_saved_on_a_disk_that_fails_a_read_now_and_then` and `test_rereading_small_files_on_a_flaky_disk_does_not_keep_the_audit_valid`.
-`test_many_small_files_are_saved_on_such_a_disk` is the strict expected failure.
+`test_many_small_files_are_saved_on_such_a_disk` shows the second fix. The second test had relied on that bug to keep its
+download unsaved, so its last small file now fails every time.
 
 **Cost.** On such a mount the audit takes longer, so its first reads are older when the download is saved.
 

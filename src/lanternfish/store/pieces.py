@@ -14,6 +14,7 @@ was taken is checked again.
 """
 
 import errno
+import functools
 import itertools
 import threading
 from collections.abc import Collection, Iterable, Mapping, Sequence
@@ -116,6 +117,8 @@ class PieceStore:
         # The size and modification time of each large file after our last write, to detect writes by other
         # programs.
         self._last_stat: dict[int, FileStat | None] = {}
+        # The small files as they were when they joined an audit that a read error has cut short.
+        self._small_files_in_audit: dict[int, FileStat | None] = {}
         drafts = self._scan_existing_files()
         # Files saved earlier stay selected, so that they are fetched again if they turn out to be corrupted.
         if files is not None:
@@ -265,14 +268,20 @@ class PieceStore:
 
     @property
     def audit_backlog(self) -> int:
-        return len(self._unaudited)
+        """It includes the small files, which join the audit at its last step."""
+        return len(self._unaudited) + (0 if self._small_files_in_audit else self._small_piece_count)
+
+    @functools.cached_property
+    def _small_piece_count(self) -> int:
+        return sum(not self.manifest.proof_size(piece) for piece in self.wanted_pieces())
 
     def pieces_awaiting_audit(self, most: int | None = None) -> list[int]:
         """Returns up to `most` stored pieces that still have to be read back and verified."""
         return list(itertools.islice(self._unaudited, most))
 
     def mark_all_for_audit(self) -> None:
-        """Marks every stored piece of a large file to be read back and verified again."""
+        """Marks every stored piece to be read back and verified again."""
+        self._small_files_in_audit = {}
         self._mark_large_for_audit(self._held)
 
     def _mark_large_for_audit(self, pieces: Iterable[int]) -> None:
@@ -437,18 +446,23 @@ class PieceStore:
         with self._place.locked(), self._move_lock:
             locations.recover_interrupted_moves()
             drafts = self._scan_existing_files()
-            for file in self._files:
-                size = files[file].size
-                if size <= PIECE_SIZE or (file not in locations.at_final_path and drafts.get(file) != size):
-                    self._mark_for_audit(file)
             # Read the modification times before the audit. Otherwise an edit made just after the audit would
             # be recorded as the time of a verified file.
             entries = {file: self._disk.stat(locations.path_of(file)) for file in self._files}
+            small = {file: entry for file, entry in entries.items() if files[file].size <= PIECE_SIZE}
+            for file, entry in entries.items():
+                if file in small:
+                    if not (entry and entry == self._small_files_in_audit.get(file)):
+                        self._mark_for_audit(file)
+                elif file not in locations.at_final_path and drafts.get(file) != files[file].size:
+                    self._mark_for_audit(file)
+            self._small_files_in_audit = small
             self._mark_changed_for_audit(self._last_stat)
             wanted = self.wanted_pieces()
-            # Large files come first, because their progress outlasts a read error.
+            # Small files come last, because nothing watches them for writes by other programs.
             pending = wanted.filter_members(self._unaudited)
             self.reverify_pieces(sorted(pending, key=lambda piece: not self.manifest.proof_size(piece)))
+            self._small_files_in_audit = {}
             if missing := wanted - self._held:
                 raise DamagedPiecesError(missing)
             for file in locations.files_with_spares():

@@ -76,7 +76,8 @@ def draft_of_the_film(reader):
     return OUT.joinpath(*max((one.size, parts) for parts, one in files if one.kind is EntryKind.FILE)[1])
 
 
-def test_rereading_small_files_on_a_flaky_disk_does_not_keep_the_audit_valid(monkeypatch):
+@pytest.mark.parametrize("rotten", [0, 1], ids=["large", "small"])
+def test_rereading_small_files_on_a_flaky_disk_does_not_keep_the_audit_valid(monkeypatch, rotten):
     def move_into_place(store, real=PieceStore.verify_and_move_into_place):
         nonlocal reads_left
         reads_left = 2 + 4 * (len(failures) % 3)  # Each attempt fails at another place.
@@ -87,7 +88,8 @@ def test_rereading_small_files_on_a_flaky_disk_does_not_keep_the_audit_valid(mon
 
     def read(path, *rest):
         nonlocal reads_left
-        if is_flaky and "draft" in path.parts and (reads_left := reads_left - 1) < 0:
+        is_last = path.match([*album.files][-1])  # Without this, the attempts would add up to a whole audit.
+        if is_flaky and "draft" in path.parts and ((reads_left := reads_left - 1) < 0 or is_last):
             failures.append(world.sim.now)
             raise OSError(errno.ETIMEDOUT, "Connection timed out")
         return real_read(path, *rest)
@@ -102,7 +104,9 @@ def test_rereading_small_files_on_a_flaky_disk_does_not_keep_the_audit_valid(mon
     monkeypatch.setattr(PieceStore, "verify_and_move_into_place", move_into_place)
     world.sim.run_until(lambda: failures)
     world.sim.run(30)
-    reader.disk.rot(draft_of_the_film(reader), 5)
+    assert not reader.saved_at
+    draft = next(one for one in draft_of_the_film(reader).parents if one.name == "draft")
+    reader.disk.rot(draft / [*album.files][rotten], 5)
     world.sim.listeners.insert(0, lambda machine, event: setattr(reader, "verified", 0))
     world.sim.run(30)
     is_flaky = False
@@ -110,7 +114,6 @@ def test_rereading_small_files_on_a_flaky_disk_does_not_keep_the_audit_valid(mon
     assert reader.machine.reported("repairing")
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="The last step reads all small files in one go.")
 def test_many_small_files_are_saved_on_such_a_disk(monkeypatch):
     def read(path, *rest):
         if "draft" in path.parts and next(reads) % 10 == 9:

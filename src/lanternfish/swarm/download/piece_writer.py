@@ -228,7 +228,7 @@ class PieceWriter:
         """One long wait expires the audit. Short ones do not add up, or a flaky disk could never pass it."""
         waited_s, backlog = self._disk_queue.waited_s, self._store.audit_backlog
         self._has_audit_stalled |= waited_s - self._waited_before_progress_s > self._audit_validity_s
-        # Only a new low is progress, because each attempt to save puts the small files back in the backlog.
+        # Only a new low is progress, because files that change are put back in the backlog.
         if backlog < self._backlog:
             self._backlog, self._waited_before_progress_s = backlog, waited_s
 
