@@ -8,6 +8,7 @@ from tests.model.confirming import Confirming
 from tests.model.mirroring import Mirroring
 from tests.model.nesting import Nesting
 from tests.model.reading import Reading
+from tests.model.sampling import Sampling
 from tests.model.sharing import Sharing
 
 STEPS_IN_A_RUN = 50
@@ -19,7 +20,7 @@ class Everything(Sharing, Reading, Mirroring):
 
 SCENES = {
     scene.__name__.lower(): scene
-    for scene in (Sharing, Reading, Mirroring, Everything, Nesting, Competing, Confirming)
+    for scene in (Sharing, Reading, Mirroring, Everything, Nesting, Competing, Confirming, Sampling)
 }
 
 
