@@ -5,6 +5,7 @@ import math
 import os
 import threading
 import warnings
+from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, Self
@@ -26,7 +27,9 @@ from lanternfish.client.events import (
 )
 from lanternfish.client.one_shot_requests import coroutine_for_request
 from lanternfish.client.task import TransferTask, close_on_exit
+from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.client.tasks.one_shots import OnDemandPieceFetcher, run_to_end
+from lanternfish.client.tasks.stored_download import absent_name_message
 from lanternfish.library.library import Library
 from lanternfish.library.requests import (
     CollectionDescription,
@@ -40,8 +43,10 @@ from lanternfish.library.requests import (
 )
 from lanternfish.library.restores import HomeSummary, confirm_home, describe_home
 from lanternfish.library.subscriptions import describe_replacement
-from lanternfish.library.validation import normalise_catalogue_link, parse_citation
-from lanternfish.manifest import Manifest
+from lanternfish.library.validation import normalise_catalogue_link, parse_citation, with_exact_link
+from lanternfish.manifest import Manifest, ShareUri
+from lanternfish.manifest.citation import Citation
+from lanternfish.manifest.names import is_within
 from lanternfish.runtime import EventLoopDriver, Home, Refused, UdpSockets
 from lanternfish.runtime.bridge import ThreadBridge
 from lanternfish.runtime.network_file import (
@@ -63,12 +68,17 @@ StrPath = str | os.PathLike[str]
 _Request = DownloadRequest | ShareRequest | PublishCatalogueRequest
 
 
+class _AbsentFileError(Refused, FileNotFoundError):
+    """A link names a file that its collection lacks."""
+
+
 class _Callers:
     """The calls that have asked for one transfer, from whichever threads."""
 
     def __init__(self) -> None:
         self.lock = threading.Lock()
         self.count = 0  # How many have not returned.
+        self.rounds = Counter[int]()  # How many of those follow each request. Identical calls share one.
         self.task: TransferTask | None = None
         self.seeded_task: TransferTask | None = None
 
@@ -185,15 +195,20 @@ class Lanternfish:
         if only is not None and (found.path or not patterns):
             raise Refused("`only` must name some files, and is for a link that names none itself.")
         request = DownloadRequest(
-            found.link,
+            str(Citation(ShareUri.parse(found.link), found.path)),
             os.path.abspath(to),
-            only=[found.path] if found.path else patterns,
+            only=patterns,
             seed=bool(seed),
             public=bool(public),
             replace=replace,
             background=bool(background),
         )
-        saved = self._perform(request, progress, waiting)
+        try:
+            saved = self._perform(with_exact_link(request), progress, waiting)
+        except Refused as refusal:
+            if found.path and absent_name_message(found.path) in str(refusal):
+                raise _AbsentFileError(str(refusal)) from None
+            raise
         assert isinstance(saved, DownloadSaved)
         return Path(saved.path)
 
@@ -223,7 +238,7 @@ class Lanternfish:
         manifest = self._manifests.get(found.link) or self._bridge.run(self._fetch_manifest(found.link))
         self._remember(manifest)
         every = (FileInfo("/".join(file.path), file.size) for file in manifest.files)
-        if files := [one for one in every if not found.path or f"{one.path}/".startswith(f"{found.path}/")]:
+        if files := [one for one in every if not found.path or is_within(one.path, found.path)]:
             return files
         raise FileNotFoundError(f"{manifest.name} has no file {found.path!r}")
 
@@ -341,8 +356,7 @@ class Lanternfish:
     ) -> Event:
         """Adds a transfer, blocks until it is saved or shared, and returns the event that says so."""
         self._require_confirmed_home()
-        with self._as_caller_of(request) as callers:
-            task, round = self._bridge.run(self._client.add_transfer(request))
+        with self._as_caller_of(request) as callers, self._submitted(request, callers) as (task, round):
             callers.task, call = task, _Call()
             try:
                 while isinstance(
@@ -359,6 +373,23 @@ class Lanternfish:
                     if notice := self._bridge.run(_notice_of(task)):
                         warnings.warn(notice, stacklevel=3)
             return found
+
+    @contextlib.contextmanager
+    def _submitted(self, request: _Request, callers: _Callers) -> Iterator[tuple[TransferTask, int]]:
+        """Adds a request. A download's ends with the last call that awaits it, and holds up no other."""
+        if not isinstance(request, DownloadRequest):
+            yield self._bridge.run(self._client.add_transfer(request))
+            return
+        with callers.lock:
+            task, round = self._bridge.run(self._client.add_transfer(request))
+            callers.rounds[round] += 1
+        try:
+            yield task, round
+        finally:
+            assert isinstance(task, DownloadTask)
+            with callers.lock, contextlib.suppress(Refused):  # The node may have been closed.
+                callers.rounds -= Counter([round])
+                self._bridge.run(task.abandon_requests_except({*callers.rounds}))
 
     @contextlib.contextmanager
     def _as_caller_of(self, request: _Request) -> Iterator[_Callers]:

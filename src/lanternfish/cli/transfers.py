@@ -107,14 +107,15 @@ def get(
     Give - as the LINK to read it from stdin, where other users of this machine cannot see it.
     """
     from lanternfish.library.requests import DownloadRequest
+    from lanternfish.manifest.citation import Citation
 
     replace = Path(replace).name if replace else None
     if only and link.path:
         raise click.UsageError("This link names a file or folder already, so it takes no --only.")
     request = DownloadRequest(
-        str(_exact_link(common, link, limits)),
+        str(Citation(_exact_link(common, link, limits), link.path)),
         os.path.abspath(to),
-        only=[link.path] if link.path else [*only],
+        only=[*only],
         seed=seed,
         public=public,
         circuits=circuits,
@@ -215,19 +216,22 @@ def share(
 def files(common: CommonOptions, link: "Citation", limits: "Limits") -> None:
     """List a collection's files without fetching them."""
     from lanternfish.library.requests import ListFiles
+    from lanternfish.manifest.names import is_within, shown
 
-    print_event = print_event_json if common.json else EventPrinter()
+    print_event, absent = print_event_json if common.json else EventPrinter(), list[str]()
 
     def show(event: Event, now: float) -> None:
         if event["event"] != "listed":
             print_event(event, now)
             return
-        within = f"{link.path}/" if link.path else ""
         listed = [
-            (index, *one) for index, one in enumerate(event["files"]) if f"{one[0]}/".startswith(within)
+            (index, *one)
+            for index, one in enumerate(event["files"])
+            if not link.path or is_within(one[0], link.path)
         ]
         if not listed:
-            print_notice(f"{event['name']} has no file or folder {link.path}.")
+            absent.append(f"{event['name']} has no file or folder {shown(link.path)}.")
+            return
         for index, path, size in listed:
             if common.json:
                 print_json({"event": "file", "index": index, "path": path, "size": size})
@@ -240,6 +244,8 @@ def files(common: CommonOptions, link: "Citation", limits: "Limits") -> None:
         common, "files", ListFiles(str(_exact_link(common, link, limits))), limits, show
     ):
         raise error_for_early_stop("Stopped before the list of files arrived. Run the same command again.")
+    if absent:
+        raise Refused(absent[0])
 
 
 @click.command()

@@ -6,7 +6,7 @@ from functools import partial
 from lanternfish.client.task import TaskContext, TransferTask
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.library import requests
-from lanternfish.library.validation import normalise_share_link, refusal_after_withdrawal
+from lanternfish.library.validation import refusal_after_withdrawal, with_exact_link
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime.errors import Refused
 from lanternfish.swarm.download import disk_job_queue_name
@@ -24,7 +24,8 @@ async def store_requests(
         # Use the download's own queue, so that a download that was just removed has released its folder
         # first.
         case requests.DownloadRequest():
-            queue = disk_job_queue_name(ShareUri.parse(link := normalise_share_link(request.link)))
+            request = with_exact_link(request)
+            queue = disk_job_queue_name(ShareUri.parse(link := request.link))
             for task in [*tasks_by_subject.get(link, ())] if request.only else ():
                 if isinstance(task, DownloadTask):
                     await task.require_patterns_match_files(request.only)

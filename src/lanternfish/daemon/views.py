@@ -19,6 +19,7 @@ from lanternfish.client.tasks.publish import PublishTask
 from lanternfish.library.requests import DownloadRequest, MirrorCatalogueRequest
 from lanternfish.library.rounds import union_of_files
 from lanternfish.manifest import PIECE_SIZE, Manifest
+from lanternfish.manifest.names import composed
 from lanternfish.runtime.traffic_meter import TrafficMeter
 from lanternfish.store import LOCAL_DISK, LocalCollection, PieceSet, join_manifest_path
 from lanternfish.store.saved import DownloadRecord
@@ -301,12 +302,14 @@ def render_piece_map(contents: TransferSnapshot | None) -> dict[str, Any]:
 def list_files(
     contents: TransferSnapshot, indices: list[int] | None, search: str, offset: int, limit: int
 ) -> dict[str, Any]:
-    manifest, search = contents.manifest, search.casefold()
+    manifest, search = contents.manifest, composed(search).casefold()
     matches: Collection[int] = range(len(manifest.files))
     if indices is not None:
         matches = [index for index in indices if index in matches]
     if search:
-        matches = [index for index in matches if search in "/".join(manifest.files[index].path).casefold()]
+        matches = [
+            index for index in matches if search in composed("/".join(manifest.files[index].path)).casefold()
+        ]
     files = [_file(contents, index) for index in list(matches)[offset : offset + limit]]
     saved = _saved_files(contents, [one["index"] for one in files if one["verified_bytes"] == one["size"]])
     return {"matches": len(matches), "files": [one | {"saved": one["index"] in saved} for one in files]}

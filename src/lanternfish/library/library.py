@@ -63,8 +63,8 @@ from lanternfish.library.validation import (
     format_as_sentence,
     has_staging_folder,
     normalise_catalogue_link,
-    normalise_share_link,
     require_readable_path,
+    with_exact_link,
 )
 from lanternfish.library.withdrawals import (
     before_first_withdrawal,
@@ -417,10 +417,9 @@ class Library:
         return request.with_rules(rules[request.path])
 
     def _validated_get(self, request: DownloadRequest) -> DownloadRequest:
+        request = with_exact_link(request)
         files = (request.files or []) if request.only else request.files
-        request = replace(
-            request, link=normalise_share_link(request.link), to=absolute_path(request.to), files=files
-        )
+        request = replace(request, to=absolute_path(request.to), files=files)
         if request.public and not request.seed:
             raise Refused("Only seeding can be public, so `public` needs `seed`.")
         if request.seed:  # Exclusions also apply to a download that is seeded, so load the latest ones.

@@ -7,7 +7,7 @@ because a later request takes the place of the one before.
 """
 
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 
 from msgspec.structs import replace
 
@@ -129,7 +129,16 @@ def with_matches(files: Sequence[int], transfer: Transfer) -> Transfer:
     return replace(transfer, request=request, asked=transfer.asked or get)
 
 
-def with_patterns_refused(reason: str, transfer: Transfer) -> Transfer:
+def abandoned_except(awaited: Collection[int], progress: ResumeData, transfer: Transfer) -> Transfer:
+    """Ends the unfinished requests for which nobody waits any more. Their verified pieces stay on disk."""
+    transfer = replace(transfer, waiting=tuple(one for one in transfer.waiting if one.round in awaited))
+    is_awaited = any(round in awaited for round in transfer.rounds)
+    if is_awaited or result_so_far(transfer, progress):
+        return transfer
+    return with_request_ended("The request was given up.", transfer)
+
+
+def with_request_ended(reason: str, transfer: Transfer) -> Transfer:
     """Ends the running request for good. Unless another is waiting, the download keeps what it had."""
     get, transfer = _get(transfer), replace(ended(transfer, RequestResult(error=reason)), refusal=reason)
     if transfer.waiting:

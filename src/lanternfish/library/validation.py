@@ -18,6 +18,7 @@ from lanternfish.store import STAGING_FOLDER, StoreError, staging_folder_name
 from lanternfish.store.selection import join_truncated
 
 MAX_NAMES_SHOWN = 3
+LITERAL_NAME_PREFIX = "/"  # A pattern of `only` that begins so has no wildcards.
 
 LinkT = TypeVar("LinkT")
 FixityOptionsT = TypeVar("FixityOptionsT", bound=FixityCheckOptions)
@@ -42,6 +43,14 @@ def normalise_share_link(text: str) -> str:
     if not isinstance(uri := parse_citation(text).collection, ShareUri):
         raise Refused("This link follows a catalogue's editions. Give the link of one edition here.")
     return str(uri)
+
+
+def with_exact_link(request: DownloadRequest) -> DownloadRequest:
+    """Turns the file or folder that a download's link may name into the download's selection."""
+    if (path := parse_citation(request.link).path) and (request.only or request.files):
+        raise Refused("This link names a file or folder already, so no others can be chosen with it.")
+    only = [LITERAL_NAME_PREFIX + path] if path and request.files is None else request.only
+    return replace(request, link=normalise_share_link(request.link), only=only)
 
 
 def parse_citation(text: str) -> Citation:

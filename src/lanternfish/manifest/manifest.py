@@ -12,6 +12,7 @@ from typing import NamedTuple
 from lanternfish.manifest import merkle
 from lanternfish.manifest.encoding import BadManifest, ManifestFile, decode_manifest, encode_manifest
 from lanternfish.manifest.merkle import HASH_SIZE, MERKLE_BLOCK_SIZE, PIECE_SIZE, ceil_div
+from lanternfish.manifest.names import composed
 from lanternfish.manifest.share_uri import MAX_MANIFEST_BYTES, ShareUri
 
 # This many pieces hold 256 GiB. The count is limited because a downloader keeps a few bytes of state for
@@ -91,7 +92,10 @@ class Manifest:
     def find_file(self, path: str) -> int | None:
         """Returns the index of the file that has this path, with slashes between its names."""
         index = bisect_left(self.files, parts := tuple(path.split("/")), key=lambda file: file.path)
-        return index if index < len(self.files) and self.files[index].path == parts else None
+        if index < len(self.files) and self.files[index].path == parts:
+            return index
+        paths, wanted = (composed("/".join(file.path)) for file in self.files), composed(path)
+        return next((index for index, one in enumerate(paths) if one == wanted), None)
 
     def pieces_of_file(self, file_index: int) -> range:
         size = self.files[file_index].size

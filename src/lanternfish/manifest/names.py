@@ -34,6 +34,16 @@ def file_name_collision_key(name: str) -> str:
     return name.casefold().rstrip(". ")
 
 
+def composed(text: str) -> str:
+    """Writes accents as keyboards do. A manifest never has two names that differ only in that."""
+    return unicodedata.normalize("NFC", text)
+
+
+def is_within(path: str, name: str) -> bool:
+    """Whether a path in a collection is the file `name`, or lies in the folder `name`."""
+    return f"{composed(path)}/".startswith(f"{composed(name).rstrip('/')}/")
+
+
 def shown(text: object) -> str:
     """Replaces unprintable characters, so that any text can be shown safely on one line of a terminal."""
     return _UNPRINTABLE.sub("\N{REPLACEMENT CHARACTER}", str(text))

@@ -121,6 +121,15 @@ class DownloadTask(TransferTask):
         if self.transfer.waiting:
             await self._amend(partial(rounds.advanced, progress=self.resume_data))
 
+    async def abandon_requests_except(self, awaited: Collection[int]) -> None:
+        def change(transfer: Transfer) -> Transfer:
+            return rounds.abandoned_except(awaited, self.resume_data, transfer)
+
+        # An amendment is dropped if another round begins meanwhile.
+        while self.client.transfers.get(self.id) is self and change(self.transfer) != self.transfer:
+            amend = partial(self.client.library.amend_transfer, self.id, self.transfer.round, change)
+            await self.client.run_library_transaction(amend)
+
     def _note_result(self, result: RequestResult | None) -> None:
         self.update_resume_data(result=result and replace(result, round=self.transfer.round))
 
@@ -202,7 +211,7 @@ class DownloadTask(TransferTask):
                 self._queue, partial(match_patterns, manifest, patterns)
             )
             if refusal := unmatched_pattern_message(manifest, matches):
-                await self._amend(partial(rounds.with_patterns_refused, refusal))
+                await self._amend(partial(rounds.with_request_ended, refusal))
                 raise Refused(refusal)
             await self._amend(partial(rounds.with_matches, [*itertools.chain(*matches.values())]))
         if self.request.files == []:

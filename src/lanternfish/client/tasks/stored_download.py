@@ -6,8 +6,9 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish.library.requests import DownloadRequest
-from lanternfish.library.validation import errors_as_refusals, has_staging_folder
+from lanternfish.library.validation import LITERAL_NAME_PREFIX, errors_as_refusals, has_staging_folder
 from lanternfish.manifest import Manifest, ShareUri, shown
+from lanternfish.manifest.names import composed
 from lanternfish.runtime.disks import missing_disk_message
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
@@ -117,8 +118,14 @@ class PlaybackStore:
         return self._store
 
 
+def absent_name_message(name: str) -> str:
+    return f"has no file or folder {name!r}; list them with `files`"
+
+
 def unmatched_pattern_message(manifest: Manifest, matches: dict[str, list[int]]) -> str | None:
     for pattern in (pattern for pattern, files in matches.items() if not files):
+        if pattern.startswith(LITERAL_NAME_PREFIX):
+            return f"{manifest.name} {absent_name_message(pattern.removeprefix(LITERAL_NAME_PREFIX))}"
         return f"no file of {manifest.name} matches {pattern!r}; list them with `files`"
     return None
 
@@ -127,14 +134,15 @@ def match_patterns(manifest: Manifest, patterns: list[str]) -> dict[str, list[in
     """Returns the indexes of the files that each pattern matches.
 
     A pattern names a file or a folder inside the collection. If none has that very name, it may contain
-    wildcards.
+    wildcards, unless it begins with `LITERAL_NAME_PREFIX`.
     """
-    paths = ["/".join(file.path) for file in manifest.files]
+    paths = [composed("/".join(file.path)) for file in manifest.files]
 
     def matches(pattern: str) -> list[int]:
-        named = f"{pattern.rstrip('/')}/"
+        named = f"{pattern.removeprefix(LITERAL_NAME_PREFIX).rstrip('/')}/"
+        # No path begins with the prefix, so a literal name matches nothing as a wildcard.
         return [index for index, path in enumerate(paths) if f"{path}/".startswith(named)] or [
             index for index, path in enumerate(paths) if fnmatchcase(path, pattern)
         ]
 
-    return {pattern: matches(pattern) for pattern in patterns}
+    return {pattern: matches(composed(pattern)) for pattern in patterns}
