@@ -10,6 +10,7 @@ from lanternfish.directory import Side
 from lanternfish.directory.client.guards import PRIMARY_GUARD_COUNT
 from lanternfish.onion.seed_guards import (
     DOWNLOAD_WAITS_MESSAGE,
+    FREE_RELAYS_FAIL_MESSAGE,
     SEEDING_WAITS_MESSAGE,
     UNWRITABLE_HOME_MESSAGE,
 )
@@ -121,6 +122,44 @@ def test_a_download_avoids_the_reserves_of_a_share_that_began_and_was_killed_aft
         MAPS.uri, DownloadDestination(MAPS.uri, OUT, disk=reader.disk), scene.sim.now, circuits=8
     )
     scene.sim.run(25)
+    assert not scene.next_to_both()
+
+
+def end_a_share(scene):
+    """Returns the `seed` relays that never heard from a share, which has just been killed."""
+    sharer = scene.share()
+    scene.world.settle()
+    sharer.machine.kill()
+    sharer.machine.host.other_commands.close()
+    return [one for one in scene.world.relays[:-5] if not scene.sent[sharer.machine, one.address]]
+
+
+@pytest.mark.parametrize("seed_relays", [4, 7])
+def test_a_download_waits_for_a_dead_relay_rather_than_meet_at_a_former_guard(scene_with, seed_relays):
+    scene = scene_with(seed_relays)
+    strangers = end_a_share(scene)
+    for machine in *strangers, *scene.world.authorities[1:]:  # Without a majority, the dead stay listed.
+        machine.kill()
+    reader = scene.get()
+    scene.sim.run(60)
+    assert strangers and not reader.verified and FREE_RELAYS_FAIL_MESSAGE in causes(reader)
+    for relay in strangers:
+        relay.restart()
+    scene.sim.run_until(lambda: reader.saved_at, 180)
+    assert not scene.next_to_both()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/download_meets_at_a_former_guard.md"
+)
+@pytest.mark.parametrize(("seed_relays", "is_emptied"), [(3, False), (4, True)])
+def test_a_download_never_meets_at_a_former_guard(scene_with, tmp_path, seed_relays, is_emptied):
+    scene = scene_with(seed_relays)
+    end_a_share(scene)
+    for file in [*tmp_path.glob("user.db*")] if is_emptied else ():
+        file.unlink()
+    reader = scene.get()
+    scene.sim.run_until(lambda: reader.saved_at, 120)
     assert not scene.next_to_both()
 
 

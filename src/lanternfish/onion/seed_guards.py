@@ -44,6 +44,10 @@ DOWNLOAD_WAITS_MESSAGE = (
     " showing one relay both addresses. Pause your shares and restart this download, or wait for more relays"
     " or for a hidden seeder"
 )
+FREE_RELAYS_FAIL_MESSAGE = (
+    "this home has seeded through every seed relay that answers, so a public seeder cannot be met without"
+    " showing one relay both addresses. The download goes on when another relay answers"
+)
 
 
 @dataclass(slots=True, repr=False)
@@ -76,7 +80,8 @@ class SeedGuards:
         self.is_seeding = False
         self.is_hidden = True
         self.may_download = False  # Whether a download could begin at any time, as in a mirror.
-        self.download_waits = False  # Whether the latest search for a rendezvous point found all claimed.
+        self.download_waits = False  # Whether the latest search found no rendezvous point that works.
+        self._download_wait_message = DOWNLOAD_WAITS_MESSAGE
         self._host = host
         self._links = links
         self._directory_client = directory_client
@@ -111,7 +116,7 @@ class SeedGuards:
     @property
     def download_wait_reason(self) -> str:
         """A message for the user that says why `download_waits`."""
-        return DOWNLOAD_WAITS_MESSAGE if self._claims.can_be_shown() else UNWRITABLE_HOME_MESSAGE
+        return self._download_wait_message if self._claims.can_be_shown() else UNWRITABLE_HOME_MESSAGE
 
     def choose_rendezvous_point(self, downloading: PathSelector, now: float) -> Relay | None:
         """Chooses a relay at which to meet a public seeder, or returns None if there is none for now."""
@@ -121,17 +126,19 @@ class SeedGuards:
         sample = self.paths.sampled_guards(now)
         point = self._draw_unclaimed(downloading, self._avoided(), now)
         if point is None or downloading.has_failed_recently(point, now):
-            point = self._draw_unclaimed(downloading, [], now)
-        self.download_waits = point is None and bool(sample)
+            point = self._draw_unclaimed(downloading, self._barred(), now)
+        is_failing = bool(point and downloading.has_failed_recently(point, now) and self._barred())
+        self.download_waits = is_failing or (point is None and bool(sample))
+        self._download_wait_message = FREE_RELAYS_FAIL_MESSAGE if is_failing else DOWNLOAD_WAITS_MESSAGE
         return point
 
     def is_avoided(self, relay: Relay) -> bool:
         """Whether downloads avoid a relay as a seeding guard, or as one that is related to such a guard."""
         return self.paths.is_related(relay, self._avoided())
 
-    def is_in_use(self, relay: Relay) -> bool:
-        """Whether this command seeds through a relay, or through a related one."""
-        return self.paths.is_related(relay, self.claimed_guards)
+    def is_barred(self, relay: Relay) -> bool:
+        """Whether no download may use a relay, even if all others fail. See `_barred`."""
+        return self.paths.is_related(relay, [*self.claimed_guards, *self._barred()])
 
     def claim_rendezvous_point(self, circuit: Circuit, collection: Hashable, now: float) -> bool:
         """Keeps the home from seeding through a circuit's last hop until the collection has been fetched.
@@ -158,6 +165,15 @@ class SeedGuards:
             for place, guard in enumerate(self.paths.sample)
             if place == 0 or self._keeps_reserves or not self.paths.is_unused_guard(guard)
         ]
+
+    def _barred(self) -> list[Relay]:
+        """Returns the guards that have seen the home's address, unless no other `seed` relay is listed."""
+        used = [guard for guard in self.paths.sample if not self.paths.is_unused_guard(guard)]
+        return used if self._lists_another_seed_relay(used) else []
+
+    def _lists_another_seed_relay(self, taken: list[Relay]) -> bool:
+        relays = listed.relays if (listed := self._directory_client.current) else ()
+        return any(relay.side is Side.SEED and not self.paths.is_related(relay, taken) for relay in relays)
 
     def _share_need_for_reserves(self) -> None:
         others, is_needed = self._host.other_commands, self.is_hidden and self._has_whole_copy()
@@ -203,11 +219,8 @@ class SeedGuards:
         Keeping the only guard stops all seeding, and a download may never find a public seeder. A node with a
         whole copy to offer therefore keeps it only briefly. A download that needs it has claimed it by then.
         """
-        listed, taken = self._directory_client.current, [guard, *self.claimed_guards]
-        if not (self.may_download or self._is_downloading(None)) or any(
-            relay.side is Side.SEED and not self.paths.is_related(relay, taken)
-            for relay in (listed.relays if listed else ())
-        ):
+        may_download = self.may_download or self._is_downloading(None)
+        if not may_download or self._lists_another_seed_relay([guard, *self.claimed_guards]):
             return False
         if self._guards or not self._has_whole_copy():
             return True

@@ -200,7 +200,7 @@ class RendezvousCircuit:
 
     def _ends_at_own_guard(self) -> bool:
         point, own = self.circuit.path[-1], self._circuits.seed_guards
-        return bool(own and (own.is_in_use(point) or (own.is_avoided(point) and not self._is_last_resort)))
+        return bool(own and (own.is_barred(point) or (own.is_avoided(point) and not self._is_last_resort)))
 
     def _on_circuit_open(self, _reply: bytes, now: float) -> None:
         self._on_ready(self, now)
