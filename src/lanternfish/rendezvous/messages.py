@@ -173,21 +173,20 @@ class DescriptorPage:
     latest: int
     hot: bool
     descriptors: tuple[bytes, ...] = field(repr=False)
+    refilling: bool = (
+        False  # Whether the relay restarted so lately that seeders may have yet to announce again.
+    )
 
     def encode(self) -> bytes:
         serials = self.after.to_bytes(4) + self.through.to_bytes(4) + self.latest.to_bytes(4)
-        return serials + bytes([self.hot, len(self.descriptors)]) + b"".join(self.descriptors)
+        descriptors = bytes([len(self.descriptors)]) + b"".join(self.descriptors)
+        return serials + bytes([self.hot]) + descriptors + b"\1" * self.refilling
 
     @classmethod
     def read(cls, reader: Reader) -> "DescriptorPage":
         after, through, latest, hot = reader.uint(4), reader.uint(4), reader.uint(4), bool(reader.uint(1))
-        return cls(
-            after,
-            through,
-            latest,
-            hot,
-            tuple(reader.take(ENCRYPTED_DESCRIPTOR_SIZE) for _ in range(reader.uint(1))),
-        )
+        descriptors = tuple(reader.take(ENCRYPTED_DESCRIPTOR_SIZE) for _ in range(reader.uint(1)))
+        return cls(after, through, latest, hot, descriptors, bool(reader.remaining and reader.uint(1)))
 
 
 @dataclass(frozen=True, slots=True)

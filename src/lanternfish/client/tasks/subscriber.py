@@ -103,7 +103,7 @@ class CatalogueSubscriber:
         self._seed = seed
         self._purpose = purpose
         self._public = public
-        self._first_pointer_at = math.inf
+        self._first_pointer_at = self._whole_answer_at = math.inf
         self._has_asked_ring = False
         # An update must not bring back a catalogue from which the user has unsubscribed since it began.
         self._was_followed, self.is_unsubscribed = purpose == "update", False
@@ -122,6 +122,12 @@ class CatalogueSubscriber:
         """The newest pointer found on the ring, which may be older than the stored one."""
         return next(iter(self._heard), None)
 
+    @property
+    def is_behind(self) -> bool:
+        """Whether the stored edition is not known to be the newest."""
+        has_heard = self.newest_on_ring and self._whole_answer_at < math.inf
+        return not (has_heard and self.subscription and self.subscription.has_newest_edition)
+
     def is_receiving(self, within_s: float, now: float) -> bool:
         """Whether some of an edition has arrived lately, or a whole one is being stored."""
         if self._storing and not self._storage_error:
@@ -135,7 +141,7 @@ class CatalogueSubscriber:
         if (
             not self.newest_on_ring
             or not self.subscription
-            or now < self._first_pointer_at + POINTER_LOOKUP_GRACE_S
+            or now < max(self._first_pointer_at, self._whole_answer_at) + POINTER_LOOKUP_GRACE_S
         ):
             return False
         if self.refusal:
@@ -181,6 +187,8 @@ class CatalogueSubscriber:
             return "you have unsubscribed from it meanwhile"
         if self._storage_error:
             return self._storage_error
+        if self.newest_on_ring and self._whole_answer_at == math.inf:
+            return "the relays that list it have just restarted, and may not know its newest edition yet"
         if self.newest_on_ring:
             has_older = self.subscription and self.subscription.catalogue
             return "the newest edition has not arrived" + ", so the one here is outdated" * bool(has_older)
@@ -211,8 +219,9 @@ class CatalogueSubscriber:
             self.news.notify()
 
         async def note_answer() -> None:
-            while not lookup.answered:
+            while self._host.now < lookup.whole_answer_at:
                 await self._host.sleep(UPDATE_POLL_INTERVAL_S)
+            self._whole_answer_at = lookup.whole_answer_at
             await self._host.sleep(POINTER_LOOKUP_GRACE_S)
             self._has_asked_ring = True
             self.news.notify()
@@ -224,8 +233,8 @@ class CatalogueSubscriber:
             TaskGroup(self._host) as editions,
             TaskGroup(self._host) as rest,
         ):
+            rest.spawn("asking", note_answer())
             if self._seed:
-                rest.spawn("asking", note_answer())
                 rest.spawn("passing on", self._announce_unserved_edition())
                 await self._resume_stored_edition(editions)
             while True:
@@ -468,7 +477,7 @@ async def update_catalogues(
                 await host.sleep(UPDATE_POLL_INTERVAL_S)
                 if host.now >= explain_at:
                     explain_at += WAIT_REPORT_INTERVAL_S
-                    for subscriber in filter(_is_behind, subscribers):
+                    for subscriber in (one for one in subscribers if one.is_behind):
                         one_shot.emit_event(subscriber.make_waiting_event(WAIT_REPORT_INTERVAL_S))
     finally:
         host.run(
@@ -483,7 +492,7 @@ async def update_catalogues(
     failures = []
     for subscriber in subscribers:
         known, newest_on_ring = subscriber.subscription, subscriber.newest_on_ring
-        if subscriber.refusal or _is_behind(subscriber):
+        if subscriber.refusal or subscriber.is_behind:
             failures.append(f"{subscriber.uri.fingerprint}: {subscriber.refusal or subscriber.wait_reason}")
         elif known and newest_on_ring and newest_on_ring.version < known.newest.version:
             date = format_version_date(newest_on_ring.version)
@@ -491,9 +500,3 @@ async def update_catalogues(
             one_shot.emit_event(OutdatedEditionOffered(str(known.uri), message))
     if failures:
         raise Refused(f"Not brought up to date. {'; '.join(failures)}. Try again later.")
-
-
-def _is_behind(subscriber: CatalogueSubscriber) -> bool:
-    return not (
-        subscriber.newest_on_ring and subscriber.subscription and subscriber.subscription.has_newest_edition
-    )

@@ -1,5 +1,6 @@
 """A downloader's search for seeders, which reads descriptors from three ring relays in parallel."""
 
+import math
 from collections.abc import Callable
 from typing import Any, Generic
 
@@ -77,6 +78,8 @@ class DescriptorLookup(Generic[DescriptorT]):
         on_descriptor: Callable[[DescriptorT, float], object],
     ) -> None:
         self.answered = False  # Whether any ring relay has answered yet.
+        # When one first did so that had not just restarted. Until then, live seeders may be missing.
+        self.whole_answer_at = math.inf
         # Set by the owner when its connections are so slow that polling would be a large part of its traffic.
         self.congested = False
         # Cleared by an owner that only counts seeders, so that mirrors do not take its lookup for demand.
@@ -386,6 +389,8 @@ class _RingReader:
             return
         self._first = False
         lookup.answered, self._unanswered, self._polled_at = True, 0, now
+        if not page.refilling:
+            lookup.whole_answer_at = min(lookup.whole_answer_at, now)
         # While the relay is rate-limited, pages are accepted only in order. Otherwise a stream of new
         # descriptors could use up the limit, and the older ones would never be read.
         is_contiguous = page.after <= self._cursor
@@ -396,7 +401,7 @@ class _RingReader:
             self._cursor = max(self._cursor, page.through)
         self._rate_limited = not accepted_all
         behind = accepted_all and self._cursor < page.latest
-        self.is_up_to_date = self._found and accepted_all and not behind and not page.hot
+        self.is_up_to_date = self._found and accepted_all and not (behind or page.hot or page.refilling)
         jitter = lookup._host.random.uniform(0.5, 1.5)
         if self._is_full_read or len(self._signers) >= SEEDERS_IN_A_CROWD:
             lookup._full_read_due_at = now + HOT_TOPIC_FULL_READ_INTERVAL_S

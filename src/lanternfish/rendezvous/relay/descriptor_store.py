@@ -1,8 +1,7 @@
 """A ring relay's store of seeder descriptors, which are encrypted.
 
 A relay that restarts keeps the long-lived slots, and the seeders of the others soon announce again. Meanwhile
-the other three replicas still hold the descriptors, and downloaders never take one empty answer to mean that
-there are no seeders.
+its pages say that it is refilling, so that nobody concludes anything from what they lack.
 """
 
 import math
@@ -57,6 +56,8 @@ MAX_UNRESERVED_LIFETIME_S = 180
 # bids, and the first page of every lookup includes one. Anybody can claim to be public, but gains nothing
 # beyond those two advantages.
 PREFERRED_PUBLIC_SLOTS = 8
+REFILL_S = 45.0  # Within this time after a restart, the slots that were not saved have been announced again.
+SAVED_HAS_STORED_KEY = "has stored slots"
 EXPIRY_SWEEP_INTERVAL_S = 10.0
 # Expired descriptors are removed in steps of this many topics, so that a sweep of a full store does not stall
 # the forwarding of cells.
@@ -105,9 +106,10 @@ class _Slot:
 class _StoredTopic:
     """One topic's descriptors and connected downloaders. It is deleted when it has neither."""
 
-    __slots__ = ("_lookup_rate", "_lookup_rate_at", "alarm_until", "latest", "readers", "slots")
+    __slots__ = ("_lookup_rate", "_lookup_rate_at", "alarm_until", "latest", "readers", "slots", "whole_at")
 
-    def __init__(self, now: float) -> None:
+    def __init__(self, now: float, whole_at: float) -> None:
+        self.whole_at = whole_at  # When the store has refilled.
         self.slots: dict[bytes, _Slot] = {}  # Keyed by the seeder's claim, with the oldest slot first.
         self.latest = 0
         self.readers: dict[_ReaderSession, None] = {}
@@ -153,9 +155,8 @@ class _StoredTopic:
     def descriptor_page(self, after: int, size: int, now: float) -> DescriptorPage:
         unread = sorted((slot for slot in self.slots.values() if slot.serial > after), key=lambda s: s.serial)
         through = unread[size - 1].serial if len(unread) > size else self.latest
-        return DescriptorPage(
-            after, through, self.latest, self.is_hot(now), tuple(slot.sealed for slot in unread[:size])
-        )
+        sealed = tuple(slot.sealed for slot in unread[:size])
+        return DescriptorPage(after, through, self.latest, self.is_hot(now), sealed, now < self.whole_at)
 
     def _lookups_per_second(self, now: float) -> float:
         return self._lookup_rate * math.exp((self._lookup_rate_at - now) / LOOKUP_RATE_WINDOW_S)
@@ -177,6 +178,8 @@ class DescriptorStore:
         # Slots in later places are exposed, so their seeders renew them soon in any case.
         places = int(MAX_SAFE_STORE_FRACTION * MAX_STORED_DESCRIPTORS)
         self._saved = SavedSlots(host, places, self._slots_to_save)
+        self._has_stored = host.load_saved_value(SAVED_HAS_STORED_KEY) is not None
+        self._whole_at = now + REFILL_S if self._has_stored else -math.inf
         self._restore(now)
 
     @property
@@ -211,6 +214,9 @@ class DescriptorStore:
         stored, price = self._make_room(topic, claim, bid, now)
         if not has_room:
             price = max(1, price)
+        if not self._has_stored:
+            self._has_stored = True
+            self._host.save_value(SAVED_HAS_STORED_KEY, b"")
         if stored:
             slot = self._write(position, claim, announcement.sealed, now)
             slot.expires_at = now + min(announcement.lifetime, MAX_SLOT_LIFETIME_S)
@@ -232,7 +238,7 @@ class DescriptorStore:
         """
         position = request.take(RING_POSITION_SIZE)
         flags = request.take(min(2, request.remaining))
-        page = self._first_page(self._topics.get(position) or _StoredTopic(now), now)
+        page = self._first_page(self._topics.get(position) or _StoredTopic(now, self._whole_at), now)
         add_reader = partial(self._add_reader, circuit_end, position, flags, page.hot, page.through)
         act_when_confirmed(circuit_end, request, add_reader, now)
         return page.encode()
@@ -280,13 +286,13 @@ class DescriptorStore:
             # seeders.
             others = [slot.sealed for slot in topic.slots.values() if slot.sealed not in public]
             sample = random.sample(others, min(len(others), room))
-            return DescriptorPage(0, 0, topic.latest, True, (*sample, *public))
+            return DescriptorPage(0, 0, topic.latest, True, (*sample, *public), now < self._whole_at)
         page = topic.descriptor_page(0, room, now)
         return replace(page, descriptors=tuple(dict.fromkeys([*page.descriptors, *public])))
 
     def _topic(self, position: bytes, now: float) -> _StoredTopic:
         if position not in self._topics:
-            self._topics[position] = _StoredTopic(now)
+            self._topics[position] = _StoredTopic(now, self._whole_at)
         return self._topics[position]
 
     def _make_room(self, topic: _StoredTopic, claim: bytes, bid: int, now: float) -> tuple[bool, int]:
