@@ -1,6 +1,7 @@
 # A gateway served a file that was excluded from a mirror's copy
 
-**Found by.** The independent review of a58953ad.
+**Found by.** The independent review of a58953ad. An independent tester of the clients found
+`gateway_serves_excluded_file_of_the_next_edition`, which has the same cause.
 
 **How it showed.** The mirror stopped seeding the collection, and the gateway fetched the excluded file from the network for its
 visitors. So it did for a copy that `get` had made without the daemon. While fixing this, the developer found that a mirror also

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import random
+import shutil
 from concurrent.futures import Future
 from types import SimpleNamespace
 
@@ -302,3 +303,14 @@ def test_a_mirrors_own_copy_is_read_from_its_disk(owner, reader, link, is_paused
     owner.kill()
     reader.machine.cut()
     assert read(reader, link, 2) == FILES["c.wav"]
+
+
+def test_a_download_that_waits_for_its_folder_does_not_keep_its_collection_from_being_read(reader, link):
+    reader.do("get", link=link, to=str(reader.folder / "copy"), seed=True)
+    shutil.rmtree(reader.folder / "copy")
+    reader.sim.run(25)
+    assert read(reader, link, 2) == FILES["c.wav"]
+    reader.kill()
+    reader.start()
+    reader.sim.run(5)
+    assert read(reader, link, 1) == FILES["b.pdf"]

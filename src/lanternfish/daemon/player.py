@@ -118,13 +118,13 @@ class PlaybackPieceReader:
         return next(filter(None, stores), None)
 
     async def _find_manifest(self, link: str, patience: float) -> Manifest | None:
-        tasks = self.transfers_of_link(link)
-        for task in tasks:
-            if isinstance(task, DownloadTask) and not (task.manifest or task.is_running):
+        for task in self.downloads_of_link(link):
+            if not (task.manifest or task.is_running):
                 task.contents.load_manifest_and_pieces(self._host.now)
                 # Wait for the job that reads the stored manifest, by queueing an empty job behind it.
                 await self._host.await_blocking_job(disk_job_queue_name(ShareUri.parse(link)), no_op_callback)
-        if self.manifest_if_known(link) or self._is_own(link) or any(task.is_running for task in tasks):
+        is_coming = any(task.contents.is_at_work for task in self.downloads_of_link(link))
+        if self.manifest_if_known(link) or self._is_own(link) or is_coming:
             return await self._client.news.wait_until(partial(self.manifest_if_known, link), patience)
         deadline = self._host.now + patience
         while not self._has_room_for(link):
@@ -150,7 +150,7 @@ class PlaybackPieceReader:
             if task.contents.can_supply_piece(file, coming[0]):
                 try:
                     return await task.contents.read_piece_for_playback(coming)
-                except (DamagedPiecesError, StoreError) as error:
+                except (DamagedPiecesError, StoreError, OSError) as error:
                     # A piece of a deleted file is fetched like any other, but damage is not covered up.
                     look = partial(_lacks_a_file, task.path, manifest, coming[0])
                     if isinstance(error, DamagedPiecesError) and not await self._host.await_blocking_job(

@@ -80,11 +80,16 @@ class DownloadContents:
             )
             self.close_files(now)
 
+    @property
+    def is_at_work(self) -> bool:
+        """Whether the download is running, and waits neither for its folder nor for its disk."""
+        return bool((download := self._task.download) and not (download.closed or download.has_disk_trouble))
+
     def can_supply_piece(self, file: int, piece: int) -> bool:
-        """Returns whether the download has this piece of a chosen file, or is running and will fetch it."""
+        """Returns whether the download has this piece of a chosen file, or will fetch it."""
         chosen = self._task.request.files
         is_held = piece in self.stored_pieces() and not self._task.missing_files_event
-        return (chosen is None or file in chosen) and (self._task.is_running or is_held)
+        return (chosen is None or file in chosen) and (self.is_at_work if self._task.is_running else is_held)
 
     async def read_piece_for_playback(self, coming: list[int]) -> bytes | None:
         """Reads the first of the `coming` pieces for playback, or returns None if it has not arrived yet.
