@@ -163,6 +163,30 @@ def test_a_download_never_meets_at_a_former_guard(scene_with, tmp_path, seed_rel
     assert not scene.next_to_both()
 
 
+def test_a_download_avoids_the_stand_ins_that_returning_guards_have_pushed_out_of_the_sample(scene_with):
+    scene = scene_with(12)
+    sharer = scene.share()
+    scene.world.settle()
+    paths = sharer.machine.node.circuit_manager(Side.SEED).paths
+    first = [guard.address for guard in paths.sample]
+    away = [relay for relay in scene.world.relays if relay.address in first]
+    for relay in away:
+        relay.kill()
+    scene.sim.run_until(lambda: paths.sample and paths.sample[0].address not in first, 300)
+    scene.sim.run(20)
+    assert any(scene.sent[sharer.machine, one.address] for one in scene.world.relays if one not in away)
+    for relay in away:
+        relay.restart()
+    scene.sim.run_until(lambda: [guard.address for guard in paths.sample[:6]] == first, 300)
+    sharer.machine.kill()
+    sharer.machine.host.other_commands.close()
+    for pair in [pair for pair in scene.sent if pair[0] is scene.archive]:
+        del scene.sent[pair]  # Its upkeep over those minutes would pass for a rendezvous.
+    reader = scene.get()
+    scene.sim.run_until(lambda: reader.saved_at, 120)
+    assert not scene.next_to_both()
+
+
 def test_a_share_can_turn_to_its_reserves_during_another_commands_download(scene_with):
     scene = scene_with(7)
     sharer = scene.share()

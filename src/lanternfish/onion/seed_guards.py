@@ -153,22 +153,17 @@ class SeedGuards:
             transfer.points.append(point)
             self._share_need_for_reserves()
             # Another command may have used the relay and ended. After the claim, none can begin to.
-            for guard in self.paths.sampled_guards(now):
-                if self.paths.is_related(point, [guard]):
-                    self.paths.reload_guard_use(guard)
+            related = (one for one in self.paths.sampled_guards(now) if self.paths.is_related(point, [one]))
+            self.paths.reload_guard_use(next(related, point))
         transfer.circuits.append(circuit)
         return True
 
     def _avoided(self) -> list[Relay]:
-        return [
-            guard
-            for place, guard in enumerate(self.paths.sample)
-            if place == 0 or self._keeps_reserves or not self.paths.is_unused_guard(guard)
-        ]
+        return [*self.paths.sample[: None if self._keeps_reserves else 1], *self.paths.used_guards]
 
     def _barred(self) -> list[Relay]:
         """Returns the guards that have seen the home's address, unless no other `seed` relay is listed."""
-        used = [guard for guard in self.paths.sample if not self.paths.is_unused_guard(guard)]
+        used = self.paths.used_guards
         return used if self._lists_another_seed_relay(used) else []
 
     def _lists_another_seed_relay(self, taken: list[Relay]) -> bool:

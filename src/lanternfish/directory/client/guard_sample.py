@@ -10,8 +10,8 @@ Time is taken from the consensus, so that whoever can set the user's clock canno
 import struct
 from collections.abc import Callable
 
+from lanternfish.directory.client.guard_rows import GuardRows
 from lanternfish.directory.client.tenure import DrawRateLimiter, ListTime, RelayListingHistory
-from lanternfish.directory.client.unused_guards import UnusedGuards
 from lanternfish.directory.periods import DAY, DirectoryTimings
 from lanternfish.directory.relays import RELAY_ID_SIZE, Relay
 from lanternfish.host import Host
@@ -51,7 +51,7 @@ class GuardSample:
     """A user's guards for downloading or for seeding, in order of preference, saved across restarts."""
 
     def __init__(self, host: Host, name: str, periods: DirectoryTimings, *, seeds: bool = False) -> None:
-        """With `seeds`, the sample keeps a record of the guards that have not been used yet."""
+        """With `seeds`, the sample records which guards have seen the home's address, and which have not."""
         # The sampled guards that are in the current consensus, in order of preference.
         self.members: list[Relay] = []
         self._host = host
@@ -61,7 +61,11 @@ class GuardSample:
         # The Unix time at which each guard's lifetime ends, by relay id.
         self._expiry_times: dict[bytes, int] = {}
         self._tenures: dict[bytes, RelayListingHistory] = {}
-        self._unused = UnusedGuards(host, f"unused-{name}") if seeds else None
+        # A guard is listed when it is drawn, and struck off before its first use. A record that is missing,
+        # damaged or from an earlier release therefore makes every member count as used, the safe error.
+        self._unused = GuardRows(host, f"unused-{name}") if seeds else None
+        # This record outlasts a guard's membership, and is shared by the samples of both IP versions.
+        self._used = GuardRows(host, "used seeding guards") if seeds else None
         self._drawn: list[bytes] = []  # The rows of the guards that have been drawn since the last save.
         self._restore()
 
@@ -83,13 +87,23 @@ class GuardSample:
         """Whether the home had never seeded through a guard, when the record was last read."""
         return self._unused is not None and self._row(guard.id) in self._unused
 
+    @property
+    def used_ids(self) -> list[bytes]:
+        """The latest relays through which the home has seeded, whether or not they are still members."""
+        return self._used.ids if self._used else []
+
     def reload_use(self, guard: Relay) -> None:
-        if self._unused and self.is_unused(guard):
+        if self._unused and self._used and guard.id in self and guard.id not in self.used_ids:
             self._unused.reload()
+            self._used.reload()
 
     def record_use(self, guard: Relay) -> bool:
         """Records that the home is about to seed through a relay. Returns False if that cannot be saved."""
-        return self._unused is None or guard.id not in self or self._unused.remove(self._row(guard.id))
+        if not (self._unused and self._used and guard.id in self):
+            return True
+        if (row := self._row(guard.id)) not in self._used:
+            self._used.add([row])
+        return self._unused.remove(row)
 
     def __contains__(self, relay_id: object) -> bool:
         """Whether the relay is in the guard sample, even if it is currently missing from the consensus."""

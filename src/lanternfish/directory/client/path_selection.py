@@ -9,6 +9,7 @@ import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
 from functools import lru_cache, partial
+from itertools import filterfalse
 from types import MappingProxyType
 from typing import Any
 
@@ -108,8 +109,12 @@ class PathSelector:
         self._review(now)
         return self.sample
 
-    def is_unused_guard(self, guard: Relay) -> bool:
-        return self._guard_sample.is_unused(guard)
+    @property
+    def used_guards(self) -> list[Relay]:
+        """The listed relays that may have seen the home's address as its seeding guards."""
+        sample = self._guard_sample
+        earlier = filter(None, map(self.reachable_relay_by_id, sample.used_ids))
+        return [*{one.id: one for one in (*earlier, *filterfalse(sample.is_unused, self.sample))}.values()]
 
     def reload_guard_use(self, guard: Relay) -> None:
         self._guard_sample.reload_use(guard)

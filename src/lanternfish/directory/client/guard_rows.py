@@ -1,8 +1,4 @@
-"""The record, shared by a home's commands, of the seeding guards that have never seen the home's address.
-
-A guard is listed when it is drawn, and struck off before its first use. A record that is missing, damaged or
-from an earlier release therefore makes every guard count as used, which is the safe error.
-"""
+"""A record of seeding guards that a home's commands share, such as those that have seen its address."""
 
 from collections.abc import Callable
 
@@ -11,10 +7,10 @@ from lanternfish.host import Host
 
 # A row is a guard's id and the end of its term, so a draw that lost to another command's matches nothing.
 ROW_SIZE = RELAY_ID_SIZE + 8
-MAX_UNUSED_GUARDS = 48  # Beyond this many rows, the oldest are dropped.
+MAX_ROWS = 48  # Beyond this many rows, the oldest are dropped.
 
 
-class UnusedGuards:
+class GuardRows:
     """Changes the record only on the disk, and never later, when a change could undo another command's."""
 
     def __init__(self, host: Host, name: str) -> None:
@@ -26,15 +22,20 @@ class UnusedGuards:
     def __contains__(self, row: bytes) -> bool:
         return self._is_current and row in self._rows
 
+    @property
+    def ids(self) -> list[bytes]:
+        """The guards that were in the record when it could last be read."""
+        return [row[:RELAY_ID_SIZE] for row in self._rows]
+
     def add(self, rows: list[bytes]) -> None:
-        self._change(lambda old: list(dict.fromkeys(old + rows))[-MAX_UNUSED_GUARDS:])
+        self._change(lambda old: list(dict.fromkeys(old + rows))[-MAX_ROWS:])
 
     def remove(self, row: bytes) -> bool:
         """Strikes a guard off. Returns False if it is still listed on the disk."""
         return self._change(lambda old: [each for each in old if each != row]) or row not in self._rows
 
     def reload(self) -> None:
-        """Reads the other commands' changes. If that fails, every guard counts as used."""
+        """Reads the other commands' changes. If that fails, no row counts as being in the record."""
         self._change(list)
 
     def _change(self, change: Callable[[list[bytes]], list[bytes]]) -> bool:
