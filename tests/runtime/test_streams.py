@@ -277,6 +277,18 @@ def test_a_peer_that_sends_anything_but_cells_is_cut_off(misbehave):
         server.receive(client.send([bytes(CELL_SIZE)], 0), 0)
 
 
+def test_a_proxys_pings_are_answered_but_cells_buy_no_more_of_them():
+    def ping(now):
+        client._websocket.send_ping(bytes(125))
+        server.receive(client.send([bytes(CELL_SIZE)], now), now)
+        return server.take_output()
+
+    client, server = opened_pair()
+    assert all(map(ping, range(0, 500, 5)))
+    with pytest.raises(Malformed, match="pings"):
+        all(ping(500) for _ in range(20))
+
+
 def test_the_lag_is_the_wait_beyond_the_quickest_delivery_also_when_the_clock_wraps():
     meter = LagMeter()
     arrivals = [(-100, 5.2), (0, 5.2), (100, 5.6), (200, 5.6), (500, 5.7)]

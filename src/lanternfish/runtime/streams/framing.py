@@ -22,6 +22,7 @@ from websockets.protocol import Protocol, State
 from websockets.server import ServerProtocol
 from websockets.uri import WebSocketURI
 
+from lanternfish.host.bounds import TokenBucket
 from lanternfish.link.handshake import keyed_blake2s
 from lanternfish.system.tcp import as_private_file
 from lanternfish.wire import Address, Malformed
@@ -37,6 +38,8 @@ MAX_MESSAGE_BYTES = STAMP_SIZE + MAX_MESSAGE_CELLS * CELL_SIZE
 MAX_CLIENT_HANDSHAKE_BYTES, MAX_SPARE_BYTES = 8 * 1024, 40 * 1024
 # Likewise for records and frames, which cost processor time however short they are.
 MAX_SPARE_PIECES, PIECES_PER_CELL = 64, 8
+# Likewise for pings, which a proxy may send now and then. Their answers do not wait for the uplink.
+MAX_PING_BURST, MAX_PINGS_PER_S = 8, 0.5
 PARSED_AT_ONCE_BYTES = 2048
 
 # The quickest delivery seen is forgotten at this rate, which exceeds the drift between two clocks.
@@ -110,6 +113,7 @@ class Framing:
         self._is_encrypted = False
         self._spare_bytes = MAX_CLIENT_HANDSHAKE_BYTES if is_server else MAX_SPARE_BYTES
         self._spare_pieces = MAX_SPARE_PIECES
+        self._pings = TokenBucket(MAX_PING_BURST)
         self._message = b""
         self._zero = secrets.randbelow(_STAMP_MODULUS)
         self._lag = LagMeter()
@@ -195,6 +199,8 @@ class Framing:
         self._websocket.send_response(response)
 
     def _read_frame(self, frame: Frame, cells: list[tuple[bytes, float]], now: float) -> None:
+        if frame.opcode is Opcode.PING and not self._pings.try_take(MAX_PINGS_PER_S, now):
+            raise Malformed("too many pings came")
         if frame.opcode in (Opcode.PING, Opcode.PONG):
             return
         if frame.opcode is Opcode.TEXT:
