@@ -111,3 +111,11 @@ def test_what_is_served_is_counted_coarsely_across_editions_and_restarts(world, 
         "downloads": round(sent / 300_000),
     }
     assert owner.call("export").endswith(f",300000,{used['served_bytes']},{used['downloads']}\r\n")
+
+
+def test_a_second_update_ends_although_the_newest_edition_is_still_unobtainable(owner, reader):
+    publish(owner, reader, {"notes": b"first"})
+    catalogue = owner.do("publish", keep=True, title="Never fetched")["link"]
+    owner.kill()
+    with pytest.raises(Refused, match="outdated"):
+        reader.stream("update_catalogues", 150, links=[catalogue])

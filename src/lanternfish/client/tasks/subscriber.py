@@ -113,7 +113,7 @@ class CatalogueSubscriber:
         self._seeded: SignedEditionPointer | None = None
         self._fallback: SignedEditionPointer | None = None  # The older edition that was last tried.
         self._tried: set[int] = set()  # The versions that have had their turn as the fallback.
-        self._fell_back_at = math.inf  # When an older edition arrived in the place of the newest.
+        self._fell_back_at = math.inf  # Since when an older edition has stood in for the newest.
         self._fetching: dict[int, AwaitableDownload] = {}  # The editions being downloaded, by version.
         self._storing = 0  # The number of downloaded editions that are being stored.
 
@@ -257,6 +257,8 @@ class CatalogueSubscriber:
         while self.subscription and not self._has_edition(self.subscription.newest):
             await self._host.sleep(FALLBACK_POLL_INTERVAL_S)
             if not (self._is_newest_unobtainable and (untried := self._untried_fallbacks())):
+                if self._is_newest_unobtainable and self.subscription and self.subscription.catalogue:
+                    self._fell_back_at = min(self._fell_back_at, self._host.now)
                 if self._seed or not self.refusal:  # After a refusal, an update ends with the first round.
                     self._tried.clear()
                 continue
