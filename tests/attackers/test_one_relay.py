@@ -107,7 +107,7 @@ def test_no_guard_of_a_downloader_carries_a_public_seeders_end(seeds_from):
         assert fetch_and_seed(10, seeds_from).at_a_guard_of_the_downloader() == 0
         with (
             patch.object(RelayClaims, "is_claimed", return_value=False),
-            patch.object(SeedGuards, "is_in_use", return_value=False),
+            patch.object(SeedGuards, "is_barred", return_value=False),
         ):
             assert fetch_and_seed(10, seeds_from).at_a_guard_of_the_downloader() > 0
 

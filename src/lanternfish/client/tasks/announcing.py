@@ -41,7 +41,7 @@ def look_up_catalogue_pointer(
         pointer = SignedEditionPointer.decode(uri, record)
         return _FoundPointer(pointer.version.to_bytes(EDITION_VERSION_BYTES), pointer.version, pointer)
 
-    return DescriptorLookup(
+    lookup = DescriptorLookup(
         user.host,
         user.circuit_manager(side),
         user.directory_client,
@@ -50,6 +50,8 @@ def look_up_catalogue_pointer(
         decode,
         lambda found, now: on_pointer(found.pointer, now),
     )
+    lookup.needs_whole_answer = True
+    return lookup
 
 
 class CataloguePointerAnnouncer:

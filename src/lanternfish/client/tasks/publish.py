@@ -108,7 +108,7 @@ class PublishTask(SeedingTask):
             self.client.user_node, uri, Side.SEED, lambda pointer, _: heard.append(pointer)
         )
         with close_on_exit(host, lookup):
-            while host.now < lookup.whole_answer_at:
+            while not lookup.answered:
                 await host.sleep(PUBLISH_POLL_INTERVAL_S)
             grace_ends_at = host.now + POINTER_LOOKUP_GRACE_S
             while host.now < grace_ends_at and not lookup.has_read_everything:

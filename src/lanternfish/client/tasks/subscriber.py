@@ -219,9 +219,9 @@ class CatalogueSubscriber:
             self.news.notify()
 
         async def note_answer() -> None:
-            while self._host.now < lookup.whole_answer_at:
+            while not lookup.answered:
                 await self._host.sleep(UPDATE_POLL_INTERVAL_S)
-            self._whole_answer_at = lookup.whole_answer_at
+            self._whole_answer_at = self._host.now
             await self._host.sleep(POINTER_LOOKUP_GRACE_S)
             self._has_asked_ring = True
             self.news.notify()

@@ -1,6 +1,5 @@
 """A downloader's search for seeders, which reads descriptors from three ring relays in parallel."""
 
-import math
 from collections.abc import Callable
 from typing import Any, Generic
 
@@ -78,8 +77,9 @@ class DescriptorLookup(Generic[DescriptorT]):
         on_descriptor: Callable[[DescriptorT, float], object],
     ) -> None:
         self.answered = False  # Whether any ring relay has answered yet.
-        # When one first did so that had not just restarted. Until then, live seeders may be missing.
-        self.whole_answer_at = math.inf
+        # Set by an owner that concludes something from what is missing. An answer from a relay that has just
+        # restarted then does not count for `answered`.
+        self.needs_whole_answer = False
         # Set by the owner when its connections are so slow that polling would be a large part of its traffic.
         self.congested = False
         # Cleared by an owner that only counts seeders, so that mirrors do not take its lookup for demand.
@@ -388,9 +388,8 @@ class _RingReader:
             self._leave(LOOKUP_RETRY_PAUSE_S, now)
             return
         self._first = False
-        lookup.answered, self._unanswered, self._polled_at = True, 0, now
-        if not page.refilling:
-            lookup.whole_answer_at = min(lookup.whole_answer_at, now)
+        lookup.answered |= not (page.refilling and lookup.needs_whole_answer)
+        self._unanswered, self._polled_at = 0, now
         # While the relay is rate-limited, pages are accepted only in order. Otherwise a stream of new
         # descriptors could use up the limit, and the older ones would never be read.
         is_contiguous = page.after <= self._cursor
