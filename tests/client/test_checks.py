@@ -73,9 +73,10 @@ def test_rot_is_found_in_a_file_that_only_a_removed_share_had(owner, voices, was
     rot(Path(voices, "rotten"))
     put(Path(voices), {"edited": b"edited later"})
     entry, failure = (event["entry"] for event in owner.stream("inspect", path=voices) if "entry" in event)
-    assert (entry["intact"], entry["damaged"]) == (False, ["rotten"]) and "backup" in failure["message"]
+    assert (entry["intact"], entry["damaged"]) == (False, ["edited", "rotten"])
+    assert failure["changed"] == ["edited", "rotten"]
     os.utime(Path(voices, "rotten"), (1, 1))
-    assert checked(owner, voices)["intact"]
+    assert checked(owner, voices, accept=True)["intact"]
 
 
 def test_a_check_counts_the_files_that_it_leaves_out(owner, voices):
@@ -89,7 +90,7 @@ def test_a_repair_does_not_revert_a_change_that_has_been_published(world, owner,
     friend = SimulatedDaemon(world, tmp_path / "friend")
     friend.do("share", path=str(put(friend.folder / "voices", VOICES)))
     put(Path(voices), {"interviews/names.csv": b"redacted"})
-    owner.do("share", path=voices)
+    owner.do("share", path=voices, unattended=False)
     Path(voices, "tape").unlink()
     assert restore_files(owner, voices)["files"] == ["tape"]
     assert Path(voices, "interviews/names.csv").read_bytes() == b"redacted" and Path(voices, "tape").exists()
@@ -180,6 +181,7 @@ def test_a_repair_does_not_undo_a_published_redaction_of_a_download(reader, get,
     reader.do("get", **get)
     redact(folder / "interviews/names.csv")
     reader.do("publish", paths=[str(folder)], title="Harbour")
+    assert checked(reader, folder, accept=True)["accepted"] == ["interviews/names.csv"]
     redacted = contents(folder)
     (folder / "tape").unlink()
     restore_files(reader, folder)
@@ -202,7 +204,7 @@ def test_a_stale_restore_is_not_called_intact_unless_it_is_accepted(owner, voice
     owner.do("share", path=voices)
     checked(owner, voices)
     put(Path(voices), {"tape": b"corrected"})
-    owner.do("share", path=voices) if by_person else restart_service(owner, voices)
+    owner.do("share", path=voices, unattended=False) if by_person else restart_service(owner, voices)
     put(Path(voices), VOICES)
     assert checked(owner, voices)["damaged" if by_person else "changed"] == ["tape"]
     checked(owner, voices, accept=True)
@@ -299,7 +301,7 @@ def test_a_stale_restore_of_a_published_download_is_not_called_intact(reader, ge
     put(folder, {"tape": b"redacted"})
     reader.do("publish", paths=[str(folder)], title="Harbour")
     put(folder, VOICES)
-    assert checked(reader, folder)["damaged"] == ["tape"]
+    assert checked(reader, folder)["changed"] == ["tape"]
 
 
 def test_a_link_from_before_an_update_does_not_prevent_a_repair(owner, voices, reader, get, folder):

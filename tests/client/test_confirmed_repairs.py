@@ -127,15 +127,15 @@ def test_files_that_are_exactly_the_current_edition_are_intact(
     edit(path / "tape")
     (path / "interviews/notes").unlink()
     assert not checked(node, path)["intact"]
-    node.do("publish", paths=[str(path)], title="Harbour")
-    assert checked(node, path)["accepted"] == ["interviews/notes", "tape"]
+    node.do("publish", paths=[str(path)], title="Harbour", unattended=False)
+    assert checked(node, path, accept=is_download)["accepted"] == ["interviews/notes", "tape"]
     assert checked(node, path)["intact"] and state_of(node, "Harbour") == "intact"
     rot(path / "tape")
     assert checked(node, path)["damaged"] == ["tape"]
 
 
 def test_a_repair_restores_the_current_edition(world, owner, voices, names):
-    owner.do("share", path=str(put(Path(voices), {"tape": b"corrected"})))
+    owner.do("share", path=str(put(Path(voices), {"tape": b"corrected"})), unattended=False)
     follower = SimulatedDaemon(world, owner.folder.parent / "follower")
     follower.do("share", path=str(shutil.copytree(voices, follower.folder / "voices")))
     Path(voices, "tape").unlink()

@@ -296,7 +296,7 @@ def test_renaming_a_folder_does_not_give_out_its_rot(owner, decay, renamed, was)
         check(owner.home, folder)
     (owner.folder / renamed).rename((owner.folder / renamed).with_name("renamed"))
     folder = next(owner.folder.glob("*/*/tape")).parent
-    request = {"paths": [str(folder)], "title": "Harbour"}
+    request = {"paths": [str(folder)], "title": "Harbour", "unattended": False}
     if was == "unnoticed":
         owner.do("publish", **request)
         assert [Path(name).name for name in check(owner.home, folder)["damaged"]] == ["notes"]

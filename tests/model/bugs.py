@@ -446,14 +446,10 @@ def abandoned_update_undoes_later():
 def verify_ignores_later_files():
     """After the first check, the files that have been published since are not looked at."""
 
-    def expected_at(real, path, baselines, *arguments, shared, **options):
-        return real(
-            path,
-            baselines,
-            *arguments,
-            shared=None if has_fixity_record(path, baselines) else shared,
-            **options,
-        )
+    def expected_at(real, path, baselines, *arguments, **options):
+        if has_fixity_record(path, baselines):
+            options |= {"shared": None, "amendments": ()}
+        return real(path, baselines, *arguments, **options)
 
     return [
         around(fixity_check, "load_expected_collection", expected_at),

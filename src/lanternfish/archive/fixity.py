@@ -5,15 +5,28 @@ blocks.
 """
 
 import contextlib
-import hashlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple
 
 from lanternfish import system
 from lanternfish.archive.bags import require_valid_bags
+from lanternfish.archive.baseline import (
+    Amendment,
+    Files,
+    Notes,
+    amended,
+    files_of,
+    load_baseline,
+    load_notes,
+    manifest_of,
+    note_alias,
+    outstanding,
+    record_of,
+    save_baseline,
+    save_notes,
+)
 from lanternfish.archive.downloads import (
     as_spelled_on_disk,
     files_with_saved_size_and_mtime,
@@ -22,11 +35,8 @@ from lanternfish.archive.downloads import (
     unedited_downloads,
 )
 from lanternfish.manifest import (
-    HASH_SIZE,
-    MAX_MANIFEST_BYTES,
     BadManifest,
     Manifest,
-    ManifestFile,
     MerkleTree,
     shown,
 )
@@ -49,11 +59,9 @@ from lanternfish.store.hashes import (
     HashesByPath,
     is_unmodified_since_hashing,
     load_cached_hashes,
-    read_checksummed_cache,
-    write_checksummed_cache,
 )
 from lanternfish.store.selection import ROOT_ANCHORED_PATTERN_PREFIX, join_truncated
-from lanternfish.store.source import FILE_DAMAGE_ERRORS, hash_pieces, read_or_empty_if_damaged
+from lanternfish.store.source import FILE_DAMAGE_ERRORS, hash_pieces
 
 
 @dataclass(frozen=True, slots=True)
@@ -76,97 +84,78 @@ def load_expected_collection(
     *,
     accept: bool = False,
     shared: Manifest | None = None,
-    is_shared_current: bool = True,
-    is_shared_by_person: bool = False,
-    earlier: Iterable[Manifest] = (),
+    amendments: Sequence[Amendment] = (),
     rules: FileSelectionRules | None = None,
     before_accepting: Callable[[SharedPath, list[str]], object] = lambda *_: None,
     before_first_record: Callable[[SharedPath], object] = lambda _: None,
-    after_following_link: Callable[[list[str]], object] = lambda _: None,
+    after_amending: Callable[[list[str]], object] = lambda _: None,
 ) -> LocalCollection:
     """Returns the manifest and files against which a path should be verified.
 
-    A download is verified against its own manifest, until its owner accepts changes to it or shares more
-    files from it. Any other path is verified against a baseline manifest, recorded at its first check. The
-    baseline is the manifest under which the path was last `shared`, or else describes the present contents.
-    `earlier` has the manifests of the previous links, most recent first. Every file of the latest link is
-    covered, unless its removal has been accepted and it is still absent, or another edition has since been
-    downloaded to the path, in which case `is_shared_current` is false.
-
-    The baseline takes the edits and removals of a latest link that `is_shared_by_person`, and
-    `after_following_link` is given their names. Any other link only adds new files, so a service that
-    restarts cannot hide a truncated or lost file.
+    A download is verified against its own manifest, until its owner accepts changes to it. Any other path is
+    verified against its baseline, which the `amendments` of its links make, or else its first check.
+    `after_amending` is given the files whose edits and removals they have accepted since the last check.
+    Every file of the latest link, `shared`, is covered, unless its removal has been accepted and it is still
+    absent.
 
     With `accept`, a new baseline is recorded that includes all edits, additions and removals. New files that
     the `rules` exclude are not added to it. `before_accepting` is first given the present contents and the
     names of the edited and removed files, and may raise an error to keep the old baseline.
     `before_first_record` may likewise refuse the contents of a path that has neither a baseline nor a link.
     """
-    record, path = _baseline(path, baselines), as_spelled_on_disk(path)
-    baseline, notes = LOCAL_DISK.stat(record), _load_notes(record)
-    links = {staging_folder_name(one.uri): one for one in [shared, *earlier] if one}
-    # An earlier release's baseline has no notes, and covers all the links but the latest.
-    seen = notes.links if notes else [*links][1:] if baseline else []
-    new_files = [file for name in reversed(links) if name not in seen for file in links[name].files]
-    if shared and notes and is_shared_current and (latest := next(iter(links))) in seen:
-        # The link may have been issued again, after the baseline had lost some of its files.
-        linked = LocalCollection(path, shared, ())
-        new_files += [
-            file
-            for index, file in enumerate(shared.files)
-            if notes.settled != latest or LOCAL_DISK.stat(linked.path_of(index))
-        ]
-    download, saved = None if accept else _download_since_baseline(path, record), download_saved_at_path(path)
-    saved_files = [download.manifest.files[file] for file in download.files] if download else []
-    if download and notes and notes.download == staging_folder_name(download.manifest.uri):
-        new_files, download = saved_files + new_files, None  # The same link was merely downloaded again.
-    elif download and notes:  # A newer edition was downloaded. Keep checking the files that the user added.
-        new_files = [file for file in _load_baseline(record).files if file.path in notes.added] + new_files
-    elif saved and notes:  # Dates cannot prove that no more files were saved since.
-        more = {saved.manifest.files[file]: saved.path_of(file) for file in saved.files}
-        new_files += [
-            file
-            for file, place in more.items()
-            if LOCAL_DISK.stat(place) and not (rules and rules.omits_path(file.path))
-        ]
+    record, path = record_of(path, baselines), as_spelled_on_disk(path)
+    notes, saved = load_notes(record), download_saved_at_path(path)
+    download = None if accept else _download_since_baseline(path, record)
     if not download and not system.to_long_path_form(path).exists():
         raise StoreError("this path is not there; check its spelling, and that its disk is connected")
-    is_settled = bool(notes and notes.settled == next(iter(links), None) and links.keys() <= {*seen})
-    followed = shared if is_shared_by_person and is_shared_current and not (accept or is_settled) else None
+    latest, settled = staging_folder_name(shared.uri) if shared else None, notes.settled if notes else None
+    changes = [*outstanding(amendments, notes)]
+    if shared:
+        linked = _present(files_of(shared), path) if settled == latest or amendments else files_of(shared)
+        changes.append(Amendment("", [], linked))
+    if saved := download or saved:
+        changes = [_for_download(one, saved) for one in changes]
+    if saved and notes and notes.download == staging_folder_name(saved.manifest.uri):
+        more = files_of(saved.manifest, saved.files)
+        # The same link was downloaded again, or may have been: dates cannot prove that it was not.
+        changes.insert(0, Amendment("", [], more if download else _present(more, path, rules)))
+        download = None
+    elif download and notes:  # A newer edition was downloaded. Keep checking the files that the user added.
+        own = {k: v for k, v in files_of(load_baseline(record)).items() if tuple(k.split("/")) in notes.added}
+        changes.insert(0, Amendment("", [], own))
     if accept:
-        stored = _accepted_baseline(path, record, cache, new_files, rules, before_accepting)
-    elif not download:
-        stored = _own_baseline(path, record, cache, shared, rules, before_first_record)
-    elif download.manifest.is_folder and (
-        {file.path for file in new_files} - {file.path for file in saved_files}
-        or (followed and _changed_in(followed, saved_files, path, rules))
-    ):
-        stored = Manifest.build(download.manifest.name, saved_files)
-    elif followed and _changed_in(followed, saved_files, path, rules):
-        stored = download.manifest
+        stored, manifest = None, _accepted_baseline(path, record, cache, changes, rules, before_accepting)
     else:
-        return download
-    manifest = _extended(stored, new_files) if download or (baseline and not accept) else stored
-    if followed and (changed := _changed_in(followed, manifest.files, path, rules)):
-        manifest = _extended(followed, (file for file in manifest.files if file not in changed))
-        after_following_link(sorted("/".join(file.path) for file in changed))
-    if accept or not baseline or manifest is not stored:
-        _save_baseline(record, manifest)
+        stored = None if download else _own_baseline(path, record)
+        before = (
+            files_of(download.manifest, download.files) if download else files_of(stored) if stored else {}
+        )
+        files = amended(before, changes)
+        if download and files == before:
+            return download
+        origin = download.manifest if download else stored or shared
+        if stored and files == before:
+            manifest = stored
+        elif files:
+            manifest = _with_files(origin, path, files)
+        else:
+            before_first_record(found := _hash_provisionally(path, cache, rules))
+            found.save_hashes()
+            manifest = found.manifest
+        after_amending(sorted(name or manifest.name for name in before if files.get(name) != before[name]))
+    if not stored or manifest.uri != stored.uri:
+        save_baseline(record, manifest)
     downloaded = {file.path for file in saved.manifest.files} if saved else set()
-    settles = accept or followed or (baseline and not notes)
-    new_notes = _Notes(
-        tuple(links),
+    new_notes = Notes(
+        tuple(one.id for one in amendments),
         staging_folder_name(saved.manifest.uri) if saved else None,
-        next(iter(links), None) if settles else notes.settled if notes else None,
+        latest if accept or (stored and not notes) else settled,
         frozenset(file.path for file in manifest.files if saved and file.path not in downloaded),
     )
     if new_notes != notes:
-        write_checksummed_cache(LOCAL_DISK, record.with_suffix(".own"), new_notes)
-    if (real := _key(LOCAL_DISK.resolve(path), baselines)) != record and not LOCAL_DISK.stat(
-        real.with_suffix(".alias")
-    ):
-        LOCAL_DISK.write(real.with_suffix(".alias"), 0, record.name.encode(), len(record.name))
+        save_notes(record, new_notes)
     collection = LocalCollection(LOCAL_DISK.resolve(path), manifest, range(len(manifest.files)))
+    note_alias(collection.path, record)
     # A folder with none of its files may be the mount point of a disconnected disk. A repair would then fill
     # the disk underneath.
     if not any(LOCAL_DISK.stat(collection.path_of(file)) for file in collection.files):
@@ -174,17 +163,34 @@ def load_expected_collection(
     return collection
 
 
-def _changed_in(
-    link: Manifest, files: Iterable[ManifestFile], path: Path, rules: FileSelectionRules | None
-) -> set[ManifestFile]:
-    """Returns those files that a link has another version of, or that it lacks because they have gone."""
-    linked = {file.path: file for file in link.files}
+def _present(files: Files, path: Path, rules: FileSelectionRules | None = None) -> Files:
+    """Returns the files that are on disk, and that the rules do not leave out."""
+    return {
+        name: content
+        for name, content in files.items()
+        if LOCAL_DISK.stat(join_manifest_path(path, *(parts := tuple(filter(None, name.split("/"))))))
+        and not (rules and parts and rules.omits_path(parts))
+    }
 
-    def has_gone(file: ManifestFile) -> bool:
-        is_left_out = rules and rules.omits_path(file.path)
-        return not (is_left_out or LOCAL_DISK.stat(join_manifest_path(path, *file.path)))
 
-    return {file for file in files if (linked[file.path] != file if file.path in linked else has_gone(file))}
+def _for_download(amendment: Amendment, saved: LocalCollection) -> Amendment:
+    """Limits an amendment to the files that the user has added to a download."""
+    downloaded, added = files_of(saved.manifest, saved.files), amendment.without_downloaded_files().added
+    return amendment._replace(
+        dropped=[name for name in amendment.dropped if name not in downloaded],
+        # A folder that was shared before the download took its place says nothing about files that have gone.
+        added=added if amendment.is_in_download else _present(added, saved.path),
+    )
+
+
+def _with_files(origin: Manifest | None, path: Path, files: Files) -> Manifest:
+    try:
+        return manifest_of(origin.name if origin else to_manifest_names([path.name])[0], files)
+    except BadManifest as error:
+        raise StoreError(
+            f"this path's record cannot hold all the files that it has had, since {error}; see that none is"
+            " lost, and make a new record with --accept"
+        ) from None
 
 
 def _download_since_baseline(path: Path, record: Path) -> LocalCollection | None:
@@ -192,7 +198,7 @@ def _download_since_baseline(path: Path, record: Path) -> LocalCollection | None
 
     The baseline's notes say which download it was made from, so a wrong clock cannot hide another one.
     """
-    baseline, notes, saved = LOCAL_DISK.stat(record), _load_notes(record), download_saved_at_path(path)
+    baseline, notes, saved = LOCAL_DISK.stat(record), load_notes(record), download_saved_at_path(path)
     is_another = notes and saved and notes.download != staging_folder_name(saved.manifest.uri)
     return find_download_at_path(path, since=baseline.modified if baseline and not is_another else 0)
 
@@ -201,35 +207,27 @@ def _accepted_baseline(
     path: Path,
     record: Path,
     cache: Path,
-    new_files: Iterable[ManifestFile],
+    changes: Sequence[Amendment],
     rules: FileSelectionRules | None,
     vet: Callable[[SharedPath, list[str]], object],
 ) -> Manifest:
     """Returns a baseline of a path's present contents, once `vet` has passed the names of the changed files.
 
-    `new_files` have been shared since the previous baseline was stored.
+    `changes` are those that the stored baseline lacks.
     """
     old = _expected_before_accepting(path, record, cache, rules)
+    before = amended(files_of(old.manifest, old.files if old.downloaded else None) if old else {}, changes)
     found = _hash_provisionally(path, cache, rules)
-    manifest = _extended(found.manifest, _left_out_as_they_are(old, rules) if old and rules else ())
-    before = {file.path: file for file in new_files if not (rules and rules.omits_path(file.path))}
-    if old:
-        indices = old.files if old.downloaded else range(len(old.manifest.files))
-        before |= {old.manifest.files[index].path: old.manifest.files[index] for index in indices}
-    vet(found, sorted("/".join(file.path) for file in {*before.values()}.difference(manifest.files)))
+    files = files_of(found.manifest) | (_left_out_as_they_are(found.path, before, rules) if rules else {})
+    vet(found, sorted(name or found.manifest.name for name in before if files.get(name) != before[name]))
     found.save_hashes()
-    return manifest
+    with contextlib.suppress(BadManifest):
+        return manifest_of(found.manifest.name, files)
+    return found.manifest
 
 
-def _own_baseline(
-    path: Path,
-    record: Path,
-    cache: Path,
-    shared: Manifest | None,
-    rules: FileSelectionRules | None,
-    vet: Callable[[SharedPath], object],
-) -> Manifest:
-    """Returns the reference hashes for a path that was not downloaded, computing them if none are stored."""
+def _own_baseline(path: Path, record: Path) -> Manifest | None:
+    """Returns the stored baseline of a path that is not checked as a download."""
     # Early releases recorded baselines for downloads that they failed to recognise, so a baseline without
     # notes is also checked for being a download.
     if not (
@@ -237,13 +235,7 @@ def _own_baseline(
         and (LOCAL_DISK.stat(record.with_suffix(".own")) or download_saved_at_path(path))
     ):
         refuse_path_overlapping_download(path)
-    if LOCAL_DISK.stat(record):
-        return _load_baseline(record)
-    if shared:
-        return shared
-    vet(found := _hash_provisionally(path, cache, rules))
-    found.save_hashes()
-    return found.manifest
+    return load_baseline(record) if LOCAL_DISK.stat(record) else None
 
 
 def files_differing_from_latest_link(
@@ -254,7 +246,7 @@ def files_differing_from_latest_link(
     Such a file is not reported as intact even if it has the expected hash, because downloaders of the newest
     link cannot fetch it.
     """
-    notes = _load_notes(_baseline(path, baselines))
+    notes = load_notes(record_of(path, baselines))
     if not shared or (notes and not expected.downloaded and notes.settled == staging_folder_name(shared.uri)):
         return []
     versions = {file.path: file for file in shared.files}
@@ -262,73 +254,6 @@ def files_differing_from_latest_link(
     return [
         index for index in expected.files if versions.get(files[index].path, files[index]) != files[index]
     ]
-
-
-class _Notes(NamedTuple):
-    """Records where the files in a path's baseline came from.
-
-    The baseline is the stored list of file hashes against which fixity checks compare the path. A share link
-    names one version of a collection, and is stored here as a hash.
-    """
-
-    # The share links that this user issued for the path, whose files are already in the stored list of
-    # hashes.
-    links: tuple[str, ...]
-    # The share link that was downloaded to the path, if any. Checks use the baseline instead of its manifest.
-    download: str | None
-    # The path's newest share link when the user last accepted changed files, or shared them in person.
-    settled: str | None
-    # The paths of the files that the user added to a downloaded folder, and that fixity checks also cover.
-    added: frozenset[tuple[str, ...]] = frozenset()
-
-
-def _load_notes(record: Path) -> _Notes | None:
-    return (
-        read_checksummed_cache(LOCAL_DISK, record.with_suffix(".own"), _Notes)
-        if LOCAL_DISK.stat(record)
-        else None
-    )
-
-
-def _save_baseline(record: Path, manifest: Manifest) -> None:
-    draft, stored = record.with_suffix(".new"), manifest.uri.info_hash + manifest.encoded
-    LOCAL_DISK.write(draft, 0, stored, len(stored))
-    LOCAL_DISK.sync(draft)
-    system.rename_replacing(draft, record)
-    LOCAL_DISK.sync(record.parent)
-
-
-def _load_baseline(record: Path) -> Manifest:
-    stored = LOCAL_DISK.read(record, 0, HASH_SIZE + MAX_MANIFEST_BYTES)
-    if hashlib.sha256(stored[HASH_SIZE:]).digest() != stored[:HASH_SIZE]:
-        raise StoreError(
-            "the record of this path's checksums is itself damaged; make a new one with --accept"
-        )
-    return Manifest(stored[HASH_SIZE:])
-
-
-def _extended(baseline: Manifest, more: Iterable[ManifestFile]) -> Manifest:
-    """Returns the baseline plus the files whose paths it lacks. `more` has the oldest files first.
-
-    A manifest cannot hold two names that differ only in case, nor a file and a folder of one name. Of such
-    paths, the baseline's is kept, or else the newest.
-    """
-    files, more = {file.path: file for file in baseline.files}, list(more)
-    oldest = {file.path: file for file in reversed(more) if file.path not in files}
-    if not (baseline.is_folder and oldest):
-        return baseline
-    taken: dict[tuple[str, ...], tuple[tuple[str, ...], bool]] = {}
-    for path in [*files, *oldest]:
-        key = tuple(map(file_name_collision_key, path))
-        names = {key[:depth]: (path[:depth], depth == len(path)) for depth in range(1, len(path) + 1)}
-        if all(taken.get(name, spelling) == spelling for name, spelling in names.items()):
-            taken |= names
-            if path in oldest:
-                files[path] = oldest[path]
-    if len(files) > len(baseline.files):
-        with contextlib.suppress(BadManifest):
-            return Manifest.build(baseline.name, files.values())
-    return baseline
 
 
 def damaged_files_outside_baseline(expected: LocalCollection, shared: Manifest) -> list[str]:
@@ -348,7 +273,7 @@ def damaged_files_outside_baseline(expected: LocalCollection, shared: Manifest) 
 def corrupted_added_files(root: Path, added: Iterable[str], cache: Path) -> list[str]:
     """Checks those files outside the baseline that have the size and date with which they were once hashed.
 
-    Removing a share forgets its links, so only the hash cache knows the files that no check saw in them.
+    Only the hash cache knows the files of a refused request, or of a share that an earlier release removed.
     """
     known = load_cached_hashes(LOCAL_DISK, cache, root)
     return [
@@ -360,12 +285,15 @@ def corrupted_added_files(root: Path, added: Iterable[str], cache: Path) -> list
     ]
 
 
-def _left_out_as_they_are(old: LocalCollection, rules: FileSelectionRules) -> Iterator[ManifestFile]:
-    """Yields the baseline's excluded files that still exist, with their present sizes and hashes."""
-    for index, file in enumerate(old.manifest.files):
-        entry = LOCAL_DISK.stat(path := old.path_of(index)) if rules.omits_path(file.path) else None
+def _left_out_as_they_are(root: Path, old: Files, rules: FileSelectionRules) -> Files:
+    """Returns the baseline's excluded files that still exist, with their present sizes and hashes."""
+    files = {}
+    for name in filter(None, old):
+        path = join_manifest_path(root, *(parts := tuple(name.split("/"))))
+        entry = LOCAL_DISK.stat(path) if rules.omits_path(parts) else None
         if entry and entry.kind is EntryKind.FILE:
-            yield ManifestFile(file.path, entry.size, _root(path, entry.size) or file.root)
+            files[name] = entry.size, _root(path, entry.size) or old[name][1]
+    return files
 
 
 def _expected_before_accepting(
@@ -382,11 +310,11 @@ def _expected_before_accepting(
     with contextlib.suppress(StoreError):
         old = _download_since_baseline(path, record)
         if old and not (
-            (notes := _load_notes(record)) and notes.download == staging_folder_name(old.manifest.uri)
+            (notes := load_notes(record)) and notes.download == staging_folder_name(old.manifest.uri)
         ):
             suspects.append(replace(old, files=files_with_saved_size_and_mtime(old)))
         elif baseline:
-            old = LocalCollection(LOCAL_DISK.resolve(path), _load_baseline(record), ())
+            old = LocalCollection(LOCAL_DISK.resolve(path), load_baseline(record), ())
             known = load_cached_hashes(LOCAL_DISK, cache, old.path)
             if rules:  # Excluded files are not hashed through the cache, so the cache does not protect them.
                 known = {
@@ -460,34 +388,8 @@ def _unchanged_but_unknown(old: LocalCollection, known: HashesByPath, made_at: i
 def has_fixity_record(path: Path, baselines: Path) -> bool:
     """Whether a path has been verified or downloaded before, and so has a record to be checked against."""
     return bool(
-        LOCAL_DISK.stat(_baseline(path, baselines)) or find_download_at_path(as_spelled_on_disk(path))
+        LOCAL_DISK.stat(record_of(path, baselines)) or find_download_at_path(as_spelled_on_disk(path))
     )
-
-
-def baseline_version(path: Path, baselines: Path) -> object:
-    """Returns a value that changes whenever a path's baseline is recorded again."""
-    record = _baseline(path, baselines)
-    return LOCAL_DISK.stat(record), read_or_empty_if_damaged(LOCAL_DISK, record, 0, HASH_SIZE)
-
-
-def _baseline(path: Path, baselines: Path) -> Path:
-    """Returns the file that stores a path's baseline manifest.
-
-    The file is named after the path without resolving symbolic links, so the baseline survives if the folder
-    is moved and replaced by a link. An alias file, named after the resolved path, lets other paths to the
-    same folder find the baseline. Early releases used the path exactly as it was typed.
-    """
-    proper, typed = _key(as_spelled_on_disk(path), baselines), _key(path, baselines)
-    if LOCAL_DISK.stat(proper) or download_saved_at_path(as_spelled_on_disk(path)):
-        return proper
-    real = _key(LOCAL_DISK.resolve(as_spelled_on_disk(path)), baselines)
-    alias = read_or_empty_if_damaged(LOCAL_DISK, real.with_suffix(".alias"), 0, HASH_SIZE)
-    others = typed, real, *([baselines / alias.decode()] if alias.isalnum() else [])
-    return next(filter(LOCAL_DISK.stat, others), proper)
-
-
-def _key(path: Path, baselines: Path) -> Path:
-    return baselines / hashlib.sha256(bytes(path)).hexdigest()[:32]
 
 
 def check_fixity(collection: LocalCollection) -> FixityResult:

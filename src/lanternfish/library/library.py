@@ -121,8 +121,6 @@ class Library:
         self.paths_being_checked: set[Path] = set()  # Only the event loop uses this.
         # False for a command that may be a service starting again, which a refusal would keep from seeding.
         self.can_ask = for_daemon or at_terminal or for_program
-        # A program can be refused, but it too repeats its requests at every start.
-        self.acts_for_person = for_daemon or at_terminal
         self.database = Database(home, for_daemon=for_daemon)
         self.known_files = KnownFiles(home, self.database)
         self.roles = SeedingRoleLocks(self.database, self.snapshot_with_daemon_transfers)

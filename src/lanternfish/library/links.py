@@ -12,15 +12,17 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from lanternfish.archive.bags import open_shared_path_validating_bag
+from lanternfish.archive.baseline import Amendment
 from lanternfish.archive.consent import withdraw_consent_to_repair
 from lanternfish.archive.downloads import download_reached_by, refuse_to_share_corrupt_download
-from lanternfish.library import withdrawals
+from lanternfish.library import amendments, withdrawals
 from lanternfish.library.choices import COPIED_HOME_REASON, LibrarySnapshot
 from lanternfish.library.contents import content_id, content_of_hashed, split_ids
 from lanternfish.library.damage import (
     KnownDamage,
     by_place,
     describe_altered_copies,
+    hashes_of_latest_link,
 )
 from lanternfish.library.exclusion_rules import EffectiveExclusionRules
 from lanternfish.library.issued_links import (
@@ -44,7 +46,12 @@ from lanternfish.library.requests import (
     exclusion_rules_for_path,
     seeder_visibility_of,
 )
-from lanternfish.library.review import approval_of, files_vouched_for, require_files_unchanged_since_review
+from lanternfish.library.review import (
+    FILE_METADATA_HASH_BYTES,
+    approval_of,
+    files_vouched_for,
+    require_files_unchanged_since_review,
+)
 from lanternfish.library.served_links import (
     excluded_from,
 )
@@ -60,6 +67,7 @@ from lanternfish.store import (
     StoreError,
 )
 from lanternfish.store.hashes import (
+    HashesByPath,
     has_cached_hashes,
     restore_cached_hashes,
     update_cached_hashes,
@@ -90,6 +98,7 @@ class ScannedPath:
     state: str | None = None  # The `state_of_files`, unless the next request must scan them again.
     lasting_remarks: str | None = None
     kept: IssuedLink | None = None  # The link that the path keeps, if it was not scanned again.
+    amendment: Amendment | None = None
 
     @property
     def notice(self) -> str | None:
@@ -215,14 +224,43 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
     still_served = (file for link in served for file in earlier[link].manifest.files)
     warning = hidden_files_warning("An earlier link still", still_served, shared_path.left_out)
     saved = str(download.manifest.uri) if download else None
-    notice, damage = " ".join(remarks + warning) or None, KnownDamage(shared_path)
+    # A file that has gone since the request was reviewed is no removal that a person has asked to publish.
+    reviewed = len(transfer.approvals.get(root, b"")) // FILE_METADATA_HASH_BYTES - len(vouched)
+    is_attended = not transfer.request.unattended and reviewed == len(manifest.files)
+    replaced = _files_replaced_by(library, choices, transfer, root) if is_attended else None
+    record = choices.paths.get(hashed_record_key(root), SharedPathRecord())
+    amendment, changes, is_open = amendments.propose(
+        library.database, record, shared_path, rules, download, replaced
+    )
+    notice, damage = " ".join(remarks + warning + changes) or None, KnownDamage(shared_path)
     # Whether an earlier link is whole may depend on hidden files, whose state the listing lacks.
     files = (file.path for one in earlier.values() for file in one.manifest.files)
-    if shared_path.left_out.hidden and any(shared_path.left_out.hidden_above(files)):
+    if is_open or (shared_path.left_out.hidden and any(shared_path.left_out.hidden_above(files))):
         state = None
     return ScannedPath(
-        root, shared_path, rules, whole, excluded, saved, notice, damage, state, " ".join(lasting) or None
+        root,
+        shared_path,
+        rules,
+        whole,
+        excluded,
+        saved,
+        notice,
+        damage,
+        state,
+        " ".join(lasting) or None,
+        amendment=amendment,
     )
+
+
+def _files_replaced_by(
+    library: Library, choices: LibrarySnapshot, transfer: Transfer, root: str
+) -> HashesByPath:
+    """Returns a path's files in the edition that a publication replaces, or else in its latest link."""
+    edition = None if isinstance(transfer.request, ShareRequest) else choices.published_edition
+    for listing in edition.listings if edition else ():
+        if listing.root == root and (document := choices.document_of_listing(listing)):
+            return library.database.file_hashes_of_link(document)
+    return hashes_of_latest_link(library.database, choices, root)
 
 
 def _refuse_if_overtaken(path: str, asked: FileSelectionRules, rules: FileSelectionRules) -> None:
@@ -270,9 +308,9 @@ def issue_share_link(library: Library, draft: LibrarySnapshot, id: str, reading:
         path = withdrawals.with_files_given_out(library.database, path, reading.shared_path.file_hashes())
         new = make_issued_link_record(reading.shared_path, request.public, library.database.add_document)
     earlier = path.links
-    by_person = library.acts_for_person and not request.unattended
-    by_person = earlier[0].by_person if earlier and earlier[0].link == new.link else by_person
-    new = replace(new, download=reading.download, by_person=by_person)
+    new = replace(new, download=reading.download)
+    if reading.amendment:
+        path = amendments.with_amendment(library.database, path, reading.amendment)
     was_listed = any(one.listed for one in path.links if one.link == new.link)
     others = [
         replace(one, whole=reading.whole.get(one.link, one.whole))

@@ -142,8 +142,7 @@ class IssuedLink(StoredRecord, frozen=True):
     download: str | None = None
     listed: bool = False  # Whether any edition of the user's catalogue has listed this link.
     whole: bool = True  # Whether all of the link's files were still present when the path was last scanned.
-    # Whether a person, and not a service that may merely have restarted, made it the path's latest link.
-    by_person: bool = False
+    by_person: bool = False  # Only format 4 set this, if a person issued the link. See `amendments.py`.
 
 
 class LastScan(StoredRecord, frozen=True):
@@ -192,6 +191,7 @@ class SharedPathRecord(StoredRecord, frozen=True):
     given_out: str | None = None
     withdrawn: bytes = b""
     copied: tuple[CopiedFile, ...] = ()  # Those that were excluded at the last review. See `copied_files.py`.
+    amendments: str | None = None  # The document with what the path's links have changed in its baseline.
     last_scan: LastScan | None = None
     agreed: str | None = None  # A hash of the new files of an approved request that has not issued its link.
     # The version of the newest edition from elsewhere in spite of which the user has shared this path.
@@ -219,7 +219,7 @@ class SharedPathRecord(StoredRecord, frozen=True):
         return replace(self, root=root, rules=self.rules and with_relative_exclusions(self.rules, root))
 
     def documents(self) -> tuple[str | None, ...]:
-        return self.given_out, self.removed_document, *(link.document for link in self.links)
+        return self.given_out, self.removed_document, self.amendments, *(link.document for link in self.links)
 
     def may_exclude(self) -> bool:
         return not self.rules or bool(self.rules.exclude)

@@ -140,8 +140,8 @@ class ShareRequest(RequestWithExclusionRules, tag="share", frozen=True):
     # The confirmation code from an earlier refusal that listed possibly private files.
     confirm: str | None = None
     all_new_files: bool = False  # Waives that confirmation. It is cleared before the request is stored.
-    # Set for a script, whose link must not make checks accept an edit or a loss (journal/repair-plans.md).
-    unattended: bool = False
+    # False if a person will read the notice, which names the edits and removals that checks then accept.
+    unattended: bool = True
 
 
 class PublishCatalogueRequest(RequestWithExclusionRules, tag="publish", frozen=True):
@@ -160,7 +160,7 @@ class PublishCatalogueRequest(RequestWithExclusionRules, tag="publish", frozen=T
     exclude_as_is: bool = False
     confirm: str | None = None
     all_new_files: bool = False
-    unattended: bool = False
+    unattended: bool = True
     left_out: list[str] = []  # What `without` has named. From then on, new files need a confirmation.
     # Links of earlier editions that mirrors may go on serving, and those that they no longer may. Remembered.
     allow_editions: list[str] = []

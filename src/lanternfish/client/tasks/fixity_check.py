@@ -9,10 +9,10 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish.archive.bags import require_valid_bags
+from lanternfish.archive.baseline import baseline_version
 from lanternfish.archive.consent import RepairConsent, withdraw_consent_to_repair
 from lanternfish.archive.downloads import as_spelled_on_disk, download_reached_by, record_folder_of
 from lanternfish.archive.fixity import (
-    baseline_version,
     check_fixity,
     corrupted_added_files,
     damaged_files_outside_baseline,
@@ -51,6 +51,7 @@ from lanternfish.client.check_logs import (
 )
 from lanternfish.client.task import user_message_for_error
 from lanternfish.client.tasks.stored_download import match_patterns
+from lanternfish.library.amendments import load_amendments
 from lanternfish.library.damage import describe_altered_copies
 from lanternfish.library.issued_links import (
     describe_corruption_known_to_other_shares,
@@ -59,6 +60,7 @@ from lanternfish.library.issued_links import (
     latest_links_overlapping,
 )
 from lanternfish.library.library import Library
+from lanternfish.library.records import SharedPathRecord, hashed_record_key
 from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.manifest import Manifest, shown
 from lanternfish.store import (
@@ -142,8 +144,11 @@ class FixityCheck:
         shared, rules = last_shared_manifest_and_rules(self._library, as_spelled_on_disk(path))
         self._rules = rules
         saved = self._saved_download()
-        issued = self._library.database.choices.issued_links_of_path(str(root))
-        is_current = not (saved and issued) or issued[0].download == _link_of(saved)
+        record = self._library.database.choices.paths.get(hashed_record_key(root), SharedPathRecord())
+        amendments, issued = load_amendments(self._library.database, record), record.links
+        # A link says nothing about the present files if a download or a removed share has come since.
+        is_outdated = record.removed_document or (saved and issued and issued[0].download != _link_of(saved))
+        latest = None if is_outdated else shared
         # Accepting takes the lock, so that a repair either sees the new baseline or has already finished.
         with locked_for_change(path) if options.accept else contextlib.nullcontext():
             self.holding = load_expected_collection(
@@ -151,14 +156,12 @@ class FixityCheck:
                 baselines,
                 self._cache,
                 accept=options.accept,
-                shared=shared,
-                is_shared_current=is_current,
-                is_shared_by_person=bool(issued) and issued[0].by_person,
-                earlier=earlier_manifests(self._library, as_spelled_on_disk(path)),
+                shared=latest,
+                amendments=amendments,
                 rules=rules,
                 before_accepting=self._before_accepting,
                 before_first_record=self._refuse_to_record_corruption,
-                after_following_link=self._accepted.extend,
+                after_amending=self._accepted.extend,
             )
         self._premise = baseline_version(path, baselines), _link_of(saved)
         # Record which download was checked, so that the result is not shown for another edition at the same
@@ -166,8 +169,8 @@ class FixityCheck:
         if download := self.holding if self.holding.downloaded else saved:
             self._subject["download"] = staging_folder_name(download.manifest.uri)
         findings = check_fixity(self.holding)
-        if shared and is_current and not self.holding.downloaded:
-            self._uncovered = damaged_files_outside_baseline(self.holding, shared)
+        if latest and not self.holding.downloaded:
+            self._uncovered = damaged_files_outside_baseline(self.holding, latest)
         own = [name for name in findings.added if not (rules and rules.omits_path(tuple(name.split("/"))))]
         self._forgotten = corrupted_added_files(root, sorted({*own}.difference(self._uncovered)), self._cache)
         repairable: dict[str, FileVersion] = {}
@@ -180,11 +183,7 @@ class FixityCheck:
         self._note_damage(findings.damaged)
         if _link_of(self._saved_download()) != _link_of(saved):
             raise StoreError("the collection was updated or removed during the check; verify again")
-        # A link that was issued before an update says nothing about the present files.
-        is_outdated = not is_current and issued[0].download is not None
-        superseded = files_differing_from_latest_link(
-            path, baselines, self.holding, None if is_outdated else shared
-        )
+        superseded = files_differing_from_latest_link(path, baselines, self.holding, latest)
         self._superseded = sorted({*superseded}.difference(findings.damaged_or_missing_files))
         if findings.damaged_or_missing_files or repairable:
             self._plan_repair(findings.damaged_or_missing_files, repairable, shared, saved)
@@ -192,7 +191,7 @@ class FixityCheck:
                 self._refresh_dates()
         # The first check of files that were never shared has no earlier hashes to compare with, so it cannot
         # call them intact.
-        compared = not first or shared is not None
+        compared = not first or bool(shared or amendments)
         is_damaged = (
             findings.damaged_or_missing_files or self._superseded or self._uncovered or self._forgotten
         )

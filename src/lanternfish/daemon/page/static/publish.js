@@ -151,7 +151,7 @@ function Edition({ publication, hasEdition }) {
   async function publish() {
     const { descriptions, choices } = request();
     const naming = { title: terms.title.trim(), publisher: terms.publisher.trim() };
-    await call("publish", { ...terms, ...naming, paths: listed.map(({ path }) => path), left_out: draft.without, descriptions, choices, confirm });
+    await call("publish", { ...terms, ...naming, paths: listed.map(({ path }) => path), left_out: draft.without, descriptions, choices, confirm, unattended: false });
     discard();
     scrollTo(0, 0);
   }
@@ -362,7 +362,7 @@ function Share({ path, openly }) {
   const { form, rules, preview, isBlocked } = useReview(path);
   const { questions, confirm, isUnanswered } = useQuestions(preview);
   const { act, busy, errorMessage } = useAction();
-  const share = async () => open({ page: "collection", id: (await call("share", { path, ...rules, public: openly, confirm })).id });
+  const share = async () => open({ page: "collection", id: (await call("share", { path, ...rules, public: openly, confirm, unattended: false })).id });
   return html`
     <section class="panel stack">
       <h2 dir="auto">${path}</h2>

@@ -1,0 +1,148 @@
+"""Stores a path's baseline: the sizes and hashes with which fixity checks compare its files.
+
+A file enters the baseline with the first link that has it. It changes or leaves only if a person accepts
+that. Each link's effect is fixed when the link is issued, as an `Amendment` that is committed with it, so it
+does not depend on which links remain or on when checks run. Every function here blocks.
+"""
+
+import hashlib
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from lanternfish import system
+from lanternfish.archive.downloads import as_spelled_on_disk
+from lanternfish.manifest import HASH_SIZE, MAX_MANIFEST_BYTES, Manifest, ManifestFile
+from lanternfish.manifest.names import file_name_collision_key
+from lanternfish.store import LOCAL_DISK, StoreError, download_saved_at_path
+from lanternfish.store.hashes import read_checksummed_cache, write_checksummed_cache
+from lanternfish.store.source import read_or_empty_if_damaged
+
+# The size and Merkle root of each file, by its path in the collection. A lone file's path is empty.
+Files = dict[str, tuple[int, bytes]]
+
+
+class Amendment(NamedTuple):
+    """What one link changes in its path's baseline."""
+
+    id: str
+    dropped: list[str]  # The files whose edit or removal a person has published.
+    added: Files  # They enter only where the baseline then has no file.
+    is_in_download: bool = False  # Whether a download was saved at the path.
+    # Those added files that were the download's. They count only if the path has lost its download's record.
+    downloaded: frozenset[str] = frozenset()
+    # A new baseline begins with the last amendment that has this. Only an earlier release's links precede it.
+    is_start: bool = False
+
+    def without_downloaded_files(self) -> "Amendment":
+        return self._replace(added={k: v for k, v in self.added.items() if k not in self.downloaded})
+
+
+class Notes(NamedTuple):
+    """Where the files in a baseline came from. Links are stored as their `staging_folder_name`."""
+
+    amendments: tuple[str, ...]  # The ids of those that the baseline includes.
+    download: str | None  # The link that was downloaded to the path. The baseline stands in for its manifest.
+    settled: str | None  # The path's latest link at the last `verify --accept`.
+    added: frozenset[tuple[str, ...]] = frozenset()  # The files that the user added to a downloaded folder.
+
+
+def files_of(manifest: Manifest, indexes: Iterable[int] | None = None) -> Files:
+    files = manifest.files if indexes is None else (manifest.files[index] for index in indexes)
+    return {"/".join(file.path) * manifest.is_folder: (file.size, file.root) for file in files}
+
+
+def manifest_of(name: str, files: Files) -> Manifest:
+    """Of paths that differ only in case, or need a file and a folder of one name, the first is kept."""
+    taken: dict[tuple[str, ...], tuple[tuple[str, ...], bool]] = {}
+    kept = []
+    for path, content in files.items():
+        parts = tuple(filter(None, path.split("/")))
+        key = tuple(map(file_name_collision_key, parts))
+        names = {key[:depth]: (parts[:depth], depth == len(parts)) for depth in range(len(parts) + 1)}
+        if all(taken.get(one, spelling) == spelling for one, spelling in names.items()):
+            taken |= names
+            kept.append(ManifestFile(parts or (name,), *content))
+    return Manifest.build(name, kept, is_folder=next(iter(files), None) != "")
+
+
+def outstanding(amendments: Sequence[Amendment], notes: Notes | None) -> Sequence[Amendment]:
+    """Returns the amendments that a baseline with these notes lacks."""
+    if notes:
+        included = {*notes.amendments}
+        return [one for one in amendments if one.id not in included]
+    return amendments[max((at for at, one in enumerate(amendments) if one.is_start), default=0) :]
+
+
+def amended(files: Files, amendments: Iterable[Amendment]) -> Files:
+    files = dict(files)
+    for amendment in amendments:
+        for name in amendment.dropped:
+            files.pop(name, None)
+        for name, content in amendment.added.items():
+            files.setdefault(name, content)
+    return files
+
+
+def load_notes(record: Path) -> Notes | None:
+    path = record.with_suffix(".own")
+    return read_checksummed_cache(LOCAL_DISK, path, Notes) if LOCAL_DISK.stat(record) else None
+
+
+def save_notes(record: Path, notes: Notes) -> None:
+    write_checksummed_cache(LOCAL_DISK, record.with_suffix(".own"), notes)
+
+
+def save_baseline(record: Path, manifest: Manifest) -> None:
+    draft, stored = record.with_suffix(".new"), manifest.uri.info_hash + manifest.encoded
+    LOCAL_DISK.write(draft, 0, stored, len(stored))
+    LOCAL_DISK.sync(draft)
+    system.rename_replacing(draft, record)
+    LOCAL_DISK.sync(record.parent)
+
+
+def load_baseline(record: Path) -> Manifest:
+    stored = LOCAL_DISK.read(record, 0, HASH_SIZE + MAX_MANIFEST_BYTES)
+    if hashlib.sha256(stored[HASH_SIZE:]).digest() != stored[:HASH_SIZE]:
+        raise StoreError(
+            "the record of this path's checksums is itself damaged; make a new one with --accept"
+        )
+    return Manifest(stored[HASH_SIZE:])
+
+
+def baseline_version(path: Path, baselines: Path) -> object:
+    """Returns a value that changes whenever a path's baseline is recorded again."""
+    record = record_of(path, baselines)
+    return LOCAL_DISK.stat(record), read_or_empty_if_damaged(LOCAL_DISK, record, 0, HASH_SIZE)
+
+
+def record_of(path: Path, baselines: Path) -> Path:
+    """Returns the file that stores a path's baseline manifest.
+
+    The file is named after the path without resolving symbolic links, so the baseline survives if the folder
+    is moved and replaced by a link. Early releases used the path exactly as it was typed.
+    """
+    proper, typed = _key(spelled := as_spelled_on_disk(path), baselines), _key(path, baselines)
+    if LOCAL_DISK.stat(proper) or download_saved_at_path(spelled):
+        return proper
+    return typed if LOCAL_DISK.stat(typed) else find_record(LOCAL_DISK.resolve(spelled), baselines) or proper
+
+
+def find_record(root: Path, baselines: Path) -> Path | None:
+    """Returns the file of a real path's baseline, if it has one. Only the home is read."""
+    real = _key(root, baselines)
+    alias = read_or_empty_if_damaged(LOCAL_DISK, real.with_suffix(".alias"), 0, HASH_SIZE)
+    return next(
+        filter(LOCAL_DISK.stat, [real, *([baselines / alias.decode()] if alias.isalnum() else [])]), None
+    )
+
+
+def note_alias(root: Path, record: Path) -> None:
+    """Lets other paths to the same real path find its baseline."""
+    alias = (real := _key(root, record.parent)).with_suffix(".alias")
+    if real != record and not LOCAL_DISK.stat(alias):
+        LOCAL_DISK.write(alias, 0, record.name.encode(), len(record.name))
+
+
+def _key(path: Path, baselines: Path) -> Path:
+    return baselines / hashlib.sha256(bytes(path)).hexdigest()[:32]

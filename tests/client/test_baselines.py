@@ -1,0 +1,156 @@
+"""What each link changes in the record that checks compare with, whoever issues it and whenever they run."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from lanternfish.client.tasks.fixity_check import FixityCheck
+from lanternfish.library import links
+from lanternfish.library.library import Library
+from lanternfish.library.requests import FixityCheckOptions, RemoveTransfer, ShareRequest
+from lanternfish.runtime import Home
+from tests.client.test_reconciling import voices  # noqa: F401
+from tests.client.test_saved_downloads import checked, folder, get, later_edition  # noqa: F401
+from tests.store.rig import put
+
+# ruff: noqa: F811
+
+
+class Shelf:
+    """One shared path, with no network."""
+
+    def __init__(self, root: Path) -> None:
+        self.library = Library(Home(root / "home"), for_daemon=True)
+        self.path = put(root / "voices", {"tape": b"tape", "notes": b"notes"})
+
+    def share(self, files=None, *, person=False, meanwhile=bool, **terms):
+        """Writes the files, or deletes those that are None, and returns the notice of the new link."""
+        for name, content in (files or {}).items():
+            (self.path / name).unlink() if content is None else put(self.path, {name: content})
+        request = ShareRequest(str(self.path), all_new_files=True, unattended=not person, **terms)
+        [self.id] = self.library.add_transfers(request)
+        transfer = self.library.database.choices.transfers[self.id]
+        meanwhile()
+        reading = links.scan_path(self.library, self.id, transfer, str(self.path))
+        links.commit_share(self.library, self.id, transfer, reading)
+        return reading.notice or ""
+
+    def unsound(self, **options):
+        entry = FixityCheck(self.library, self.path, FixityCheckOptions(**options)).verify_and_log()
+        return sorted(entry["damaged"] + entry["missing"])
+
+
+@pytest.fixture(params=["checked", "never checked"])
+def shelf(request, tmp_path):
+    (shelf := Shelf(tmp_path)).share()
+    if request.param == "checked":
+        assert not shelf.unsound()
+    return shelf
+
+
+def test_a_script_hides_nothing_once_a_folder_has_all_its_links(shelf):
+    for day in range(links.MAX_LINKS_PER_PATH):
+        shelf.share({f"day {day}": b"day"})
+    shelf.share({"cut": b"cut", "lost": b"lost"}, person=True)
+    shelf.share({"cut": b"", "lost": None})
+    assert shelf.unsound() == ["cut", "lost"]
+
+
+def test_a_person_who_adds_a_file_is_warned_of_a_scripts_damage_and_accepts_none(shelf):
+    shelf.share({"tape": b"", "notes": None})
+    assert "may be damaged: notes, tape" in shelf.share({"photo": b"photo"}, person=True)
+    assert shelf.unsound() == ["notes", "tape"]
+
+
+def test_a_persons_changes_are_named_and_outlast_a_scripts_link(shelf):
+    assert "notes (removed), tape (edited)" in shelf.share({"tape": b"redacted", "notes": None}, person=True)
+    shelf.share({"photo": b"photo"})
+    assert not shelf.unsound()
+
+
+def test_changes_that_the_notice_has_no_room_for_are_not_accepted(shelf):
+    names = [f"scan {number:03}" for number in range(201)]
+    shelf.share(dict.fromkeys(names, b"scan"))
+    assert "may be damaged: scan 200." in shelf.share(dict.fromkeys(names), person=True)
+    assert shelf.unsound() == ["scan 200"]
+
+
+def test_a_loss_after_a_persons_request_is_not_accepted(shelf):
+    shelf.share({"photo": b"photo"}, person=True, meanwhile=(shelf.path / "tape").unlink)
+    assert shelf.unsound() == ["tape"]
+
+
+def test_a_withdrawn_file_is_missed_until_a_person_publishes_its_removal(shelf):
+    shelf.share({"private/names": b"names"})
+    shelf.share(exclude=("private",), person=True)
+    shelf.share({"private/names": None})
+    assert shelf.unsound() == ["private/names"]
+    assert "private/names (removed)" in shelf.share(person=True)
+    assert not shelf.unsound()
+
+
+@pytest.mark.parametrize("how", ["removal", "exclusion"])
+def test_files_stay_in_the_record_when_their_links_are_forgotten(shelf, how):
+    shelf.share({"cut": b"cut", "lost": b"lost"}, person=True)
+    if how == "removal":
+        shelf.library.change_transfer(RemoveTransfer(shelf.id))
+    shelf.share({"cut": b"", "lost": None}, exclude=("notes",) if how == "exclusion" else None)
+    assert shelf.unsound() == ["cut", "lost"]
+
+
+def test_a_file_that_returns_after_its_removal_was_accepted_enters_again(shelf):
+    (shelf.path / "tape").unlink()
+    assert not shelf.unsound(accept=True)
+    shelf.share({"tape": b"tape"})
+    shelf.share({"tape": b""})
+    assert shelf.unsound() == ["tape"]
+
+
+def test_a_person_may_put_a_file_in_a_folders_place_and_edit_it(shelf):
+    shutil.rmtree(shelf.path)
+    for content, person, unsound in (b"one", True, []), (b"three", True, []), (b"t", False, ["voices"]):
+        shelf.path.write_bytes(content)
+        shelf.share(person=person)
+        assert shelf.unsound() == unsound
+
+
+@pytest.mark.parametrize("method", ["share", "publish"])
+def test_a_caller_of_the_api_is_a_script_unless_it_says_otherwise(owner, voices, method):
+    request = {"path": voices} if method == "share" else {"paths": [voices], "title": "Harbour"}
+    owner.do(method, **request)
+    checked(owner, voices)
+    put(Path(voices), {"tape": b"pub"})
+    owner.do(method, **request)
+    assert checked(owner, voices)["damaged"] == ["tape"]
+
+
+def test_a_publication_accepts_no_loss_that_its_preview_does_not_count(owner, voices):
+    owner.do("publish", paths=[voices], title="Harbour", unattended=False)
+    owner.do("share", path=str(put(Path(voices), {"lost": b"lost"})))
+    Path(voices, "lost").unlink()
+    assert not owner.call("preview_edition", keep=True)["collections"][0]["deleted"]
+    owner.do("publish", keep=True, unattended=False)
+    assert checked(owner, voices)["missing"] == ["lost"]
+
+
+@pytest.mark.parametrize("was_shared", [False, True])
+def test_sharing_a_damaged_download_warns_and_accepts_nothing(reader, get, folder, was_shared):
+    reader.do("get", **get)
+    request = {"paths": [str(folder)], "title": "Harbour", "unattended": False}
+    if was_shared:
+        reader.do("publish", **request)
+    put(folder, {"tape": b"pub"}).joinpath("interviews/notes").unlink()
+    assert (
+        "downloaded, and may be damaged: interviews/notes, tape" in reader.do("publish", **request)["notice"]
+    )
+    entry = checked(reader, folder)
+    assert (entry["damaged"], entry["missing"]) == (["tape"], ["interviews/notes"])
+
+
+def test_a_file_that_an_update_drops_is_not_missed_for_having_been_shared(owner, voices, reader, get, folder):
+    reader.do("get", **get)
+    reader.do("publish", paths=[str(folder)], title="Harbour")
+    Path(voices, "interviews/notes").unlink()
+    reader.do("get", replace="voices", **later_edition(owner, voices, get))
+    assert checked(reader, folder)["intact"]
