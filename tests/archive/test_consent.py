@@ -1,12 +1,14 @@
 """A confirmed repair that is waiting for a seeder gives way to what any home decides meanwhile."""
 
+import errno
+import os
 import shutil
 
 import pytest
 
 from lanternfish.library.library import Library
-from lanternfish.runtime import Home
-from lanternfish.store import StoreError
+from lanternfish.runtime import Home, Refused
+from lanternfish.store import LocalDisk, StoreError
 from tests.archive.plans import EVERYTHING, confirmed
 from tests.archive.test_rot_in_downloads import accept, checked, edition_of, fetch_repairs, library, own  # noqa: F401
 from tests.library.rig import share
@@ -63,3 +65,39 @@ def test_a_waiting_repair_goes_ahead_if_another_home_decides_nothing_about_it(
 def test_a_code_that_confirms_nothing_leaves_nothing_beside_the_folder(library, own):
     checked(library, own, confirm=("stale",)).log_unrepaired_files()
     assert [*own.parent.iterdir()] == [own]
+
+
+def failing(monkeypatch, operation, code):
+    """Makes one operation fail on a repair's notes, or on the folder that has them."""
+    real = getattr(LocalDisk, operation)
+
+    def fail(self, path, *arguments):
+        if path.name.startswith(("consent-", ".lanternfish")):
+            raise OSError(code, os.strerror(code))
+        return real(self, path, *arguments)
+
+    monkeypatch.setattr(LocalDisk, operation, fail)
+
+
+@pytest.mark.parametrize("decide", [accept, share])
+@pytest.mark.parametrize(
+    ("operation", "code"),
+    [
+        ("remove", errno.EACCES),
+        ("remove", errno.EROFS),
+        ("read", errno.EIO),
+        ("list_folder", errno.EIO),
+        pytest.param(
+            "list_folder",
+            errno.EACCES,
+            marks=pytest.mark.xfail(strict=True, reason="a folder that may not be read hides its repairs"),
+        ),
+    ],
+)
+def test_a_home_that_cannot_stop_a_waiting_repair_confirms_nothing(
+    library, own, colleague, monkeypatch, decide, operation, code
+):
+    confirmed(library, put(own, {"inner/tape": b"redacted since"}), EVERYTHING)
+    failing(monkeypatch, operation, code)
+    with pytest.raises((StoreError, Refused, OSError), match=os.strerror(code)[1:]):
+        decide(colleague, own / "inner")

@@ -42,6 +42,7 @@ class Checking(Scene):
         self.owner.do(
             method, public=True, **request, **{} if who == "api" else {"unattended": who == "script"}
         )
+        self.paused[method, path * (method == "share")] = False
         before = self.given.get(method, self.given.get("share", {}))
         if who == "person":
             self.record = {k: v for k, v in self.record.items() if before.get(k) == files.get(k)}
@@ -61,6 +62,7 @@ class Checking(Scene):
     def remove_the_share(self):
         if share := self.transfers().get(("share", str(self.folder))):
             self.owner.call("remove", id=share["id"])
+            del self.paused["share", str(self.folder)]
 
     @rule(accept=st.sampled_from([False, False, False, True]))
     def verify(self, accept):

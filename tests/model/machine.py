@@ -3,6 +3,7 @@
 from hypothesis import HealthCheck, Phase, seed, settings
 from hypothesis.stateful import run_state_machine_as_test
 
+from tests.model.checking import Checking
 from tests.model.competing import Competing
 from tests.model.confirming import Confirming
 from tests.model.mirroring import Mirroring
@@ -20,7 +21,7 @@ class Everything(Sharing, Reading, Mirroring):
 
 SCENES = {
     scene.__name__.lower(): scene
-    for scene in (Sharing, Reading, Mirroring, Everything, Nesting, Competing, Confirming, Sampling)
+    for scene in (Sharing, Reading, Mirroring, Everything, Nesting, Competing, Confirming, Sampling, Checking)
 }
 
 

@@ -11,7 +11,8 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from lanternfish.archive.repair import working_folder_of
-from lanternfish.store import LOCAL_DISK, STAGING_FOLDER, SharedPath, join_manifest_path
+from lanternfish.manifest import shown
+from lanternfish.store import LOCAL_DISK, STAGING_FOLDER, SharedPath, StoreError, join_manifest_path
 from lanternfish.store.hashes import read_checksummed_cache, write_checksummed_cache
 from lanternfish.store.removal import delete_working_files, remove_if_empty
 from lanternfish.store.source import CONSENT_NOTE_PREFIX
@@ -63,16 +64,24 @@ def withdraw_consent_to_repair(new: SharedPath, old: SharedPath | None = None) -
     places = {join_manifest_path(new.path, *file.path * new.manifest.is_folder) for file in files}
     folders = {above for folder in {place.parent for place in places} for above in (folder, *folder.parents)}
     for note in (note for folder in folders for note in _notes_in(folder / STAGING_FOLDER)):
-        with contextlib.suppress(OSError):
+        try:
             if any(
                 one in folders or one in places or (not old and one.is_relative_to(new.path))
                 for one in _subjects_of(note)
             ):
                 delete_working_files(LOCAL_DISK, note)
+        except FileNotFoundError:
+            continue  # The repair has ended.
+        except OSError as error:
+            raise StoreError(
+                "a repair that is waiting would undo your changes, and cannot be stopped from here"
+                f" ({error.strerror}). Have its owner delete {shown(note)}, and ask again"
+            ) from None
 
 
 def _notes_in(folder: Path) -> list[Path]:
-    with contextlib.suppress(OSError):
+    # Another account's closed folder shows nothing, and must not block every share below it for good.
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError, PermissionError):
         names = LOCAL_DISK.list_folder(folder)
         return [folder / name for name in names if name.startswith(CONSENT_NOTE_PREFIX) and "." not in name]
     return []

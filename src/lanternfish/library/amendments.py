@@ -114,13 +114,15 @@ def load_amendments(database: Database, path: SharedPathRecord) -> list[Amendmen
 def _amendments_of_links(database: Database, path: SharedPathRecord) -> Iterable[Amendment]:
     """Stands in for amendments that are damaged, or that an earlier release did not write."""
     before: Files = {}
+    # The first releases did not say who had issued a link, and compared a first check with the latest one.
+    start = next((one for one in reversed(path.links) if one.by_person or one is path.links[0]), None)
     for link in reversed(path.links):
         if now := _files_in(database.file_hashes_of_link(link.document)):
             yield Amendment(
                 staging_folder_name(ShareUri.parse(link.link)),
                 [name for name in before if link.by_person and before[name] != now.get(name)],
-                now if link is path.links[0] else {k: v for k, v in now.items() if before.get(k) != v},
-                is_start=link is path.links[0] and not path.amendments,
+                now if link is start else {k: v for k, v in now.items() if before.get(k) != v},
+                is_start=link is start and not path.amendments,
             )
             before = now
 

@@ -230,7 +230,7 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
     replaced = _files_replaced_by(library, choices, transfer, root) if is_attended else None
     record = choices.paths.get(hashed_record_key(root), SharedPathRecord())
     amendment, changes, is_open = amendments.propose(
-        library.database, record, shared_path, rules, download, replaced
+        library.database, record, shared_path, rules, download, replaced, vouched
     )
     notice, damage = " ".join(remarks + warning + changes) or None, KnownDamage(shared_path)
     # Whether an earlier link is whole may depend on hidden files, whose state the listing lacks.
