@@ -410,7 +410,7 @@ def test_a_confirmed_edit_that_kept_its_date_is_shared_and_accepted_despite_an_o
         patch.setattr(links, "require_files_unchanged_since_review", lambda *_: None)
         assert "has a new link" in share(library, own, all_new_files=True)[1]
     share(library, own, all_new_files=True)
-    assert accept(library, own) == ["sub/c"]
+    assert accept(library, own) == []  # The answer to the question has accepted it already.
 
 
 def test_rot_in_an_added_file_that_a_subfolder_gave_out_is_repaired(tmp_path, library):

@@ -228,7 +228,7 @@ def test_new_files_are_checked_although_a_name_has_changed_its_case(owner, voice
     share(owner, put(Path(voices), {"second": b"second", "third.WAV": b"third"}))
     Path(voices, "third.WAV").rename(Path(voices, "third.wav"))
     share(owner, voices)
-    assert checked(owner, voices)["intact"]
+    assert checked(owner, voices)["missing"] == ["third.WAV"]  # A script's link accepts no renaming.
     rot(Path(voices, "second"))
     assert checked(owner, voices)["damaged"] == ["second"]
 

@@ -184,7 +184,7 @@ def test_a_removed_share_remembers_the_hashes_that_had_found_no_room(owner, voic
     owner.do("share", path=voices)
     owner.call("remove", id="voices")
     rot(Path(voices, "new"))
-    assert checked(owner, voices).get("changed") == ["new"]
+    assert checked(owner, voices)["damaged"] == ["new"]
 
 
 def test_a_removed_share_remembers_the_hashes_whose_cache_was_cut_short(owner, voices):
@@ -196,4 +196,4 @@ def test_a_removed_share_remembers_the_hashes_whose_cache_was_cut_short(owner, v
         cache.write_bytes(cache.read_bytes()[:40])
     owner.call("remove", id="voices")
     rot(Path(voices, "new"))
-    assert checked(owner, voices).get("changed") == ["new"]
+    assert checked(owner, voices)["damaged"] == ["new"]
