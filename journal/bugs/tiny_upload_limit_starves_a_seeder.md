@@ -12,14 +12,30 @@ daemon's API refused limits below 80 kbit/s, but the flag, the environment and `
 **Fix.** `share` and `catalogue publish` refuse a flag below that minimum. At 80 kbit/s the same download took 89 to 129 s, and at 100 kbit/s 61 to 66 s,
 on three seeds. A line that is really slower than that is not suitable for seeding.
 
-**Open.** A lower limit is obeyed if it comes from the environment or `settings.toml`, or is given to `daemon`, `get --seed` or `catalogue mirror`. Every command
-that may seed then prints a warning, but a hidden seeder still says `sharing`.
+A lower limit is still obeyed if it comes from the environment or `settings.toml`, or is given to `daemon`, `get --seed` or `catalogue mirror`. A count of every
+cell then showed a congestion collapse, and not mere upkeep. Handshakes and requests for the list were repeated while their first copies still waited, until 256 handshakes stood
+ahead of everything else. The estimator alone asked for up to seven pings a second. So under a user's limit of 160 kbit/s or less:
+
+- No handshake, request for the list, CREATE or circuit's ping is repeated or given up while the node's own queue holds cells.
+- The estimator sends no pings, since no report could lower the rate.
+- Introduction circuits are pinged, and descriptors renewed, a quarter as often.
+
+| seconds for 300 kB, on seeds 1 to 4 of the test's scene | 80 kbit/s | 50 | 40 | 30 |
+|---|---|---|---|---|
+| before, or with only the estimator's pings gone and announcements limited (seed 1) | | never announced | | |
+| handshakes and requests for the list also wait (seed 1) | | 38 kB in 240 | | |
+| rarer upkeep too | 63, 71, 70, 72 | 155, 166, 165, 157 | | one announced |
+| **circuits' timers wait too** | | 131, 171, 131, 128 | 198, 209, 261, 272 | all announced, none done in 600 |
+
+Below three cells a second, or about 35 kbit/s, a seeder cannot deliver. It reports `waiting`, and says to raise the limit.
 
 **Test.** `test_an_upload_limit_that_leaves_nothing_for_transfers_is_refused` and `test_a_low_upload_limit_in_the_settings_stops_no_command`.
 `test_a_hidden_seeder_still_delivers_at_the_lowest_upload_limit` checks that the minimum is high enough.
-`test_a_hidden_seeder_delivers_below_the_lowest_recommended_upload_limit` is the strict expected failure.
+`test_a_hidden_seeder_delivers_below_the_lowest_recommended_upload_limit` was the strict expected failure, and passes unchanged.
+`test_a_seeder_whose_upload_limit_can_serve_nobody_says_so` checks the reason.
 
-**Cost.** A script that gives `share` or `catalogue publish` a lower limit must raise it.
+**Cost.** A script that gives `share` or `catalogue publish` a lower limit must raise it. Under such a limit, a seeder notices a dead introduction circuit
+up to 15 s later, and its introduction points can tell from its pings that it has a low limit.
 
 **Failed attempts.** The first fix refused a lower limit everywhere. An independent tester showed that a home with `upload-limit = "64kbit"`, which
 had downloaded 2 MB in 38 s, could no longer run `get`, `verify`, `files` or its daemon after the upgrade (`old_home_with_a_low_upload_limit_is_refused`).

@@ -1,7 +1,5 @@
 """The limits that a user sets hold, and are also used: the lines here are many times faster."""
 
-import pytest
-
 from lab import MBIT, Weather
 from lab.world import OUT, Original, World
 from lanternfish.directory import Side
@@ -30,13 +28,22 @@ def test_a_hidden_seeder_still_delivers_at_the_lowest_upload_limit():
     world.sim.run_until(lambda: reader.saved_at, 240, step=1)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="staying findable takes the whole allowance")
 def test_a_hidden_seeder_delivers_below_the_lowest_recommended_upload_limit():
     world, note = World(1, LOSSY), Original.make("note", [300_000])
     world.seeder(note).machine.node.set_rate_limits(upload=50_000 / 8, download=None)
     world.settle()
     reader = world.downloader(note)
     world.sim.run_until(lambda: reader.saved_at, 240, step=1)
+
+
+def test_a_seeder_whose_upload_limit_can_serve_nobody_says_so():
+    world = World(1, LOSSY)
+    seeder = world.seeder(Original.make("note", [1000])).machine
+    seeder.node.set_rate_limits(upload=20_000 / 8, download=None)
+    world.sim.run(15)
+    assert "upload limit is too low" in seeder.reported("waiting")[-1]["cause"]
+    seeder.node.set_rate_limits(upload=LIMIT, download=None)
+    world.sim.run_until(lambda: seeder.node.status(world.sim.now)["shares"][0]["findable"], 30, step=1)
 
 
 def test_the_upload_limit_holds_in_every_second_for_all_downloaders_together():

@@ -203,6 +203,9 @@ class OutgoingLink(SealedLink):
                 self._control.push(CellKind.PONG, b"", now)
 
     def _dial(self, now: float) -> None:
+        if self._hello_round and (delay_s := self._uplink.retry_delay_s):
+            self._timer.set(now + delay_s + INITIAL_RTT_S)
+            return
         if self._hello_round == len(self._hello_rounds):
             self._host.drops["no answer to handshake"] += 1
             self._end(now)

@@ -45,6 +45,8 @@ MIN_SEND_BATCH_INTERVAL_S = 0.002
 RELAY_CATCH_UP_S = 0.002
 
 UPLOAD_LIMIT_WINDOW_S = 1.0  # A user's upload limit holds over every interval of this length.
+# A hidden seeder's usual upkeep takes over two cells a second, which is half of 50 kbit/s.
+RATIONED_UPKEEP_SLOWDOWN = 4
 
 # After sending this many cells, the uplink yields so that the event loop can read its socket.
 CELLS_PER_TURN = 192
@@ -159,6 +161,10 @@ class FlowQueue:
         """The number of pushed cells that are still in this queue."""
         return len(self._cells)
 
+    @property
+    def retry_delay_s(self) -> float:
+        return self._uplink.retry_delay_s
+
     def pair_with(self, reverse: "FlowQueue") -> None:
         """Makes this the other direction of the circuit that `reverse` belongs to."""
         self._reverse_noise, reverse._reverse_noise = reverse._noise, self._noise
@@ -238,6 +244,21 @@ class Uplink:
         """The seconds that it will take to send the queued cells, except those that wait for a full link."""
         parked = sum([len(each._cells) for flow_queues in self._parked.values() for each in flow_queues])
         return (self.queued - parked) * CELL_WIRE_BYTES / self.rate
+
+    @property
+    def retry_delay_s(self) -> float:
+        """How long a retransmission or a timeout must wait, because its request may not have left yet.
+
+        Under a tiny limit, copies would otherwise be queued faster than they leave, for ever.
+        """
+        if not self.estimator.is_rationed:
+            return 0.0
+        return self.backlog_s + len(self._handshakes) * self.estimator.spacing
+
+    @property
+    def upkeep_slowdown(self) -> int:
+        """How many times less often than usual a seeder should ping and announce."""
+        return RATIONED_UPKEEP_SLOWDOWN if self.estimator.is_rationed else 1
 
     @property
     def is_idle(self) -> bool:

@@ -82,6 +82,11 @@ class UplinkEstimator:
         return min(self.line.peak, self.line.ceiling)
 
     @property
+    def is_rationed(self) -> bool:
+        """Whether a user's limit is below any line's rate, and so allows only a few cells a second."""
+        return self.line.ceiling <= MIN_LINE_BYTES_PER_S and not self.line.yields
+
+    @property
     def cuts(self) -> int:
         return self.line.cuts
 
@@ -128,7 +133,8 @@ class UplinkEstimator:
         limited, reading = self._pressure >= 0.5, self._witnesses.reading(now)
         if reading and limited and not reading.delivered:
             reading = reading._replace(delivered=self.rate)
-        if limited and now > self._heard_at + ASK_AFTER_SILENCE_S:
+        # No report can lower a rate that is below any line's, and the pings alone would fill it.
+        if limited and now > self._heard_at + ASK_AFTER_SILENCE_S and not self.is_rationed:
             self._heard_at = now
             self._ask_others((), now)
         rate = self.line.update(reading if reading and reading.delivered else None, limited, now)

@@ -205,7 +205,10 @@ class Circuit:
         self._end(why, now)
 
     def _on_timer(self, now: float) -> None:
-        if self._handshake is None:
+        if delay_s := self._flow_queue.retry_delay_s:
+            self._started_at += delay_s
+            self._timer.set(now + delay_s + self._retransmit_interval_s)
+        elif self._handshake is None:
             self._check_alive(now)
         elif now - max(self._started_at, self._link.heard_at) > GUARD_SILENCE_TIMEOUT_S:
             self._on_link_lost(now)

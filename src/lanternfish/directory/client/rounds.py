@@ -131,6 +131,9 @@ class FetchRounds:
         if not self._in_round and self._held.current and self.chooser.guards(now) is None:
             self._rest(now)
             return
+        if delay_s := self._links.uplink.retry_delay_s:
+            self._timer.set(now + delay_s + TRY_NEXT_SOURCE_AFTER_S)
+            return
         self.connectivity.silence.measure(now)
         if not self._in_round:
             self._begin_round(now)

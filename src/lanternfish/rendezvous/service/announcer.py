@@ -432,7 +432,8 @@ class _Placement:
             self._fail(True, now)
             return False
         self._sent = self._published.encrypted_for_topic(self.topic)
-        self._interval = announcer.reannounce_interval_s
+        least = MIN_REANNOUNCE_INTERVAL_S * announcer.circuits.links.uplink.upkeep_slowdown
+        self._interval = max(least, announcer.reannounce_interval_s)
         lifetime = int(self._interval * REANNOUNCEMENTS_PER_SLOT_LIFETIME)
         self._expires_at = now + lifetime
         announcement = Announcement(

@@ -259,7 +259,8 @@ class _OwnIntroCircuit:
             on_cell=self._receive,
             on_close=self._on_circuit_failed,
         )
-        self.circuit.set_ping_interval(INTRO_CIRCUIT_PING_INTERVAL_S, now)
+        slowdown = owner._circuits.links.uplink.upkeep_slowdown
+        self.circuit.set_ping_interval(slowdown * INTRO_CIRCUIT_PING_INTERVAL_S, now)
         owner._on_change(owner, now)
 
     def _on_circuit_open(self, _reply: bytes, now: float) -> None:

@@ -4,6 +4,7 @@ Each collection has a descriptor of its own. A seeder of a large catalogue also 
 whole catalogue, through which all its collections can be reached while their own wait to be announced.
 """
 
+import math
 from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import cached_property, partial
@@ -13,6 +14,7 @@ from lanternfish.crypto import KEY_SIZE, derive_key
 from lanternfish.directory import Relay, Side
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.host import Host, evict_oldest_entries, no_op_callback
+from lanternfish.link import CELL_WIRE_BYTES
 from lanternfish.manifest import ShareUri
 from lanternfish.onion import CircuitManager
 from lanternfish.rendezvous.connection import Connection
@@ -59,6 +61,8 @@ MAX_PENDING_JOINS = 1024
 # A lane on which a build has waited this long, while no other circuit has opened, counts as carrying this
 # many more circuits. A choked lane would otherwise look like the emptiest, because its circuits have closed.
 STALLED_LANE_AFTER_S, STALLED_LANE_PENALTY_CIRCUITS = 1.4, 1000
+# With a lower upload limit, staying findable leaves nothing for downloaders.
+MIN_SEEDING_BYTES_PER_S = 3 * CELL_WIRE_BYTES
 
 AdmitCallback = Callable[[bytes, float], bytes | None]
 
@@ -410,8 +414,10 @@ class OfferedCollection:
 
     @property
     def wait_reason(self) -> str | None:
-        """The reason that downloaders cannot find the collection now, as a phrase for the user, or None."""
+        """The reason that downloaders cannot get the collection now, as a phrase for the user, or None."""
         directory_client = self._listener._directory_client
+        if (self._listener._circuits.links.uplink.ceiling or math.inf) < MIN_SEEDING_BYTES_PER_S:
+            return "the upload limit is too low to serve anybody. Raise it to 80 kbit/s or more"
         if directory_client.current is None or directory_client.wait_reason:
             return directory_client.wait_reason
         if self.is_findable:
@@ -426,6 +432,8 @@ class OfferedCollection:
             return (
                 circuits.paths.wait_reason() or f"no circuit can be built through the {count} listed relays"
             )
+        if self in self._listener._waiting:
+            return "other collections are being announced first"
         return "too few relays have stored the announcement"
 
     def answer_introduction(self, introduction: bytes, now: float) -> None:
