@@ -41,6 +41,8 @@ EventHandler = Callable[[Report, float], object]
 # These commands count their traffic only if there is a monthly limit, because counting costs a disk write at
 # start-up.
 COMMANDS_WITHOUT_TRAFFIC_METER = ("get", "share", "files", "ping")
+# Whether a command is over depends on all its tasks, so news is batched for this long for each hundred.
+CHECK_DELAY_PER_100_TASKS_S = 0.05
 
 
 def connect_to_running_daemon(common: CommonOptions, *, needs_network: bool = True) -> DaemonClient | None:
@@ -240,9 +242,10 @@ def run_on_in_process_node(
         done = bool(await client.news.wait_until(lambda: all(task.goal_reached for task in tasks)))
 
     async def stop_when_over() -> None:
-        await client.news.wait_until(
-            lambda: any(task.refusal_reason for task in tasks) or all(task.is_finished for task in tasks)
-        )
+        while not (any(task.refusal_reason for task in tasks) or all(task.is_finished for task in tasks)):
+            await client.news.wait()
+            if hundreds := len(tasks) // 100:
+                await client.host.sleep(hundreds * CHECK_DELAY_PER_100_TASKS_S)
         stop(client.host.now)
 
     async def retry_output(output: full_disk.PatientOutput) -> None:

@@ -6,9 +6,14 @@ Whatever changes a transfer calls `reconsider`, and whatever may concern them al
 
 from collections.abc import Iterable
 from itertools import filterfalse, islice
-from typing import Generic, TypeVar
+from typing import TYPE_CHECKING, Generic, TypeVar
 
+from lanternfish.client.batcher import Batcher
 from lanternfish.client.download_queue import MAX_CONCURRENT_RECHECKS
+from lanternfish.library.records import Transfer
+
+if TYPE_CHECKING:
+    from lanternfish.library.links import ScannedPath
 
 TaskT = TypeVar("TaskT")
 
@@ -19,6 +24,9 @@ class Agenda(Generic[TaskT]):
     def __init__(self) -> None:
         self._aside: set[object] = set()
         self._lines: dict[str | None, dict[TaskT, None]] = {}  # Those that wait to be verified, by disk.
+        self.share_commits = Batcher[
+            tuple[str, Transfer, "ScannedPath"]
+        ]()  # Those that wait for their links.
 
     def due(self, tasks: Iterable[TaskT]) -> list[TaskT]:
         for line in self._lines.values():

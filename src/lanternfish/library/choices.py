@@ -8,8 +8,8 @@ import os
 from collections.abc import Collection
 from dataclasses import dataclass, field, fields
 from functools import cached_property
-from itertools import chain, compress, repeat
-from operator import attrgetter, contains
+from itertools import chain, compress
+from operator import attrgetter
 from typing import Any, NamedTuple, Self
 
 from msgspec.structs import replace
@@ -124,10 +124,10 @@ class LibrarySnapshot:
     def publications(self) -> list[str]:
         return self.transfers_about("")
 
-    def transfers_with_link(self, link: str) -> list[str]:
-        issued = self.derived.of(self.paths, SharedPathRecord.issued_links)
-        ids = self.transfers_about(link, "", *compress(issued, map(contains, issued.values(), repeat(link))))
-        return [id for id in ids if self.link_of_transfer(self.transfers[id]) == link]
+    def transfers_with_link(self, *links: str) -> list[str]:
+        wanted, issued = {*links}, self.derived.of(self.paths, SharedPathRecord.issued_links)
+        ids = self.transfers_about(*links, "", *compress(issued, map(wanted.intersection, issued.values())))
+        return [id for id in ids if self.link_of_transfer(self.transfers[id]) in wanted]
 
     @cached_property
     def active_visibilities(self) -> frozenset[SeederVisibility | None]:

@@ -346,28 +346,36 @@ def request_completion_transaction(
     scanned.
     """
     with library.database.transaction() as draft:
-        latest = draft.transfers.get(id)
-        if latest is None or latest.round != transfer.round:
-            raise ScanSupersededError
-        if any(
-            rules_including_pending(library.database, draft, id, one.root) != one.rules for one in readings
-        ):
-            raise ScanSupersededError
-        # A file may have been withdrawn through another path since the request was reviewed.
-        released, withdrawn = {*split_ids(latest.released)}, library.database.choices.withdrawn_contents
-        for reading in readings if withdrawn else ():
-            files = reading.shared_path.manifest.files
-            contents = {content_id(file.size, file.root): file.path for file in files}
-            if late := [path for one, path in contents.items() if one in withdrawn and one not in released]:
-                raise Refused(
-                    f"{shown(reading.root)} has the same content as a file that you have withdrawn, so it was"
-                    f" not given out: {some_names(late)}. Share or publish it again"
-                )
-        draft.release_withdrawn(released if readings else ())
-        draft.transfers[id] = replace(
-            latest, answered=latest.round, approvals={}, unchanged={}, released=b"", supersedes=0
-        )
+        _complete_request(library, draft, id, transfer, *readings)
         yield draft
+    _follow_up_request(library, transfer, *readings)
+
+
+def _complete_request(
+    library: Library, draft: LibrarySnapshot, id: str, transfer: Transfer, *readings: ScannedPath
+) -> None:
+    latest = draft.transfers.get(id)
+    if latest is None or latest.round != transfer.round:
+        raise ScanSupersededError
+    if any(rules_including_pending(library.database, draft, id, one.root) != one.rules for one in readings):
+        raise ScanSupersededError
+    # A file may have been withdrawn through another path since the request was reviewed.
+    released, withdrawn = {*split_ids(latest.released)}, library.database.choices.withdrawn_contents
+    for reading in readings if withdrawn else ():
+        files = reading.shared_path.manifest.files
+        contents = {content_id(file.size, file.root): file.path for file in files}
+        if late := [path for one, path in contents.items() if one in withdrawn and one not in released]:
+            raise Refused(
+                f"{shown(reading.root)} has the same content as a file that you have withdrawn, so it was"
+                f" not given out: {some_names(late)}. Share or publish it again"
+            )
+    draft.release_withdrawn(released if readings else ())
+    draft.transfers[id] = replace(
+        latest, answered=latest.round, approvals={}, unchanged={}, released=b"", supersedes=0
+    )
+
+
+def _follow_up_request(library: Library, transfer: Transfer, *readings: ScannedPath) -> None:
     for reading in (one for one in readings if not one.kept):
         with contextlib.suppress(OSError, Refused):  # The disk may have been full when they were hashed.
             cache, hashes = library.home.ensure_folder("hashes"), reading.shared_path.file_hashes()
@@ -379,24 +387,35 @@ def request_completion_transaction(
 
 
 def commit_share(library: Library, id: str, transfer: Transfer, reading: ScannedPath) -> None:
-    with request_completion_transaction(library, id, transfer, reading) as draft:
-        if draft.may_lack_exclusions(reading.root):
-            raise Refused(
-                f"A newer edition of your catalogue, which this home did not sign, may have withdrawn files"
-                f" from {shown(reading.root)}. Share it again, to see the files and confirm them"
-            )
-        link = issue_share_link(library, draft, id, reading)
-        for other_id in draft.transfers_with_link(link):
-            if other_id != id:
-                other = draft.transfers[other_id]
-                place = (
-                    other.request.to
-                    if isinstance(other.request, DownloadRequest)
-                    else next(iter(other.roots))
-                )
+    commit_shares(library, [(id, transfer, reading)])
+
+
+def commit_shares(library: Library, shares: list[tuple[str, Transfer, ScannedPath]]) -> None:
+    """Issues the links of scanned shares in one transaction, or none of them if any is refused."""
+    with library.database.transaction() as draft:
+        issued = {}
+        for id, transfer, reading in shares:
+            _complete_request(library, draft, id, transfer, reading)
+            if draft.may_lack_exclusions(reading.root):
                 raise Refused(
-                    f"{next(iter(transfer.roots))} is the same collection as in {place}; keep only one"
+                    "A newer edition of your catalogue, which this home did not sign, may have withdrawn"
+                    f" files from {shown(reading.root)}. Share it again, to see the files and confirm them"
                 )
+            issued[issue_share_link(library, draft, id, reading)] = id
+        _refuse_duplicates(draft, issued)
+    for _, transfer, reading in shares:
+        _follow_up_request(library, transfer, reading)
+
+
+def _refuse_duplicates(draft: LibrarySnapshot, ids_by_link: dict[str, str]) -> None:
+    for other_id in draft.transfers_with_link(*ids_by_link):
+        other = draft.transfers[other_id]
+        if (id := ids_by_link[draft.link_of_transfer(other) or ""]) != other_id:
+            path = next(iter(draft.transfers[id].roots))
+            place = (
+                other.request.to if isinstance(other.request, DownloadRequest) else next(iter(other.roots))
+            )
+            raise Refused(f"{path} is the same collection as in {place}; keep only one")
 
 
 def record_request_refusal(library: Library, id: str, transfer: Transfer, refusal: str) -> None:

@@ -34,6 +34,8 @@ from lanternfish.store.selection import join_truncated
 
 # A report examines every seed of the task, so changes are batched for this long for each hundred paths.
 REPORT_DELAY_PER_100_PATHS_S = 0.015
+# A commit costs as much as the home is large, so shares gather for this long for each hundred transfers.
+COMMIT_DELAY_PER_100_TRANSFERS_S = 0.03
 
 UNRECORDED_REFUSAL_NOTICE = (
     "The last edition is still served, with all its collections. Make room in the home and publish again."
@@ -336,8 +338,14 @@ class ShareTask(SeedingTask):
 
     async def _issue(self, transfer: Transfer, readings: dict[str, links.ScannedPath]) -> None:
         await self.client.seeds.wait_for_edition_lookup(*transfer.roots.values())
-        await self.client.run_library_transaction(
-            partial(links.commit_share, self.client.library, self.id, transfer, *readings.values())
+        client, [reading] = self.client, readings.values()
+        await client.agenda.share_commits.perform(
+            self.host,
+            (self.id, transfer, reading),
+            lambda shares: client.run_library_transaction(
+                partial(links.commit_shares, client.library, shares)
+            ),
+            len(client.transfers) // 100 * COMMIT_DELAY_PER_100_TRANSFERS_S,
         )
 
     def _current_outcome(self) -> Event | None:
