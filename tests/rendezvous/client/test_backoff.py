@@ -69,6 +69,7 @@ def test_creates_are_repeated_less_while_relays_refuse(monkeypatch):
         links = MagicMock()
         link = links.connect.return_value
         link.heard_at, link.create_flow_queue.return_value.queued_cell_count = math.inf, 0
+        link.create_flow_queue.return_value.retry_delay_s = 0
         host, due = Mock(random=Random(1)), [0.0]
         CircuitManager(host, links, RecordingPathSelector()).build(
             path, b"", 0, on_open=Mock(), on_cell=Mock(), on_close=Mock()
