@@ -113,12 +113,14 @@ class World:
         relays: int = 12,
         authorities: int = 3,
         taps: Iterable[Tap] = (),
+        testing: bool = True,
     ) -> None:
         """Starts a network, and returns once its relays are listed.
 
-        For relays of different speeds, pass `relays=0`, add them with `relay`, and call `settle`.
+        For relays of different speeds, pass `relays=0`, add them with `relay`, and call `settle`. Without
+        `testing`, the directory keeps its real periods, so a relay takes longer to be listed than that waits.
         """
-        self.sim = Simulator(seed, weather)
+        self.sim = Simulator(seed, weather, public=not testing)
         self.sim.taps += taps
         self.sim.listeners.append(self._hear)
         self.relays: list[Machine] = []
@@ -132,7 +134,7 @@ class World:
             f"{public_key_text(secret)}@{format_address(machine.address)}"
             for machine, secret in secrets.items()
         ]
-        self.network = Network.create(words, testing=True)
+        self.network = Network.create(words, testing=testing)
         for machine, secret in secrets.items():
             self._start_authority(machine, secret)
         for _ in range(relays):

@@ -1,0 +1,16 @@
+"""However long nodes run, nothing raises, downloads finish, and `status` shows only what is possible."""
+
+import pytest
+
+from lanternfish.directory.periods import MINUTE
+from tests.promises.soak import Soak
+
+pytestmark = [pytest.mark.slow, pytest.mark.timeout(1500)]
+
+
+def test_every_role_lives_through_an_hours_download_on_shared_lines(tmp_path):
+    Soak(2, tmp_path).run(spells=1, download_s=50 * MINUTE)
+
+
+def test_every_role_lives_for_two_days_on_shared_lines(tmp_path):
+    Soak(1, tmp_path).run(spells=5, download_s=4 * MINUTE)
