@@ -146,6 +146,7 @@ class Seed:
                 with self._warning_if_disk_hangs():
                     health = await host.await_blocking_job(self.check_queue, check_files)
                 self.intact_bytes, file_warning = health
+                seeding.has_lost_files = file_warning is not None
                 if file_warning != self.file_warning:
                     self.file_warning = file_warning
                     seeding.recheck_damaged_pieces(host.now)

@@ -61,6 +61,10 @@ def side_last_used(host: Host) -> Side | None:
     return next((side for side in (Side.SEED, Side.DOWNLOAD) if has_saved_guards(host, side)), None)
 
 
+def _place_of(source: PieceSource) -> bytes:
+    return os.fsencode(source.path) if isinstance(source, SharedPath | PieceStore) else b""
+
+
 class UserNode:
     """A user's complete node, which starts downloads and seedings and owns the circuits that they share."""
 
@@ -340,8 +344,9 @@ class UserNode:
         return descriptor.complete and not self._is_own_key(descriptor)
 
     def count_whole_copies(self, uri: ShareUri) -> int:
-        seedings = (seeding for (seeded, _), seeding in self._seedings.items() if seeded == uri)
-        return sum(seeding.is_complete and not seeding.closed for seeding in seedings)
+        """Counts places on disk, since several transfers may seed the same files."""
+        seedings = (one for (seeded, _), one in self._seedings.items() if seeded == uri and not one.closed)
+        return len({_place_of(one.source) for one in seedings if one.is_complete and not one.has_lost_files})
 
     def _has_whole_copy(self) -> bool:
         return any(seeding.is_complete and not seeding.closed for seeding in self._seedings.values())
@@ -369,8 +374,7 @@ class UserNode:
         """
         if pieces.bit_count() < source.manifest.piece_count:
             return self.host.random.randbytes(COPY_LABEL_SIZE)
-        path = os.fsencode(source.path) if isinstance(source, SharedPath | PieceStore) else b""
-        return self._process_label + path
+        return self._process_label + _place_of(source)
 
     @cached_property
     def _process_label(self) -> bytes:

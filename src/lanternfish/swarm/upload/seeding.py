@@ -228,6 +228,7 @@ class Seeding:
     ) -> None:
         self.source = source
         self.manifest = source.manifest
+        self.has_lost_files = False  # Set by an owner that has noticed so before any reader did.
         self.is_reported = True  # Cleared for a seeding that is no collection of the user's.
         self.on_closed: Callable[[float], object] = no_op_callback
         self.findable = (
