@@ -10,7 +10,8 @@ from types import SimpleNamespace
 import pytest
 from aiohttp.test_utils import make_mocked_request
 
-from lanternfish.daemon import reading_room
+from lab.rigs.daemon import SimulatedDaemon
+from lanternfish.daemon import catalogues, reading_room
 from lanternfish.daemon.page import gateway
 from lanternfish.daemon.reading_room import NotOffered, ReadingRoom
 from lanternfish.manifest import PIECE_SIZE
@@ -235,3 +236,15 @@ def test_a_restored_home_offers_nothing_before_it_is_confirmed(owner, reader):
     room = ReadingRoom(reader.api, reader.client)
     assert reader.run(room.answer("catalogues", {})) == listed(reader, room) == []
     assert_not_offered(reader, room, link)
+
+
+def test_catalogues_beyond_the_limit_on_updates_get_their_turn(world, owner, reader, tmp_path, monkeypatch):
+    other = SimulatedDaemon(world, tmp_path / "other")
+    for archive in other, owner:
+        reader.stream("update_catalogues", links=[publish(archive)[0]])
+    links = {publish(other, "maps")[1], publish(owner, "letters")[1]}
+    monkeypatch.setattr(catalogues, "MAX_CONCURRENT_UPDATES", 1)
+    room = ReadingRoom(reader.api, reader.client)
+    reader.call("list")
+    world.sim.run(60)
+    assert {*listed(reader, room)} == links

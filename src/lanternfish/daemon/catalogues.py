@@ -45,9 +45,10 @@ from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 
 UPDATE_TIMEOUT_S = 120  # An update fails once nothing of the newest edition has arrived for this long.
-# The most catalogue updates at once, including failed ones that are still displayed. Further ones are
-# refused.
+# The most catalogue updates at once. Further ones wait, and a subscription is refused while so many are
+# running or have failed.
 MAX_CONCURRENT_UPDATES = 64
+UPDATE_TURN_INTERVAL_S = 1
 # The titles of this many collections are kept in memory. Any other is looked up when a transfer needs it.
 MAX_PRELOADED_TITLES = 20_000
 MAX_NAMES_SHOWN = 5  # The most matching file names returned for each collection in a search result.
@@ -113,6 +114,8 @@ class CatalogueService:
         self._host = client.host
         self._updates: dict[str, OneShotTask] = {}  # The most recent update task of each catalogue, by link.
         self._update_began_at: dict[str, float] = {}
+        self._due: dict[str, None] = {}  # The catalogues that wait for their turn to be updated.
+        self._update_timer = client.host.timer(self._start_due_updates)
         self._counts: dict[Side, OneShotTask] = {}
         self._counted_at: dict[tuple[Side, str], float] = {}
         self._headings: dict[str, dict[str, Any]] = {}  # The last result of `_refresh`.
@@ -181,17 +184,22 @@ class CatalogueService:
 
     def start_updates(self, links: Sequence[str]) -> None:
         """Starts updating these catalogues, and any subscribed catalogue that has never been fetched."""
-        if self._client.is_unconfirmed:
-            self._host.spawn(self._start_updates_once_confirmed(links))
-            return
         awaited = [link for link, followed in self._client.choices.catalogues.items() if followed.awaited]
-        for link in list(dict.fromkeys([*links, *awaited]))[:MAX_CONCURRENT_UPDATES]:
-            self._begin_update(link)
+        self._due |= dict.fromkeys([*links, *awaited])
+        self._start_due_updates(self._host.now)
 
-    async def _start_updates_once_confirmed(self, links: Sequence[str]) -> None:
-        while self._client.is_unconfirmed:
-            await self._host.sleep(1)
-        self.start_updates([link for link in links if link in self._client.choices.catalogues])
+    def _start_due_updates(self, now: float) -> None:
+        """Starts as many as may run. Those that visitors or the page can already read go first."""
+        followed = self._client.choices.catalogues
+        self._due = {link: None for link in self._due if link in followed}
+        running = {link for link, one_shot in self._unfinished_updates().items() if not one_shot.error}
+        for link in sorted(self._due, key=lambda link: followed[link].awaited):
+            if len(running | {link}) <= MAX_CONCURRENT_UPDATES and not self._client.is_unconfirmed:
+                del self._due[link]
+                running.add(link)
+                self._begin_update(link)
+        if self._due:
+            self._update_timer.set(now + UPDATE_TURN_INTERVAL_S)
 
     async def unsubscribe(self, request: UnsubscribeFromCatalogue) -> None:
         link = normalise_catalogue_link(request.link)
