@@ -4,7 +4,10 @@ from random import Random
 
 import pytest
 
+from lab.rigs.daemon import SimulatedDaemon
+from lanternfish.client.tasks.citations import resolve_link
 from lanternfish.library.lineage import last_published_catalogue
+from lanternfish.manifest.citation import Citation
 from lanternfish.runtime import Refused
 from tests.client.test_newer_editions import publish
 from tests.client.test_reconciling import served
@@ -119,3 +122,19 @@ def test_a_second_update_ends_although_the_newest_edition_is_still_unobtainable(
     owner.kill()
     with pytest.raises(Refused, match="outdated"):
         reader.stream("update_catalogues", 150, links=[catalogue])
+
+
+def test_a_lasting_link_takes_a_mirrors_edition_if_nobody_serves_the_newest(world, owner, reader, tmp_path):
+    old, catalogue = publish(owner, reader, {"notes": b"wrong"}), owner.call("key")["link"]
+    cited = reader.call("cite", link=old, catalogue=catalogue, name="Manuals")
+    put(owner.folder / "Manuals", {"notes": b"right!"})
+    owner.do("publish", keep=True)
+    corrected, mirror = owner.call("resolve", link=cited)["link"], SimulatedDaemon(world, tmp_path / "mirror")
+    mirror.do("mirror", link=catalogue, to=str(mirror.folder / "copies"))
+    mirror.kill()
+    owner.do("publish", keep=True, title="Never fetched")
+    owner.kill()
+    mirror.start()
+    for follower in reader, SimulatedDaemon(world, tmp_path / "newcomer"):
+        found = follower.run(resolve_link(follower.client, Citation.find(cited), None), 200)
+        assert found.link == corrected != old

@@ -36,16 +36,19 @@ async def look_up_collection(cited: Citation, patience: float | None, one_shot: 
     assert isinstance(listed, ListedCollection)
     job = partial(one_shot.host.await_blocking_job, CATALOGUE_JOB_QUEUE)
     database, uri, notice = one_shot.client.library.database, CatalogueUri(listed.catalogue_key), None
-    choices = await job(database.read_snapshot)
-    followed, own = choices.catalogues.get(str(uri)), choices.published_edition
-    held = followed and followed.document and followed.version
+
+    def held_version() -> int | None:
+        followed = database.read_snapshot().catalogues.get(str(uri))
+        return followed.version if followed and followed.document else None
+
+    held, own = await job(held_version), database.choices.published_edition
     # A lookup of the home's own catalogue could identify its publisher.
     if not (own and own.link == str(uri)):
         try:
             patience = HELD_EDITION_PATIENCE_S if held else patience
             await update_catalogues([str(uri)], patience, one_shot, purpose="cite")
         except Refused:
-            if not held:
+            if not (held := await job(held_version)):
                 raise
             notice = (
                 f"The catalogue could not be brought up to date, so its edition of"

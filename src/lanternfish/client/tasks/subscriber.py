@@ -57,6 +57,8 @@ EDITION_RETRY_S = 10.0
 EDITION_PATIENCE_S = 30.0
 # Of the pointers on the ring, only this many of the newest are kept to fall back on.
 MAX_POINTERS_HEARD = 8
+# A lasting link waits this much longer if a mirror offers a later edition than the held one.
+FALLBACK_GRACE_S = 2 * EDITION_PATIENCE_S
 FALLBACK_POLL_INTERVAL_S = 1
 PRUNE_INTERVAL_S = 5
 UPDATE_POLL_INTERVAL_S = 0.25
@@ -133,6 +135,11 @@ class CatalogueSubscriber:
         if self._storing and not self._storage_error:
             return True
         return any(one.download.silent_s(now) < within_s for one in self._fetching.values())
+
+    @property
+    def has_fallback_to_try(self) -> bool:
+        """Whether the ring offers an advance on the held edition that has not been tried."""
+        return bool(self._untried_fallbacks())
 
     def has_finished_updating(self, now: float) -> bool:
         """Returns whether the ring has had time to answer, and no newer edition can be had."""
@@ -472,7 +479,8 @@ async def update_catalogues(
             for subscriber in subscribers:
                 group.spawn(subscriber, subscriber.run())
             while any(
-                host.now < deadline or one.is_receiving(patience, host.now)
+                host.now < deadline + FALLBACK_GRACE_S * (purpose == "cite" and one.has_fallback_to_try)
+                or one.is_receiving(patience, host.now)
                 for one in subscribers
                 if not one.has_finished_updating(host.now)
             ):
