@@ -240,3 +240,9 @@ def test_it_listens_on_loopback_unless_told_otherwise_and_refuses_bad_options(re
     assert "not a host name" in reader.refusal("gateway", "--name=https://read.example.org")
     with socket.create_server(("127.0.0.1", 0)) as taken:
         assert "Change --listen" in reader.refusal("gateway", f"--listen=127.0.0.1:{taken.getsockname()[1]}")
+
+
+def test_a_gateway_heeds_the_daemons_settings(reader):
+    put(reader.home, {"settings.toml": f"downloads = '{reader.folder / 'shelf'}'".encode()})
+    reader.start("gateway", "--listen", *free_addresses(1)).wait_for("ready")
+    assert DaemonClient(Home(reader.home)).call("settings")["folder"] == str(reader.folder / "shelf")

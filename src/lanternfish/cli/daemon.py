@@ -36,6 +36,13 @@ log = logging.getLogger(__name__)
 # that, an idle daemon keeps no circuits.
 KEEP_CIRCUITS_READY_S = 60
 
+page_port_option = configurable_option(
+    "--page-port", type=click.IntRange(0, 65535), default=0, help="By default, any free port."
+)
+downloads_option = configurable_option(
+    "--downloads", type=click.Path(file_okay=False, path_type=Path), help="Where the page proposes to save."
+)
+
 
 @click.command()
 # `--page` prints the page's address at the start. That is a convenience, and was not measured. It is off
@@ -43,12 +50,8 @@ KEEP_CIRCUITS_READY_S = 60
 # is wanted. Turn it on if the page should be served from the start. The journal has no entry on this flag;
 # journal/web-page.md describes the page.
 @configurable_option("--page/--no-page", help="Serve the web page from the start, and print its address.")
-@configurable_option(
-    "--page-port", type=click.IntRange(0, 65535), default=0, help="By default, any free port."
-)
-@configurable_option(
-    "--downloads", type=click.Path(file_okay=False, path_type=Path), help="Where the page proposes to save."
-)
+@page_port_option
+@downloads_option
 @common
 @limits
 @waits_for_room

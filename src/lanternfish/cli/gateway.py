@@ -2,11 +2,12 @@
 
 import re
 from ipaddress import IPv4Address, IPv6Address, ip_address
+from pathlib import Path
 from typing import TYPE_CHECKING
 
 import click
 
-from lanternfish.cli.daemon import run_daemon
+from lanternfish.cli.daemon import downloads_option, page_port_option, run_daemon
 from lanternfish.cli.full_disk import waits_for_room
 from lanternfish.cli.options import (
     ADDRESS_PARAM_TYPE,
@@ -69,6 +70,8 @@ def _parse_host_name(text: str) -> str:
     show_default=True,
     help="The most to send to one visitor.",
 )
+@page_port_option
+@downloads_option
 @common
 @limits
 @waits_for_room
@@ -79,6 +82,8 @@ def gateway(
     proxies: tuple[IPv4Address | IPv6Address, ...],
     cache: int,
     visitor_limit: float,
+    page_port: int,
+    downloads: Path | None,
     limits: "Limits",
 ) -> None:
     """Let other people's browsers read the catalogues that you follow.
@@ -102,7 +107,7 @@ def gateway(
     if cache < MIN_CACHE_BYTES:
         raise click.BadParameter(f"give at least {format_size(MIN_CACHE_BYTES)}", param_hint="'--cache'")
     common.require_network()
-    run_daemon(common, limits, serve)
+    run_daemon(common, limits, serve, page_port, downloads)
 
 
 COMMANDS = (gateway,)
