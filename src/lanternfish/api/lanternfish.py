@@ -66,6 +66,7 @@ MAX_REMEMBERED_MANIFESTS = 4
 
 StrPath = str | os.PathLike[str]
 _Request = DownloadRequest | ShareRequest | PublishCatalogueRequest
+ABSENT_CATALOGUE_PATIENCE_S = 30.0  # After this long, a search makes do with the catalogues that it has.
 
 
 class _AbsentFileError(Refused, FileNotFoundError):
@@ -136,6 +137,7 @@ class Lanternfish:
             self._resources = undo.pop_all()
         self._timeout_s = math.inf if patience is None else patience
         self._callers: dict[str, _Callers] = {}  # By the link of a download, or the path of a share.
+        self._sought: set[str] = set()  # The absent catalogues for which a search has waited already.
         self._manifests: dict[str, Manifest] = {}  # By link.
         self._thread = threading.Thread(target=self._run, name="lanternfish", daemon=True)
         self._thread.start()
@@ -258,7 +260,16 @@ class Lanternfish:
         from lanternfish.api.searching import search_catalogues
 
         database = self._client.library.database
-        self._update([link for link, one in database.read_snapshot().catalogues.items() if one.awaited])
+        followed = database.read_snapshot().catalogues
+        awaited = [link for link, one in followed.items() if one.awaited]
+        if not any(one.document for one in followed.values()):
+            self._update(awaited)
+        elif awaited := [link for link in awaited if link not in self._sought]:
+            self._sought.update(awaited)
+            try:
+                self._update(awaited, max_patience_s=ABSENT_CATALOGUE_PATIENCE_S)
+            except Refused as error:
+                warnings.warn(f"Some catalogues are not searched. {error}", stacklevel=2)
         return search_catalogues(database, words, filters)
 
     def publish(
@@ -303,10 +314,13 @@ class Lanternfish:
         assert isinstance(published, EditionPublished)
         return published.link
 
-    def _update(self, links: list[str], *, only_followed: bool = False) -> None:
+    def _update(
+        self, links: list[str], *, only_followed: bool = False, max_patience_s: float | None = None
+    ) -> None:
         if links:
             self._require_confirmed_home()
-            update = coroutine_for_request(UpdateCatalogues(links, self._timeout_s, only_followed))
+            patience = min(filter(None, [self._timeout_s, max_patience_s]), default=None)
+            update = coroutine_for_request(UpdateCatalogues(links, patience, only_followed))
             self._bridge.run(run_to_end(self._client, update))
 
     def _resolve(self, link: str) -> LinkResolved:

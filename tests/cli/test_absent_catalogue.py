@@ -1,0 +1,21 @@
+"""One archive that is offline does not stop a program from searching the others."""
+
+import pytest
+
+from lanternfish.api import Lanternfish
+from lanternfish.archive.pointer import CatalogueUri
+from lanternfish.library.library import Library
+from lanternfish.library.requests import SubscribeToCatalogue
+from lanternfish.runtime import Home
+from tests.store.rig import put
+
+pytestmark = [pytest.mark.slow, pytest.mark.timeout(200)]
+
+
+def test_a_search_makes_do_with_the_catalogues_that_have_arrived(archivist, network_file):
+    absent = SubscribeToCatalogue(str(CatalogueUri.from_secret_key(bytes(32))))
+    with Lanternfish(archivist.home, network_file) as node:
+        node.publish(put(archivist.folder / "maps", {"a": b"a"}), title="Harbour")
+        Library(Home(archivist.home)).change_subscription(absent)
+        with pytest.warns(UserWarning, match="not searched"):
+            assert [one.name for one in node.search()] == ["maps"]
