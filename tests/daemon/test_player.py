@@ -314,3 +314,12 @@ def test_a_download_that_waits_for_its_folder_does_not_keep_its_collection_from_
     reader.start()
     reader.sim.run(5)
     assert read(reader, link, 1) == FILES["b.pdf"]
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/viewed_files_need_the_network_again.md")
+def test_a_viewed_file_is_shown_again_without_its_seeder_after_other_collections(owner, reader, link):
+    read(reader, link, 2)
+    for number in range(MAX_ON_DEMAND_FETCHERS):
+        read(reader, owner.do("share", path=str(put(owner.folder / str(number), {"a": b"a"})))["link"], 0)
+    owner.kill()
+    assert read(reader, link, 2) == FILES["c.wav"]
