@@ -14,6 +14,7 @@ from tests.model.files import read_tree
 NAMES = ["letters", "maps"]
 EDITIONS = 3
 names = st.sampled_from(NAMES)
+editions = st.integers(0, EDITIONS - 1)
 
 
 class Sampling(Scene):
@@ -27,13 +28,13 @@ class Sampling(Scene):
 
     def _share(self, name: str, number: int) -> str:
         folder = self.root / name / f"edition{number}" / name
-        for path in "index", f"tape{number}":
-            self.files.write(folder / path, self.files.content(f"{name} {path}"))
+        self.files.write(folder / "index", f"{name} index {number // 2}".encode())  # two editions share one
+        self.files.write(folder / f"tape{number}", self.files.content(f"{name} tape"))
         return self.neighbour(name).do("share", path=str(folder), public=True)["link"]
 
     @rule(
         name=names,
-        edition=st.integers(0, EDITIONS - 1),
+        edition=editions,
         only=st.booleans(),
         how=st.sampled_from(["plain", "update", "update", "replace"]),
         fault=faults,
@@ -47,6 +48,17 @@ class Sampling(Scene):
             self.updates |= {link} if terms else set()
             self.suffer(fault)
             self.sim.run(2)
+
+    @rule(name=names, edition=editions, only=st.booleans(), fault=faults)
+    def sample_and_update(self, name, edition, only, fault):
+        self.get(name, edition, True, "replace", None)
+        self.check_nothing_is_lost()
+        self.get(name, (edition + 1) % EDITIONS, only, "replace", fault)
+
+    @rule(edition=editions, order=st.permutations(NAMES))
+    def a_script_updates_everything(self, edition, order):
+        for name in order:
+            self.get(name, edition, False, "update", None)
 
     @rule(name=names)
     def a_seeder_leaves_or_returns(self, name):
@@ -91,10 +103,11 @@ class Sampling(Scene):
                 self.held[content] = path
 
     def check_choices(self, listed) -> None:
+        asked = self.updates & {link for _, link in self.paused}
         for key in [*self.paused]:
             rivals = {*self.links[self.name_of[key[1]]]} - {key[1]}
             wait = listed.get(key, {}).get("waiting") or {}
-            require(rivals & self.updates or wait.get("stage") != "update", "a guess stopped a download")
+            require(rivals & asked or wait.get("stage") != "update", "a guess stopped a download")
             if key not in listed and rivals & self.updates:
                 del self.paused[key]
         super().check_choices(listed)
