@@ -5,8 +5,10 @@ from random import Random
 
 import pytest
 
+from lab.rigs.daemon import SimulatedDaemon
+from lanternfish.archive import pointer
 from lanternfish.store import LocalDisk
-from tests.store.rig import put
+from tests.store.rig import put, rot
 
 TAPE = Random(1).randbytes(1_000_000)
 
@@ -107,3 +109,53 @@ def test_a_mirror_that_starts_on_a_full_disk_waits_and_says_so(world, owner, rea
     assert not [one for one in reader.events if one["event"] == "failed"]
     monkeypatch.undo()
     world.sim.run_until(lambda: reader.client.transfers[id].goal_reached, 120, step=1)
+
+
+def test_a_stranded_draft_makes_way_for_its_successor_and_keeps_its_complete_files(world, owner, reader):
+    folder = put(owner.folder / "voices", {"notes": b"teh", "tape": 4 * TAPE})
+    link, mirror = owner.do("publish", paths=[str(folder)], title="Harbour")["link"], reader.folder / "mirror"
+    rot(folder / "tape", 0)  # The mirror gets all but one piece.
+    reader.call("mirror", link=link, to=str(mirror), disk=6_000_000)
+    world.sim.run_until(lambda: any(one.get("verified_bytes", 0) > 3_737_856 for one in reader.events), 200)
+    owner.do("publish", paths=[str(put(folder, {"notes": b"the.", "tape": 4 * TAPE}))], title="Harbour")
+    world.sim.run_until(lambda: [*mirror.glob("*/voices/tape")], 300, step=1)
+    assert sorted(path.read_bytes() for path in mirror.rglob("notes")) == [b"teh", b"the."]
+    assert used_bytes(mirror) < 6_000_000
+
+
+def test_mirrored_is_not_said_while_a_chosen_collection_is_lacking(owner, reader):
+    letters = put(owner.folder / "letters", {f"{n}/text": b"%d" % n for n in range(100)})
+    link = owner.do("publish", paths=[str(letters), str(put(owner.folder / "maps", {"a": b"a"}))], title="H")[
+        "link"
+    ]
+    reader.do("mirror", link=link, to=str(mirror := reader.folder / "mirror"), disk=700_000)
+    *_, holdings = (one for one in reader.events if one["event"] == "holdings")
+    assert holdings["collections"] == len([*mirror.glob("[!.]*/[!.]*")]) == 1
+
+
+def test_a_restarted_mirror_serves_its_copies_before_it_waits_for_absent_ones(world, owner, reader):
+    paths = [str(put(owner.folder / name, {"a": name.encode()})) for name in [*"abcdefghi", "voices"]]
+    link = owner.do("publish", paths=paths, title="Harbour")["link"]
+    for name in "abcdefghi":
+        (owner.folder / name / "a").unlink()
+    reader.call("mirror", link=link, to=str(reader.folder / "mirror"))
+    world.sim.run_until(lambda: [*reader.folder.glob("mirror/*/voices")], 400, step=1)
+    reader.start()
+    world.sim.run_until(lambda: "voices" in served(reader), 40, step=1)
+
+
+def test_a_mirror_announces_its_collections_once_its_catalogue_is_no_longer_large(
+    world, owner, reader, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(pointer, "LARGE_CATALOGUE_COLLECTIONS", 4)
+    paths = [str(put(owner.folder / name, {"a": name.encode()})) for name in "abcd"]
+    reader.do("mirror", link=owner.do("publish", paths=paths, title="H")["link"], to=str(reader.folder / "m"))
+    listed = owner.call("show", id=owner.do("publish", paths=paths[1:], title="H")["id"])["collections"]
+    world.sim.run_until(
+        lambda: len({one["edition"] for one in reader.events if one["event"] == "mirrored"}) == 2, 200
+    )
+    owner.kill()
+    stranger = SimulatedDaemon(world, tmp_path / "stranger")
+    for one in listed:
+        stranger.call("get", link=one["link"], to=str(stranger.folder / "room"))
+    world.sim.run_until(lambda: len([*stranger.folder.glob("room/*/a")]) == 3, 60, step=1)

@@ -51,7 +51,7 @@ from lanternfish.store.removal import (
 )
 from lanternfish.store.saved import DownloadRecord, download_records_in_folder
 from lanternfish.store.source import REPAIR_FOLDER_PREFIX, REPLACED_FILES_FOLDER
-from lanternfish.store.unfinished import drafts_in_folder
+from lanternfish.store.unfinished import drafts_in_folder, trim_draft
 
 PENDING_DELETION_SUFFIX = ".withdrawn"
 _COPY_NAME = re.compile(rf"[0-9a-f]{{12}}({re.escape(PENDING_DELETION_SUFFIX)})?")
@@ -126,6 +126,7 @@ class MirrorFolder:
         self.name = hashlib.sha256(catalogue.key).hexdigest()[:12]
         self._quota = DiskQuota(limit)
         self._measured: dict[ShareUri, int] = {}  # What each copy would take if it shared no file.
+        self.refused_sizes: dict[ShareUri, int] = {}  # The true sizes of collections that did not fit.
         self._limit, self._limit_file = limit, self._marks / f"{self.name}.limit"
 
     def record_limit(self) -> None:
@@ -197,7 +198,8 @@ class MirrorFolder:
         return bool(disk.stat(place))
 
     def _admit(self, manifest: Manifest) -> None:
-        if not self._quota.reserve(manifest.uri, _measure(manifest)):
+        if not self._quota.reserve(manifest.uri, size := _measure(manifest)):
+            self.refused_sizes[manifest.uri] = size
             raise StoreError(
                 f"{manifest.name} needs more room than its catalogue says, and does not fit within the"
                 " mirror's disk limit; raise the limit to mirror it"
@@ -231,9 +233,11 @@ class MirrorFolder:
             if not self._has_data(place, staging):
                 self._delete_empty_copy(place, uri, marked)
             else:
-                found[uri] = MirroredCopy(
-                    size, bool(disk.stat(staging / "saved")), marked == [self._mark(place)]
-                )
+                is_whole = bool(disk.stat(staging / "saved"))
+                if not (is_whole or uri in offered):  # It is stranded, and will not grow.
+                    entries = walk_folder_tree(disk, place)
+                    size = min(size, sum(entry.size + FILE_OVERHEAD_BYTES for _, entry in entries))
+                found[uri] = MirroredCopy(size, is_whole, marked == [self._mark(place)])
         self._measured = measured
         # Unlisted editions can seldom be deleted, so they pay for the files that they share with later ones.
         for uri, size in self._bytes_stored_already(sorted(found, key=offered.__contains__)).items():
@@ -360,6 +364,15 @@ class MirrorFolder:
                 with contextlib.closing(destination):
                     if not self._has_data(place, staging):
                         destination.discard_partial_data()
+
+    def trim_stranded_copy(self, uri: ShareUri) -> None:
+        """Deletes the incomplete files of a copy that is never to be finished. Its complete files stay."""
+        disk, place = self._disk, self.folder_of_copy(uri)
+        self._require_ours(place)
+        with contextlib.closing(DownloadDestination(uri, place, disk=disk, begin=False)):
+            for draft in drafts_in_folder(disk, place):
+                if draft.manifest.uri == uri:
+                    trim_draft(disk, draft)
 
     def mark_for_deletion(self, uri: ShareUri) -> Manifest:
         """Renames a copy so that no seeder can read it while its deletion is pending. Returns its manifest.

@@ -57,6 +57,7 @@ from lanternfish.store.source import (
     read_or_empty_if_damaged,
     require_disk_present,
 )
+from lanternfish.store.stored_pieces import StoredPieces
 from lanternfish.store.unfinished import (
     KeptDraft,
     drafts_taken_over,
@@ -262,6 +263,14 @@ class DownloadDestination:
             if (drafts := [one for one in drafts if not may_have_edits(disk, one)]) or earlier:
                 self.reuse = EarlierEditionPieceCopier(disk, store, earlier, drafts)
         return store
+
+    def open_for_reading(self, manifest: Manifest) -> StoredPieces:
+        """Returns what is stored, and releases the lock, so that a reader holds up no other command."""
+        final = join_manifest_path(self.directory, manifest.name)
+        locations = FileLocations(self._disk, manifest, self._staging / "draft", final)
+        stored = StoredPieces(self._disk, manifest, self._ledger, locations)
+        self.release_lock_and_files()
+        return stored
 
     def _inherited_files(self, manifest: Manifest, update: EditionUpdate | None) -> list[int]:
         # An earlier release may have been killed after it had moved the earlier edition aside.

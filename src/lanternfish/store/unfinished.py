@@ -87,8 +87,17 @@ def retire_draft(
     saved the same bytes. A read error is raised before anything changes, since it does not show that a file
     is incomplete. The rest is deleted first, which makes room, and the last copies then move in one step.
     """
+    if not trim_draft(disk, draft, {successor.manifest.files[file][1:] for file in successor.files}):
+        return None
+    aside = aside or _unused_place_for(disk, draft)
+    delete_if_copy_exists(disk, draft.path, aside=aside)
+    disk.sync(aside.parent)
+    return aside
+
+
+def trim_draft(disk: Disk, draft: LocalCollection, saved: Container[tuple[int, bytes]] = ()) -> bool:
+    """Leaves only the complete files whose size and root are not `saved`. Returns whether there are any."""
     files, locations = draft.manifest.files, _locations(disk, draft)
-    saved = {successor.manifest.files[file][1:] for file in successor.files}
     last = {
         file
         for file, size in locations.scan_existing_files(draft.path)[0].items()
@@ -96,12 +105,7 @@ def retire_draft(
         if MerkleTree(hash_pieces(disk, draft.path_of(file), size)).root == files[file].root
     }
     locations.delete_drafts_except(last)
-    if not last:
-        return None
-    aside = aside or _unused_place_for(disk, draft)
-    delete_if_copy_exists(disk, draft.path, aside=aside)
-    disk.sync(aside.parent)
-    return aside
+    return bool(last)
 
 
 def _unused_place_for(disk: Disk, draft: LocalCollection) -> Path:

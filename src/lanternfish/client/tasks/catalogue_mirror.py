@@ -145,6 +145,8 @@ class CatalogueMirror:
         self._news = self._subscriber.news
         self._earlier: dict[ShareUri, CatalogueEntry] = {}
         self._slots = Semaphore(user.host, MAX_CONCURRENT_MIRROR_DOWNLOADS)
+        # Saved copies are opened apart, or they would wait for every collection that has no seeder.
+        self._opening_slots = Semaphore(user.host, MAX_CONCURRENT_MIRROR_DOWNLOADS)
         self._anthology = MirrorAnthology(user, uri, public)
 
     @property
@@ -259,7 +261,7 @@ class CatalogueMirror:
         if self._curator:
             self._curator.set_candidate_collections(self._items, reserved=self._subscriber.edition_bytes)
         else:
-            self.set_wanted_collections(self._items)
+            self.set_wanted_collections(sorted(self._items, key=lambda uri: uri not in self._unchecked))
         message = f"Following {self.title}, which lists {len(catalogue.collections)} in all."
         self._report(MirrorFollowsNewEdition(self._link, unix_time_of_version(version), message))
         await self._news.wait_until(lambda: is_replaced() or is_complete())
@@ -323,7 +325,7 @@ class CatalogueMirror:
             if is_incomplete():
                 self._unchecked.discard(uri)
             too_slow = turn.has_expired(fetching.download.verified_bytes, host.now)
-            return self._slots.has_waiters and (too_slow or fetching.idle_s() > MIRROR_STALL_TIMEOUT_S)
+            return slots.has_waiters and (too_slow or fetching.idle_s() > MIRROR_STALL_TIMEOUT_S)
 
         def former_links() -> Collection[str]:
             with contextlib.suppress(OSError, Refused):  # The copy does not depend on the home's disk.
@@ -345,7 +347,8 @@ class CatalogueMirror:
         with contextlib.ExitStack() as seeding:
             is_stored = uri in self._unchecked or uri in self.places
             whole, room = await self._anthology.prefetch(None if is_stored else uri)
-            with room, await (self._anthology.saving_slots if whole else self._slots).acquire():
+            slots = self._opening_slots if is_stored else self._slots
+            with room, await (self._anthology.saving_slots if whole else slots).acquire():
                 if whole and self._has_private_file(whole.manifest):
                     return False
                 self.started.add(uri)

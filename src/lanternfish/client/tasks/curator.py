@@ -109,6 +109,7 @@ class MirrorCurator:
         self._withdrawn: ShareUri | None = None
         self._new_edition = ConditionVariable(user.host)
         self._kept_until: dict[ShareUri, float] = {}
+        self._trimmed: set[ShareUri] = set()
 
     def set_candidate_collections(self, items: dict[ShareUri, CatalogueEntry], reserved: int) -> None:
         """Sets the collections that may be mirrored to those that the catalogue's newest edition lists.
@@ -179,8 +180,14 @@ class MirrorCurator:
         # A download that has started but has stored nothing yet keeps its reserved space for one more period.
         begun = [uri for uri in self._to_fetch if uri in self._keeper.started and uri in self._offered]
         self._held = {uri: MirroredCopy(self._offered[uri], whole=False, ours=True) for uri in begun} | found
+        # Until the new choice has been made, a collection that is left out here has not been given up.
+        self.has_chosen &= all(uri in self._held for uri in self._to_fetch)
         self._to_fetch = []
         self._update_keeper()
+        while self._copies.refused_sizes:
+            uri, size = self._copies.refused_sizes.popitem()
+            if uri in self._offered:
+                self._offered[uri] = size
         shared = await self._shared_among(*self._held) if is_periodic else ()
         listed = {*self._offered}
         known = {} if is_periodic else self._policy.estimates
@@ -197,6 +204,8 @@ class MirrorCurator:
         self._update_estimates(tallies)
         self._kept_until = {uri: until for uri, until in self._kept_until.items() if until > self._host.now}
         offered = {uri: size for uri, size in self._offered.items() if uri in tallies}
+        if not self._is_limit_outdated:
+            await self._trim_stranded_copies(offered)
         held = {uri: copy.size for uri, copy in self._held.items()}
         upload = (self._user.links.uplink.ceiling or math.inf) * self._period
         if is_periodic and not self._is_limit_outdated:
@@ -212,6 +221,33 @@ class MirrorCurator:
         self._update_keeper()
         self._report_holdings()
         return True
+
+    async def _trim_stranded_copies(self, offered: dict[ShareUri, int]) -> None:
+        """Gives up the odd pieces of unlisted editions, but only if a listed one needs their room."""
+        unlisted = {uri: copy for uri, copy in self._held.items() if uri not in self._offered}
+        self._trimmed &= unlisted.keys()
+        stranded = [
+            uri for uri, copy in unlisted.items() if copy.ours and not (copy.whole or uri in self._trimmed)
+        ]
+        free = self._policy.disk - sum(copy.size for copy in self._held.values())
+        most, estimates = free + sum(unlisted[uri].size for uri in stranded), self._policy.estimates
+        wishes = (size for uri, size in offered.items() if uri not in self._held and estimates[uri].seeders)
+        if not any(free < size <= most for size in (0, *wishes)):
+            return
+        for uri in stranded:
+            try:
+                trim = partial(self._copies.trim_stranded_copy, uri)
+                await self._host.await_blocking_job(disk_job_queue_name(uri), trim)
+                self._trimmed.add(uri)
+            except (OSError, StoreError) as error:
+                self._report(self._skipped(uri, error))
+        await self._measure_again()
+
+    def _skipped(self, uri: ShareUri, error: Exception) -> Event:
+        place, cause = self._copies.folder_of_copy(uri), user_message_for_error(error)
+        return MirrorCopyDeletionSkipped(
+            str(uri), f"Kept the copy in {place}, although its space is needed: {cause}."
+        )
 
     async def _shared_among(self, *uris: ShareUri) -> Collection[ShareUri]:
         return await self._find_shared(uris) if self._find_shared else ()
@@ -235,7 +271,8 @@ class MirrorCurator:
             if await self._shared_among(uri):
                 raise StoreError("you share or publish it")
             await host.await_blocking_job(queue, partial(self._copies.delete_marked_copy, uri))
-            await self._note_deletion(uri)
+            await self._measure_again()  # Files that another edition shares have not been freed.
+            del self._held[uri]
             event: Event = MirrorCopyDeleted(
                 str(uri), f"Deleted the copy in {place} to make room. Its publisher seeds it."
             )
@@ -250,10 +287,7 @@ class MirrorCurator:
         except (OSError, StoreError) as error:
             self._policy.refund_deletion(uri)
             self._kept_until[uri] = host.now + EVICTION_RETRY_PERIODS * self._period
-            event = MirrorCopyDeletionSkipped(
-                str(uri),
-                f"Kept the copy in {place}, although its space is needed: {user_message_for_error(error)}.",
-            )
+            event = self._skipped(uri, error)
         finally:
             # If the copy cannot be restored now, it is restored when it is next locked or the folder is next
             # scanned.
@@ -262,15 +296,14 @@ class MirrorCurator:
         self._withdrawn = None
         self._report(event)
 
-    async def _note_deletion(self, deleted: ShareUri) -> None:
-        """Frees only the room of the files that no other edition shares with the copy."""
+    async def _measure_again(self) -> None:
         try:
             found = await self._host.await_blocking_job(
                 self._keeper.job_queue, partial(self._copies.list_copies, self._offered)
             )
         except (OSError, StoreError):
             found, self._to_fetch = {}, []
-        self._held = {uri: found.get(uri, copy) for uri, copy in self._held.items() if uri != deleted}
+        self._held = {uri: found.get(uri, copy) for uri, copy in self._held.items()}
 
     def _update_estimates(self, tallies: dict[ShareUri, list[TopicTally]]) -> None:
         known, started = self._policy.estimates, self._keeper.started

@@ -13,19 +13,16 @@ from lanternfish.runtime.disks import missing_disk_message
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 from lanternfish.store import (
-    LOCAL_DISK,
     STAGING_FOLDER,
     DownloadDestination,
     PartialCopySize,
     PieceSet,
-    PieceStore,
     StoreError,
     download_saved_at_path,
     join_manifest_path,
     partial_copy_size,
-    staging_folder_name,
 )
-from lanternfish.store.update import edition_named_by_marker
+from lanternfish.store.stored_pieces import StoredPieces
 
 
 def stored_progress(request: DownloadRequest, *, was_saved: bool) -> dict[str, Any] | None:
@@ -71,7 +68,7 @@ class PlaybackStore:
     def __init__(self, uri: ShareUri) -> None:
         self._uri = uri
         self._destination: DownloadDestination | None = None
-        self._store: PieceStore | None = None
+        self._store: StoredPieces | None = None
 
     @property
     def is_open(self) -> bool:
@@ -87,8 +84,12 @@ class PlaybackStore:
         """
         store = self._open(request)
         saved = download_saved_at_path(store.path)
-        files = saved.files if saved and saved.manifest.uri == self._uri else store.selected_files
-        return store.manifest, store.pieces(), partial_copy_size(store.manifest, files)
+        part = (
+            partial_copy_size(store.manifest, saved.files)
+            if saved and saved.manifest.uri == self._uri
+            else None
+        )
+        return store.manifest, store.pieces(), part
 
     def read_piece(self, request: DownloadRequest, piece: int) -> bytes:
         return self._open(request).read_piece(piece)
@@ -98,23 +99,13 @@ class PlaybackStore:
         if destination:
             destination.close()
 
-    def _open(self, request: DownloadRequest) -> PieceStore:
+    def _open(self, request: DownloadRequest) -> StoredPieces:
         if self._store is None:
             self.close()
-            # Reading must not begin an update, so only one that has begun already is named.
-            staging = Path(request.to, STAGING_FOLDER, staging_folder_name(self._uri))
-            self._destination = DownloadDestination(
-                self._uri,
-                Path(request.to),
-                begin=False,
-                replace=request.replace,
-                replace_is_guess=request.update,
-                replaces_edition=edition_named_by_marker(LOCAL_DISK, staging) or "",
-            )
+            self._destination = DownloadDestination(self._uri, Path(request.to), begin=False)
             if (manifest := self._destination.stored_manifest()) is None:
                 raise StoreError("no part of this collection is stored on disk")
-            self._store = self._destination.open_piece_store(manifest, request.files)
-            self._destination.release_lock_and_files()  # A player must not hold up an update.
+            self._store = self._destination.open_for_reading(manifest)
         return self._store
 
 

@@ -455,6 +455,9 @@ class OfferedCollection:
         if catalogue:
             catalogue._members[self] = None
             listener._routes[collection_label(self._uri, catalogue.key)] = _Route(self, catalogue)
+        elif self._announce_at > now:  # Its own announcement is now the only way to reach it.
+            self._announce_at = now
+            self._timer.set(now)
 
     def set_complete(self, complete: bool, now: float) -> None:
         self._complete = complete
