@@ -8,8 +8,11 @@ from pathlib import Path
 
 import pytest
 
-from tests.archive.test_every_disk_operation import ONE
-from tests.store.rig import linux_only, put
+from lanternfish.library.library import Library
+from lanternfish.runtime import Home
+from tests.archive.plans import EVERYTHING, plan_of
+from tests.archive.test_every_disk_operation import ONE, get, verify
+from tests.store.rig import linux_only, put, rot
 
 pytestmark = linux_only
 
@@ -57,3 +60,21 @@ def test_only_the_permissions_of_the_collection_itself_stop_a_check(tmp_path, ch
         command, cwd=top, env=os.environ | {"PYTHONPATH": str(top / "src")}, text=True
     )
     assert said.strip() == outcome and (maps / "kept").read_bytes() == ONE.files["kept"]
+
+
+@pytest.mark.parametrize("command", ["verify", "get"])
+def test_roots_repair_leaves_a_file_to_its_owner(tmp_path, command):
+    if os.getuid():
+        pytest.skip("only root may give a file away")
+    get(tmp_path / "room", ONE)
+    maps, library = tmp_path / "room/maps", Library(Home(tmp_path / "home"))
+    for path in maps, *maps.rglob("*"):
+        os.chown(path, 1234, 5678)
+    rot(maps / "kept")
+    if command == "get":
+        get(maps.parent, ONE)
+    else:
+        shutil.rmtree(maps / "b")
+        assert verify(library, maps, only=EVERYTHING, confirm=(plan_of(library, maps, EVERYTHING)["code"],))
+    assert (maps / "kept").read_bytes() == ONE.files["kept"]
+    assert {(path.stat().st_uid, path.stat().st_gid) for path in maps.rglob("*")} == {(1234, 5678)}

@@ -142,7 +142,7 @@ def test_a_fault_of_the_index_changes_no_answer(tmp_path, library, own, monkeypa
             raise sqlite3.OperationalError("disk I/O error")
         return open_database(path, **options)
 
-    index, open_database = library.home.path / "hashes/known.db", system.open_sqlite_database
+    index, open_database = library.home.path / "hashes/known.index", system.open_sqlite_database
     stored, root = index.read_bytes(), SharedPath.open(own / "notes").manifest.files[0].root[:8]
     match fault:
         case "lost":

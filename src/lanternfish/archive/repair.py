@@ -11,6 +11,7 @@ import hashlib
 import shutil
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
+from itertools import takewhile
 from pathlib import Path
 from typing import NamedTuple
 
@@ -40,7 +41,7 @@ from lanternfish.store import (
     join_manifest_path,
     staging_folder_name,
 )
-from lanternfish.store.dates import ModificationTimes
+from lanternfish.store.dates import ModificationTimes, is_copy_without_dates
 from lanternfish.store.disk import FileStat
 from lanternfish.store.hashes import is_unmodified_since_hashing, load_cached_hashes
 from lanternfish.store.mounts import is_mount_point
@@ -159,23 +160,36 @@ def _was_killed_between_renames(collection: LocalCollection, file: int) -> bool:
     return False
 
 
-def refresh_saved_mtimes(download: LocalCollection) -> None:
+def refresh_saved_mtimes(download: LocalCollection, *, only_after_copy: bool = False) -> None:
     """Records the present date of each downloaded file that has a new one but is intact, as after a copy.
 
     Otherwise later corruption of that file would be taken for an edit. After a failure, for example on a
-    read-only disk, the next check tries again.
+    read-only disk, the next check tries again. `only_after_copy` is as for `refresh_cached_mtimes`.
     """
-    record, verified = record_folder_of(download), {}
+    record, unedited, differing = record_folder_of(download), {}, {}
     with contextlib.suppress(OSError, StoreError):
-        for file in sorted({*download.files}.difference(files_with_saved_size_and_mtime(download))):
+        dates, outdated = ModificationTimes(LOCAL_DISK, record, download.manifest), {}
+        for file in download.files:
+            entry = LOCAL_DISK.stat(real_path_of(download, file))
+            if entry and only_after_copy and not dates.looks_edited(file, entry):
+                return
+            if entry and dates.is_outdated(file, entry):
+                outdated[file] = entry
+        for file, entry in outdated.items():
             path, (_, size, root) = real_path_of(download, file), download.manifest.files[file]
-            entry = LOCAL_DISK.stat(path)
-            if matches_merkle_root(LOCAL_DISK, path, size, root) and LOCAL_DISK.stat(path) == entry:
-                verified[file] = entry
-        if verified:
+            if not dates.may_be_edited(file, entry) or (
+                matches_merkle_root(LOCAL_DISK, path, size, root) and LOCAL_DISK.stat(path) == entry
+            ):
+                unedited[file] = entry
+            elif only_after_copy and entry[:2] == (EntryKind.FILE, size):
+                differing[file] = entry
+        in_doubt = differing if is_copy_without_dates(len(unedited), len(differing)) else {}
+        if unedited:
             with Place(LOCAL_DISK, download.path).locked():
                 if LOCAL_DISK.stat(record / "saved"):
-                    ModificationTimes(LOCAL_DISK, record, download.manifest).record(verified)
+                    ModificationTimes(LOCAL_DISK, record, download.manifest).record(
+                        unedited | in_doubt, in_doubt
+                    )
                     LOCAL_DISK.sync(record)
 
 
@@ -279,7 +293,10 @@ class CollectionRepair:
                 "the fetched files were deleted meanwhile, so nothing was repaired; verify again"
             )
         for file in files:
+            lost = [*takewhile(lambda folder: not LOCAL_DISK.stat(folder), real.path_of(file).parents)]
             make_folders(LOCAL_DISK, real.path_of(file).parent, inside=self._staging.parent)
+            for folder in reversed(lost):
+                system.copy_ownership(folder.parent, folder)
         record, entries = record_folder_of(self._collection), {}
         for file in files:
             entries[file] = LOCAL_DISK.stat(mended.path_of(file))
@@ -353,6 +370,7 @@ def _place_of(path: Path) -> Place:
 def _replace_file(path: Path, new: Path, aside: Path) -> None:
     """Moves `new` to `path`, and whatever is there to `aside`. Where it can, it leaves no gap between."""
     entry = LOCAL_DISK.stat(path)
+    system.copy_ownership(path if entry and entry.kind is EntryKind.FILE else path.parent, new)
     if entry:
         if entry.kind is EntryKind.FILE:
             with contextlib.suppress(OSError):  # FAT and many network drives have no permissions to set.

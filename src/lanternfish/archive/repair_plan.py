@@ -13,6 +13,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
 
+from lanternfish.archive.downloads import record_folder_of
 from lanternfish.archive.repair import (
     FileVersion,
     files_possibly_edited_by_user,
@@ -21,6 +22,7 @@ from lanternfish.archive.repair import (
     versions_with_present_size_and_date,
 )
 from lanternfish.store import LOCAL_DISK, LocalCollection
+from lanternfish.store.dates import ModificationTimes
 from lanternfish.store.disk import FileStat
 from lanternfish.store.hashes import hash_cache_path, read_checksummed_cache, write_checksummed_cache
 
@@ -95,8 +97,16 @@ def change_time_of(place: Path) -> int | None:
 
 def is_rot_in_download(restorations: Iterable[Restoration], saved: LocalCollection | None) -> list[bool]:
     """Says of each file whether it is corrupted and is as it was downloaded, so that nobody need be asked."""
-    downloaded = {*versions_in(saved, saved.files).values()} if saved else set()
-    return [one.change == "corrupted" and one.version in downloaded for one in restorations]
+    if not saved:
+        return [False for _ in restorations]
+    downloaded = {version: file for file, version in versions_in(saved, saved.files).items()}
+    dates = ModificationTimes(LOCAL_DISK, record_folder_of(saved), saved.manifest)
+    return [
+        one.change == "corrupted"
+        and one.version in downloaded
+        and not (one.found and dates.may_be_edited(downloaded[one.version], one.found))
+        for one in restorations
+    ]
 
 
 @dataclass(frozen=True, slots=True)

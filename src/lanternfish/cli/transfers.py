@@ -194,7 +194,7 @@ def share(
         refuse_expanded_wildcards(paths)
         each = bind_rules(library.database, rules, places, cwd=Path.cwd())
     for download in filter(None, map(moved_download_entered_as, paths)):
-        library.known_files.note_download(record_folder_of(download))
+        library.known_files.note_download(str(download.manifest.uri), record_folder_of(download))
     wanted = [
         ShareRequest(
             path,

@@ -74,5 +74,12 @@ async def store_change(client: TaskContext, task: TransferTask, request: request
         places.difference_update(
             *(other.collection_paths for other in client.transfers.values() if other is not task)
         )
-    change = partial(client.library.change_transfer, request, places)
+    link = task.link
+
+    def change() -> int:
+        round = client.library.change_transfer(request, places)
+        if isinstance(request, requests.RemoveTransfer):
+            client.library.known_files.forget_unlisted(link)
+        return round
+
     return await client.host.await_blocking_job("library", change)

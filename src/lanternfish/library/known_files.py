@@ -4,12 +4,16 @@ A file is a known one if it has that one's size and date, and either its inode n
 that were unpacked together can share a name, a size and a date too. So a mere namesake counts only if it has
 arrived since the record was made, or has a piece in common with it.
 
+A download is known only while the home lists it, and a mirror's copy while the home follows its catalogue,
+since whatever can recognise a file also shows that the home has had it.
+
 The index is derived from the hash caches, the latest links and the fingerprints of downloads, and is rebuilt
 if it is lost. Only the home and the files in question are read, since any other disk may hang. Everything
 here blocks.
 """
 
 import contextlib
+import hashlib
 import sqlite3
 import threading
 import zlib
@@ -40,7 +44,9 @@ from lanternfish.store.hashes import (
 from lanternfish.store.saved import DownloadRecord
 from lanternfish.store.source import read_or_empty_if_damaged
 
-_INDEX_FILE = "known.db"
+_INDEX_FILE = "known.index"
+_FINGERPRINTS = ".listed"  # The suffix of a download's fingerprints. Their name starts with `_prefix_of`.
+_EARLIER_TRACES = ".saved", "known.db", "known.db-journal"  # Format 4 kept those of every download for good.
 # A stranger's catalogue decides how many files a mirror has. It adds none to an index that is this large.
 MAX_INDEX_BYTES_FOR_MIRRORS = 256 << 20
 _PASSING_ERRORS = sqlite3.SQLITE_BUSY, sqlite3.SQLITE_FULL, sqlite3.SQLITE_CANTOPEN
@@ -82,23 +88,61 @@ class KnownFiles:
         source = hash_cache_path(self._cache, root, ".files")
         self._use_index(lambda index: _add_cache_file(index, source, str(root)))
 
-    def note_download(self, staging: Path) -> None:
-        """Durably adds the unedited files of a download, since its record stays behind when they move."""
+    def note_download(self, link: str, staging: Path, *, durably: bool = True) -> None:
+        """Adds the unedited files of a download, since its record stays behind when they move.
+
+        `link` is that of the transfer for whose sake they are kept.
+        """
         with contextlib.suppress(OSError, Refused):
-            source = self._source_of_download(staging)
+            source = self._source_of_download(link, staging)
             if not _checksum_of(source) and (found := [*_fingerprints_of_download(staging)]):
                 self._home.ensure_folder(self._cache.name)
-                write_checksummed_cache(LOCAL_DISK, source, found)
+                write_checksummed_cache(LOCAL_DISK, source, found, durably=durably)
                 if LOCAL_DISK.stat(self._cache / _INDEX_FILE):  # A home that only downloads needs none.
                     self._use_index(lambda index: _add_cache_file(index, source))
 
-    def note_mirrored_copy(self, staging: Path) -> None:
-        """Adds them to the index alone. A mirror has too many to sync, and notes them at each start."""
+    def note_listed_download(self, link: str, staging: Path) -> None:
+        """Notes a download if it is the daemon's. A command's is listed nowhere once the command ends."""
+        if self._database.for_daemon:
+            self.note_download(link, staging)
+            if not self._database.choices.transfers_with_link(link):  # It may have been removed meanwhile.
+                self.forget_unlisted()
+
+    def renew_download(self, link: str, staging: Path) -> None:
+        """Adds the present dates of a download that is known already."""
+        if any(name.startswith(f"{_prefix_of(link)}-") for name in self._names()):
+            self.note_download(link, staging)
+
+    def note_mirrored_copy(self, link: str, staging: Path) -> None:
+        """Notes a copy from the catalogue `link`. A mirror has too many to sync."""
         with contextlib.suppress(OSError, Refused):
-            entry = LOCAL_DISK.stat(self._home.ensure_folder(self._cache.name) / _INDEX_FILE)
+            entry = LOCAL_DISK.stat(index := self._home.ensure_folder(self._cache.name) / _INDEX_FILE)
             if not entry or entry.size < MAX_INDEX_BYTES_FOR_MIRRORS:
-                found = [*_fingerprints_of_download(staging)]
-                self._use_index(lambda index: _add(index, found))
+                system.ensure_owner_only_file(index)
+                self.note_download(link, staging, durably=False)
+
+    def forget_unlisted(self, removed: str | None = None) -> None:
+        """Erases the fingerprints of what the daemon no longer lists, and of a `removed` transfer's link.
+
+        The index goes first, so the next call completes one that has failed.
+        """
+        names = self._names()
+        stale = [name for name in names if name.endswith(_EARLIER_TRACES)]
+        if self._database.for_daemon and (noted := [name for name in names if name.endswith(_FINGERPRINTS)]):
+            choices = self._database.choices
+            links = {*choices.catalogues, *map(choices.link_of_transfer, choices.transfers.values())}
+            kept = {_prefix_of(link) for link in links if link and link != removed}
+            stale += [name for name in noted if name.partition("-")[0] not in kept]
+        if stale:
+            with self._lock, contextlib.suppress(OSError):
+                for name in _INDEX_FILE, f"{_INDEX_FILE}-journal", *stale:
+                    (self._cache / name).unlink(missing_ok=True)
+                LOCAL_DISK.sync(self._cache)
+
+    def _names(self) -> list[str]:
+        with contextlib.suppress(OSError):
+            return LOCAL_DISK.list_folder(self._cache)
+        return []
 
     def find_altered(self, found: SharedPath) -> dict[Path, ContentId]:
         """Returns the present content of each newly hashed file that is known with other content only."""
@@ -109,8 +153,10 @@ class KnownFiles:
         altered: list[str] = []
 
         def search(index: sqlite3.Connection) -> None:
-            if not self._is_complete:
+            # Another process may have erased the index, and begun a new one.
+            if not (self._is_complete and index.execute("PRAGMA user_version").fetchone()[0]):
                 self._add_everything(index)
+                index.execute("PRAGMA user_version = 1")
             altered[:] = [key for key, one in present.items() if _is_altered(index, one)]
 
         with self._lock:
@@ -124,10 +170,11 @@ class KnownFiles:
             for key in altered
         }
 
-    def _source_of_download(self, staging: Path) -> Path:
+    def _source_of_download(self, link: str, staging: Path) -> Path:
         """It has a new name whenever a file has a new date, because copies keep the old one."""
         dates = read_or_empty_if_damaged(LOCAL_DISK, staging / DATES_FILE, 0, MAX_MANIFEST_BYTES)
-        return hash_cache_path(self._cache, staging / str(zlib.crc32(dates)), ".saved")
+        name = hash_cache_path(self._cache, staging / str(zlib.crc32(dates)), _FINGERPRINTS).name
+        return self._cache / f"{_prefix_of(link)}-{name}"
 
     def _use_index(self, work: Callable[[sqlite3.Connection], object]) -> bool:
         """Returns False if the work could not be done. An index that is damaged is then emptied."""
@@ -169,17 +216,21 @@ def _in_transaction(index: sqlite3.Connection, work: Callable[[sqlite3.Connectio
         work(index)
 
 
+def _prefix_of(link: str) -> str:
+    return hashlib.sha256(link.encode()).hexdigest()[:16]
+
+
 def _checksum_of(source: Path) -> bytes:
     return read_or_empty_if_damaged(LOCAL_DISK, source, 0, HASH_SIZE)
 
 
 def _add_cache_file(index: sqlite3.Connection, source: Path, root: str | None = None) -> bool:
     """Returns whether the index now has its files. A single file's cache lacks the name of its `root`."""
-    if source.suffix not in (".files", ".saved") or not (checksum := _checksum_of(source)):
+    if source.suffix not in (".files", _FINGERPRINTS) or not (checksum := _checksum_of(source)):
         return False
     if index.execute("SELECT 1 FROM sources WHERE checksum = ?", [checksum]).fetchone():
         return True
-    if source.suffix == ".saved":
+    if source.suffix == _FINGERPRINTS:
         found = read_checksummed_cache(LOCAL_DISK, source, list[_Fingerprint])
     else:
         hashes: HashesByPath = read_checksummed_cache(LOCAL_DISK, source, HashesByPath) or {}

@@ -128,6 +128,7 @@ class Library:
         # writes it to the database.
         self.resume_data = dict(self.database.read_snapshot().resume_data) if for_daemon else {}
         self.database.open()
+        self.known_files.forget_unlisted()
         self._make_reserve()
 
     def reload_from_database(self) -> None:
@@ -373,6 +374,7 @@ class Library:
                 )
             for other in draft.transfers.keys() & superseded:
                 self._remove(draft, other, ())
+        self.known_files.forget_unlisted()
 
     def record_fixity_check_done(self, path: str, made: FixityCheckSchedule) -> None:
         with self.database.transaction(transfers_only=True) as draft:

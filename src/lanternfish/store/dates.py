@@ -3,18 +3,27 @@
 Disk corruption leaves a file's size and modification time unchanged, whereas an edit changes them. If this
 record is itself damaged, corruption can only be mistaken for an edit, in which case the user is asked before
 the file is repaired.
+
+A copy gives all files new inodes, and FAT moves all dates when the clocks change. So if one file alone has a
+new inode, or a date that has moved by a time zone, somebody has written it, and it is not repaired unasked.
 """
 
+import contextlib
 import struct
-from collections.abc import Mapping
+from collections import Counter
+from collections.abc import Container, Mapping
+from functools import cached_property
 from pathlib import Path
 
 from lanternfish.manifest import Manifest
-from lanternfish.store.disk import Disk, EntryKind, FileStat
+from lanternfish.store.disk import Disk, EntryKind, FileStat, join_manifest_path
 from lanternfish.store.source import read_or_empty_if_damaged
 
 DATES_FILE = "dates"
-_DATE = struct.Struct("<q")  # A modification time in nanoseconds. Zero means that no time has been recorded.
+# The record has each file's modification time in nanoseconds, and then each one's inode number. Zero means
+# that the number is not known.
+_NUMBER = struct.Struct("<q")
+_IN_DOUBT = -1  # Stands for the inode of a file that already differed when its date was recorded.
 _FAT_TIME_STEP_NS = 10_000_000
 _TIME_ZONE_STEP_NS = 15 * 60 * 10**9
 _MAX_TIME_ZONE_SHIFT_NS = 26 * 3600 * 10**9  # From UTC-12 to UTC+14.
@@ -35,6 +44,11 @@ def is_date_of_copy(copy: int, original: int) -> bool:
     """Whether a modification time (ns) may be another, after a disk or an archive has rounded it."""
     step = _step_of(copy)
     return any(is_same_date(copy, one) for one in (original - original % step, original + -original % step))
+
+
+def is_copy_without_dates(intact: int, differing: int) -> bool:
+    """Whether a collection whose dates are all new has been copied, so that a new date shows no edit."""
+    return intact >= differing
 
 
 def phase_of(date: int) -> int:
@@ -67,7 +81,8 @@ class ModificationTimes:
         self._disk = disk
         self._path = staging / DATES_FILE
         self._manifest = manifest
-        size = _DATE.size * len(manifest.files)
+        self._draft, self._final = staging / "draft", join_manifest_path(staging.parent.parent, manifest.name)
+        size = 2 * _NUMBER.size * len(manifest.files)
         self._stored = read_or_empty_if_damaged(disk, self._path, 0, size).ljust(size, b"\0")
         self._saved = disk.stat(staging / "saved")
 
@@ -75,19 +90,68 @@ class ModificationTimes:
         """Whether the file's type, size or modification time has changed since it was last verified."""
         if entry[:2] != (EntryKind.FILE, self._manifest.files[file].size):
             return True
-        recorded: int = _DATE.unpack_from(self._stored, _DATE.size * file)[0]
-        if recorded:
+        if recorded := self._recorded(file)[0]:
             return not is_same_date(recorded, entry.modified)
         # Earlier releases recorded no modification times. An unedited file from such a release is no newer
         # than the `saved` marker file.
         return self._saved is not None and entry.modified > self._saved.modified
 
-    def record(self, verified: Mapping[int, FileStat | None]) -> None:
+    def may_be_edited(self, file: int, entry: FileStat) -> bool:
+        """Whether there is any sign that a saved file was written, so that a repair needs consent."""
+        if self.looks_edited(file, entry) or self._recorded(file)[1] == _IN_DOUBT:
+            return True
+        drift = self._drift(file, entry)
+        return any(drift) and 0 < self._drifts[0, False] >= self._drifts[drift]
+
+    def is_outdated(self, file: int, entry: FileStat) -> bool:
+        """Whether a saved file's record should be renewed if the file is intact."""
+        return (
+            self.looks_edited(file, entry)
+            or self._recorded(file)[1] == _IN_DOUBT
+            or any(self._drift(file, entry))
+        )
+
+    def record(self, verified: Mapping[int, FileStat | None], in_doubt: Container[int] = ()) -> None:
         """Records the modification times of verified files. The caller must sync the staging folder."""
-        dates = bytearray(self._stored)
+        numbers = bytearray(self._stored)
         for file, entry in verified.items():
             if entry:
-                _DATE.pack_into(dates, _DATE.size * file, entry.modified)
-        if dates != self._stored:
-            self._disk.write(self._path, 0, bytes(dates), len(dates))
+                inode = self._inode(self._draft, file, entry) or self._inode(self._final, file, entry)
+                date_at, inode_at = self._offsets(file)
+                _NUMBER.pack_into(numbers, date_at, entry.modified)
+                _NUMBER.pack_into(numbers, inode_at, _IN_DOUBT if file in in_doubt else inode)
+        if numbers != self._stored:
+            self._disk.write(self._path, 0, bytes(numbers), len(numbers))
             self._disk.sync(self._path)
+
+    def _offsets(self, file: int) -> tuple[int, int]:
+        return _NUMBER.size * file, _NUMBER.size * (len(self._manifest.files) + file)
+
+    def _recorded(self, file: int) -> list[int]:
+        return [_NUMBER.unpack_from(self._stored, at)[0] for at in self._offsets(file)]
+
+    def _drift(self, file: int, entry: FileStat) -> tuple[int, bool]:
+        """Returns how far a saved file's date has moved, and whether it has another inode."""
+        date, inode = self._recorded(file)
+        is_replaced = bool(inode) and self._inode(self._final, file, entry) not in (0, inode)
+        return date and entry.modified - date, is_replaced
+
+    @cached_property
+    def _drifts(self) -> Counter[tuple[int, bool]]:
+        drifts = Counter[tuple[int, bool]]()
+        for file in range(len(self._manifest.files)):
+            with contextlib.suppress(OSError):
+                if entry := self._disk.stat(self._place(self._final, file)):
+                    drifts[self._drift(file, entry)] += 1
+        return drifts
+
+    def _inode(self, root: Path, file: int, entry: FileStat) -> int:
+        """Returns 0 if the file is not below this root, or is on FAT, whose inode numbers do not last."""
+        with contextlib.suppress(OSError):
+            if self._disk.stat(place := self._place(root, file)) == entry:
+                inode, changed = self._disk.inode_and_ctime(place)
+                return inode % (1 << 63) if changed % _FAT_TIME_STEP_NS else 0
+        return 0
+
+    def _place(self, root: Path, file: int) -> Path:
+        return join_manifest_path(root, *self._manifest.files[file].path * self._manifest.is_folder)

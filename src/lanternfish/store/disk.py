@@ -178,6 +178,7 @@ class LocalDisk:
         system.fsync_path(path)
 
     def copy_permissions(self, original: Path, copy: Path) -> None:
+        system.copy_ownership(original, copy)
         original, copy = system.to_long_path_form(original), system.to_long_path_form(copy)
         if (mode := os.lstat(original).st_mode | stat.S_IWUSR) != os.lstat(copy).st_mode:
             with contextlib.suppress(OSError):  # FAT and many network drives have no permissions to set.

@@ -361,7 +361,7 @@ class PieceStore:
             )
             leaving = [f for f in sorted(files & self._locations.at_final_path) if not self._may_stay(f)]
             self._locations.require_regular_files(leaving)
-            self._refuse_if_edited(leaving)
+            self._refuse_if_edited(leaving, unless_linked=True)
             # Each file's draft will be a new copy that has not been verified, so forget its recorded size and
             # date.
             self._last_stat.update(
@@ -387,11 +387,11 @@ class PieceStore:
         if latest and latest.manifest.uri != self.manifest.uri and not self._update:
             raise self._locations.path_occupied_error(self.path)
 
-    def _refuse_if_edited(self, files: Iterable[int]) -> None:
+    def _refuse_if_edited(self, files: Iterable[int], *, unless_linked: bool = False) -> None:
         """Raises StoreError if the user has edited a saved file, because a repair would undo the edit.
 
-        A file with a second hard link may be repaired, since the edited version survives under its other
-        name.
+        With `unless_linked`, a file with a second hard link may be repaired. That is for a running seeder,
+        whose readers would be left without the file, while the edited version survives under its other name.
         """
         disk, dates = self._disk, ModificationTimes(self._disk, self._staging, self.manifest)
         for file in () if self._repair else files:
@@ -401,9 +401,12 @@ class PieceStore:
                     f"{shown(self._locations.path_under_root(self.path, file))} has gone since it was saved:"
                     " it was deleted, moved or renamed. To fetch it again, run the same `lanternfish get`"
                 )
-            if not (entry and file in self._locations.at_final_path and dates.looks_edited(file, entry)):
+            if not (entry and file in self._locations.at_final_path and dates.may_be_edited(file, entry)):
                 continue
-            if not (disk.has_other_hard_links(path) or matches_merkle_root(disk, path, size, root)):
+            if not (
+                (unless_linked and disk.has_other_hard_links(path))
+                or matches_merkle_root(disk, path, size, root)
+            ):
                 self._refuse_if_superseded()
                 raise self._edited_error(path)
 

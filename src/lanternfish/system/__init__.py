@@ -29,6 +29,7 @@ is_symlink = _this.is_symlink
 change_stamp = _this.change_stamp
 creation_mark = _this.creation_mark
 inode_generation = _this.inode_generation
+copy_ownership = _this.copy_ownership
 read_file_at_offset = _this.read_file_at_offset
 write_file_at_offset = _this.write_file_at_offset
 fsync_path = _this.fsync_path

@@ -91,6 +91,25 @@ def inode_generation(path: Path) -> int:
     return 0
 
 
+def copy_ownership(original: Path, new: Path) -> None:
+    """Gives a file or folder that this process has made another's owner and group, as far as it may.
+
+    From one file to another it also copies the extended attributes, which include the access control list.
+    """
+    with contextlib.suppress(OSError), _opened(new, os.O_RDONLY) as file:
+        old, made = os.lstat(original), os.fstat(file)
+        # Another account may have put a link to somebody's file there meanwhile.
+        if stat.S_ISREG(made.st_mode) and made.st_nlink > 1:
+            return
+        for user, group in (-1, old.st_gid), (old.st_uid, -1):
+            with contextlib.suppress(OSError):
+                os.fchown(file, user, group)
+        if stat.S_ISREG(old.st_mode) and sys.platform == "linux":
+            for name in os.listxattr(original, follow_symlinks=False):
+                with contextlib.suppress(OSError):
+                    os.setxattr(file, name, os.getxattr(original, name, follow_symlinks=False))
+
+
 def read_file_at_offset(path: Path, offset: int, size: int) -> bytes:
     with _opened(path, os.O_RDONLY) as file:
         return os.pread(file, size, offset)

@@ -116,6 +116,10 @@ def inode_generation(path: Path) -> int:
     return 0  # NTFS includes it in the inode number.
 
 
+def copy_ownership(original: Path, new: Path) -> None:
+    """Does nothing, since a new file inherits its permissions from the folders above it."""
+
+
 def read_file_at_offset(path: Path, offset: int, size: int) -> bytes:
     def attempt() -> bytes:
         wanted = max(0, min(size, _plain_size(path) - offset))

@@ -79,7 +79,7 @@ class DownloadTask(TransferTask):
             if is_superseded(transfer):
                 raise SupersededError
             if was_saved:
-                self.client.library.known_files.note_download(self.staging)
+                self.client.library.known_files.note_listed_download(str(self._uri), self.staging)
             # A saved part may have grown since the home was written, but a whole collection cannot have.
             return None if was_saved and not part else stored_progress(self.request, was_saved=was_saved)
 
@@ -259,7 +259,7 @@ class DownloadTask(TransferTask):
 
     def _conclude(self, destination: DownloadDestination, store: PieceStore) -> list[KeptDraft]:
         """Returns the folders that keep the files of unfinished earlier editions. It runs as a job."""
-        self.client.library.known_files.note_download(self.staging)
+        self.client.library.known_files.note_listed_download(str(self._uri), self.staging)
         return destination.discard_drafts_taken_over(store)
 
     def _report_kept_draft(self, kept: KeptDraft) -> None:

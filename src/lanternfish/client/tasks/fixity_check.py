@@ -143,7 +143,9 @@ class FixityCheck:
         first = not (options.accept or has_fixity_record(path, baselines))
         shared, rules = last_shared_manifest_and_rules(self._library, as_spelled_on_disk(path))
         self._rules = rules
-        saved = self._saved_download()
+        refresh_cached_mtimes(LOCAL_DISK, root, self._cache, only_after_copy=True)
+        if saved := self._saved_download():
+            refresh_saved_mtimes(saved, only_after_copy=True)
         record = self._library.database.choices.paths.get(hashed_record_key(root), SharedPathRecord())
         amendments, issued = load_amendments(self._library.database, record), record.links
         # A link says nothing about the present files if a download or a removed share has come since.
@@ -229,7 +231,7 @@ class FixityCheck:
             self._library.known_files.note_hashed(root)
         if saved := self._saved_download():
             refresh_saved_mtimes(saved)
-            self._library.known_files.note_download(record_folder_of(saved))
+            self._library.known_files.renew_download(str(saved.manifest.uri), record_folder_of(saved))
 
     def _saved_download(self) -> LocalCollection | None:
         return download_reached_by(self._path)

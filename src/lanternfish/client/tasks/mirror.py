@@ -125,7 +125,7 @@ class MirrorTask(TransferTask):
                 has_private_file=self._has_private_file,
                 make_room=self._make_room,
                 shared_among=self._shared_among,
-                note_copy=client.library.known_files.note_mirrored_copy,
+                note_copy=partial(client.library.known_files.note_mirrored_copy, request.link),
             )
             with TaskGroup(self.host) as group:
                 group.spawn("counting", self._refresh_summary_periodically())
