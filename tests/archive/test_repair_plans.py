@@ -256,3 +256,14 @@ def test_a_file_that_has_rotted_beside_a_corrected_one_is_fetched_from_the_lates
     rot(own / "keep")
     assert fetch_repairs(confirmed(library, own), latest)[0]["files"] == ["keep"]
     assert contents(own) == {"keep": b"keep", "inner/notes": b"corrected"}
+
+
+@pytest.mark.parametrize("name", ["", "tape"])
+def test_a_collections_only_file_is_restored_if_a_person_names_it(tmp_path, library, name):
+    share(library, path := put(tmp_path / "room/lone", {"tape": b"tape"}) / name)
+    seeder = edition_of(shutil.copytree(tmp_path / "room/lone", tmp_path / "mirror/lone") / name)
+    (tape := tmp_path / "room/lone/tape").unlink()
+    with pytest.raises(StoreError, match="its disk is connected"):
+        plan_of(library, path)
+    fetch_repairs(confirmed(library, path, EVERYTHING), seeder)
+    assert tape.read_bytes() == b"tape"

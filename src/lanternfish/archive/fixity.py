@@ -83,6 +83,7 @@ def load_expected_collection(
     cache: Path,
     *,
     accept: bool = False,
+    may_be_empty: bool = False,
     shared: Manifest | None = None,
     amendments: Sequence[Amendment] = (),
     rules: FileSelectionRules | None = None,
@@ -106,7 +107,8 @@ def load_expected_collection(
     record, path = record_of(path, baselines), as_spelled_on_disk(path)
     notes, saved = load_notes(record), download_saved_at_path(path)
     download = None if accept else _download_since_baseline(path, record)
-    if not download and not system.to_long_path_form(path).exists():
+    top = path.parent if may_be_empty and shared and not shared.is_folder else path
+    if not download and not system.to_long_path_form(top).exists():
         raise StoreError("this path is not there; check its spelling, and that its disk is connected")
     latest, settled = staging_folder_name(shared.uri) if shared else None, notes.settled if notes else None
     changes = [*outstanding(amendments, notes)]
@@ -157,9 +159,12 @@ def load_expected_collection(
     collection = LocalCollection(LOCAL_DISK.resolve(path), manifest, range(len(manifest.files)))
     note_alias(collection.path, record)
     # A folder with none of its files may be the mount point of a disconnected disk. A repair would then fill
-    # the disk underneath.
-    if not any(LOCAL_DISK.stat(collection.path_of(file)) for file in collection.files):
-        raise StoreError("none of the collection's files is there; check that its disk is connected")
+    # the disk underneath, so only a person who names the files may say that it `may_be_empty`.
+    if not (may_be_empty or any(LOCAL_DISK.stat(collection.path_of(file)) for file in collection.files)):
+        raise StoreError(
+            "none of the collection's files is there; check that its disk is connected, or if they are lost,"
+            " name them with --only"
+        )
     return collection
 
 

@@ -158,6 +158,7 @@ class FixityCheck:
                 baselines,
                 self._cache,
                 accept=options.accept,
+                may_be_empty=bool(options.only) and not options.accept,
                 shared=latest,
                 amendments=amendments,
                 rules=rules,
