@@ -49,7 +49,7 @@ none of the known contents, it gets no link and no baseline until its owner answ
 The index takes about 290 bytes for each file. On a busy machine, it and the withdrawal of consent took 1.1 s of the 3.6 s of
 processor time in a first share of 20,000 files of 1 kB, and 0.4 s of 6.5 s for 300 collections of one such file.
 
-The other price is that a home now has a trace of its past downloads, which [the threat model](../docs/threat-model.md#others-on-your-machine)
+The other price is that a home has a trace of the downloads [that it lists](bugs/home_remembers_deleted_downloads.md), which [the threat model](../docs/threat-model.md#others-on-your-machine)
 states. Whatever can recognise a copy can also confirm that the file was there.
 
 ### What cannot be known
@@ -64,8 +64,41 @@ In each of these cases two histories leave the same bytes and metadata in everyt
 | The copy is older than the record, and has no sampled piece in common with it, as when the file has only one. | a sibling that was unpacked with it | taken for new |
 | An unrelated file arrives later with a known name, size and date. | a bad copy | asked about |
 
-Two further limits are choices. A mirror's copies are noted only in the index, again at each start, and only while that is
+Two further limits are choices. A mirror's copies are noted only while the index is
 below 256 MiB. And a rebuilt index has only each path's latest files, and dates each record by its cache's last change.
+
+### A failed attempt at copies with new dates (K24)
+
+A record inside the download's folder would travel with it, but the contract allows only the collection's files there, and it would
+spoil bags. It was not built.
+
+Matching by content was built: a file is asked about if a known one has its name and size, and all but one of its sampled pieces. Each
+file below had a new date and a new place.
+
+| file | should be | was |
+|---|---|---|
+| 4 MiB, with one flipped bit | refused | refused |
+| 100 kB, with one wrong byte | refused | shared |
+| 4 MiB, with a corrected header | shared | refused |
+| 4 MiB, with 50 kB silenced | shared | refused |
+| another blank scan of that name and size | shared | refused |
+
+Hashes of pieces do not tell a flipped bit from an edit, so this stops services over ordinary work, and `touch` cannot answer it. It was dropped.
+
+## Signs of a write
+
+A download's file is repaired unasked if it has its size and date. These further signs were weighed, to spare edits that keep both (K2).
+
+| sign | attack | verdict |
+|---|---|---|
+| The change time has moved. | `chmod`, a backup by hard links and a mirror's own links move it too, and FAT has none. Every fault test makes rot by writing and restoring the date, which is exactly such an edit. | Built. 30 of 224 tests in four files failed. No observer outside the kernel could show any more that rot is repaired (P55), so it was dropped. |
+| The file has a new inode. | A copy of the whole download renews all of them, and exFAT does at each mount. | Kept, if no more files have new inodes than have not. FAT's are ignored. |
+| The date has moved by a time zone. | FAT moves all of them. | Kept, by the same count. |
+| The difference is more than a bit or a sector. | Correcting one digit flips one bit, and `get` sets the file aside before it has the original. | Not built. |
+| A file with two names has a new date. | The storm and `restore_overwrites_later_edits` require a running seeder to restore it. | Kept for every opening of a download, and so for `get`. |
+
+A wrong sign costs a plan, and never lets rot be accepted or shared, since those still go by size and date alone. The record of dates
+grows by 8 bytes for each file, and saving examines each file two or three more times. Earlier records gain inodes at their next `get`.
 
 ## Which files stay at home
 

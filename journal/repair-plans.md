@@ -26,7 +26,7 @@ This is the marks turned round. A mark forbade, so one that was lost, restored o
 that only the running repair knows, and can be deleted on a full disk. Changing the accepted files' change times was rejected too, since a removed file has
 none, and neither has FAT.
 
-A home that may not write to that folder has no way of telling the other, so the repair then does what was confirmed, and keeps the edit in `replaced`. A
+A home that cannot delete the note has its acceptance or share refused. A
 confirmation that comes after the acceptance is the later decision, and stands.
 
 ## When publishing changes the record
@@ -37,6 +37,8 @@ and published it was then told that the current edition was damaged.
 Each link now notes whether a person issued it: at a terminal, or through a daemon, which never issues a link unasked. The record follows such a link, and the
 next check lists what it took as `accepted`. The links of unattended commands still only add files. A command that has `--json` or no terminal marks its request
 `unattended`, since a nightly script that published through a daemon used to count as a person, and so hid a truncated file.
+
+That bit was later replaced by [amendments](baselines.md).
 
 ## Memory
 

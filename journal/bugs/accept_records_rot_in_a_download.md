@@ -22,3 +22,8 @@ dates are also recorded before a repair. A check still expects the accepted edit
 
 **Cost.** The first check after a copy reads the files twice, and writes to the download's record. `--accept` also reads a
 download's unedited files once more.
+
+**Rot between a copy and its first check (K25).** If no file has kept its date, and at least half of those with their size are intact, the
+dates show a copy and no edit. A check then puts the others in doubt, in downloads and in a person's own folders. They are called corrupted, are
+repaired only by a plan, and are accepted only after `touch` (`test_rot_in_a_copy_without_dates_is_not_taken_for_an_edit`). A lone file has no
+others to show the copy. Rot that an overlapping share has given out still cannot be told from a confirmed edit.

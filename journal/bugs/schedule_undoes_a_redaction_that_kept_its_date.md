@@ -16,3 +16,8 @@ redacted folder.
 `.lanternfish/replaced`.
 
 **Failed attempts.** None.
+
+**Inside a download (K2).** Three kinds of edit are no longer undone: one that was saved as a new file with the old date, one whose
+date looks like a change of time zone, and, by a second `get`, one of a file with another hard link. An edit in place that keeps size and
+date is still open, as is a running seeder's restoring of a linked file. [The attempts](../files-in-doubt.md#signs-of-a-write) are
+recorded, and `tests/archive/test_edits_that_look_like_rot.py` has the tests and the expected failure.

@@ -8,7 +8,7 @@
     DIR/.lanternfish/ID/draft          the unfinished download, which becomes DIR/NAME
     DIR/.lanternfish/ID/nameless/N     unselected file N, if the disk refused a name in its piece
     DIR/.lanternfish/ID/saved          which files have reached their final paths
-    DIR/.lanternfish/ID/dates          their modification dates, which distinguish corruption from an edit
+    DIR/.lanternfish/ID/dates          their dates and inodes, which distinguish corruption from an edit
     DIR/.lanternfish/ID/leaving-N      exists while damaged file N is being moved back to staging
     DIR/.lanternfish/ID/mending        exists until the files that were moved back are saved again
     DIR/.lanternfish/ID/spares/N-AT    a fetched part of saved file N, which cannot be read at offset AT
