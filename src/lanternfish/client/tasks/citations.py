@@ -5,6 +5,7 @@ import unicodedata
 from functools import partial
 
 from lanternfish.archive.pointer import CatalogueUri, format_version_date
+from lanternfish.client.catalogue_finder import note_citation
 from lanternfish.client.events import LinkResolved
 from lanternfish.client.task import OneShotTask, TaskContext
 from lanternfish.client.tasks.one_shots import run_to_end
@@ -55,6 +56,7 @@ async def look_up_collection(cited: Citation, patience: float | None, one_shot: 
                 f" {format_version_date(held)} is used. There may be a newer one."
             )
     link = await job(partial(_link_listed_as, SubscriptionTable(database), uri, listed.name))
+    note_citation(database, link, uri)
     one_shot.emit_event(LinkResolved(link, cited.path, cited.start, notice=notice))
 
 
