@@ -48,7 +48,7 @@ for that line. Nothing may raise, a download must gain a piece every ten minutes
 | one long download, with everybody awake | over an hour | 260 s |
 | five spells, twelve hours apart | two days | 267 s on seed 1, and 294 s on seed 3 |
 
-On a58953ad the first case fails, because the reader rates its 20 Mbit/s uplink at over four times that.
+On a58953ad both cases fail, because the reader rates its 20 Mbit/s uplink at over four times that.
 
 We meant every role to stay awake for days. But two idle seeders cost 15 to 19 ms for each simulated second, mostly for their pings and announcements, so five minutes
 buy five hours. The directory and the relays alone cost 0.3 ms. They therefore never sleep, while the users' machines sleep between spells, and are not restarted. Other programs'

@@ -29,6 +29,9 @@ These are single runs of `python -m lab.benchmarks.large_archive N --bare --seed
 **Not changed.** The rate of first announcements, which is linear, and which a catalogue does not wait for. A daemon that is sent its requests one at a time
 still commits each before it answers, and each commit rewrites the record beside the home.
 
+`tests/cli/test_many_collections.py`, which does that with 2,000 collections, passed on a real disk with its limit of 900 s, beside other tests at a load of about 50 on 32 cores.
+It took 371 s on a58953ad, and 466 s with this change and three simulations on the same four cores. These single runs show no gain for that test.
+
 **Test.** `test_many_shares_take_few_commits`, and `test_a_duplicate_among_many_shares_is_refused_alone`.
 
 **Cost.** A share waits 30 ms for each hundred transfers of its home before it gets its link.
