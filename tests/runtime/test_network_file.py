@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from lab.rigs.directory import NETWORK, consensus_of, fake_relay
 from lanternfish.archive.invitation import Invitation
 from lanternfish.cli.options import CommonOptions
 from lanternfish.cli.process import NodeProcess
@@ -41,14 +42,20 @@ def test_a_file_with_one_directory_replaced_names_the_same_network_and_replaces_
     assert network_for_user(home, network([1, 2, 4])) == network([1, 2, 3])
 
 
-def test_a_file_in_which_the_directories_have_added_addresses_names_the_same_network(home):
+def save_list(home):
     state = home.open_saved_state("user")
-    state.queue_for_saving({SAVED_CONSENSUS_KEY: b"a list, which leads to the new addresses"})
+    state.queue_for_saving({SAVED_CONSENSUS_KEY: consensus_of([fake_relay(0)]).encode_document()})
     assert state.save()
-    members = network([1, 2, 3]).authorities
-    later = Network.create([f"{member},[2001:db8::{n}]:7400" for n, member in enumerate(members)], True)
-    assert network_for_user(home, later) == network([1, 2, 3])
-    assert join_by_invitation(Library(home), Invitation.create("Driftwood", later, {})) == network([1, 2, 3])
+
+
+def test_a_file_in_which_the_directories_have_added_addresses_names_the_same_network(tmp_path):
+    remember_network(home := Home(tmp_path), NETWORK)
+    members = [f"{member},[2600::{n}]:7400" for n, member in enumerate(NETWORK.authorities)]
+    later = Network.create(members, NETWORK.testing)
+    assert network_for_user(home, later) == later
+    save_list(home)  # It leads to the new addresses.
+    assert network_for_user(home, later) == NETWORK
+    assert join_by_invitation(Library(home), Invitation.create("Driftwood", later, {})) == NETWORK
 
 
 def test_a_home_that_has_never_had_a_list_takes_new_addresses_of_its_own_directories(home):
@@ -68,13 +75,8 @@ def test_an_invitation_that_copies_the_public_keys_gives_a_home_without_a_list_n
     assert load_network_file(home) == own
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/home_ignores_a_corrected_network_file.md"
-)
 def test_a_list_of_a_network_that_was_left_does_not_keep_a_home_from_taking_added_addresses(home):
-    state = home.open_saved_state("user")
-    state.queue_for_saving({SAVED_CONSENSUS_KEY: b"a list of the first network"})
-    state.save()
+    save_list(home)
     members = (other := network([4, 5, 6])).authorities
     join_by_invitation(Library(home), Invitation.create("Driftwood", other, {}), leave=True)
     later = Network.create([f"{member},[2001:db8::{n}]:7400" for n, member in enumerate(members)], True)
