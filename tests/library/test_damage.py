@@ -77,7 +77,7 @@ def test_no_flipped_bit_makes_a_node_remember_what_it_never_knew(tmp_path):
 def test_entry_relays_outlast_damage_to_another_row(tmp_path, caplog):
     remembered(path := tmp_path / "user.db")
     path.write_bytes(path.read_bytes().replace(b"defdef", b"defdeg", 1))
-    assert SavedState(path).load().keys() == SavedState(path).load().keys() == {"entries-download", "side"}
+    assert SavedState(path).load() == SavedState(path).load() == VALUES
     assert caplog.text.count("set aside") == 1
 
 
@@ -115,7 +115,7 @@ def test_a_home_of_the_first_release_keeps_all_that_it_had(tmp_path, caplog):
     path = tmp_path / "user.db"
     path.write_bytes(path.read_bytes().replace(b"defdef", b"defdeg"))
     # Loading has added checksums to the rows that an earlier release wrote.
-    assert "entries-seed" not in memory.load()
+    assert memory.load() == VALUES | {"list": b"1"} and "set aside" in caplog.text
 
 
 @pytest.mark.slow

@@ -54,6 +54,35 @@ def test_a_command_keeps_its_guards_while_they_cannot_be_saved(tmp_path):
     assert draws(paths, DAY) == first and "entries-seed" in node.host.unsaved
 
 
+def draw_and_save(folder, side):
+    node, paths = command(folder, side, 1)
+    drawn = draws(paths, 0)
+    (state := SavedState(folder / "user.db")).load()
+    state.queue_for_saving(node.host.unsaved)
+    assert state.save()
+    return drawn
+
+
+@pytest.mark.parametrize("side", Side)
+def test_commands_agree_on_new_guards_and_lanes_while_the_database_cannot_be_written(tmp_path, side):
+    first = draw_and_save(tmp_path, side)
+    commands = [command(tmp_path, side, seed) for seed in range(2, 5)]
+    for node, _ in commands:
+        node.publish(RELAYS, at=121 * DAY)
+    with patch.object(SavedState, "_connect", side_effect=OSError(errno.ENOSPC, "full")):
+        second = draws(commands[0][1], 121 * DAY)
+        assert first != second == draws(commands[1][1], 121 * DAY)
+    assert draws(commands[2][1], 121 * DAY) == second
+    assert command(tmp_path, side, 7)[1].sampled_guards(0) == second[0]
+
+
+@pytest.mark.parametrize("side", Side)
+def test_guards_and_lanes_outlast_the_loss_of_the_whole_database(tmp_path, side):
+    first = draw_and_save(tmp_path, side)
+    (tmp_path / "user.db").write_bytes(b"")
+    assert all(draws(command(tmp_path, side, seed)[1], 0) == first for seed in (2, 3))
+
+
 def test_a_name_is_held_until_it_is_released_or_its_command_ends(tmp_path):
     one, other = (OtherCommandsInHome(SavedState(tmp_path / "user.db")) for _ in range(2))
     with contextlib.closing(one):

@@ -2,10 +2,12 @@
 
 import contextlib
 import errno
+import os
 import sqlite3
 import sys
 from random import Random
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -349,10 +351,10 @@ def test_a_damaged_databases_intact_entries_survive_restarts_on_a_full_disk(dama
     assert sorted(file.name for file in damaged.parent.iterdir()) == ["user.db", "user.db.damaged-1"]
 
 
-@pytest.mark.parametrize("can_exchange", [True, False])
-def test_a_late_repair_does_not_undo_what_another_command_has_saved(damaged, monkeypatch, can_exchange):
-    if not can_exchange:
-        monkeypatch.setattr(system, "exchange_paths", lambda *_: False)
+@pytest.mark.parametrize("can_link", [True, False])
+def test_a_late_repair_does_not_undo_what_another_command_has_saved(damaged, monkeypatch, can_link):
+    if not can_link:
+        monkeypatch.setattr(os, "link", mock.Mock(side_effect=PermissionError))
     one, other = SavedState(damaged), SavedState(damaged)
     with room_for_pages(1):
         assert one.load() == other.load() == INTACT
@@ -368,6 +370,26 @@ def test_a_crash_during_the_repair_of_a_database_loses_no_intact_entry(damaged, 
         patch.setattr(system, "create_owner_only_file", sys.exit)
         SavedState(damaged).load()
     assert SavedState(damaged).load() == INTACT
+
+
+@pytest.mark.parametrize("step", ["rename_replacing", "rename_exclusively"])
+def test_nor_does_one_on_a_disk_that_cannot_exchange_names(damaged, monkeypatch, step):
+    with monkeypatch.context() as patch, contextlib.suppress(SystemExit):
+        patch.setattr(system, "exchange_paths", lambda *_: False)
+        patch.setattr(system, step, lambda *_: sys.exit())
+        SavedState(damaged).load()
+    assert SavedState(damaged).load() == INTACT
+
+
+@pytest.mark.parametrize("lost", [slice(0, 16), slice(100, 512), slice(0, 4096)])
+def test_damage_to_the_first_page_of_a_database_costs_no_entry(tmp_path, lost):
+    values = {SAVED_ONION_KEYS_KEY: b"keys"} | {f"page {n}": bytes([n]) * 3000 * n for n in range(9)}
+    (state := SavedState(path := tmp_path / "relay.db")).queue_for_saving(values)
+    assert state.save()
+    content = bytearray(path.read_bytes())
+    content[lost] = bytes(len(content[lost]))
+    path.write_bytes(content)
+    assert SavedState(path).load() == SavedState(path).load() == values
 
 
 def test_an_unreadable_database_on_a_full_disk_holds_no_list_back(damaged):

@@ -46,22 +46,31 @@ def quarantine_damaged_file(path: Path, consequence: str, *, in_place: bool = Fa
     # Another command that uses this home may have renamed the file first.
     with contextlib.suppress(FileNotFoundError):
         if in_place:
-            system.ensure_owner_only_file(aside)
-            aside.write_bytes(path.read_bytes())
+            _copy(path, aside)
         else:
             path.rename(aside)
         log.warning(_SET_ASIDE, path, aside.name, consequence)
 
 
 def replace_damaged_file(path: Path, draft: Path, consequence: str) -> None:
-    """Puts `draft` in the place of a damaged file, in one step where the system can, and logs a warning."""
+    """Puts `draft` in the place of a damaged file, in one step, and logs a warning."""
     aside = _unused_name(path)
-    if system.exchange_paths(draft, path):
-        draft.rename(aside)
-    else:
-        path.rename(aside)
-        system.rename_exclusively(draft, path)
+    try:
+        try:
+            os.link(path, aside)  # Unlike a copy, this frees no block that holds a key before it is erased.
+        except OSError:
+            _copy(path, aside := _unused_name(path))
+        system.rename_replacing(draft, path)
+    except OSError:
+        aside.unlink(missing_ok=True)  # The caller tries again.
+        raise
+    system.fsync_path(path.parent.resolve())
     log.warning(_SET_ASIDE, path, aside.name, consequence)
+
+
+def _copy(path: Path, to: Path) -> None:
+    system.ensure_owner_only_file(to)
+    to.write_bytes(path.read_bytes())
 
 
 def _unused_name(path: Path) -> Path:
@@ -72,15 +81,20 @@ def _unused_name(path: Path) -> Path:
 def erase_quarantined_copies(path: Path) -> None:
     """Overwrites and deletes the files that repairs of `path` have left, or warns that it cannot."""
     for aside in [*path.parent.glob(f"{path.name}.damaged-*"), *path.parent.glob(f".draft-{path.name}-*")]:
-        # Where the disk has no room to overwrite the file, it can still delete it.
-        with contextlib.suppress(OSError):
-            # A kill can leave a draft as a second name of the live file.
-            if not aside.samefile(path):
-                with open(aside, "r+b") as file:
-                    file.write(bytes(os.fstat(file.fileno()).st_size))
-                    file.flush()
-                    os.fsync(file.fileno())
         try:
-            aside.unlink(missing_ok=True)
+            erase_copy(aside, path)
         except OSError as error:
             log.warning("Cannot erase %s: %s. Delete it, since it holds old keys.", aside, error.strerror)
+
+
+def erase_copy(copy: Path, original: Path) -> None:
+    """Overwrites and deletes a copy of a file that holds secrets."""
+    # Where the disk has no room to overwrite the file, it can still delete it.
+    with contextlib.suppress(OSError):
+        # A kill can leave it as a second name of the original.
+        if not copy.samefile(original):
+            with open(copy, "r+b") as file:
+                file.write(bytes(os.fstat(file.fileno()).st_size))
+                file.flush()
+                os.fsync(file.fileno())
+    copy.unlink(missing_ok=True)

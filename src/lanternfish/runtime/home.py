@@ -6,6 +6,7 @@ relay.key.sum               a checksum of relay.key
 settings.toml               optional; written by hand
 network.toml                a copy of the network file; once a user has run here, only `join` replaces it
 ROLE.db                     what a directory, relay or user remembers: lists, guards
+ROLE.db-*reserve*           room for what must be saved on a full disk too, and a copy of the guards
 library.db                  every choice: transfers, exclusions, links, catalogues, checks, settings
 library.reserve             room for the daemon to record a pause, a removal or a refusal on a full disk
 exclusions-lost             exists after damage to library.db that may have cost exclusions
@@ -25,6 +26,7 @@ fixity.order                the number of the last entry in any log of checks
 edition/                    editions of catalogues, while they are being fetched
 catalogue.key               a publisher's signing key
 catalogue-working.key       takes the place of catalogue.key, once that has been moved elsewhere
+catalogue.moving            the folder to which `rekey` is moving catalogue.key
 NAME.damaged-N              a file that was found damaged, and set aside
 run/                        a control socket for each running command, locks, and the daemon's temporary files
 """
@@ -56,7 +58,7 @@ FILES_TRIED_FOR_ROOM = 8
 # Lanternfish's own entries in a home, which may be a folder that its owner also uses for other things.
 _OWN_ENTRY = re.compile(
     r"""(
-        (library|user|relay|directory)(-usage)?\.db(-journal|-unsynced|(-replays)?-reserve\d)?
+        (library|user|relay|directory)(-usage)?\.db(-journal|-unsynced|(-replays|-guards)?-reserve\d)?
         | (catalogue|catalogue-working|relay|directory|exclusions)\.key(\.sum)?
         | exclusions\.place | stamp-(adrift|(un)?confirmed)-[-.0-9a-f]+
         | fixity(\.log|\.order)? | disk-[0-9a-f]+

@@ -38,10 +38,10 @@ class DiskReserve:
                     system.fsync_path(path)
                     system.fsync_path(path.parent)
 
-    def lock(self) -> Callable[[], None]:
+    def lock(self, patience: float = 0) -> Callable[[], None]:
         """Keeps other commands from writing until the returned function is called, or raises OSError."""
         self._paths[0].stat()  # Locking would otherwise create the file.
-        return system.lock_file(self._paths[0])
+        return system.wait_for_file_lock(self._paths[0], patience)
 
     def load(self) -> bytes:
         """Returns the last value that was written whole, or an empty one."""

@@ -27,6 +27,7 @@ from lanternfish.runtime.damage import (
     is_database_corruption,
     replace_damaged_file,
 )
+from lanternfish.runtime.guard_reserve import GUARD_KEY_PREFIXES, GuardReserve
 from lanternfish.runtime.reserve import DiskReserve
 from lanternfish.runtime.unsynced import UnsyncedFile
 from lanternfish.wire.reader import Reader, length_prefixed
@@ -66,6 +67,8 @@ class SavedState:
         self._salvaged: dict[str, bytes] | None = None
         self._reserve = DiskReserve(path)
         self._replay_reserve = DiskReserve(path.with_name(f"{path.name}-replays"))
+        self._guard_reserve = GuardReserve(path)
+        self._has_reserved_guards = False
 
     def load(self) -> dict[str, bytes]:
         """Loads every intact value, even from a damaged file.
@@ -84,6 +87,7 @@ class SavedState:
                     self._path,
                     error,
                 )
+        values |= self._guard_reserve.missing_from(values)
         # This comes before any save, which on a full disk would replace the reserve's pages.
         values |= self._newer_replay_pages(values)
         if reserved := self._reserve.load():
@@ -106,11 +110,13 @@ class SavedState:
     def _salvage(self, values: dict[str, bytes]) -> bool:
         """Like `_read`, but raises only OSError, and only if the fault is not the file's own."""
         try:
-            return self._read(values)
+            if self._read(values):
+                return True
         except DATABASE_ERRORS as error:
             if not is_database_corruption(error):
                 raise OSError(None, str(error), str(self._path)) from None
-            return False
+        values |= _read_without_first_page(self._path.read_bytes())
+        return False
 
     def _read(self, values: dict[str, bytes]) -> bool:
         """Adds each intact row to `values`. Returns False if any part of the file was damaged."""
@@ -137,10 +143,13 @@ class SavedState:
 
     def read_value(self, key: str) -> bytes | None:
         """Returns one value as it is on the disk now, if it is there and intact. This call blocks."""
+        return self._read_intact().get(key)
+
+    def _read_intact(self) -> dict[str, bytes]:
         values: dict[str, bytes] = {}
-        with contextlib.suppress(*DATABASE_ERRORS, OSError):
-            self._read(values)
-        return values.get(key)
+        with contextlib.suppress(OSError):
+            self._salvage(values)
+        return values
 
     def queue_for_saving(self, values: dict[str, bytes]) -> None:
         """Queues values for the next `save`, without blocking.
@@ -173,6 +182,7 @@ class SavedState:
                     database.executemany("REPLACE INTO memory VALUES (?, ?, ?)", rows)
                 self._seen.update((key, crc) for key, _, crc in rows)
                 self._failing = False
+                self._has_reserved_guards &= not any(key.startswith(GUARD_KEY_PREFIXES) for key in values)
                 # A relay that finds that file empty replaces its keys before it first saves any.
                 if SAVED_ONION_KEYS_KEY in values:
                     self.unsynced.forget_earlier_loss()
@@ -199,7 +209,18 @@ class SavedState:
                     with contextlib.suppress(OSError):
                         if shutil.disk_usage(self.folder).free >= MIN_FREE_BYTES_FOR_REPLAY_RESERVE:
                             self._replay_reserve.make_room(MAX_REPLAY_PAGES_BYTES)
+            if not (self._failing or self._has_reserved_guards):
+                self._reserve_guards()
             return not self._failing
+
+    def _reserve_guards(self) -> None:
+        """Copies the guards to their reserve, once there are any. Later changes go to both places."""
+        if any(key.startswith(GUARD_KEY_PREFIXES) for key in self._seen):
+            self._guard_reserve.make_room()
+            with self._guard_reserve.locked() as is_locked:
+                stored = self._read_intact()
+                values = stored | self._guard_reserve.missing_from(stored)
+                self._has_reserved_guards = is_locked and self._guard_reserve.save(values, stored)
 
     def _save_in_reserve(self, ours: bytes) -> bool:
         """Returns whether the reserve now holds this consensus, or another process's later one."""
@@ -238,28 +259,36 @@ class SavedState:
         )
 
     def compare_and_save(self, key: str, value: bytes) -> bytes | None:
-        """Saves one value under the database's write lock, unless another process has changed it meanwhile.
+        """Saves one value, unless another process has changed it meanwhile.
 
-        Returns whichever value is now saved, or None if the database cannot be written. This call blocks.
+        Returns whichever value is now saved, or None if nothing can be written. This call blocks.
         """
-        name = key.encode()
-        with self._saving:
+        with self._saving, self._guard_reserve.locked() as has_reserve:
+            name = key.encode()
             try:
                 with contextlib.closing(self._connect()) as database, database:
                     database.execute("BEGIN IMMEDIATE")
                     query = "SELECT value, crc FROM memory WHERE key = ?"
-                    theirs, crc = database.execute(query, (key,)).fetchone() or (None, None)
-                    if isinstance(theirs, bytes) and crc == _crc(name, theirs) != self._seen.get(key):
-                        value = theirs
-                    else:
-                        row = key, value, _crc(name, value)
-                        database.execute("REPLACE INTO memory VALUES (?, ?, ?)", row)
+                    theirs, crc = database.execute(query, (key,)).fetchone() or (b"", None)
+                    is_intact = isinstance(theirs, bytes) and crc == _crc(name, theirs)
+                    winner = self._winner(key, value, {key: theirs} if is_intact else {})
+                    database.execute(
+                        "REPLACE INTO memory VALUES (?, ?, ?)", (key, winner, _crc(name, winner))
+                    )
+                stored = {key: winner}
+                self._has_reserved_guards &= has_reserve and self._guard_reserve.save(stored, stored)
             except (*DATABASE_ERRORS, OSError):
-                return None
-            self._seen[key] = _crc(name, value)
+                winner = self._winner(key, value, stored := self._read_intact())
+                if not (has_reserve and self._guard_reserve.save({key: winner}, stored)):
+                    return None
+            self._seen[key] = _crc(name, winner)
             with self._noting:
                 self._unsaved.pop(key, None)
-            return value
+            return winner
+
+    def _winner(self, key: str, ours: bytes, stored: dict[str, bytes]) -> bytes:
+        theirs = (stored | self._guard_reserve.missing_from(stored)).get(key)
+        return ours if theirs is None or _crc(key.encode(), theirs) == self._seen.get(key) else theirs
 
     def _repair(self) -> None:
         """Replaces a damaged file, which stays in place until its intact values are safe in the new one."""
@@ -325,6 +354,22 @@ class SavedState:
             database.close()
             raise
         return database
+
+
+def _read_without_first_page(content: bytes) -> dict[str, bytes]:
+    """Returns the intact rows of a damaged file. Its first page has only the schema, so a new one will do."""
+    values = {}
+    with contextlib.suppress(*DATABASE_ERRORS), contextlib.closing(sqlite3.connect(":memory:")) as database:
+        if hasattr(database, "deserialize"):  # SQLite before 3.36 may lack it.
+            database.execute(f"CREATE TABLE {_TABLE}")
+            page = bytearray(database.serialize()[: database.execute("PRAGMA page_size").fetchone()[0]])
+            page[28:32] = bytes(4)  # Without this count of pages, SQLite goes by the file's size.
+            database.deserialize(page + content[len(page) :])
+            database.text_factory = bytes
+            for key, value, crc in database.execute("SELECT key, value, crc FROM memory"):
+                if isinstance(key, bytes) and isinstance(value, bytes) and crc == _crc(key, value):
+                    values[key.decode()] = value
+    return values
 
 
 def _has_checksums(database: sqlite3.Connection) -> bool:
