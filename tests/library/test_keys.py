@@ -1,11 +1,16 @@
 import errno
+import shutil
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from click.testing import CliRunner
 
+from lab.rigs.directory import NETWORK, consensus_of, fake_relay
+from lanternfish import system
 from lanternfish.archive.publisher import sign_edition
 from lanternfish.cli.catalogue import catalogue
+from lanternfish.host import SAVED_CONSENSUS_KEY
 from lanternfish.library.database import Database
 from lanternfish.library.keys import (
     WORKING_KEY_FILE,
@@ -17,6 +22,7 @@ from lanternfish.library.library import Library
 from lanternfish.library.requests import BackUpCatalogueKey, SubscribeToCatalogue
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.runtime import Home, Refused
+from lanternfish.runtime.network_file import remember_network
 from lanternfish.store import LOCAL_DISK, StoreError
 from tests.library.rig import offer
 from tests.store.rig import put
@@ -143,7 +149,10 @@ def test_a_first_rekey_that_found_the_disk_full_can_be_repeated(tmp_path, monkey
         patch.setattr(Path, "write_text", fail)
         rekey(home, tmp_path / "safe")
     assert rekey(home, tmp_path / "safe") == uri
-    assert sorted(path.name for path in tmp_path.iterdir()) == ["home", "safe"]
+    assert sorted(path.name for path in tmp_path.iterdir() if path.suffix != ".generation") == [
+        "home",
+        "safe",
+    ]
 
 
 def test_a_looping_symbolic_link_is_refused(tmp_path):
@@ -190,6 +199,7 @@ def rekeyed_within_a_minute(tmp_path):
     load_or_create_signer(homes[0])
     for home, unix_time in zip(homes, (6000, 6030), strict=True):
         rekey(home, tmp_path / "safe", unix_time)
+        next(tmp_path.glob(".*.generation")).unlink()  # As if each had its own copy of the master key.
     return map(load_or_create_signer, homes)
 
 
@@ -232,7 +242,50 @@ def test_a_new_key_outranks_an_unused_one_from_the_same_minute(tmp_path, monkeyp
     assert new.generation > stolen.generation
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Neither computer knows of the other's key.")
 def test_a_new_key_outranks_an_unused_one_from_a_faster_clock(tmp_path, monkeypatch):
     stolen, new = rekeyed_in_turn(tmp_path, monkeypatch, -3600)
     assert new.generation > stolen.generation
+
+
+NOTHING_CAN_TELL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/two_rekeys_in_one_minute.md"
+)
+
+
+@pytest.mark.parametrize("listed_at", [600_000, pytest.param(6000, marks=NOTHING_CAN_TELL)])
+def test_a_key_from_another_copy_of_the_master_key_outranks_it_too(tmp_path, listed_at):
+    robbed, new = Home(tmp_path / "robbed"), Home(tmp_path / "new")
+    load_or_create_signer(robbed)
+    rekey(robbed, tmp_path / "safe", 600_000)
+    copy = Path(shutil.copy(tmp_path / "safe", put(tmp_path / "bank", {"will": b""})))
+    remember_network(new, NETWORK)
+    listed = consensus_of([fake_relay(0)], listed_at).encode_document()
+    new.open_saved_state("user").compare_and_save(SAVED_CONSENSUS_KEY, listed)
+    rekey(new, copy, 6000)
+    assert load_or_create_signer(new).generation > load_or_create_signer(robbed).generation
+
+
+def test_a_damaged_note_of_the_last_generation_is_ignored(tmp_path):
+    load_or_create_signer(home := Home(tmp_path / "home"))
+    rekey(home, tmp_path / "safe")
+    [note] = tmp_path.glob(".*.generation")
+    note.write_bytes(b"9999" + note.read_bytes())
+    rekey(home, tmp_path / "safe")
+    assert load_or_create_signer(home).generation == 101
+
+
+@pytest.mark.parametrize("second_place", ["stick", "bank"])
+def test_rekey_erases_the_draft_of_the_master_key_that_a_crash_has_left(tmp_path, second_place):
+    secret = load_or_create_signer(home := Home(tmp_path / "home")).secret.hex().encode()
+    others = [
+        put(tmp_path / name, {"lanternfish-draft-00000000.key": b"ab" * 32}) for name in ("stick", "bank")
+    ]
+    with (
+        mock.patch.object(system, "rename_without_replacing", side_effect=SystemExit),
+        mock.patch.object(Path, "unlink"),
+        pytest.raises(SystemExit),
+    ):
+        rekey(home, tmp_path / "stick/safe")
+    rekey(home, safe := tmp_path / second_place / "safe")
+    assert [path for path in tmp_path.rglob("*") if path.is_file() and secret in path.read_bytes()] == [safe]
+    assert all((folder / "lanternfish-draft-00000000.key").exists() for folder in others)

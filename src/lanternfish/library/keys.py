@@ -4,6 +4,7 @@ The master key is deleted from the home only after it has been durably written s
 """
 
 import contextlib
+import json
 import os
 import re
 from collections.abc import Callable
@@ -15,6 +16,7 @@ from msgspec.structs import replace
 from lanternfish import system
 from lanternfish.archive.pointer import CatalogueUri, key_generation_of_version
 from lanternfish.archive.signer import ENCODED_SIGNER_BYTES, CatalogueSigner
+from lanternfish.crypto import derive_key
 from lanternfish.library.database import Database
 from lanternfish.library.records import SINGLE_ROW_KEY, PublishedEdition
 from lanternfish.library.requests import BackUpCatalogueKey
@@ -22,8 +24,10 @@ from lanternfish.library.rollback import RECORD_NAME
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.library.validation import absolute_path, errors_as_refusals
 from lanternfish.manifest import shown
+from lanternfish.runtime.damage import erase_copy
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import SECRET_BYTES, Home
+from lanternfish.runtime.network_file import remembered_network, time_of_saved_list
 from lanternfish.store import LOCAL_DISK, join_manifest_path
 from lanternfish.store.selection import FileSelection
 from lanternfish.system.text import decode_leniently
@@ -32,6 +36,8 @@ from lanternfish.wire.stamps import FORMAT_VERSION_FILE_NAME
 
 CATALOGUE_KEY_NAME = "catalogue"
 WORKING_KEY_FILE = "catalogue-working.key"
+MOVING_KEY_FILE = "catalogue.moving"
+_DRAFT_NAME = "lanternfish-draft-{}.key"
 _FINGERPRINT = re.compile(r"[a-z2-7]{4}(-[a-z2-7]{4}){5}")
 _BACKUP_NAME = re.compile(r"lanternfish-[a-z2-7]{4}-[a-z2-7]{4}\.key")
 # The possible sizes in bytes of a key file: a hexadecimal key, perhaps a line with its fingerprint, and a few
@@ -202,6 +208,8 @@ def rotate_working_key(
         if {"*", "?"} & {*path.name}:  # The shell passes on a wildcard that matches nothing.
             raise Refused(f"No file matches {path}. See that its disk is connected.")
         require_key_of_edition(home, choices.published_edition)
+        _erase_drafts(home, at_home)
+        home.write_file_atomically(MOVING_KEY_FILE, json.dumps(str(real.parent)))
         _write_new_key_file(path, home.load_or_create_secret(CATALOGUE_KEY_NAME))
     master_key = _read_master_key(path)
     links = [current and str(current.uri), choices.published_edition and choices.published_edition.link]
@@ -215,12 +223,19 @@ def rotate_working_key(
             " your catalogue's link to `lanternfish catalogue subscribe` first. If you have, this copy is"
             " damaged, so use another."
         )
+    _erase_drafts(home, real)
     before_certifying()
     known = subscriptions.get(CatalogueUri.from_secret_key(master_key))
+    network = remembered_network(home)
+    # This computer's clock may be behind that of the one which made the last key.
     last = max(
-        current.generation if current else 0, key_generation_of_version(known.newest.version) if known else 0
+        current.generation if current else 0,
+        key_generation_of_version(known.newest.version) if known else 0,
+        _noted_generation(real, master_key),
+        time_of_saved_list(home, network) // 60 if network else 0,
     )
     signer = CatalogueSigner.certify_working_key(master_key, os.urandom(SECRET_BYTES), last, unix_time)
+    _note_generation(real, master_key, signer.generation)
     leaving = at_home.exists() and home.load_or_create_secret(CATALOGUE_KEY_NAME) == master_key
     if leaving:
         LOCAL_DISK.sync(path.resolve())
@@ -235,6 +250,46 @@ def rotate_working_key(
     return signer.uri
 
 
+def _generation_file(key_file: Path, master_key: bytes) -> Path:
+    """It is hidden, so that a wildcard which stands for the key does not match it too."""
+    return key_file.with_name(f".{_backup_name(CatalogueUri.from_secret_key(master_key))}.generation")
+
+
+def _generation_text(master_key: bytes, generation: int) -> bytes:
+    """It is authenticated, since damage could otherwise use up every generation."""
+    check = derive_key(master_key, b"last generation %d" % generation, 8)
+    return f"{generation} {check.hex()}\n".encode()
+
+
+def _noted_generation(key_file: Path, master_key: bytes) -> int:
+    """Returns the generation of the last key that any computer has made with this copy of the master key."""
+    with contextlib.suppress(OSError, ValueError):
+        text = system.read_file_at_offset(_generation_file(key_file, master_key), 0, 64)
+        if text == _generation_text(master_key, generation := int(text.partition(b" ")[0])):
+            return generation
+    return 0
+
+
+def _note_generation(key_file: Path, master_key: bytes, generation: int) -> None:
+    path, text = _generation_file(key_file, master_key), _generation_text(master_key, generation)
+    with contextlib.suppress(OSError):  # A write-protected disk must not block a revocation.
+        system.write_file_at_offset(path, 0, text, len(text))
+        system.fsync_path(path)
+        system.fsync_path(path.parent)
+
+
+def _erase_drafts(home: Home, key_file: Path) -> None:
+    """Erases what an interrupted `rekey` has left of the master key, which `key_file` has whole."""
+    folders, text = [key_file.parent], _key_file_text(_read_hex(key_file))
+    with contextlib.suppress(FileNotFoundError, ValueError):
+        folders.append(Path(str(json.loads((home.path / MOVING_KEY_FILE).read_bytes()))))
+    for draft in {one for folder in folders for one in folder.glob(_DRAFT_NAME.format("?" * 8))}:
+        with contextlib.suppress(OSError):
+            if draft.name != key_file.name and text.startswith(_read_text(draft)[: 2 * SECRET_BYTES]):
+                erase_copy(draft, key_file)
+    home.delete_file(MOVING_KEY_FILE)
+
+
 def _key_file_text(secret: bytes) -> str:
     return f"{secret.hex()}\n{CatalogueUri.from_secret_key(secret).fingerprint}\n"
 
@@ -243,7 +298,7 @@ def _write_new_key_file(path: Path, secret: bytes) -> None:
     """Creates a key file under another name and renames it, so that a failure leaves no partial key there."""
     if os.path.lexists(path):
         raise Refused(f"{path} is a symbolic link that leads nowhere. Name another file.")
-    draft = path.with_name(f"lanternfish-draft-{os.urandom(4).hex()}.key")
+    draft = path.with_name(_DRAFT_NAME.format(os.urandom(4).hex()))
     try:
         system.create_owner_only_file(draft)
         draft.write_text(_key_file_text(secret))

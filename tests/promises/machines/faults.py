@@ -187,7 +187,7 @@ class Faults(Town):
             key_file.touch(0o600)
             key_file.write_bytes(key)
         elif node is self.publisher:
-            Run(node, ["catalogue", "rekey", *(self.stage.root / "usb-stick").iterdir()]).wait()
+            Run(node, ["catalogue", "rekey", *(self.stage.root / "usb-stick").glob("*.key")]).wait()
         elif node.role == "relay" and "--side" in node.service_argv and random.random() < 0.5:
             self.change_side(node)  # A volunteer who sets a relay up again may pick the other side.
         node.back_up_home()
