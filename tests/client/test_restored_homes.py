@@ -26,6 +26,7 @@ from lanternfish.library.restores import confirm_home, describe_home
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import FileSelectionRules, LocalDisk
 from tests.client.restoring import (
+    as_if_never_copied,
     back_up,
     copy_of,
     put_back,
@@ -85,6 +86,11 @@ def from_hard_links(owner, backup):
     return (owner.folder / "links").rename(owner.home)
 
 
+def from_a_snapshot(owner, backup):
+    as_if_never_copied(home := afresh(owner, backup))
+    return home
+
+
 def the_database_alone(owner, backup):
     return Path(shutil.copy(backup / "library.db", owner.home)).parent
 
@@ -97,11 +103,15 @@ def on_another_computer(owner, backup):
     return copy_of(backup, owner.folder / "server/home")
 
 
-def with_its_record(owner, backup):
+def with_its_record_beside_the_later_one(owner, backup):
     for record in (owner.folder / "records").iterdir():
-        shutil.copy2(record, owner.folder / "draft")
-        (owner.folder / "draft").replace(owner.folder / record.name)
+        shutil.copy2(record, owner.folder)
     return afresh(owner, backup)
+
+
+def with_its_record(owner, backup):
+    lose_the_record(owner.home)
+    return with_its_record_beside_the_later_one(owner, backup)
 
 
 def without_a_record(owner, backup):
@@ -149,8 +159,8 @@ def and_then_damaged(owner, backup):
     return owner.home
 
 
-VOUCHED_FOR = afresh, over_the_home, from_an_archive, from_hard_links, the_database_alone
-VOUCHED_FOR += under_another_name, a_second_time
+VOUCHED_FOR = afresh, over_the_home, from_an_archive, from_hard_links, from_a_snapshot, the_database_alone
+VOUCHED_FOR += under_another_name, a_second_time, with_its_record_beside_the_later_one
 OF_UNKNOWN_AGE = on_another_computer, with_its_record, without_a_record, without_its_key
 OF_UNKNOWN_AGE += into_an_empty_home, into_a_new_home, after_a_new_home, after_a_trial_elsewhere
 
@@ -234,6 +244,19 @@ def test_a_transfer_that_was_removed_after_the_backup_comes_back_paused(
     assert "tape" in settle(owner)
 
 
+def test_until_the_confirmation_a_removed_transfer_too_reports_only_that_it_waits_for_that(
+    owner, reader, voices
+):
+    id = seed_something(owner, reader, voices, "download")
+    backup = back_up(owner)
+    owner.call("remove", id=id)
+    owner.kill()
+    afresh(owner, backup)
+    reported = len(owner.events)
+    assert not what_it_does_unconfirmed(owner)
+    assert {one["stage"] for one in owner.events[reported:] if one["event"] == "waiting"} == {"home"}
+
+
 @pytest.mark.parametrize("has_shared", [False, True])
 @pytest.mark.parametrize("kind", ["mirror", "download"])
 def test_a_copy_of_unknown_age_pauses_what_it_fetched_only_if_it_may_have_excluded_some_of_it(
@@ -286,7 +309,6 @@ def test_a_trial_copy_neither_holds_the_real_home_nor_drops_a_transfer_from_a_la
     owner.start()
     assert "tape" in settle(owner)
     restore(owner, backup)
-    owner.call("resume", id=id)
     assert "tape" in settle(owner)
 
 
@@ -398,11 +420,12 @@ def in_a_sandbox(home):
 
 
 def as_a_mount_point(home):
-    return mock.patch.object(os.path, "ismount", lambda path: Path(path) == home.resolve())
+    return mock.patch("lanternfish.library.rollback.is_mounted_volume", lambda path: path == home.resolve())
 
 
 def beside_a_full_disk(home):
-    return failing_beside(home, errno.ENOSPC, "create_owner_only_file")
+    """As on btrfs, where even overwriting a file takes room."""
+    return failing_beside(home, errno.ENOSPC, "create_owner_only_file", "write_file_at_offset")
 
 
 @contextlib.contextmanager
@@ -424,9 +447,9 @@ def test_a_record_that_has_missed_an_exclusion_vouches_for_no_backup(tmp_path, t
         exclude(used, folder, "b")
         assert is_confirmed(used)
     put_back(earlier if is_backup_earlier else later, home)
-    # A service leaves no trace outside its sandbox, so its earlier backups are safe only there.
+    confirm_home(Library(Home(home)))
     with in_a_sandbox(home) if trouble is in_a_sandbox and is_backup_earlier else contextlib.nullcontext():
-        confirm_home(library := Library(Home(home)))
+        library = Library(Home(home), for_daemon=True)
     assert [path.copy_hold for path in library.database.choices.paths.values()] == ["found"]
 
 
@@ -638,7 +661,7 @@ def test_a_pipe_in_the_records_place_is_not_read(tmp_path):
     (record := next(tmp_path.glob(".lanternfish-*"))).unlink()
     os.mkfifo(record)  # Another account can do this in /tmp, once a cleaner has deleted the file.
     exclude(home, folder, "a")
-    assert record.is_file()
+    assert [one.is_file() for one in tmp_path.glob(".lanternfish-*")] == [True]
 
 
 def test_a_home_that_is_a_volume_of_its_own_leaves_nothing_outside_it(tmp_path):

@@ -550,6 +550,8 @@ class Client:
         )(self, id, transfer)
 
     def _reason_not_to_run(self, task: TransferTask, now: float) -> WaitingEvent | None:
+        if self.is_unconfirmed:
+            return WAITING_FOR_CONFIRMATION
         if task.transfer.paused:
             return WaitingEvent("paused", f"continue it with `lanternfish resume {task.id}`", None, task.link)
         if self.repairing and task.may_write_to_collection(self.repairing):

@@ -125,6 +125,15 @@ class Database:
             if is_earlier or is_unstamped or self._is_outdated or self._is_daemon:
                 with self.transaction():
                     self.restamp()
+            if self._is_daemon:
+                self.guard.note_start_of_daemon()
+            self.renew_record()
+
+    def renew_record(self) -> None:
+        """Writes the record beside the home, if a crash or a failing disk has left it behind."""
+        if self.guard.is_record_behind:
+            with self._lock, self._as_only_writer(), self._begin("DEFERRED") as connection:
+                self.guard.renew_record(self._with_daemon_transfers(self.choices, connection))
 
     def _has_earlier_format(self) -> bool:
         return FIRST_FORMAT_WITH_LIBRARY <= self.home.check_format() < HOME_FORMAT_VERSION
@@ -189,7 +198,9 @@ class Database:
     ) -> LibrarySnapshot:
         if self.for_daemon:
             return choices
-        return replace(choices, **rows.read_tables(connection, ["transfers"]).records)
+        (whole := choices.copy()).transfers.clear()
+        whole.transfers.update(rows.read_tables(connection, ["transfers"]).records["transfers"])
+        return whole
 
     def add_document(self, content: bytes) -> str:
         """Stores a large value in the current transaction, and returns the digest that refers to it."""
@@ -371,7 +382,7 @@ class Database:
         """Builds a complete database under a temporary name, so that a crash cannot leave a partial one."""
         draft = self.home.ensure_folder() / f".draft-{os.urandom(8).hex()}"
         try:
-            system.create_owner_only_file(draft)
+            self.home.create_file(draft)
             with self._connect(draft) as connection:
                 connection.execute("BEGIN")
                 for statement in SCHEMA:

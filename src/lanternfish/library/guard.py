@@ -24,6 +24,8 @@ from lanternfish.library.stamps import (
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 
+TRUST_FILE = "exclusions.trusted"  # Has the epoch for which a record has vouched after a restore.
+
 
 class CopyGuard:
     """Follows the stamp of one database. Call its methods only while that database is locked."""
@@ -32,6 +34,9 @@ class CopyGuard:
         self._home = home
         self.stamp = FIRST_STAMP  # The one that the database names.
         self.is_copy = False  # Whether the home is a copy that has yet to be adopted.
+        self.is_record_behind = False  # Whether `renew_record` has anything to do.
+        self._is_record_saved = False  # Whether the record has the change that is being committed.
+        self._files: rollback.RecordFiles | None = None  # As of the last attempt to save the record.
 
     @property
     def standing(self) -> Standing:
@@ -50,12 +55,30 @@ class CopyGuard:
         # Another command may be stamping an earlier home just now, so the stamp is looked for last.
         is_earlier = stamp == FIRST_STAMP and not list_stamps(self._home)
         is_original = is_earlier and earlier_homes.is_original(self._home, choices)
-        self.stamp, self.is_copy = stamp, not (is_original or list_stamps(self._home).get(stamp))
+        is_original = bool(is_original or list_stamps(self._home).get(stamp))
+        serial = (files := rollback.RecordFiles(self._home)).serial(stamp.serial)
+        # A service that cannot write the record now could not before the restore, so it may lack anything.
+        was_misled = self._has_trusted_a_record(stamp) and not files.can_be_written()
+        self.stamp, self.is_copy = stamp, not is_original or serial > stamp.serial or was_misled
+        self.is_record_behind = serial < stamp.serial and self._needs_record(files) and files.can_be_written()
+
+    def _has_trusted_a_record(self, stamp: Stamp) -> bool:
+        with contextlib.suppress(FileNotFoundError):
+            return (self._home.path / TRUST_FILE).read_bytes() == stamp.epoch.encode()
+        return False
+
+    def note_start_of_daemon(self) -> None:
+        """Call this once the home is adopted. Its daemon has then shown whether it runs in a sandbox."""
+        self._home.delete_file(TRUST_FILE)
 
     def stamp_after_damage(self) -> Stamp:
         """Returns the stamp for a database that has lost its own. Damage changes no home's standing."""
         own = [stamp for stamp, is_own in list_stamps(self._home).items() if is_own]
-        return max(own, key=lambda one: (one.standing != "confirmed", one.changed_at), default=FIRST_STAMP)
+        return max(
+            own,
+            key=lambda one: (one.standing != "confirmed", one.serial, one.changed_at),
+            default=FIRST_STAMP,
+        )
 
     def records(self, choices: LibrarySnapshot) -> list[rollback.Record]:
         return rollback.RecordFiles(self._home).load() + earlier_homes.converted_records(self._home, choices)
@@ -64,7 +87,15 @@ class CopyGuard:
         """Adds to a copy's choices what they have missed, and returns the stamp to commit with them."""
         home, records = self._home, self.records(draft)
         has_successor = earlier_homes.has_had_a_successor(home)
-        is_vouched_for = not has_successor and any(one.epoch == self.stamp.epoch for one in records)
+        files = rollback.RecordFiles(home)
+        serial = max(self.stamp.serial, files.serial(self.stamp.serial))
+        is_vouched_for = (
+            not has_successor
+            and files.can_be_written()
+            and any(one.epoch == self.stamp.epoch for one in records)
+        )
+        if is_vouched_for:
+            home.write_file_atomically(TRUST_FILE, self.stamp.epoch)
         # An adoption that was cut short may have left a stamp, but not a confirmed one.
         may_be_upgrade = (
             self.stamp == FIRST_STAMP
@@ -81,27 +112,27 @@ class CopyGuard:
             record_kind_of_home(home, "hidden")
         has_left = any(rollback.has_left_network(home, one.network) for one in records)
         standing: Standing = "adrift" if has_left or self.stamp.standing == "adrift" else "unconfirmed"
-        last = self.stamp._replace(changed_at=self.stamp.changed_at or changed_at)
+        last = self.stamp._replace(changed_at=self.stamp.changed_at or changed_at, serial=serial)
         return self._record(draft, last.successor(standing, in_new_epoch=not is_vouched_for))
 
     def prepare_commit(self, choices: LibrarySnapshot, standing: Standing) -> Stamp:
         """Returns the stamp to commit with changed choices, which include the daemon's transfers."""
-        is_first = self.stamp == FIRST_STAMP
-        try:
-            if is_first:
-                # Without this, a crash before the commit would leave a database that seems to be a backup.
-                self.begin_new_home()
-            return self._record(choices, self.stamp.successor(standing, in_new_epoch=is_first))
-        except OSError:
-            if standing != self.stamp.standing:
-                raise
-            return self.stamp  # A full disk must not block a withdrawal.
+        if is_first := self.stamp == FIRST_STAMP:
+            # Without this, a crash before the commit would leave a database that seems to be a backup.
+            self.begin_new_home()
+        return self._record(choices, self.stamp.successor(standing, in_new_epoch=is_first))
 
     def finish_commit(self, stamp: Stamp) -> None:
         self.stamp, self.is_copy = stamp, False
-        if stamp != FIRST_STAMP:
-            self._delete_unused_stamps()
-            earlier_homes.delete_earlier_files(self._home)
+        self._mark_record()
+        self._delete_unused_stamps()
+        earlier_homes.delete_earlier_files(self._home)
+
+    def renew_record(self, choices: LibrarySnapshot) -> None:
+        """Tries again to record the committed choices, which include the daemon's transfers."""
+        if self.is_record_behind and not self.is_copy:
+            self._save_record(choices, self.stamp)
+            self._mark_record()
 
     def _delete_unused_stamps(self) -> None:
         """Deletes the stamps that the database does not name, except those that reveal a copy."""
@@ -112,12 +143,30 @@ class CopyGuard:
     def _record(self, choices: LibrarySnapshot, stamp: Stamp) -> Stamp:
         """Saves the record ahead of the commit, so that no crash leaves it behind, and creates the stamp."""
         self._delete_unused_stamps()  # Each failed commit leaves one, which would keep a full disk full.
-        home, files = self._home, rollback.RecordFiles(self._home)
-        record = rollback.record_of(home, choices, is_adrift=stamp.standing == "adrift")
-        record = replace(record, epoch=stamp.epoch)
-        # A home that has never seeded leaves nothing beside itself.
-        is_needed = record.restrictions or record.seeded or kind_of_home(home) or files.has_kept_one()
-        if is_needed and not files.save(record, is_copy=self.is_copy):
+        if not self._save_record(choices, stamp):
             stamp = stamp.successor(stamp.standing, in_new_epoch=True)
-        create_stamp(home, stamp)
+        create_stamp(self._home, stamp)
         return stamp
+
+    def _needs_record(self, files: rollback.RecordFiles) -> bool:
+        """A home that has never seeded leaves nothing beside itself."""
+        return bool(kind_of_home(self._home)) or files.has_kept_one()
+
+    def _save_record(self, choices: LibrarySnapshot, stamp: Stamp) -> bool:
+        """Returns False if an outdated record may still vouch for the stamp's epoch."""
+        self._files = files = rollback.RecordFiles(self._home, self._files)
+        record = rollback.record_of(self._home, choices, is_adrift=stamp.standing == "adrift")
+        self._is_record_saved = False
+        self.is_record_behind = bool(record.restrictions or record.seeded or self._needs_record(files))
+        if not self.is_record_behind:
+            return True
+        self._is_record_saved = files.save(replace(record, epoch=stamp.epoch), is_copy=self.is_copy)
+        return self._is_record_saved or files.retire()
+
+    def _mark_record(self) -> None:
+        if self.is_record_behind:
+            with contextlib.suppress(OSError):
+                files = rollback.RecordFiles(self._home)
+                if self._is_record_saved:
+                    files.mark_as_committed(self.stamp.serial)
+                self.is_record_behind = not self._is_record_saved and files.can_be_written()

@@ -135,6 +135,8 @@ class Library:
         """Reloads changes that other commands have committed, unless this home has never had a database."""
         if self.database.choices.paths or self.database.path.exists():
             self.database.read_snapshot()
+            with contextlib.suppress(OSError, Refused):
+                self.database.renew_record()
 
     def add_transfers(self, *requests: TransferRequest) -> list[str]:
         return [id for id, _ in self.accept_requests(*requests)]

@@ -211,6 +211,7 @@ class SharedPathRecord(StoredRecord, frozen=True):
     # Set if the home was found to be a copy that may lack this path's later exclusions. Its links are not
     # served until a request that was accepted after that has issued one.
     copy_hold: Literal["found", "accepted"] | None = None
+    held_by_restore: str = ""  # A random name for the restore, if no record vouched for it, until an answer.
 
     def with_root_path(self, root: str) -> "SharedPathRecord":
         """Fills in the path of a record from an earlier release, which stored only the path's hash."""

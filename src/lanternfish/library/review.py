@@ -147,7 +147,7 @@ class SharingReview(NamedTuple):
                 draft.paths[key] = replace(draft.paths[key], shared_despite=self.supersedes)
             for root, one in found.items():
                 if (path := draft.paths[key := hashed_record_key(root)]).copy_hold:
-                    draft.paths[key] = replace(path, copy_hold="accepted")
+                    draft.paths[key] = replace(path, copy_hold="accepted", held_by_restore="")
                 if self.is_strict and one.new_files:
                     draft.paths[key] = replace(draft.paths[key], needed_consent=True)
                 elif not self.is_strict and path.needed_consent is None:
@@ -188,7 +188,12 @@ def review_files_to_share(
     doubted = {*filter(before.may_lack_exclusions, selections)}
     is_strict = before.has_excluded or database.were_exclusions_lost or bool(newer or doubted)
     copied = {path.root for path in before.restricted_paths().values() if path.copy_hold}
-    is_strict = is_strict or bool(copied and (publication or can_ask))
+    is_strict = is_strict or bool(copied)
+    # Only an answer to this very restore's question ends its hold, since a service repeats its flags.
+    restores = {
+        before.paths[hashed_record_key(root)].held_by_restore for root in selections if root in copied
+    }
+    restore = "".join(sorted(restores))
     # A file that is excluded after it has gone may be back under another name.
     is_strict = is_strict or any(
         withdrawals.excludes_only_what_has_gone(database, before, draft, root) for root in selections
@@ -246,13 +251,12 @@ def review_files_to_share(
         if found.digest != record.agreed:
             # The waiver is for new files, and undoes no withdrawal.
             unconfirmed += [file for file in found.new_files if file.remark == _WAS_WITHDRAWN]
-            unwaived += [
-                file for file in found.new_files if file.remark == _WAS_WITHDRAWN or not request.all_new_files
-            ]
+            is_waived = request.all_new_files and not restore
+            unwaived += [file for file in found.new_files if file.remark == _WAS_WITHDRAWN or not is_waived]
     unconfirmed = unwaived if is_strict else unconfirmed
     # A refusal commits a first exclusion that withdraws a file, so the repetition is reviewed strictly. The
     # code therefore also covers the new files that needed no confirmation, for as long as they are unchanged.
-    covered = _digest(warning, unwaived if withdrawn else unconfirmed)
+    covered = _digest(warning + restore, unwaived if withdrawn else unconfirmed)
     remarks = [(file.path, file.remark) for file in unconfirmed]
     privacy = privacy_question(warning, remarks, covered) if remarks else None
     question = first_unanswered([damage if is_asked else None, privacy], answers)

@@ -2,15 +2,18 @@
 
 A home that seeds keeps a record of what it allows in a small file beside its folder, which a restore leaves
 alone. The file is encrypted, and named, with a key from the home, so it tells nothing once the home and its
-backups have gone. Its name is `.lanternfish-KEY-PLACE`, where PLACE stands for the name of the home's folder.
+backups have gone. Its name is `.lanternfish-KEY-PLACE.SERIAL`, where PLACE stands for the name of the home's
+folder. The file is written before each commit, and afterwards takes the commit's serial number as its name.
+So a record whose number is higher than its home's proves a restore, even one that has kept every inode.
 
 A copy takes on the restrictions of every record that it can read, and nothing is ever lifted that way. That
 is enough only if a record vouches for the copy, by having followed it without a gap: the record is of the
 copy's epoch, and is the very file that was written. Otherwise the copy's links are held until their owner
 shares them again, and its mirrors and seeding downloads are paused.
 
-A record that falls behind is retired, by dropping PLACE from its name, and the home begins a new epoch.
-Every function here blocks.
+The file has room to spare, so that it can be overwritten on a full disk. A record that falls behind all the
+same is retired, by dropping PLACE from its name, until it can be written. If it cannot even be retired, the
+home begins a new epoch. Every function here blocks.
 """
 
 import contextlib
@@ -51,13 +54,16 @@ from lanternfish.library.stamps import identity_of
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import NETWORK_FILE_NAME, Home
 from lanternfish.store import KEEP_STORED_RULES, FileSelectionRules
+from lanternfish.store.mounts import is_mounted_volume
 from lanternfish.system.text import decode_leniently
 
 KEY_NAME = "exclusions"
 KEY_FILE = f"{KEY_NAME}.key"
 PLACE_FILE = "exclusions.place"  # Has the path at which the home last kept its record.
-RECORD_NAME = re.compile(r"\.lanternfish(-[0-9a-f]{16}){1,3}")  # Also matches a draft that a crash has left.
+RECORD_NAME = re.compile(r"\.lanternfish(-[0-9a-f]{16}){1,2}(\.[0-9]{1,20}|(?P<draft>-[0-9a-f]{16}))?")
+SPARE_RECORD_BYTES = 16_384  # The file has room for a record of twice its size, and this much more.
 NONCE_BYTES = 12
+TAG_BYTES = 16
 MAX_RECORD_BYTES = 64 << 20  # A longer file, which another account may have planted, counts as missing.
 
 
@@ -75,13 +81,16 @@ class Record(msgspec.Struct, frozen=True):
     """What a home allowed at its last change."""
 
     restrictions: dict[str, Restrictions]  # By the keys of the paths' records.
-    seeded: frozenset[str]  # What its transfers seed, unless they are paused. See `_subjects`.
+    # What its transfers seed, unless they are paused (see `_subjects`). None if it is a trial copy's.
+    seeded: frozenset[str] | None
     has_excluded: bool
     edition: tuple[str, bytes] | None  # The catalogue's link, and the newest pointer that it knows.
     is_hidden: bool
     network: str | None  # The network file. It is empty while the home must join a network anew.
     epoch: str | None = None  # None if the record vouches for nothing.
     inode: int = 0  # The file's own inode number, which a copy of the file does not have.
+    # The names that its copies' records had. One that has not changed since the home did is a trial's.
+    outlived: frozenset[str] = frozenset()
 
 
 def record_of(home: Home, choices: LibrarySnapshot, *, is_adrift: bool = False) -> Record:
@@ -119,17 +128,18 @@ def take_on_restrictions(choices: LibrarySnapshot, records: Iterable[Record], *,
 
 
 def pause_what_has_ended(choices: LibrarySnapshot, records: Iterable[Record]) -> None:
-    """Pauses each transfer that seeds what some record does not. A trial copy's record may be wrong."""
+    """Pauses each transfer that seeds what some record does not."""
     for record in records:
         for id, transfer in choices.transfers.items():
-            if not _subjects(transfer) <= record.seeded:
+            if record.seeded is not None and not _subjects(transfer) <= record.seeded:
                 choices.transfers[id] = replace(transfer, paused=True)
 
 
 def hold_all_seeding(choices: LibrarySnapshot) -> None:
     """Stops all that might have a file which was excluded later, in a copy for which no record vouches."""
+    restore = os.urandom(8).hex()
     for key, path in [*choices.paths.items()]:
-        choices.paths[key] = replace(path, copy_hold="found", agreed=None)
+        choices.paths[key] = replace(path, copy_hold="found", held_by_restore=restore, agreed=None)
     for id, transfer in choices.transfers.items():
         if _subjects(transfer) and not transfer.roots:
             choices.transfers[id] = replace(transfer, paused=True)
@@ -147,13 +157,15 @@ class RecordFiles:
     Its volume may be encrypted or removable, so that the computer keeps no trace of the home.
     """
 
-    def __init__(self, home: Home) -> None:
+    def __init__(self, home: Home, before: "RecordFiles | None" = None) -> None:
         self._home = home
+        # The record that was last saved, with its file's inode number and date, so that it need not be read.
+        self._saved: tuple[Record, int, int] | None = before._saved if before else None
         real = home.path.resolve()
-        self.folder = None if os.path.ismount(real) else real.parent
+        self.folder = None if is_mounted_volume(real) else real.parent
         self.place = hashed_record_key(real.name)[:16]
         self.secret: bytes | None = None
-        with contextlib.suppress(FileNotFoundError, Refused):
+        with contextlib.suppress(FileNotFoundError, PermissionError, Refused):
             if (home.path / KEY_FILE).stat():
                 self.secret = home.load_or_create_secret(KEY_NAME)
 
@@ -164,7 +176,7 @@ class RecordFiles:
         return self.folder / f".lanternfish-{derive_key(self.secret, b'rollback record name', 8).hex()}"
 
     def ensure_key(self) -> None:
-        """Makes a key if it is missing or damaged. That at least protects the backups that are made later."""
+        """Makes a key if none can be read. That at least protects the backups that are made later."""
         if not self.secret:
             self._home.delete_file(KEY_FILE)
             self.secret = self._home.load_or_create_secret(KEY_NAME)
@@ -172,17 +184,35 @@ class RecordFiles:
     def has_kept_one(self) -> bool:
         return os.path.lexists(self._home.path / PLACE_FILE)
 
+    def can_be_written(self) -> bool:
+        """False in a sandbox that lets a service write only to its home."""
+        return bool(self.folder and all(os.access(one, os.W_OK) for one in (self.folder, *self._own_files())))
+
+    def serial(self, known: int) -> int:
+        """Returns the number of this place's last change. Above `known`, only a genuine record counts."""
+        numbers = {path: _serial_of(path) for path in self._own_files()}
+        return next((number for path, number in numbers.items() if number <= known or self.decrypt(path)), 0)
+
     def of_other_homes(self) -> list[Path]:
         """Returns the records that homes with other keys have kept in this place."""
-        own = self._own()
-        return [path for path in self._matching(f".lanternfish-{'?' * 16}-{self.place}") if path != own]
+        own, found = self._own(), _records_in(self.folder, f".lanternfish-{'?' * 16}-{self.place}")
+        return [path for path in found if path.with_suffix("") != own]
 
     def load(self) -> list[Record]:
         """Returns the records of this home, and of its copies in the same folder."""
-        if not (retired := self.retired):
-            return []
-        records = filter(None, map(self._read, self._matching(f"{retired.name}*")))
-        return [replace(one, epoch=None) if os.path.lexists(retired) else one for one in records]
+        found, earlier = {path: self._read(path) for path in self._family()}, self._earlier()
+        # A copy's record cannot stand in for one that has been retired or damaged.
+        has_gap = self.retired in found or None in found.values()
+        own = next((one for path, one in found.items() if earlier and path.stem == earlier.name), None)
+        return [
+            replace(
+                record,
+                epoch=None if has_gap else record.epoch,
+                seeded=None if own and path.name in own.outlived else record.seeded,
+            )
+            for path, record in found.items()
+            if record
+        ]
 
     def decrypt(self, path: Path) -> Any:
         """Returns the JSON value in a file, or None if it is missing, damaged or somebody else's."""
@@ -192,33 +222,43 @@ class RecordFiles:
         return None
 
     def save(self, record: Record, *, is_copy: bool) -> bool:
-        """Replaces or else retires the home's record. Returns False if an outdated one may still vouch.
-
-        It raises nothing, since nothing may block a withdrawal.
-        """
-        earlier = None
+        """Replaces the home's record, or returns False, since nothing may block a withdrawal."""
         # A copy's earlier place may be on a disk that hangs, and its original may still be in use there.
-        with contextlib.suppress(OSError, ValueError):
-            earlier = None if is_copy else Path(str(json.loads((self._home.path / PLACE_FILE).read_bytes())))
+        earlier = None if is_copy else self._earlier()
         with contextlib.suppress(OSError, Refused):
             self.ensure_key()
         if earlier != (own := self._own()) and earlier:
-            _retire(earlier)
+            _retire(_records_in(earlier.parent, earlier.name))
         # Until a copy has been adopted, only the other homes' records show what it may have missed.
-        for path in () if is_copy else self.of_other_homes():
-            _retire(path)
+        _retire([] if is_copy else self.of_other_homes())
         if not (own and self.retired):
             return False
+        path, *outdated = self._own_files() or [own]
+        copies = frozenset(one.name for one in self._family() if one.suffix and one.stem != own.name)
         try:
-            if earlier != own:
+            if self._earlier() != own:
                 self._home.write_file_atomically(PLACE_FILE, json.dumps(str(own)))
-            if self._read(own) != record:
-                self._write(own, record)
-            self.retired.unlink(missing_ok=True)
+            record = replace(record, outlived=copies)
+            if not (path.exists() and self._saved == (record, *_version_of(path))):
+                self._write(path, record)
+                self._saved = record, *_version_of(path)
+            for one in *outdated, self.retired:
+                one.unlink(missing_ok=True)
         except (OSError, Refused):
-            _retire(own)
-            return not os.path.lexists(own)
+            return False
         return True
+
+    def retire(self) -> bool:
+        """Retires the home's record. Returns False if it may still vouch."""
+        _retire(self._own_files())
+        return os.path.lexists(self.retired or "") and not self._own_files()
+
+    def mark_as_committed(self, serial: int) -> None:
+        """Names the record after a change that the database now has."""
+        for path in self._own_files()[:1]:
+            if _serial_of(path) < serial:
+                system.rename_replacing(path, path.with_suffix(f".{serial}"))
+                system.fsync_path(path.parent)
 
     def _read(self, path: Path) -> Record | None:
         with contextlib.suppress(OSError, msgspec.ValidationError):
@@ -231,30 +271,67 @@ class RecordFiles:
     def _own(self) -> Path | None:
         return self.retired and self.retired.with_name(f"{self.retired.name}-{self.place}")
 
-    def _matching(self, pattern: str) -> list[Path]:
-        return sorted(self.folder.glob(pattern)) if self.folder else []
+    def _own_files(self) -> list[Path]:
+        """There are several if the folder above the home has been restored over itself."""
+        return _records_in(self.folder, own.name) if (own := self._own()) else []
+
+    def _family(self) -> list[Path]:
+        return _records_in(self.folder, self.retired.name) if self.retired else []
+
+    def _earlier(self) -> Path | None:
+        with contextlib.suppress(OSError, ValueError):
+            path = Path(str(json.loads((self._home.path / PLACE_FILE).read_bytes())))
+            return path if RECORD_NAME.fullmatch(path.name) else None
+        return None
 
     def _cipher(self) -> ChaCha20Poly1305:
         assert self.secret
         return ChaCha20Poly1305(derive_key(self.secret, b"rollback record"))
 
     def _write(self, path: Path, record: Record) -> None:
-        draft = path.with_name(f"{path.name}-{os.urandom(8).hex()}")
+        if path.is_file() and path.stat().st_nlink > 1:
+            self._fill(path, record)  # A backup of hard links has this very file, which must not fall behind.
+            return
+        draft = path.with_name(f"{path.stem}-{'0' * 16}")
         try:
-            system.create_owner_only_file(draft)
-            text = json.dumps(msgspec.to_builtins(replace(record, inode=identity_of(draft)[0]))).encode()
-            sealed = (nonce := os.urandom(NONCE_BYTES)) + self._cipher().encrypt(nonce, text, None)
-            system.write_file_at_offset(draft, 0, sealed, len(sealed))
-            system.fsync_path(draft)
-            system.rename_replacing(draft, path)
-        finally:
             draft.unlink(missing_ok=True)
+            self._home.create_file(draft)
+            self._fill(draft, record)
+            system.rename_replacing(draft, path)
+        except OSError:
+            with contextlib.suppress(OSError):
+                draft.unlink()
+            if not path.is_file():
+                raise
+            self._fill(path, record)  # If a power cut tears it, it vouches for nothing.
         system.fsync_path(path.parent)
 
+    def _fill(self, path: Path, record: Record) -> None:
+        text = json.dumps(msgspec.to_builtins(replace(record, inode=identity_of(path)[0]))).encode()
+        size = path.stat().st_size or 2 * len(text) + SPARE_RECORD_BYTES
+        text = text.ljust(size - NONCE_BYTES - TAG_BYTES)
+        sealed = (nonce := os.urandom(NONCE_BYTES)) + self._cipher().encrypt(nonce, text, None)
+        system.write_file_at_offset(path, 0, sealed, len(sealed))
+        system.fsync_path(path)
 
-def _retire(path: Path) -> None:
+
+def _records_in(folder: Path | None, prefix: str) -> list[Path]:
+    """Returns the records whose names begin so, with the latest first."""
+    found = ((path, RECORD_NAME.fullmatch(path.name)) for path in folder.glob(f"{prefix}*")) if folder else ()
+    return sorted((path for path, name in found if name and not name["draft"]), key=_serial_of, reverse=True)
+
+
+def _version_of(path: Path) -> tuple[int, int]:
+    return identity_of(path)[0], path.lstat().st_mtime_ns
+
+
+def _serial_of(path: Path) -> int:
+    return int(path.suffix[1:] or 0)
+
+
+def _retire(paths: list[Path]) -> None:
     """Leaves a record from which a backup can still catch up, but which vouches for none."""
-    if RECORD_NAME.fullmatch(path.name):
+    for path in reversed(paths):
         with contextlib.suppress(OSError):
             try:
                 system.rename_replacing(path, path.with_name(path.name.rpartition("-")[0]))

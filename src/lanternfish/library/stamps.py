@@ -8,6 +8,9 @@ The database names a stamp, and each change of choices replaces it. A stamp is t
 No program can set those two numbers. So the stamp that a copied database names is missing, or has been
 spoilt, or has a witness that does not match its label. A new stamp is durable before the database names it,
 and the old one goes only afterwards, so that no crash makes a home look like a copy.
+
+No change is committed without a new stamp. So that a full disk can have one too, the files of an old stamp
+are kept as spares, and are renamed to make the next.
 """
 
 import contextlib
@@ -27,7 +30,8 @@ Standing = Literal["confirmed", "unconfirmed", "adrift"]
 Identity = tuple[int, int]
 
 _PREFIX = "stamp-"
-_NAME = re.compile(r"(confirmed|unconfirmed|adrift)-([0-9]+)-([0-9a-f]+)-([0-9a-f]+)")
+_SPARES = "stamp.spare0", "stamp.spare1"
+_NAME = re.compile(r"(confirmed|unconfirmed|adrift)-([0-9]+)-([0-9a-f]+)-([0-9a-f]+)(?:-([0-9]+))?")
 _LABEL = re.compile(rf"{_PREFIX}({_NAME.pattern})\.(?P<inode>[0-9]+)\.(?P<ctime>-?[0-9]+)")
 
 
@@ -38,19 +42,21 @@ class Stamp(NamedTuple):
     changed_at: int  # The Unix time of the last change. Until a copy is confirmed, that of its original's.
     epoch: str  # Lasts for as long as the record beside the home misses nothing. See `rollback.py`.
     nonce: str
+    serial: int = 0  # Counts the changes. Format 4 did not.
 
     def __str__(self) -> str:
-        return "-".join(map(str, self))
+        return "-".join(map(str, self if self.serial else self[:-1]))
 
     @classmethod
     def parse(cls, name: str) -> Self | None:
-        found = _NAME.fullmatch(name)
-        return cls(cast(Standing, found[1]), int(found[2]), found[3], found[4]) if found else None
+        if not (found := _NAME.fullmatch(name)):
+            return None
+        return cls(cast(Standing, found[1]), int(found[2]), found[3], found[4], int(found[5] or 0))
 
     def successor(self, standing: Standing, *, in_new_epoch: bool) -> "Stamp":
         changed_at = max(0, int(time.time())) if standing == "confirmed" else self.changed_at
         epoch = os.urandom(8).hex() if in_new_epoch else self.epoch
-        return Stamp(standing, changed_at, epoch, os.urandom(6).hex())
+        return Stamp(standing, changed_at, epoch, os.urandom(6).hex(), self.serial + 1)
 
 
 FIRST_STAMP = Stamp("confirmed", 0, "0", "0")  # That of a database which names none: a new or an earlier one.
@@ -75,13 +81,22 @@ def is_same_file(path: Path, recorded: Identity, identify: Callable[[Path], Iden
 
 
 def create_stamp(home: Home, stamp: Stamp) -> None:
-    system.ensure_owner_only_file(witness := home.path / f"{_PREFIX}{stamp}")
-    system.fsync_path(witness)
-    system.ensure_owner_only_file(
-        label := home.path / "{}.{}.{}".format(witness.name, *_identity_of_stamp(witness))
-    )
-    system.fsync_path(label)
+    _ensure_empty_file(home, witness := home.path / f"{_PREFIX}{stamp}")
+    _ensure_empty_file(home, home.path / "{}.{}.{}".format(witness.name, *_identity_of_stamp(witness)))
     system.fsync_path(home.path.resolve())
+
+
+def _ensure_empty_file(home: Home, path: Path) -> None:
+    if not path.exists():
+        if spare := next(filter(_can_be_reused, (home.path / name for name in _SPARES)), None):
+            system.rename_replacing(spare, path)
+        else:
+            home.create_file(path)
+    system.fsync_path(path)
+
+
+def _can_be_reused(path: Path) -> bool:
+    return os.access(path, os.R_OK | os.W_OK) and not path.lstat().st_size
 
 
 def list_stamps(home: Home) -> dict[Stamp, bool]:
@@ -98,11 +113,18 @@ def list_stamps(home: Home) -> dict[Stamp, bool]:
 
 
 def delete_stamps_except(home: Home, is_kept: Callable[[Stamp], bool]) -> None:
-    """Spoils and deletes the other stamps. Whatever is left by a failure goes at the next call."""
+    """Ends the other stamps, and renews the spares. Whatever is left by a failure goes at the next call."""
     with contextlib.suppress(OSError):
-        for path in home.path.glob(f"{_PREFIX}*"):
+        lacking = [home.path / name for name in _SPARES if not _can_be_reused(home.path / name)]
+        for path in [*home.path.glob(f"{_PREFIX}*")]:
             stamp = Stamp.parse(path.name.removeprefix(_PREFIX).partition(".")[0])
             if stamp and not is_kept(stamp):
-                if path.lstat().st_nlink > 1:  # A backup made of hard links has this very file.
+                if path.lstat().st_nlink > 1:  # A backup made of hard links has this very file, so spoil it.
                     system.write_file_at_offset(path, 1, b"", 1)
-                path.unlink()
+                if lacking and _can_be_reused(path):
+                    system.rename_replacing(path, lacking.pop())
+                else:
+                    path.unlink()
+        for spare in lacking:
+            spare.unlink(missing_ok=True)
+            home.create_file(spare)

@@ -10,9 +10,10 @@ ROLE.db-*reserve*           room for what must be saved on a full disk too, and 
 library.db                  every choice: transfers, exclusions, links, catalogues, checks, settings
 library.reserve             room for the daemon to record a pause, a removal or a refusal on a full disk
 exclusions-lost             exists after damage to library.db that may have cost exclusions
-stamp-*                     empty files that tell this home from a copy of it (`library/stamps.py`)
+stamp-*, stamp.spare*       empty files that tell this home from a copy of it (`library/stamps.py`)
 exclusions.key              encrypts the record that is kept beside the home (`library/rollback.py`)
 exclusions.place            where that record was last kept
+exclusions.trusted          exists from a restore for which that record vouched, until a daemon starts
 claims.lock                 locks on its bytes show which relays each running command has claimed
 seeds-hidden, seeds-public  one of these empty files says how the home seeds, once it has begun to
 ROLE-usage.db               the traffic in each month
@@ -60,7 +61,7 @@ _OWN_ENTRY = re.compile(
     r"""(
         (library|user|relay|directory)(-usage)?\.db(-journal|-unsynced|(-replays|-guards)?-reserve\d)?
         | (catalogue|catalogue-working|relay|directory|exclusions)\.key(\.sum)?
-        | exclusions\.place | stamp-(adrift|(un)?confirmed)-[-.0-9a-f]+
+        | exclusions\.(place|trusted) | stamp\.spare\d | stamp-(adrift|(un)?confirmed)-[-.0-9a-f]+
         | fixity(\.log|\.order)? | disk-[0-9a-f]+
         | hashes | edition | run | daemon\.log | bookmark\.html | network\.toml | claims\.lock
     )(\.damaged-\d+)?""",
@@ -173,6 +174,11 @@ class Home:
                 return secret
         raise Refused(f"{path} is damaged. Restore it from a backup, or delete it to become a new {role}.")
 
+    def create_file(self, path: Path) -> None:
+        """Creates an empty, private file. It belongs to the home's owner, even if root runs the command."""
+        system.create_owner_only_file(path)
+        system.give_to_owner_of(self.path, path)
+
     def write_file_atomically(self, name: str, text: str) -> None:
         """Replaces a file in the home folder atomically, and syncs it to disk."""
         with self._draft(text) as draft:
@@ -215,7 +221,7 @@ class Home:
         draft = self.ensure_folder() / f".draft-{os.urandom(8).hex()}"
         try:
             content = text.encode()
-            system.create_owner_only_file(draft)
+            self.create_file(draft)
             system.write_file_at_offset(draft, 0, content, len(content))
             system.fsync_path(draft)
             yield draft

@@ -22,6 +22,11 @@ def is_mount_point(path: Path) -> bool:
     return mount_point(path) == os.path.realpath(path)
 
 
+def is_mounted_volume(real: Path) -> bool:
+    """Whether another file system is mounted on a path. A btrfs subvolume only looks like one."""
+    return os.path.ismount(real) and (not (listed := _listed()) or str(real) in listed)
+
+
 def contains_mount_point(path: Path) -> bool:
     """Whether a file system is mounted on a path, or anywhere below it."""
     real = Path(os.path.realpath(path))

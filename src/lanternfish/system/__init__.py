@@ -28,6 +28,7 @@ to_long_path_form = _this.to_long_path_form
 is_symlink = _this.is_symlink
 change_stamp = _this.change_stamp
 creation_mark = _this.creation_mark
+give_to_owner_of = _this.give_to_owner_of
 inode_generation = _this.inode_generation
 copy_ownership = _this.copy_ownership
 read_file_at_offset = _this.read_file_at_offset

@@ -24,6 +24,9 @@ assert sys.platform != "win32"
 # missing.
 _LIBC = ctypes.CDLL(None, use_errno=True)
 _AT_FDCWD = -100
+_AT_EMPTY_PATH = 0x1000
+_STATX_BTIME = 0x800
+_STATX_BIRTH = struct.Struct("=I76xqI164x")  # `stx_mask` and `stx_btime` in `struct statx`.
 _RENAME_NOREPLACE = 1  # The flag that stops a rename from overwriting its target, on Linux.
 _RENAME_EXCL = 4  # The flag that stops a rename from overwriting its target, on macOS.
 _RENAME_EXCHANGE = 2  # The flag that makes a rename exchange two names, on Linux and on macOS.
@@ -80,14 +83,25 @@ def change_stamp(path: Path | str, found: os.stat_result) -> int:
 
 
 def creation_mark(path: Path) -> int:
-    return 0  # Linux does not show creation times to Python, and has `inode_generation` instead.
+    """Returns a number from a file's change time, where Linux shows no other sign of a reused inode."""
+    return path.lstat().st_ctime_ns if sys.platform == "linux" and not inode_generation(path) else 0
+
+
+def _birth_time_ns(file: int) -> int:
+    status = ctypes.create_string_buffer(_STATX_BIRTH.size)
+    if not hasattr(_LIBC, "statx") or _LIBC.statx(file, b"", _AT_EMPTY_PATH, _STATX_BTIME, status):
+        return 0
+    known, seconds, nanoseconds = _STATX_BIRTH.unpack(status.raw)
+    return int(seconds * 10**9 + nanoseconds) if known & _STATX_BTIME else 0
 
 
 def inode_generation(path: Path) -> int:
     """Returns a number that tells apart the files which have had one inode number in turn, or else 0."""
     with contextlib.suppress(OSError), _opened(path, os.O_RDONLY) as file:
         if sys.platform == "linux":
-            return int.from_bytes(fcntl.ioctl(file, _FS_IOC_GETVERSION, bytes(8))[:4], sys.byteorder)
+            with contextlib.suppress(OSError):
+                return int.from_bytes(fcntl.ioctl(file, _FS_IOC_GETVERSION, bytes(8))[:4], sys.byteorder)
+            return _birth_time_ns(file) % (1 << 32)  # overlayfs shows only this.
     return 0
 
 
@@ -351,6 +365,15 @@ def sqlite_uri(path: Path) -> str:
 def create_owner_only_file(path: Path) -> None:
     """Creates an empty file that only its owner can open. Raises FileExistsError if the file exists."""
     os.close(os.open(path, os.O_CREAT | os.O_EXCL | os.O_WRONLY, 0o600))
+
+
+def give_to_owner_of(folder: Path, path: Path) -> None:
+    """If this process is root's, gives a file that it has just created to the account that owns a folder."""
+    if os.geteuid() == 0 and (owner := folder.stat()).st_uid:
+        # Some disks have no owners. And that account may have put another file there meanwhile.
+        with contextlib.suppress(OSError), _opened(path, os.O_RDONLY) as file:
+            if (found := os.fstat(file)).st_nlink == 1 and not found.st_size and stat.S_ISREG(found.st_mode):
+                os.fchown(file, owner.st_uid, owner.st_gid)
 
 
 def make_owner_only_folder(path: Path) -> None:

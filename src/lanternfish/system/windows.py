@@ -288,6 +288,10 @@ def create_owner_only_file(path: Path) -> None:
     win32.CloseHandle(_retry_while_in_use(path, lambda: _open(path, _WRITE, _CREATE_NEW, security=owner)))
 
 
+def give_to_owner_of(folder: Path, path: Path) -> None:
+    """Does nothing, since an elevated command still runs as its user."""
+
+
 def make_owner_only_folder(path: Path) -> None:
     if not to_long_path_form(path).is_dir():
         to_long_path_form(path.parent).mkdir(parents=True, exist_ok=True)

@@ -1,0 +1,184 @@
+"""The record beside a home proves a restore, stays current on a failing disk, and never misleads."""
+
+import contextlib
+import errno
+import os
+import shutil
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+from lanternfish.library.library import Library
+from lanternfish.library.requests import ExcludeFiles, PublishCatalogueRequest, RemoveTransfer, ShareRequest
+from lanternfish.library.restores import confirm_home
+from lanternfish.runtime import Home, Refused
+from tests.client.restoring import as_if_never_copied, copy_of, put_back
+from tests.client.test_restored_homes import (
+    Killed,
+    beside_a_full_disk,
+    exclude,
+    failing_at,
+    failing_beside,
+    in_a_sandbox,
+    is_confirmed,
+)
+from tests.library.rig import offer
+from tests.store.rig import put
+
+
+@pytest.fixture
+def folder(tmp_path):
+    return put(tmp_path / "voices", {"a": b"a", "b": b"b", "c": b"c"})
+
+
+@pytest.fixture
+def home(tmp_path, folder):
+    (tmp_path / "state").mkdir()
+    offer(folder, home := tmp_path / "state/home")
+    return home
+
+
+@pytest.fixture
+def backup(tmp_path, home):
+    return copy_of(home, tmp_path / "backup")
+
+
+def after_confirming(home):
+    """Returns whether the home's one folder is held, and what it excludes."""
+    [patterns] = confirm_home(library := Library(Home(home))).exclusions.values()
+    return any(path.held_by_restore for path in library.database.choices.paths.values()), patterns
+
+
+def test_a_record_is_kept_current_on_a_disk_that_has_no_room_for_a_new_file(home, folder, backup):
+    [size] = (record.stat().st_size for record in home.parent.glob(".lanternfish-*"))
+    with failing_beside(home, errno.ENOSPC, "create_owner_only_file"):
+        exclude(home, folder, "a")
+    assert [record.stat().st_size for record in home.parent.glob(".lanternfish-*")] == [size]
+    assert after_confirming(put_back(backup, home)) == (False, ["a"])
+
+
+@pytest.mark.parametrize("by", ["the running daemon", "the next command"])
+def test_a_record_that_could_not_be_written_is_written_once_there_is_room(home, folder, backup, by):
+    daemon = Library(Home(home), for_daemon=True)
+    with beside_a_full_disk(home):
+        daemon.exclude_files(ExcludeFiles(str(folder), ["a"]))
+        daemon.reload_from_database()
+    daemon.reload_from_database() if "daemon" in by else Library(Home(home))
+    assert after_confirming(put_back(backup, home)) == (False, ["a"])
+
+
+@pytest.mark.parametrize("error", [Killed, OSError(errno.ENOSPC, "full")])
+@pytest.mark.parametrize("way", ["over the home", "snapshot"])
+def test_no_restore_loses_an_exclusion_that_took_effect_in_spite_of_a_fault(tmp_path, folder, error, way):
+    for step in range(100):
+        (tmp_path / str(step)).mkdir()
+        offer(folder, home := tmp_path / f"{step}/home")
+        backup = copy_of(home, tmp_path / f"backup{step}")
+        with failing_at(step, error) as taken, contextlib.suppress(Killed, Refused):
+            exclude(home, folder, "a")
+        assert is_confirmed(home), step
+        if after_confirming(home) == (False, ["a"]):
+            copy_of(backup, home) if way == "over the home" else as_if_never_copied(put_back(backup, home))
+            assert not is_confirmed(home) and after_confirming(home) == (False, ["a"]), step
+            if len(taken) <= step:
+                return
+    pytest.fail("the exclusion never ended")
+
+
+@pytest.mark.parametrize("way", ["in place", "hard links"])
+def test_a_record_that_is_restored_with_the_home_never_vouches_for_less_than_it_had(
+    tmp_path, home, folder, way
+):
+    [record] = home.parent.glob(".lanternfish-*")
+    backup = copy_of(home, tmp_path / "backup")
+    (os.link if way == "hard links" else shutil.copy)(record, tmp_path / "record")
+    with (
+        failing_beside(home, errno.ENOSPC, "create_owner_only_file")
+        if way == "in place"
+        else mock.MagicMock()
+    ):
+        exclude(home, folder, "a")
+    if way == "in place":
+        shutil.copy(tmp_path / "record", record)
+    else:
+        (tmp_path / "record").replace(record)
+    for later in {*home.parent.glob(".lanternfish-*")} - {record}:
+        later.unlink()
+    assert after_confirming(put_back(backup, home)) in [(True, []), (False, ["a"])]
+
+
+def test_a_file_that_another_account_names_like_a_later_record_holds_no_home(home):
+    [record] = home.parent.glob(".lanternfish-*")
+    record.with_suffix(".999").write_bytes(bytes(100))
+    assert is_confirmed(home)
+
+
+@pytest.mark.parametrize("all_new_files", [False, True])
+@pytest.mark.parametrize("kind", ["share", "publish"])
+def test_no_flag_that_a_service_repeats_lifts_a_hold(home, folder, backup, kind, all_new_files):
+    def run_service(code):
+        terms = {"all_new_files": all_new_files, "confirm": code, "unattended": True}
+        Library(Home(home)).add_transfers(
+            ShareRequest(str(folder), **terms)
+            if kind == "share"
+            else PublishCatalogueRequest(paths=[str(folder)], title="Harbour", **terms)
+        )
+
+    code = None
+    for _ in range(2):
+        for record in home.parent.glob(".lanternfish-*"):
+            record.unlink()
+        confirm_home(Library(Home(put_back(backup, home))))
+        with pytest.raises(Refused, match=r"restored.*a, b, c") as refusal:
+            run_service(code)
+        run_service(code := str(refusal.value).split()[-1].rstrip("."))
+
+
+def test_what_a_successor_has_removed_stays_paused_in_a_restore_of_the_original(home, folder):
+    [id] = Library(Home(home), for_daemon=True).add_transfers(ShareRequest(str(folder)))
+    backup = copy_of(home, home.parent.with_name("backup"))
+    confirm_home(successor := Library(Home(copy_of(home, home.with_name("new"))), for_daemon=True))
+    Library(Home(home), for_daemon=True)
+    successor.change_transfer(RemoveTransfer(id))
+    assert [one.stopped for one in confirm_home(Library(Home(put_back(backup, home)))).transfers] == [
+        "paused"
+    ]
+
+
+def test_a_sandbox_holds_no_home_whose_daemon_has_run_outside_one_since_the_restore(home, backup):
+    confirm_home(Library(Home(put_back(backup, home)), for_daemon=True))
+    with in_a_sandbox(home):
+        assert is_confirmed(home)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sandbox_leaves_a_stale_record.md")
+def test_a_backup_from_before_a_sandbox_is_held_even_if_it_never_runs_in_one_again(home, folder, backup):
+    with in_a_sandbox(home):
+        exclude(home, folder, "a")
+    assert after_confirming(put_back(backup, home)) != (False, [])
+
+
+@pytest.mark.skipif(not hasattr(os, "geteuid") or os.geteuid(), reason="needs root")
+def test_the_files_that_root_makes_for_a_services_home_belong_to_the_service(tmp_path, folder):
+    (home := tmp_path / "home").mkdir(0o700)
+    os.chown(home, 1234, 1234)
+    offer(folder, home)
+    made = [*home.glob("exclusions.*"), *home.glob("stamp*"), *tmp_path.glob(".lanternfish-*")]
+    assert len(made) == 7 and {path.stat().st_uid for path in made} == {1234}
+
+
+def test_a_key_that_belongs_to_root_stops_neither_stamps_nor_records(home, folder, tmp_path):
+    roots, read_text = (home / "exclusions.key").read_text(), Path.read_text
+
+    def unless_roots(path, *arguments, **options):
+        if (text := read_text(path, *arguments, **options)) == roots:
+            raise PermissionError(errno.EACCES, "Permission denied")
+        return text
+
+    with mock.patch.object(Path, "read_text", unless_roots):
+        exclude(home, folder, "a")
+        backup = copy_of(home, tmp_path / "backup")
+        exclude(home, folder, "b")
+        assert not is_confirmed(copy_of(backup, home))
+        assert after_confirming(home) == (False, ["a", "b"])
