@@ -21,6 +21,7 @@ knows only what the daemon's owner knows: which files they made, and which reque
 | `everything` | all of these in one daemon |
 | `competing` | a second process that gets and updates in the daemon's destination and is killed, a home that is restored from an earlier step, rotten proofs. It checks that the folder is one edition that was asked for, and that progress never falls |
 | `confirming` | share, publish, exclude, confirm, decline or waive, rename, copy, redirect a symbolic link, mirror a partner's copy, restore the home. It checks that every path and content served was confirmed or needed no confirmation, and that withdrawn content is not served |
+| `restoring` | exclude with or without free inodes, share from a script, back up, and restore afresh, over the home, as a database, from a snapshot or on a new disk. It checks that no excluded file is served, and that a restore beside the record stops no other link |
 | `nesting` | share and publish folders that lie inside one another, add and lift exclusions, rename. It checks only for losses and leaks |
 
 Every scene can also pause, resume, remove, wait, kill the daemon and damage its cache. Three requests in eight carry a

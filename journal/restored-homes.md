@@ -23,13 +23,13 @@ inode number and change time in its name.
 - One matching number is enough. `chown` alters the change time, and some disks renumber their inodes.
 - The numbers are not in the database, so that damage to it neither holds a home nor confirms one.
 - An old stamp with a second link is spoilt before it is deleted, since a backup made of hard links has the same file.
-- Saved progress makes no stamp. On a full disk the old stamp stays, and the change goes through.
+- Saved progress makes no stamp. Every other change does, even on a full disk, by renaming an earlier stamp's files.
 - A failed commit leaves its stamp behind, since it may have taken effect all the same. The next attempt deletes it before making
   another. Deleting only after a success let a waiting command use up each inode as it came free.
 
 ## The record
 
-It is a snapshot: each path's exclusions and ended links, what is seeded, the last edition, the network and the kind. It needs no
+It is a snapshot: each path's exclusions and ended links, what is seeded, the last edition, the network and the kind. Its entries need no
 revisions, because combining rules strictly can be repeated. Each copy in a folder has a file of its own, so a trial copy no longer
 changes the real home.
 
@@ -37,6 +37,18 @@ A transfer that a record lacks is paused, and not removed. A trial copy and a su
 
 Without a record that vouches for it, a confirmed home still serves none of its own links until they are shared again. Serving them
 would make a move to a new computer one step shorter, but would give out every file that was excluded after the backup.
+
+## Numbered changes
+
+A snapshot of the home alone keeps every inode, so no stamp can show it. The stamp's name therefore counts the changes, and the record is renamed to
+that number after each commit. A record with a higher number than its home proves a restore.
+
+| option | why it was or was not taken |
+|---|---|
+| Merge the record at every start | A stale record would keep reviving exclusions, and pausing new shares. |
+| A number inside the record, and a second write to mark it committed | Each start would have to decrypt it. An old record that is copied over one which is written in place keeps its inode, and would vouch. |
+| Never vouch, and hold every restored home's links | It is the least code, but a seeder stays away until a person has confirmed each file. |
+| **The number in the record's name** | Taken. The rename is the mark, so a crash leaves the number behind and never ahead. A restored record is a new file under an old name. |
 
 ## What cannot be noticed
 

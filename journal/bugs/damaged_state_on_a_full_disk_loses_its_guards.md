@@ -8,13 +8,14 @@ start did the same on any disk.
 
 **Cause.** The damaged file was set aside before its intact entries had been written to a new one.
 
-**Fix.** The damaged file stays in place until a new database with those entries is complete, and the two are then exchanged. Until
+**Fix.** The damaged file stays in place until a new database with those entries is complete, and is then replaced in one step. Until
 there is room for that, every start reads the damaged file, and every save tries the repair first. The repair reads the file
-again, in case another command has repaired it or written to it. Where two names cannot be exchanged in one step, as on Windows, they are
-renamed one after the other. A crash between the two renames leaves the entries only in the file that was set aside and in the draft.
+again, in case another command has repaired it or written to it. The damaged file gets its second name first. Two renames,
+which were used where names cannot be exchanged, left a moment without any database.
 
 **Test.** In `tests/runtime/test_reserve.py`: `test_a_damaged_databases_intact_entries_survive_restarts_on_a_full_disk`,
-`test_a_crash_during_the_repair_of_a_database_loses_no_intact_entry` and `test_a_late_repair_does_not_undo_what_another_command_has_saved`.
+`test_a_crash_during_the_repair_of_a_database_loses_no_intact_entry`, `test_nor_does_one_on_a_disk_that_cannot_exchange_names` and
+`test_a_late_repair_does_not_undo_what_another_command_has_saved`.
 
 **Cost.** Nothing new is saved in the database until the disk has room for all its intact entries. No format changed.
 

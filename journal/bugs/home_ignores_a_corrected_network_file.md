@@ -12,10 +12,8 @@ list.
 `runtime/network_file.py`). A daemon that is already running uses it from its next start. Any other change of file, and any invitation, still needs
 `join --leave-network`, as `join` says. A command that starts a node also says so, on stderr, whenever the home keeps its own file instead of the named one.
 
-**Open.** A home that has left another network counts that network's list, and so takes no added address
-(`home_that_left_a_network_ignores_a_corrected_file`). It now says that it keeps its own file. Telling the two networks' lists apart was not
-attempted. The strict expected failure is
-`test_a_list_of_a_network_that_was_left_does_not_keep_a_home_from_taking_added_addresses`.
+Only a list that the home's own network has signed counts, so one from a network that it has left does not (K77,
+`test_a_list_of_a_network_that_was_left_does_not_keep_a_home_from_taking_added_addresses`).
 
 **Test.** `test_a_home_that_has_never_had_a_list_takes_new_addresses_of_its_own_directories`. The home in
 `test_a_file_in_which_the_directories_have_added_addresses_names_the_same_network` now has a list, because that test required the bug of a home

@@ -13,6 +13,7 @@ loop.
 **Test.** `test_a_first_rekey_that_found_the_disk_full_can_be_repeated` and
 `test_a_looping_symbolic_link_is_refused` in `tests/library/test_keys.py`.
 
-**Cost.** A crash can leave a private draft of the key beside the file.
+**Cost.** A crash can leave a private draft of the key beside the file. The home notes that folder first, and the next `rekey`
+erases the draft, whichever file it is given (K23, `test_rekey_erases_the_draft_of_the_master_key_that_a_crash_has_left`).
 
 **Failed attempts.** None.

@@ -11,9 +11,12 @@ six on a side.
 has changed them. A process that comes second discards its draw and adopts the saved one. The same holds for every later
 replacement.
 
-**Test.** `tests/runtime/test_other_commands.py`.
+**Test.** `tests/runtime/test_other_commands.py`. Its strict expected failure is
+`test_commands_agree_on_guards_in_a_home_that_has_never_saved_anything`.
 
 **Cost.** The event loop waits for one synced write whenever guards or lanes change, which is three times on a first
-download and rarely afterwards. While the database cannot be written, a command keeps its own draw, as before.
+download and rarely afterwards. While the database cannot be written, commands agree through the guards' reserved room (K23).
+Open: a home whose disk has taken nothing since its first draw has no such room, and no secret from which to derive a draw. Each command
+there keeps its own, since waiting would keep a reader with a full home from downloading to another disk.
 
 **Failed attempts.** None.

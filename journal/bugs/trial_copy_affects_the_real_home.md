@@ -16,8 +16,9 @@ epoch in that file, after which an earlier release's links pass for a backup's.
 **Fix.** A home that has caught up keeps only its present name, which fixes the first scene. A home that cannot write the file no
 longer takes a copy's epoch from it, and only a home that has had an epoch takes an earlier release's links for a backup's. That fixes the third.
 
-Each copy now [has a record of its own](../restored-homes.md). A trial and a successor still look the same, so a later restore pauses the
-transfer, and drops nothing.
+Each copy now [has a record of its own](../restored-homes.md). A home's record notes the state in which it last saw its copies' records. A copy that has
+not changed since was a trial, and pauses nothing in a restore of that home, which itself went on seeding (K76). If the home has neither started nor
+changed since, a trial and a successor look the same, so the transfer is paused, and nothing is dropped.
 
 **Test.** `test_a_trial_copy_neither_holds_the_real_home_nor_drops_a_transfer_from_a_later_restore`.
 

@@ -11,13 +11,15 @@ still have accepted editions from the first key.
 began. Two commands that run at once can still tie. So a key also signs nothing after an edition that another key of its own generation has
 signed. `publish` then says to run `rekey` again.
 
-Open: if the new computer's clock is behind the time at which the first key was dated, and it can find no edition from that key, it draws
-a generation that is too low. No fix is possible. It has only the master key and its clock, which is all that the first computer had
-at that time, so it cannot be sure of drawing a higher number. A time from the network would not help against a first clock that was fast. Once the
-first key is used, the next `publish` reports a newer edition, and `rekey` then revokes it.
+A new computer whose clock was behind drew a generation that was too low (K20). This was thought impossible to fix, but both computers use the
+master key's file. So each generation is noted in a hidden file beside it, and the date of the home's signed list is a floor too.
+
+Open: with another copy of the master key, or a write-protected one, nothing tells of a key that was dated later than both the new computer's clock
+and its list. Once that key is used, the next `publish` reports a newer edition, and `rekey` then revokes it.
 
 **Test.** `test_a_new_key_outranks_an_unused_one_from_the_same_minute` and `test_a_key_that_does_not_outrank_the_last_editions_signs_nothing` in
-`tests/library/test_keys.py`. `test_a_new_key_outranks_an_unused_one_from_a_faster_clock` there is the strict expected failure.
+`tests/library/test_keys.py`. `test_a_new_key_outranks_an_unused_one_from_a_faster_clock` tests the note.
+The second case of `test_a_key_from_another_copy_of_the_master_key_outranks_it_too` is the strict expected failure.
 
 **Cost.** Every `rekey` takes up to a minute. After a tie, it has to be run again. It holds the catalogue's lock while it waits, so a daemon that
 starts meanwhile does not serve the catalogue until its next try, two minutes later, as an independent tester found.

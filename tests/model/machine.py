@@ -9,6 +9,7 @@ from tests.model.confirming import Confirming
 from tests.model.mirroring import Mirroring
 from tests.model.nesting import Nesting
 from tests.model.reading import Reading
+from tests.model.restoring import Restoring
 from tests.model.sampling import Sampling
 from tests.model.sharing import Sharing
 
@@ -21,7 +22,18 @@ class Everything(Sharing, Reading, Mirroring):
 
 SCENES = {
     scene.__name__.lower(): scene
-    for scene in (Sharing, Reading, Mirroring, Everything, Nesting, Competing, Confirming, Sampling, Checking)
+    for scene in (
+        Sharing,
+        Reading,
+        Mirroring,
+        Everything,
+        Nesting,
+        Competing,
+        Confirming,
+        Restoring,
+        Sampling,
+        Checking,
+    )
 }
 
 

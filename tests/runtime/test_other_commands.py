@@ -54,6 +54,14 @@ def test_a_command_keeps_its_guards_while_they_cannot_be_saved(tmp_path):
     assert draws(paths, DAY) == first and "entries-seed" in node.host.unsaved
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/parallel_commands_each_draw_guards.md"
+)
+def test_commands_agree_on_guards_in_a_home_that_has_never_saved_anything(tmp_path):
+    one, other = (draws(command(tmp_path / "absent", Side.SEED, seed)[1], 0) for seed in (1, 2))
+    assert one == other
+
+
 def draw_and_save(folder, side):
     node, paths = command(folder, side, 1)
     drawn = draws(paths, 0)
