@@ -20,14 +20,13 @@ from lanternfish.crypto import derive_key
 from lanternfish.library.database import Database
 from lanternfish.library.records import SINGLE_ROW_KEY, PublishedEdition
 from lanternfish.library.requests import BackUpCatalogueKey
-from lanternfish.library.rollback import RECORD_NAME
+from lanternfish.library.rollback import RECORD_NAME, network_of
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.library.validation import absolute_path, errors_as_refusals
 from lanternfish.manifest import shown
 from lanternfish.runtime.damage import erase_copy
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import SECRET_BYTES, Home
-from lanternfish.runtime.network_file import remembered_network, time_of_saved_list
 from lanternfish.store import LOCAL_DISK, join_manifest_path
 from lanternfish.store.selection import FileSelection
 from lanternfish.system.text import decode_leniently
@@ -226,13 +225,13 @@ def rotate_working_key(
     _erase_drafts(home, real)
     before_certifying()
     known = subscriptions.get(CatalogueUri.from_secret_key(master_key))
-    network = remembered_network(home)
+    network = network_of(home)
     # This computer's clock may be behind that of the one which made the last key.
     last = max(
         current.generation if current else 0,
         key_generation_of_version(known.newest.version) if known else 0,
         _noted_generation(real, master_key),
-        time_of_saved_list(home, network) // 60 if network else 0,
+        home.time_of_saved_list(network) // 60 if network else 0,
     )
     signer = CatalogueSigner.certify_working_key(master_key, os.urandom(SECRET_BYTES), last, unix_time)
     _note_generation(real, master_key, signer.generation)

@@ -95,7 +95,7 @@ class Record(msgspec.Struct, frozen=True):
 
 def record_of(home: Home, choices: LibrarySnapshot, *, is_adrift: bool = False) -> Record:
     """Describes a home, given its choices with the daemon's transfers."""
-    own, network = choices.published_edition, _network_of(home)
+    own, network = choices.published_edition, network_of(home)
     newest = choices.catalogues[own.link].newest if own and choices.outdating_version else None
     return Record(
         dict(choices.derived.of(choices.paths, _restrictions_of)),
@@ -146,7 +146,7 @@ def hold_all_seeding(choices: LibrarySnapshot) -> None:
 
 
 def has_left_network(home: Home, recorded: str | None) -> bool:
-    if recorded is None or (own := _network_of(home)) is None:
+    if recorded is None or (own := network_of(home)) is None:
         return False
     return not (recorded and is_same_network(own, Network.parse(recorded)))
 
@@ -341,7 +341,7 @@ def _retire(paths: list[Path]) -> None:
             system.fsync_path(path.parent)
 
 
-def _network_of(home: Home) -> Network | None:
+def network_of(home: Home) -> Network | None:
     with contextlib.suppress(FileNotFoundError, ValueError):
         return Network.parse(decode_leniently((home.path / NETWORK_FILE_NAME).read_bytes()))
     return None

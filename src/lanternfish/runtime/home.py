@@ -39,8 +39,12 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from lanternfish import system
+from lanternfish.directory import Network
+from lanternfish.directory.consensus import Consensus
+from lanternfish.host import SAVED_CONSENSUS_KEY
 from lanternfish.runtime.errors import Refused, describe_os_error, is_due_to_full_disk
 from lanternfish.runtime.saved_state import SavedState
+from lanternfish.wire import Malformed
 from lanternfish.wire.stamps import (
     FORMAT_VERSION_FILE_NAME,
     MAX_FORMAT_STAMP_BYTES,
@@ -151,6 +155,13 @@ class Home:
 
     def open_saved_state(self, role: str) -> SavedState:
         return SavedState(self.ensure_folder() / f"{role}.db")
+
+    def time_of_saved_list(self, network: Network) -> int:
+        """Returns the Unix time of the user's list of relays, or 0 unless this network has signed it."""
+        document = SavedState(self.path / "user.db").read_value(SAVED_CONSENSUS_KEY) or b""
+        with contextlib.suppress(Malformed):
+            return Consensus.empty(network).parse_and_verify_next(document).serial
+        return 0
 
     def load_or_create_secret(self, role: str) -> bytes:
         """Returns the secret key for a role, which is generated on first use and never replaced."""

@@ -8,14 +8,10 @@ import sys
 from pathlib import Path
 
 from lanternfish.directory import Network, is_same_network
-from lanternfish.directory.consensus import Consensus
-from lanternfish.host import SAVED_CONSENSUS_KEY
 from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.home import NETWORK_FILE_NAME, Home
-from lanternfish.runtime.saved_state import SavedState
 from lanternfish.runtime.udp import has_route
 from lanternfish.system.text import decode_leniently
-from lanternfish.wire import Malformed
 
 # The network file shipped with an installer, used when the home folder has none.
 BUNDLED_NETWORK_FILE_PATH = Path(sys.prefix, NETWORK_FILE_NAME)
@@ -43,15 +39,7 @@ def adds_addresses(home: Home, own: Network, named: Network) -> bool:
             theirs.address6,
         ):
             return False
-    return not time_of_saved_list(home, own)
-
-
-def time_of_saved_list(home: Home, network: Network) -> int:
-    """Returns the Unix time of the user's list of relays, or 0 unless it has one that this network signed."""
-    document = SavedState(home.path / "user.db").read_value(SAVED_CONSENSUS_KEY) or b""
-    with contextlib.suppress(Malformed):
-        return Consensus.empty(network).parse_and_verify_next(document).serial
-    return 0
+    return not home.time_of_saved_list(own)
 
 
 def network_for_user(home: Home, named: Network) -> Network:
