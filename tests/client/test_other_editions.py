@@ -15,6 +15,7 @@ from lanternfish.client.tasks import catalogue_mirror, publish
 from lanternfish.client.tasks import mirror as mirroring
 from lanternfish.client.tasks.curator import MirrorCurator
 from lanternfish.library.keys import WORKING_KEY_FILE, rotate_working_key
+from lanternfish.library.lineage import last_published_catalogue
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.rendezvous.client import DescriptorLookup
 from lanternfish.rendezvous.client.seen_descriptors import SeenDescriptors
@@ -67,6 +68,62 @@ def test_a_restored_daemon_stops_serving_its_editions_links_once_it_notices(owne
     owner.do("publish", keep=True, exclude=["*.csv"])
     roll_back(owner, backup)
     assert settle(owner) == set() and "newer edition" in owner.call("summary", id="Harbour")["error"]
+
+
+def test_so_does_one_that_is_running_when_a_mirror_returns_with_the_newer_edition(owner, reader, voices):
+    link = owner.do("publish", paths=[voices], title="Harbour")["link"]
+    backup = back_up(owner)
+    owner.do("publish", keep=True, exclude=["*.csv"])
+    reader.do("mirror", link=link, to=str(reader.folder / "copies"))
+    reader.kill()
+    owner.kill()
+    owner.sim.run(3600)  # The relays forget the newer edition.
+    roll_back(owner, backup)
+    assert "names.csv" in settle(owner)
+    reader.start()
+    owner.sim.run(200)
+    assert not served(owner) and "newer edition" in owner.call("summary", id="Harbour")["error"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/whole_disk_snapshot_goes_unnoticed.md"
+)
+def test_a_share_stays_withdrawn_after_a_snapshot_has_taken_the_whole_disk_back(owner, voices):
+    owner.do("share", path=voices)
+    backup = back_up(owner)
+    owner.do("share", path=voices, exclude=["*.csv"])
+    roll_back(owner, backup)
+    assert "names.csv" not in settle(owner)
+
+
+def test_an_update_fails_if_a_restored_publisher_signs_with_a_replaced_key(owner, reader, voices, tmp_path):
+    link = owner.do("publish", paths=[voices], title="First")["link"]
+    backup = back_up(owner)
+    rekey(owner, tmp_path / "master.key")
+    owner.do("publish", keep=True, title="Second")
+    reader.stream("update_catalogues", links=[link])
+    owner.kill()
+    owner.sim.run(3600)
+    (owner.home / WORKING_KEY_FILE).unlink()
+    roll_back(owner, backup)
+    owner.do("publish", keep=True, title="Third")
+    with pytest.raises(Refused, match="has been replaced"):
+        reader.stream("update_catalogues", links=[link])
+    assert [one["title"] for one in reader.call("catalogues")] == ["Second"]
+
+
+@pytest.mark.parametrize("is_signed", [False, True])
+def test_an_edition_that_was_ended_after_the_backup_is_not_allowed_again(owner, voices, is_signed):
+    owner.do("publish", paths=[voices], title="Harbour")
+    old = owner.client.choices.published_edition.listings[0].link
+    put(Path(voices), {"tape": b"redacted"})
+    owner.do("publish", keep=True, allow_editions=[old])
+    backup = back_up(owner)
+    with contextlib.nullcontext() if is_signed else pytest.raises(Refused):
+        owner.do("publish", keep=True, end_editions=[old], **({} if is_signed else {"csv": ""}))
+    restore(owner, backup)
+    owner.do("publish", keep=True, all_new_files=True)
+    assert not last_published_catalogue(owner.client.library.database).allowed_editions()
 
 
 @pytest.mark.parametrize("computer", ["same", "new"])

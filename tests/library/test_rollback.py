@@ -9,8 +9,18 @@ from unittest import mock
 
 import pytest
 
+from lanternfish.archive.pointer import CatalogueUri
+from lanternfish.library.copied_files import record_copied_files
 from lanternfish.library.library import Library
-from lanternfish.library.requests import ExcludeFiles, PublishCatalogueRequest, RemoveTransfer, ShareRequest
+from lanternfish.library.records import CopiedFile
+from lanternfish.library.requests import (
+    ExcludeFiles,
+    PublishCatalogueRequest,
+    RemoveTransfer,
+    ShareRequest,
+    SubscribeToCatalogue,
+    UnsubscribeFromCatalogue,
+)
 from lanternfish.library.restores import confirm_home
 from lanternfish.runtime import Home, Refused
 from tests.client.restoring import as_if_never_copied, copy_of, put_back
@@ -23,7 +33,7 @@ from tests.client.test_restored_homes import (
     in_a_sandbox,
     is_confirmed,
 )
-from tests.library.rig import offer
+from tests.library.rig import change_kind, offer
 from tests.store.rig import put
 
 
@@ -182,3 +192,33 @@ def test_a_key_that_belongs_to_root_stops_neither_stamps_nor_records(home, folde
         exclude(home, folder, "b")
         assert not is_confirmed(copy_of(backup, home))
         assert after_confirming(home) == (False, ["a", "b"])
+
+
+@pytest.mark.parametrize("come_back", [put_back, copy_of])
+def test_a_home_that_was_made_hidden_after_the_backup_stays_hidden(tmp_path, folder, come_back):
+    offer(put(tmp_path / "leaflets", {"a": b"leaflet"}), home := tmp_path / "home", public=True)
+    backup = copy_of(home, tmp_path / "backups/home")
+    change_kind(home, "hidden")
+    offer(folder, home)
+    assert confirm_home(Library(Home(come_back(backup, home)))).kind == "hidden" and offer(folder, home)
+    with pytest.raises(Refused, match="hidden shares"):
+        offer(folder, home, public=True)
+
+
+def test_a_gateway_that_seeds_nothing_does_not_offer_again_what_it_has_unsubscribed_from(tmp_path):
+    gateway = Library(Home(home := tmp_path / "home"), for_daemon=True)
+    kept, dropped = (str(CatalogueUri(bytes([n]) * 32)) for n in range(2))
+    for link in kept, dropped:
+        gateway.change_subscription(SubscribeToCatalogue(link))
+    assert not list(tmp_path.glob(".lanternfish-*"))
+    gateway.database.guard.note_visitors()
+    backup = copy_of(home, tmp_path / "backups/home")
+    gateway.change_subscription(UnsubscribeFromCatalogue(dropped))
+    assert confirm_home(Library(Home(put_back(backup, home)))).catalogues == [kept]
+
+
+def test_a_restored_home_knows_which_files_of_downloads_have_been_excluded_since(home, folder, backup):
+    exclude(home, folder, "a")
+    with Library(Home(home)).database.transaction() as draft:
+        record_copied_files(draft, {str(folder): (files := {CopiedFile("a", "a link", b"its content")})})
+    assert Library(Home(put_back(backup, home))).database.choices.excluded_copied_files == files

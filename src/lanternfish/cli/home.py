@@ -77,8 +77,13 @@ def _present(summary: dict[str, Any]) -> None:
         print_result(f"{line} {_STOPS.get(one['stopped'], '')}".rstrip())
     for path, patterns in summary["exclusions"].items():
         print_result(f"Excluded from {path}: {', '.join(patterns) or 'nothing'}")
+    for link in summary["catalogues"]:
+        print_result(f"Subscribes to {link}")
     if not summary["confirmed"]:
-        print_notice("First repeat any later `--exclude`, `remove`, `join` or larger `--disk` that it lacks.")
+        print_notice(
+            "First repeat any later `--exclude`, `remove`, `join`, `catalogue unsubscribe`, `catalogue rekey`"
+            " or larger `--disk` that it lacks."
+        )
 
 
 COMMANDS = (home,)

@@ -46,6 +46,7 @@ class ReadingRoom:
         self._listed: dict[str, None] = {}
         self._shelves: object = None
         client.has_visitors = True
+        client.library.database.guard.note_visitors()
         self._host.spawn(self._keep_up_to_date())
 
     async def answer(self, method: str, params: Any) -> Any:

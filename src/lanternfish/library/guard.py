@@ -36,6 +36,7 @@ class CopyGuard:
         self.is_copy = False  # Whether the home is a copy that has yet to be adopted.
         self.is_record_behind = False  # Whether `renew_record` has anything to do.
         self._is_record_saved = False  # Whether the record has the change that is being committed.
+        self._has_visitors = False
         self._files: rollback.RecordFiles | None = None  # As of the last attempt to save the record.
 
     @property
@@ -66,6 +67,10 @@ class CopyGuard:
         with contextlib.suppress(FileNotFoundError):
             return (self._home.path / TRUST_FILE).read_bytes() == stamp.epoch.encode()
         return False
+
+    def note_visitors(self) -> None:
+        """Has a gateway keep a record even if it seeds nothing. This needs no lock, and never blocks."""
+        self._has_visitors = self.is_record_behind = True
 
     def note_start_of_daemon(self) -> None:
         """Call this once the home is adopted. Its daemon has then shown whether it runs in a sandbox."""
@@ -108,8 +113,9 @@ class CopyGuard:
             draft.mark_as_having_excluded()
         if not (is_vouched_for or may_be_upgrade) and (draft.paths or has_successor):
             rollback.hold_all_seeding(draft)
-        if not kind_of_home(home) and any(one.is_hidden for one in records):
+        if any(one.is_hidden and (one.seeded is not None or not kind_of_home(home)) for one in records):
             record_kind_of_home(home, "hidden")
+            home.delete_file("seeds-public")
         has_left = any(rollback.has_left_network(home, one.network) for one in records)
         standing: Standing = "adrift" if has_left or self.stamp.standing == "adrift" else "unconfirmed"
         last = self.stamp._replace(changed_at=self.stamp.changed_at or changed_at, serial=serial)
@@ -149,8 +155,8 @@ class CopyGuard:
         return stamp
 
     def _needs_record(self, files: rollback.RecordFiles) -> bool:
-        """A home that has never seeded leaves nothing beside itself."""
-        return bool(kind_of_home(self._home)) or files.has_kept_one()
+        """A home that has never seeded, nor been a gateway, leaves nothing beside itself."""
+        return self._has_visitors or bool(kind_of_home(self._home)) or files.has_kept_one()
 
     def _save_record(self, choices: LibrarySnapshot, stamp: Stamp) -> bool:
         """Returns False if an outdated record may still vouch for the stamp's epoch."""

@@ -44,6 +44,7 @@ class HomeSummary(NamedTuple):
     kind: str | None  # `hidden` or `public`, once it has seeded.
     transfers: list[HomeTransfer]
     exclusions: dict[str, list[str]]  # By shared path.
+    catalogues: list[str]  # The links of those that it subscribes to, which a gateway would offer.
 
     def to_json(self) -> dict[str, Any]:
         return self._asdict() | {"transfers": [one._asdict() for one in self.transfers]}
@@ -81,6 +82,7 @@ def describe_home(library: Library) -> HomeSummary:
             for path in choices.paths.values()
             if path.root
         },
+        [link for link, one in choices.catalogues.items() if not one.is_only_cited],
     )
 
 

@@ -33,11 +33,13 @@ from lanternfish import system
 from lanternfish.archive.pointer import EDITION_VERSION_BYTES
 from lanternfish.crypto import derive_key
 from lanternfish.directory import Network, is_same_network
+from lanternfish.library import taken_back
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.contents import split_ids
 from lanternfish.library.exclusion_rules import combine_rules_strictly
 from lanternfish.library.home_kind import kind_of_home
 from lanternfish.library.records import (
+    CopiedFile,
     ExclusionOverride,
     SharedPathRecord,
     StoredRecord,
@@ -75,6 +77,7 @@ class Restrictions(StoredRecord, frozen=True):
     waived: tuple[ExclusionOverride, ...] = ()
     withdrawn: bytes = b""
     ended_links: tuple[str, ...] = ()
+    copied: tuple[CopiedFile, ...] = ()
 
 
 class Record(msgspec.Struct, frozen=True):
@@ -91,6 +94,8 @@ class Record(msgspec.Struct, frozen=True):
     inode: int = 0  # The file's own inode number, which a copy of the file does not have.
     # The names that its copies' records had. One that has not changed since the home did is a trial's.
     outlived: frozenset[str] = frozenset()
+    taken_back: frozenset[str] = frozenset()  # What the next edition must not inherit.
+    followed: frozenset[str] | None = None  # Hashes of the subscribed catalogues' links, unless not known.
 
 
 def record_of(home: Home, choices: LibrarySnapshot, *, is_adrift: bool = False) -> Record:
@@ -104,6 +109,10 @@ def record_of(home: Home, choices: LibrarySnapshot, *, is_adrift: bool = False) 
         (own.link, newest or own.pointer) if own else None,
         kind_of_home(home) == "hidden",
         "" if is_adrift else network.to_toml() if network else None,
+        taken_back=frozenset(choices.current_settings.taken_back),
+        followed=frozenset(
+            hashed_record_key(link) for link, one in choices.catalogues.items() if not one.is_only_cited
+        ),
     )
 
 
@@ -120,6 +129,7 @@ def take_on_restrictions(choices: LibrarySnapshot, records: Iterable[Record], *,
                 if key in choices.paths and not new.links and {*later.ended_links} - {*path.past_links}:
                     new = replace(new, copy_hold="found")
                 choices.paths[key] = new
+        taken_back.record(choices, sorted(record.taken_back))
         link, pointer = record.edition or ("", b"")
         followed = choices.catalogues.get(link) if choices.published_edition else None
         # The home then treats itself as it would once it had heard of that edition from the network.
@@ -128,11 +138,14 @@ def take_on_restrictions(choices: LibrarySnapshot, records: Iterable[Record], *,
 
 
 def pause_what_has_ended(choices: LibrarySnapshot, records: Iterable[Record]) -> None:
-    """Pauses each transfer that seeds what some record does not."""
+    """Pauses each transfer that seeds what some record does not, and hides what it does not follow."""
     for record in records:
         for id, transfer in choices.transfers.items():
             if record.seeded is not None and not _subjects(transfer) <= record.seeded:
                 choices.transfers[id] = replace(transfer, paused=True)
+        for link, one in choices.catalogues.items():
+            if record.followed is not None and hashed_record_key(link) not in record.followed:
+                choices.catalogues[link] = replace(one, is_only_cited=True)  # A gateway does not offer it.
 
 
 def hold_all_seeding(choices: LibrarySnapshot) -> None:
@@ -204,15 +217,12 @@ class RecordFiles:
         # A copy's record cannot stand in for one that has been retired or damaged.
         has_gap = self.retired in found or None in found.values()
         own = next((one for path, one in found.items() if earlier and path.stem == earlier.name), None)
-        return [
-            replace(
-                record,
-                epoch=None if has_gap else record.epoch,
-                seeded=None if own and path.name in own.outlived else record.seeded,
-            )
+        records = (
+            replace(record, seeded=None, followed=None) if own and path.name in own.outlived else record
             for path, record in found.items()
             if record
-        ]
+        )
+        return [replace(record, epoch=None) if has_gap else record for record in records]
 
     def decrypt(self, path: Path) -> Any:
         """Returns the JSON value in a file, or None if it is missing, damaged or somebody else's."""
@@ -375,7 +385,7 @@ def _subject(request: TransferRequest) -> str:
 def _restrictions_of(path: SharedPathRecord) -> Restrictions:
     held = {hashed_record_key(one.link) for one in path.links}
     ended = tuple(sorted({*path.past_links} - held))
-    return Restrictions(path.root, path.rules, path.waived, path.withdrawn, ended)
+    return Restrictions(path.root, path.rules, path.waived, path.withdrawn, ended, path.copied)
 
 
 def _restricted(path: SharedPathRecord, later: Restrictions) -> SharedPathRecord:
@@ -388,6 +398,7 @@ def _restricted(path: SharedPathRecord, later: Restrictions) -> SharedPathRecord
         proposal=None,
         agreed=None,
         withdrawn=b"".join(sorted({*split_ids(path.withdrawn), *split_ids(later.withdrawn)})),
+        copied=tuple(dict.fromkeys((*path.copied, *later.copied))),
         links=links,
         past_links=tuple(dict.fromkeys((*path.past_links, *later.ended_links))),
     )

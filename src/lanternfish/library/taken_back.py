@@ -61,8 +61,13 @@ def firmly(choices: LibrarySnapshot) -> set[str]:
 
 
 def note_signed(draft: LibrarySnapshot, listed: Collection[str]) -> None:
-    """Forgets all but what was taken back too late for the edition that has just been signed."""
-    _store(draft, dict.fromkeys(sorted(firmly(draft).intersection(listed)), "firmly"))
+    """Forgets a path, unless it was taken back too late for the edition that has just been signed.
+
+    An ended link is remembered until it is allowed again, since a backup's edition may still allow it.
+    """
+    issued = {key for path in draft.paths.values() for key in path.past_links}
+    kept = (one for one in firmly(draft) if one in listed or hashed_record_key(one) in issued)
+    _store(draft, dict.fromkeys(sorted(kept), "firmly"))
 
 
 def _store(draft: LibrarySnapshot, taken_back: dict[str, Literal["firmly", "unless named"]]) -> None:

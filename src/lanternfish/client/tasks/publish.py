@@ -38,6 +38,8 @@ USAGE_COUNT_INTERVAL_S = 60
 MAX_UNLISTED_NAMES_SHOWN = 20
 # After a start, the collections wait at least three times this long for ring relays that do not answer.
 SILENT_RING_PATIENCE_S = 40
+# The pause between lookups of a newer edition doubles from the first of these to the second.
+FIRST_LOOKUP_INTERVAL_S, MAX_LOOKUP_INTERVAL_S = 60, 600
 
 
 class PublishTask(SeedingTask):
@@ -195,9 +197,19 @@ class PublishTask(SeedingTask):
                     while not seeding.findable:
                         await host.sleep(PUBLISH_POLL_INTERVAL_S)
                     self.news.notify()
-                    await host.wait_until_cancelled()
+                    return await self._wait_for_newer_pointer(own)
             finally:
                 self._announced = None
+
+    async def _wait_for_newer_pointer(self, own: SignedEditionPointer) -> SignedEditionPointer:
+        """Goes on looking, since a mirror that has a newer edition may have been away at the start."""
+        pause = FIRST_LOOKUP_INTERVAL_S
+        while True:
+            await self.host.sleep(pause)
+            newest = await self._look_up_newest_pointer(CatalogueUri(own.key))
+            if newest and newest.version > own.version:
+                return newest
+            pause = min(2 * pause, MAX_LOOKUP_INTERVAL_S)
 
     def _paths_dropped_by(self, transfer: Transfer) -> list[str]:
         before = edition.listings if (edition := self.client.choices.published_edition) else ()

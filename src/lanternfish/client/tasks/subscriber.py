@@ -28,6 +28,7 @@ from lanternfish.archive.pointer import (
     SignedEditionPointer,
     format_version_date,
     key_generation_of_version,
+    unix_time_of_version,
 )
 from lanternfish.client.events import Event, OutdatedEditionOffered, TaskFailed, WaitingEvent
 from lanternfish.client.task import OneShotTask, close_on_exit, user_message_for_error
@@ -506,6 +507,12 @@ async def update_catalogues(
             failures.append(f"{subscriber.uri.fingerprint}: {subscriber.refusal or subscriber.wait_reason}")
         elif known and newest_on_ring and newest_on_ring.version < known.newest.version:
             date = format_version_date(newest_on_ring.version)
+            if unix_time_of_version(newest_on_ring.version) > unix_time_of_version(known.newest.version):
+                failures.append(
+                    f"{known.uri.fingerprint}: the edition on offer, of {date}, is signed with a key that has"
+                    " been replaced. If the publisher made it, they must run `lanternfish catalogue rekey`"
+                )
+                continue
             message = f"Only an older edition, of {date}, was on offer. It was ignored."
             one_shot.emit_event(OutdatedEditionOffered(str(known.uri), message))
     if failures:

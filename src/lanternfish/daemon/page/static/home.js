@@ -20,7 +20,11 @@ export function UnconfirmedHome() {
   const { result: home } = useQuery("home");
   const { act, busy, errorMessage } = useAction();
   if (!home) return null;
-  const lines = [...home.transfers.map(describeTransfer), ...Object.entries(home.exclusions).map(describeExclusions)];
+  const lines = [
+    ...home.transfers.map(describeTransfer),
+    ...Object.entries(home.exclusions).map(describeExclusions),
+    ...home.catalogues.map((link) => t("home.subscribes", { link })),
+  ];
   return html`
     <${Notice} bad>
       <section id="unconfirmed" class="stack">
