@@ -4,6 +4,7 @@
 
 **How it showed.** A home served an excluded file unconfirmed, after its btrfs subvolume was rolled back. In
 `restore_goes_unnoticed_where_inodes_are_reused`, so did one that `tar` had restored on overlayfs.
+An independent tester found a third scene, `original_home_comes_back_unnoticed`, in which a home was set aside and later moved back.
 
 **Cause.** Only the stamp was examined. A snapshot keeps its identity, and overlayfs reuses inode numbers and shows no
 generations. A subvolume was also taken for a mount point, and got no record.

@@ -245,7 +245,9 @@ def test_a_file_of_any_year_is_shared_and_checked(tmp_path, monkeypatch, year):
             return getattr(self._found, name)
 
     folder, home, lstat = put(tmp_path / "maps", {"sheet": b"sheet"}), tmp_path / "home", os.lstat
-    monkeypatch.setattr(os, "lstat", lambda at: Dated(lstat(at)) if str(at).endswith("sheet") else lstat(at))
+    monkeypatch.setattr(
+        os, "lstat", lambda at, **how: Dated(lstat(at)) if str(at).endswith("sheet") else lstat(at, **how)
+    )
     uri = offer(folder, home).shared_path.manifest.uri
     assert check(home, folder)["intact"]
     (folder / "sheet").write_bytes(b"SHEET")

@@ -324,6 +324,19 @@ def test_a_collection_that_was_dropped_after_the_backup_is_never_served_again(ow
     assert settle(owner) == {"tape", "notes", "names.csv"}
 
 
+@pytest.mark.parametrize("is_named", [False, True])
+def test_nor_does_a_script_that_keeps_the_backups_collections_list_it_again(owner, voices, maps, is_named):
+    owner.do("publish", paths=[voices, maps], title="Harbour")
+    backup = back_up(owner)
+    owner.do("publish", **({"keep": True, "without": [maps]} if is_named else {"paths": [voices]}))
+    restore(owner, backup)
+    owner.do("publish", keep=True, all_new_files=True)
+    assert settle(owner) == {"tape", "notes", "names.csv"}
+    for paths in [maps], []:
+        owner.do("publish", keep=True, paths=paths, all_new_files=True)
+    assert "sheet" in settle(owner)
+
+
 def test_a_backup_from_before_the_first_share_has_its_exclusions(owner, voices):
     backup = back_up(owner)
     owner.do("share", path=voices)

@@ -118,6 +118,14 @@ def test_a_record_that_is_restored_with_the_home_never_vouches_for_less_than_it_
     assert after_confirming(put_back(backup, home)) in [(True, []), (False, ["a"])]
 
 
+def test_an_original_that_was_set_aside_is_held_when_it_takes_its_copys_place(home, folder):
+    copy_of(aside := home.rename(home.with_name("aside")), home)
+    confirm_home(Library(Home(home)))
+    exclude(home, folder, "a")
+    shutil.rmtree(home)
+    assert not is_confirmed(aside.rename(home)) and after_confirming(home) == (False, ["a"])
+
+
 def test_a_file_that_another_account_names_like_a_later_record_holds_no_home(home):
     [record] = home.parent.glob(".lanternfish-*")
     record.with_suffix(".999").write_bytes(bytes(100))

@@ -61,12 +61,9 @@ def firmly(choices: LibrarySnapshot) -> set[str]:
 
 
 def note_signed(draft: LibrarySnapshot, listed: Collection[str]) -> None:
-    """Forgets a path, unless it was taken back too late for the edition that has just been signed.
-
-    An ended link is remembered until it is allowed again, since a backup's edition may still allow it.
-    """
-    issued = {key for path in draft.paths.values() for key in path.past_links}
-    kept = (one for one in firmly(draft) if one in listed or hashed_record_key(one) in issued)
+    """Forgets what has been named again. The rest is kept, since a backup's edition may still list it."""
+    known = {*draft.paths, *(key for path in draft.paths.values() for key in path.past_links)}
+    kept = (one for one in firmly(draft) if one in listed or hashed_record_key(one) in known)
     _store(draft, dict.fromkeys(sorted(kept), "firmly"))
 
 
