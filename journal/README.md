@@ -114,6 +114,7 @@ If you read only a few entries, read these five:
 | [Editions](editions.md) | How does an update fetch only what has changed, and safely replace the old edition? |
 | [Shifted files](shifted-files.md) | How does an update get past an inserted header, and what does the seeder learn? |
 | [Lasting links](lasting-links.md) | How can a link survive corrections, and which older editions stay available? |
+| [One match](one-match.md) | Which earlier collection does a moved or renamed folder continue, and who gets a cited name? |
 | [Deleting files](deleting.md) | What proof is needed before a file is deleted or replaced, and when must a repair ask first? |
 | [Cheaper bytes](cheaper-bytes.md) | Which reduces the relays' work most: mirrors, shorter paths or caches? |
 | [Packing](packing.md) | How are pieces compressed between the two ends, when seeders may compress differently? |

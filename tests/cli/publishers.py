@@ -1,6 +1,5 @@
 """One archivist who publishes at a terminal, through the daemon's API, or from Python."""
 
-import re
 import warnings
 
 import pytest
@@ -23,16 +22,12 @@ def signed(person):
     return {one.name: one for one in last_published_catalogue(Database(Home(person.home))).collections}
 
 
-def code_in(refusal):
-    return re.search(r"--confirm (\S+)", str(refusal.value))[1]
-
-
 @pytest.fixture
 def publish(request, archivist, network_file):
     """Publishes with the API's parameters, and keeps the last edition's collections."""
 
-    def at_terminal(paths, descriptions=None, csv=None, **rest):
-        words = [*paths]
+    def at_terminal(paths, descriptions=None, csv=None, lasting_names=None, **rest):
+        words = [*paths, *(word for pair in (lasting_names or {}).items() for word in ("--cite-as", *pair))]
         for path, fields in (descriptions or {}).items():
             words += [word for field in fields.items() for word in ("--set", path, *field)]
         if csv:

@@ -89,3 +89,62 @@ def test_the_page_changes_one_folders_rules_and_refuses_an_unfit_cover_at_once(p
     page.locator("#go").click()
     archivist.wait_for(lambda: signed(archivist)["silva"].files == 3)
     assert signed(archivist)["okafor"] == before["okafor"] and not signed(archivist)["silva"].description
+
+
+@through_all
+def test_folders_that_exchange_their_names_keep_their_licences(publish, folders):
+    silva, okafor = folders
+    publish(*folders, descriptions={str(silva): {"rights": "Restricted"}, str(okafor): {"rights": "CC0"}})
+    aside = silva.rename(silva.with_name("aside"))
+    okafor.rename(silva), aside.rename(okafor)
+    after = publish(lasting_names={str(okafor): "silva"})
+    found = {name: (one.about.rights, one.lasting_name) for name, one in after.items()}
+    assert found == {"okafor": ("Restricted", "silva"), "silva": ("CC0", "2~silva")}
+
+
+def test_a_terminal_asks_whether_a_renamed_folders_link_should_go_on_working(archivist, folders):
+    archivist.daemon()
+    command = "catalogue", "publish", "--public"
+    archivist.ask(*command, *folders, "--title", "Harbour")
+    excluding = archivist.run(*command, "--keep", folders[0], "--exclude", "tapes", "--preview")
+    assert "silva (1 excluded)" in excluding.stdout
+    renamed = [one.rename(one.with_name(f"box-{at}")) for at, one in enumerate(folders)]
+    preview = archivist.run(*command, *renamed, "--set", renamed[0], "rights", "CC0", "--preview").stdout
+    assert f"box-0 (was {folders[0]}, new description, no longer cited as silva)" in preview
+    assert "rights: CC0" in preview
+    assert "--without" in archivist.refusal(*command, "--keep", *renamed)
+    done = archivist.at_terminal(*command, *renamed, typed=b"y\nn\n")
+    assert done.returncode == 0 and "Withdraw" not in done.stderr
+    assert [one.lasting_name for one in signed(archivist).values()] == ["silva", "box-1"]
+
+
+def test_the_page_shows_a_renaming_and_a_new_publisher(page, archivist, folders):
+    silva, okafor = folders
+    visit(page, archivist)
+    archivist.ask(
+        "catalogue",
+        "publish",
+        *folders,
+        "--title",
+        "Harbour",
+        "--public",
+        "--set",
+        silva,
+        "rights",
+        "Restricted",
+    )
+    click(page, "Publish")
+    expect(page.get_by_text("Nothing has changed")).to_be_visible()
+    page.get_by_label("Published by").fill("The Trust")
+    expect(page.get_by_text("title or publisher has changed")).to_be_visible()
+    assert not page.evaluate("dispatchEvent(new Event('beforeunload', {cancelable: true}))")
+    aside = silva.rename(silva.with_name("aside"))
+    okafor.rename(silva), aside.rename(okafor)
+    click(page, "Add a folder…")
+    pick(page, okafor)
+    expect(page.get_by_role("dialog")).to_have_count(0)
+    click(page, "Keep that link for okafor")
+    expect(page.get_by_text("cited as silva")).to_be_visible()
+    page.locator("#go").click()
+    archivist.wait_for(lambda: signed(archivist)["okafor"].lasting_name == "silva")
+    assert signed(archivist)["okafor"].about.rights == "Restricted" and not signed(archivist)["silva"].about

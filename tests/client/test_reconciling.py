@@ -278,7 +278,7 @@ def publish_without_the_daemon(owner, path):
     [id] = library.add_transfers(PublishCatalogueRequest([path], "Harbour"))
     transfer = library.database.choices.transfers[id]
     readings = {path: links.scan_path(library, id, transfer, path)}
-    draft = editions.draft_edition(library, transfer.request, readings)
+    draft = editions.draft_edition(library, transfer, readings)
     editions.commit_published_edition(library, id, transfer, readings, draft, 1e9)
     owner.start()
 

@@ -19,7 +19,7 @@ def search_catalogues(database: Database, words: str, filters: Mapping[str, str]
     uris, index, found = [*held], SearchIndex(held.values()), []
     with closing(index.database):
         for at, item, _ in index.search(words, filters):
-            about, lasting = item.to_dublin_core(), ListedCollection(uris[at].key, item.name)
+            about, lasting = item.to_dublin_core(), ListedCollection(uris[at].key, item.lasting_name)
             found.append(
                 CollectionInfo(
                     item.name,

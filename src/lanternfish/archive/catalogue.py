@@ -68,6 +68,12 @@ class CatalogueEntry(msgspec.Struct, frozen=True):
     cover: JpegBytes | msgspec.UnsetType = msgspec.UNSET
     earlier: tuple[AllowedEdition, ...] | msgspec.UnsetType = msgspec.UNSET
 
+    cited_as: str | msgspec.UnsetType = msgspec.UNSET  # The name in its lasting link, if that is not `name`.
+
+    @property
+    def lasting_name(self) -> str:
+        return self.cited_as or self.name
+
     def to_dublin_core(self) -> DublinCore:
         """Returns the collection's metadata, without its empty elements."""
         return replace(self.about or DublinCore(), description=self.description).truncated_to_limits()
@@ -125,12 +131,13 @@ class Catalogue(msgspec.Struct, frozen=True, weakref=True):
     def links_dropped_since(self, earlier: "Catalogue") -> dict[str, str | None]:
         """Maps each link that is no longer listed to the link that its entry has now, or to None.
 
-        An entry is known by its name. If several entries of one name have changed, none can be followed.
+        An entry is known by both its names. If several such entries have changed, none can be followed.
         """
         dropped, added = _entries_only_in(earlier, self), _entries_only_in(self, earlier)
-        counts = Counter(item.name for item in dropped), Counter(item.name for item in added)
-        now = {item.name: item.link for item in added if counts[0][item.name] == counts[1][item.name] == 1}
-        return {item.link: now.get(item.name) for item in dropped}
+        counts = Counter(map(_both_names, dropped)), Counter(map(_both_names, added))
+        now = {_both_names(item): item.link for item in added}
+        now = {names: link for names, link in now.items() if counts[0][names] == counts[1][names] == 1}
+        return {item.link: now.get(_both_names(item)) for item in dropped}
 
     @classmethod
     def decode(cls, document: bytes) -> "Catalogue":
@@ -156,6 +163,10 @@ class Catalogue(msgspec.Struct, frozen=True, weakref=True):
         if values + len(items) > MAX_CATALOGUE_VALUES:
             _count_values(msgspec.json.encode(catalogue))
         return catalogue
+
+
+def _both_names(item: CatalogueEntry) -> tuple[str, str]:
+    return item.name, item.lasting_name
 
 
 def _entries_only_in(catalogue: Catalogue, other: Catalogue) -> list[CatalogueEntry]:
@@ -200,6 +211,7 @@ def _within_limits(item: CatalogueEntry, room_for_names: int, room_for_subjects:
     return replace(
         item,
         name=item.name[:MAX_NAME_CHARACTERS],
+        cited_as=item.cited_as and item.cited_as[:MAX_NAME_CHARACTERS],
         link=item.link.strip().lower(),
         description=item.description[:MAX_DESCRIPTION_CHARACTERS],
         names=item.names and file_names_that_fit(item.names, room_for_names),

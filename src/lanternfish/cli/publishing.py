@@ -32,6 +32,7 @@ from lanternfish.cli.work import (
     withdrawing_first,
 )
 from lanternfish.host import Event
+from lanternfish.manifest import shown
 from lanternfish.runtime import Refused
 
 if TYPE_CHECKING:
@@ -86,6 +87,13 @@ if TYPE_CHECKING:
     help="Let mirrors keep serving this older link. Remembered.",
 )
 @click.option("--end-edition", metavar="LINK", multiple=True, help="Undo an --allow-edition.")
+@click.option(
+    "--cite-as",
+    type=(click.Path(), str),
+    multiple=True,
+    metavar="PATH NAME",
+    help="The name in a collection's lasting link, such as its folder's old one. Remembered.",
+)
 # `--preview` shows a mistake before it goes out. How many it catches was not measured. It is off because
 # nothing is published with it. Turn it on to check an edition first. The journal has no entry on this flag;
 # journal/asking-first.md says how a preview is made.
@@ -110,6 +118,7 @@ def publish(
     csv: BinaryIO | None,
     allow_edition: tuple[str, ...],
     end_edition: tuple[str, ...],
+    cite_as: tuple[tuple[str, str], ...],
     preview: bool,
     yes: bool,
     rules: "RequestWithExclusionRules",
@@ -161,6 +170,7 @@ def publish(
         allow_editions=[*allow_edition],
         end_editions=[*end_edition],
         unattended=not is_attended(common),
+        lasting_names={os.path.abspath(path): name for path, name in cite_as},
         keep=keep,
         subfolders=[*map(os.path.abspath, subfolders)],
         without=[*map(os.path.abspath, without)],
@@ -186,24 +196,39 @@ def publish(
         )
     else:
         if is_attended(common) and not yes:
-            _ask_before_withdrawing(library, wanted)
+            wanted = _ask_about_what_ends(library, wanted)
         perform_transfers(
             common, "publish", [wanted], limits, print_event_json if common.json else print_event
         )
 
 
-def _ask_before_withdrawing(library: "Library", request: "PublishCatalogueRequest") -> None:
-    """Asks about the last edition's collections that a request neither lists nor leaves out by name."""
+def _ask_about_what_ends(library: "Library", request: "PublishCatalogueRequest") -> "PublishCatalogueRequest":
+    """Asks about collections that are neither listed nor left out by name, and about renamed ones' links."""
+    from msgspec.structs import replace
+
+    from lanternfish.daemon.edition_preview import preview_edition
     from lanternfish.library.publication import paths_dropped_by
     from lanternfish.store.selection import join_truncated
 
-    if not (
-        dropped := paths_dropped_by(library.database.read_snapshot(), [*request.paths, *request.left_out])
-    ):
-        return
-    print_notice(f"This would withdraw {len(dropped):,} of your collections: {join_truncated(dropped, 20)}.")
-    if not click.confirm("Withdraw them?", err=True):
-        raise Refused("Nothing was published. To list them too, add --keep.")
+    if not paths_dropped_by(choices := library.database.read_snapshot(), request.paths):
+        return request
+    rows, unwanted = preview_edition(library, request)["collections"], {*request.left_out}
+    roots = {one.path: one.root for edition in choices.editions.values() for one in edition.listings}
+    removed = (one["path"] for one in rows if one["status"] == "removed")
+    if dropped := [shown(path) for path in removed if unwanted.isdisjoint((path, roots.get(path)))]:
+        print_notice(
+            f"This would withdraw {len(dropped):,} of your collections: {join_truncated(dropped, 20)}."
+        )
+        if not click.confirm("Withdraw them?", err=True):
+            raise Refused("Nothing was published. To list them too, add --keep.")
+    names, taken = {**request.lasting_names}, {one["lasting_name"] for one in rows}
+    for one in rows:
+        if (old := one["former_lasting_name"]) and one["path"] not in names and old not in taken:
+            print_notice(f"{shown(one['path'])} may have been cited by a lasting link that ends in '{old}'.")
+            if click.confirm("Keep that link working, and so that name public?", err=True):
+                names[one["path"]] = old
+                taken.add(old)
+    return replace(request, lasting_names=names)
 
 
 def _signable(text: str) -> str:
@@ -234,15 +259,29 @@ def _descriptions(elements: Sequence[tuple[str, str, str]]) -> "dict[str, str | 
 
 def _show_changes(preview: dict[str, Any]) -> None:
     for one in (one for one in preview["collections"] if one["status"] != "unchanged"):
-        details = [f"{one[what]:,} {what}" for what in ("added", "edited", "deleted", "damaged") if one[what]]
+        files = {what: one[what] for what in ("added", "edited", "deleted", "damaged")}
+        files |= {"deleted": one["deleted"] - one["withdrawn"], "excluded": one["withdrawn"]}
+        details = [f"{count:,} {what}" for what, count in files.items() if count]
         if one["status"] == "new":
             details = [describe_size(one["files"], one["bytes"])]
+        if one["moved_from"]:
+            details.append(f"was {shown(one['moved_from'])}")
         details += ["new description"] * one["described"]
+        if one["former_lasting_name"]:
+            details.append(f"no longer cited as {one['former_lasting_name']}")
+        if one["lasting_name"] not in (None, one["name"]):
+            details.append(f"cited as {one['lasting_name']}")
         print_result(f"{one['status']:9}{one['name']}" + f" ({', '.join(details)})" * bool(details))
+        for field in one["fields"]:
+            value = (one["about"] | {"cover": one["cover"], "allowed_editions": "changed"}).get(field)
+            text = "; ".join(value) if isinstance(value, tuple) else value or "none"
+            print_result(f"{'':9}{field.replace('_', ' ')}: {shown(' '.join(text.split()))}")
         if one["trouble"]:
             print_result(f"{'':9}{one['trouble']}")
     if question := preview["damage_question"]:
         print_result(f"{question['text']} If you made these changes, add --confirm {question['code']}")
+    if question := preview["match_question"]:
+        print_result(f"{question['text']} If that is right, add --confirm {question['code']}")
     if question := preview["question"]:
         print_result(f"{question['text']} To give them all out, add --confirm {question['code']}")
     counts = ", ".join(f"{count:,} {status}" for status, count in preview["counts"].items())

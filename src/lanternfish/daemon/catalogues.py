@@ -422,6 +422,7 @@ class CatalogueService:
                 {key: getattr(item, key) for key in ("name", "link", "files", "bytes", "description")}
                 | {
                     "title": about.title or item.name,
+                    "lasting_name": item.lasting_name,
                     "about": about.specified_elements(),
                     "cover": _cover_url(item),
                 }

@@ -9,13 +9,15 @@ from msgspec.structs import replace
 
 from lanternfish.library.contents import content_of_hashed, read_content
 from lanternfish.library.descriptions import MetadataResolver
+from lanternfish.library.lasting_names import choose_lasting_names
 from lanternfish.library.library import Library
 from lanternfish.library.lineage import last_published_catalogue
 from lanternfish.library.publication import interpret_publication, require_fit_cover, skipped_subfolders
 from lanternfish.library.records import PublishedCollection
-from lanternfish.library.requests import PublishCatalogueRequest
+from lanternfish.library.requests import CollectionDescription, PublishCatalogueRequest
 from lanternfish.library.review import SharingReview
 from lanternfish.library.spreadsheets import read_descriptions_from_csv
+from lanternfish.library.succession import recall_succession
 from lanternfish.library.validation import errors_as_refusals
 from lanternfish.manifest import shown
 from lanternfish.runtime import Refused
@@ -38,17 +40,20 @@ def preview_edition(library: Library, request: PublishCatalogueRequest) -> dict[
         request = interpret_publication(library.database, request, must_exist=False)
         skipped = skipped_subfolders(folders, request.paths)
         imported = {} if csv is None else read_descriptions_from_csv(csv, request.paths)
-        describer = MetadataResolver(library.database, request, last)
         there = [path for path in request.paths if os.access(path, os.R_OK)]
         review = library.review_files_to_share(replace(request, paths=there))
-        rows = [_row(library, request, describer, path, review) for path in request.paths]
+        succession = review.succession if there else recall_succession(library.database, choices, {})
+        describer = MetadataResolver(request, last, succession)
+        names = choose_lasting_names(succession, there, request.lasting_names)
+        rows = [_row(library, request, describer, path, review, names) for path in request.paths]
+    absent = {*request.paths} - {*there}
+    were_listed = absent & {one.path for one in succession.listed}
     for row in rows:
+        if row["path"] in were_listed:
+            row["status"] = "changed"
         if stated := imported.get(row["path"]):
             row["imported"] = stated.specified_elements()
-    listed = {*request.paths}
-    for listing in choices.published_edition.listings if choices.published_edition else ():
-        if listing.path not in listed:
-            rows.append(_blank(listing.path, "removed"))
+    rows += [_blank(one.path, "removed") for one in succession.dropped if one.root and one.path not in absent]
     counts = Counter(row["status"] for row in rows)
     return {
         "title": request.title or (last and last.title),
@@ -67,7 +72,8 @@ def _blank(path: str, status: str) -> dict[str, Any]:
     return (
         row
         | dict.fromkeys(("files", "bytes", "added", "edited", "deleted", "damaged", "withdrawn"), 0)
-        | {"cover": None, "trouble": None, "bad_names": 0}
+        | {"fields": [], "bad_names": 0}
+        | dict.fromkeys(("cover", "trouble", "moved_from", "lasting_name", "former_lasting_name"))
     )
 
 
@@ -77,10 +83,18 @@ def _row(
     describer: MetadataResolver,
     path: str,
     review: SharingReview,
+    names: dict[str, str],
 ) -> dict[str, Any]:
     selected = review.selections.get(str(root := LOCAL_DISK.resolve(Path(path))))
-    listing, item = describer.previous_record_and_entry(path)
+    origin, item = review.succession.predecessors.get(path), describer.last_entry(path)
+    listing = origin if origin and origin.root and item else None
     row = _blank(path, "changed" if listing else "new")
+    if path in names:
+        row["lasting_name"] = shown(names[path])
+    if origin and origin.root and origin.path != path:
+        row["moved_from"] = origin.path
+    if origin and origin.lasting_names[0] != names[path]:
+        row["former_lasting_name"] = origin.lasting_names[0]
     try:
         if selected is None:
             raise Refused(f"{shown(path)} is missing or unreadable. Connect its disk, or leave it out.")
@@ -111,7 +125,7 @@ def _row(
             entry = describer.metadata_for_path(
                 path,
                 now,
-                {name: (entry.size, entry.modified) for name, entry in now.items()},
+                row["bytes"],
                 lambda name, most: (
                     LOCAL_DISK.read(join_manifest_path(Path(path), name), 0, most) if name in now else b""
                 ),
@@ -119,9 +133,20 @@ def _row(
             row |= {"about": entry.about.specified_elements(), "cover": entry.cover, "trouble": trouble}
     except Refused as refusal:
         return row | {"trouble": (selected and selected.fault) or str(refusal)}
+    old = (item.to_dublin_core().specified_elements() if item else {}) | {"cover": listing and listing.cover}
+    new = row["about"] | {"cover": entry.cover}
+    row["fields"] = [
+        name for name in CollectionDescription.__struct_fields__ if old.get(name) != new.get(name)
+    ]
     if listing and item:
-        row["described"] = (entry.about, entry.cover) != (item.to_dublin_core(), listing.cover)
-        if not (trouble or any(row[what] for what in ("described", "added", "edited", "deleted", "damaged"))):
+        row["described"] = bool(row["fields"])
+        choices = library.database.choices
+        allowed, ended = {one.link for one in item.earlier or ()}, choices.current_settings.taken_back
+        asked = {one.link for one in choices.issued_links_of_path(listing.root)} & {*request.allow_editions}
+        if allowed != asked | allowed.difference(ended, request.end_editions):
+            row["fields"].append("allowed_editions")
+        changes = "fields", "added", "edited", "deleted", "damaged", "moved_from", "former_lasting_name"
+        if not (trouble or any(map(row.get, changes))):
             row["status"] = "unchanged"
     return row
 

@@ -176,6 +176,7 @@ class LibrarySnapshot:
             *self.catalogues.values(),
         ]
         holders += [listing for edition in self.editions.values() for listing in edition.listings]
+        holders += [listing for edition in self.editions.values() for listing in edition.retired or ()]
         digests = [holder.document for holder in holders]
         digests += chain.from_iterable(self.derived.of(self.paths, SharedPathRecord.documents).values())
         return {*filter(None, digests), *(mark.document for mark in self.withheld.values())}

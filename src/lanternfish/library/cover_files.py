@@ -6,7 +6,7 @@ from pathlib import Path
 
 from lanternfish.archive.covers import MAX_COVER_BYTES, MAX_COVER_SOURCE_IMAGE_BYTES, make_cover_thumbnail
 from lanternfish.library.choices import LibrarySnapshot
-from lanternfish.library.records import SharedPathRecord, hashed_record_key
+from lanternfish.library.records import SINGLE_ROW_KEY, PublishedEdition, SharedPathRecord, hashed_record_key
 from lanternfish.manifest import shown
 from lanternfish.store import KEEP_STORED_RULES, LOCAL_DISK, EntryKind, FileSelectionRules, to_manifest_names
 from lanternfish.store.disk import FileStat
@@ -42,11 +42,19 @@ def cover_fault(choices: LibrarySnapshot, path: str, cover: str, asked: FileSele
         parts = to_manifest_names(place.relative_to(root).parts)
         if not (stat and stat.kind is EntryKind.FILE) or rules.omits_path(parts):
             cause = NOT_SHARED
-        elif not (record.typed and record.typed.cover == cover):  # An edition has been made from that one.
+        elif _typed_covers(choices).get(str(root)) != cover:  # An edition has been made from that one.
             cause = _picture_fault(place, stat)
     except OSError as error:
         cause = f"it cannot be read ({error.strerror})"
     return cause and describe_unfit_cover(path, cover, cause)
+
+
+def _typed_covers(choices: LibrarySnapshot) -> dict[str, str | None]:
+    return choices.derived.of(choices.editions, _typed_covers_of).get(SINGLE_ROW_KEY, {})
+
+
+def _typed_covers_of(edition: PublishedEdition) -> dict[str, str | None]:
+    return {one.root: one.typed.cover for one in edition.listings if one.typed}
 
 
 @lru_cache(maxsize=MAX_REMEMBERED_PICTURES)

@@ -5,10 +5,7 @@ replaced. Metadata and covers from a collection's own files are read again for e
 files that are shared. An edition therefore never contains data from an excluded file.
 """
 
-import os
-from collections import Counter
-from collections.abc import Callable, Collection, Mapping
-from pathlib import PurePath
+from collections.abc import Callable, Collection
 from typing import NamedTuple
 
 from lanternfish.archive import bags
@@ -16,22 +13,18 @@ from lanternfish.archive.bag_format import BAG_INFO_FILE
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.dublin_core import DublinCore
 from lanternfish.library.cover_files import NOT_SHARED, describe_unfit_cover, folded
-from lanternfish.library.database import Database
-from lanternfish.library.records import PublishedCollection, SharedPathRecord, hashed_record_key
 from lanternfish.library.requests import (
     CollectionDescription,
     PublishCatalogueRequest,
 )
+from lanternfish.library.succession import Succession
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
-from lanternfish.store.hashes import HashedFile
 
 # Unless the user names another file, a collection's cover is the first of these files that it contains.
 DEFAULT_COVER_FILES = [
     f"{top}cover.{kind}" for top in ("", "data/") for kind in ("jpg", "jpeg", "png", "webp")
 ]
-
-SizesAndDates = Mapping[str, tuple[int, int]]  # Of a collection's files, by their names in the hash cache.
 
 
 class CollectionMetadata(NamedTuple):
@@ -50,58 +43,30 @@ def as_description(stated: str | CollectionDescription) -> CollectionDescription
 class MetadataResolver:
     """Assembles the metadata for each path of a publish request, from the request and earlier editions."""
 
-    def __init__(self, database: Database, request: PublishCatalogueRequest, last: Catalogue | None) -> None:
-        self._request, choices = request, database.read_snapshot()
-        self._paths, edition = choices.paths, choices.published_edition
-        self._listings = {listing.path: listing for listing in edition.listings} if edition else {}
-        self._items = {item.link: item for item in last.collections} if last else {}
-        # A folder that has moved since the last edition is recognised by its name, if that name is
-        # unambiguous, and otherwise by its files.
-        wanted = {*request.paths}
-        in_place = {
-            one.link for path, one in self._listings.items() if path in wanted or os.path.exists(path)
-        }
-        gone = [item for link, item in self._items.items() if link not in in_place]
-        names = Counter(PurePath(path).name for path in request.paths if path not in self._listings)
-        self._moved = {item.name: item for item in gone if names[item.name] == 1}
-        self._typed = {listing.link: listing.typed for listing in self._listings.values()}
-        self._unclaimed_files: dict[tuple[str, int], list[tuple[str, HashedFile]]] = {}  # By name and size.
-        unclaimed = {item.link for item in gone if item.name not in self._moved} if names else set()
-        for link, listing in {one.link: one for one in self._listings.values()}.items():
-            if link in unclaimed and (document := choices.document_of_listing(listing)):
-                for name, file in database.file_hashes_of_link(document).items():
-                    self._unclaimed_files.setdefault((name, file.size), []).append((link, file))
+    def __init__(
+        self, request: PublishCatalogueRequest, last: Catalogue | None, succession: Succession
+    ) -> None:
+        self._request, self._predecessors = request, succession.predecessors
+        items = {item.link: item for item in last.collections} if last else {}
+        self._items = {one.key: items.get(one.link) for one in succession.listed}
 
-    def _entry_before_renaming(self, stats: SizesAndDates) -> CatalogueEntry | None:
-        """Returns the one entry whose path has gone, and most of whose files are among these."""
-        found = Counter(
-            link
-            for name, (size, modified) in stats.items()
-            for link, file in self._unclaimed_files.get((name, size), ())
-            if file.fits(size, modified)
-        )
-        alike = [self._items[link] for link, count in found.items() if 2 * count > self._items[link].files]
-        return alike[0] if len(alike) == 1 else None
-
-    def previous_record_and_entry(
-        self, path: str
-    ) -> tuple[PublishedCollection | None, CatalogueEntry | None]:
-        listing = self._listings.get(path)
-        return listing, self._items.get(listing.link) if listing else self._moved.get(PurePath(path).name)
+    def last_entry(self, path: str) -> CatalogueEntry | None:
+        """Returns the last edition's entry for the collection that a path continues."""
+        return self._items.get(before.key) if (before := self._predecessors.get(path)) else None
 
     def metadata_for_path(
-        self, path: str, files: Collection[str], stats: SizesAndDates, read: Callable[[str, int], bytes]
+        self, path: str, files: Collection[str], size: int, read: Callable[[str, int], bytes]
     ) -> CollectionMetadata:
         """Returns the metadata and cover for one path.
 
-        `files` lists the shared files. `read` returns one, up to a size limit.
+        `files` lists the shared files, of `size` bytes. `read` returns one, up to a size limit.
         """
         stated = as_description(self._request.descriptions.get(path, CollectionDescription()))
         try:
             bagged = bags.read_bag_metadata(read) if BAG_INFO_FILE in files else DublinCore()
         except ValueError as fault:
             raise Refused(f"{shown(path)} cannot be described, since its {fault}.") from None
-        typed = stated.with_defaults_from(self._typed_before(path, stated, bagged, stats))
+        typed = stated.with_defaults_from(self._typed_before(path, stated, bagged, size))
         spellings = {folded(name): name for name in files}
         wanted = DEFAULT_COVER_FILES if typed.cover is None else [typed.cover]
         cover = next(filter(None, (spellings.get(folded(name)) for name in wanted)), None)
@@ -115,15 +80,10 @@ class MetadataResolver:
         )
 
     def _typed_before(
-        self, path: str, stated: CollectionDescription, bagged: DublinCore, stats: SizesAndDates
+        self, path: str, stated: CollectionDescription, bagged: DublinCore, size: int
     ) -> CollectionDescription:
-        listing, item = self.previous_record_and_entry(path)
-        item = item or self._entry_before_renaming(stats)
-        if listing:
-            typed = listing.typed
-        else:
-            own = self._paths.get(hashed_record_key(os.path.realpath(path)), SharedPathRecord()).typed
-            typed = own or (self._typed.get(item.link) if item else None)
+        before, item = self._predecessors.get(path), self.last_entry(path)
+        typed = before.typed if before else None
         if typed or not item:
             return typed or CollectionDescription()
         # The last edition was made by an earlier release or on another machine, so the typed metadata was not
@@ -134,8 +94,8 @@ class MetadataResolver:
             if name not in bagged.specified_elements()
         }
         is_changed_bag = (
-            not listing
-            and item.bytes != sum(size for size, _ in stats.values())
+            not (before and before.root)
+            and item.bytes != size
             and (bagged.specified_elements() or BAG_INFO_FILE in (item.names or ()))
         )
         if is_changed_bag and (unsure := sorted(inferred.keys() - stated.specified_elements().keys())):

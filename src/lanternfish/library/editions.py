@@ -1,5 +1,6 @@
 """Builds and signs a new edition of the user's catalogue, and commits it together with its links."""
 
+from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
@@ -25,13 +26,16 @@ from lanternfish.library.cover_files import describe_unfit_cover
 from lanternfish.library.descriptions import CollectionMetadata, MetadataResolver
 from lanternfish.library.gate import Gate, OwnCollection
 from lanternfish.library.keys import load_or_create_signer
+from lanternfish.library.lasting_names import choose_lasting_names, describe_new_names
 from lanternfish.library.library import Library
+from lanternfish.library.likeness import Folder
 from lanternfish.library.lineage import (
     find_newer_edition,
     last_published_catalogue,
     refusal_for_newer_edition,
     require_previous_edition,
 )
+from lanternfish.library.publication import CANNOT_ALLOW_MESSAGE
 from lanternfish.library.records import (
     SINGLE_ROW_KEY,
     PublishedCollection,
@@ -41,10 +45,15 @@ from lanternfish.library.records import (
 )
 from lanternfish.library.requests import PublishCatalogueRequest, seeder_visibility_of
 from lanternfish.library.subscriptions import SubscriptionTable
+from lanternfish.library.succession import Succession, match_folders, move_listed_links, recall_succession
 from lanternfish.library.withdrawals import end_links_in_doubt
+from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
-from lanternfish.store import SharedPath
+from lanternfish.store import LOCAL_DISK, SharedPath
+from lanternfish.store.selection import join_truncated, select_files_to_share
 from lanternfish.wire import Malformed
+
+MAX_REMARKS_OF_A_KIND = 20
 
 
 class UnsignedEdition(NamedTuple):
@@ -52,22 +61,28 @@ class UnsignedEdition(NamedTuple):
 
     catalogue: Catalogue
     entries: dict[str, CollectionMetadata]  # The metadata of each listed collection, by path.
+    succession: Succession
+    lasting_names: dict[str, str]
+    remarks: list[str]  # What its publisher should hear about, since it ends something.
 
 
 def draft_edition(
-    library: Library, request: PublishCatalogueRequest, readings: dict[str, links.ScannedPath]
+    library: Library, transfer: Transfer, readings: dict[str, links.ScannedPath]
 ) -> UnsignedEdition:
     """Assembles an unsigned edition from the hashed paths in `readings`, without changing anything.
 
     This is slow, because it makes the cover images.
     """
-    last = last_published_catalogue(library.database)
-    describer = MetadataResolver(library.database, request, last)
+    request, last = transfer.request, last_published_catalogue(library.database)
+    assert isinstance(request, PublishCatalogueRequest)
+    succession = _succession_of(library, transfer, readings)
+    names = choose_lasting_names(succession, [*transfer.roots], request.lasting_names)
+    describer = MetadataResolver(request, last, succession)
     entries = {
         path: describer.metadata_for_path(
             path,
             _names(one.shared_path),
-            {name: (file.size, file.modified) for name, file in one.shared_path.file_hashes().items()},
+            one.shared_path.manifest.total_bytes,
             one.shared_path.read_verified_file,
         )
         for path, one in readings.items()
@@ -76,20 +91,32 @@ def draft_edition(
     room_for_cover = min(
         MAX_COVER_BYTES, MAX_TOTAL_COVER_BYTES // max(1, sum(bool(one.cover) for one in entries.values()))
     )
-    items, choices = {}, library.database.choices
-    asked, ended = {*request.allow_editions} - taken_back.firmly(choices), choices.current_settings.taken_back
+    items, lapsed, choices = dict[str, CatalogueEntry](), list[str](), library.database.choices
+    asked = {*request.allow_editions} - taken_back.firmly(choices)
+    ended = {*choices.current_settings.taken_back, *request.end_editions}
     for path, reading in readings.items():
-        cover = _cover(path, reading.shared_path, entries[path], describer, room_for_cover)
+        listing, before = succession.predecessors.get(path), describer.last_entry(path)
+        cover = _cover(path, reading.shared_path, entries[path], listing, before, room_for_cover)
         item = _item(reading.shared_path, entries[path], cover, room_for_names)
-        _, before = describer.previous_record_and_entry(path)
-        allowed = asked | {old.link for old in (before and before.earlier) or () if old.link not in ended}
-        if earlier := _allowed_editions(library, reading, allowed - {item.link, *request.end_editions}):
-            item = replace(item, earlier=earlier)
-        items[item.link] = item
+        inherited = {old.link for old in (before and before.earlier) or ()} - ended - {item.link}
+        # An edition that this home did not sign may have ended any of them.
+        wanted = (asked - {item.link}) | (set() if choices.outdating_version else inherited)
+        earlier = _allowed_editions(library, reading, (listing and listing.root) or reading.root, wanted)
+        lapsed += sorted(inherited - {old.link for old in earlier})
+        # Identical folders have one link, and so one entry.
+        name = min(names[path], items[item.link].lasting_name, key=len) if item.link in items else names[path]
+        cited_as = msgspec.UNSET if name in (item.name, Path(path).name) else name
+        items[item.link] = replace(item, earlier=earlier or msgspec.UNSET, cited_as=cited_as)
     if asked - {old.link for item in items.values() for old in item.earlier or ()}:
-        raise Refused(
-            "An edition can be allowed only if your catalogue used to list it for one of these collections,"
-            " and it has no file that is excluded or left out now"
+        raise Refused(CANNOT_ALLOW_MESSAGE)
+    remarks = []
+    if dropped := [shown(one.path) for one in succession.dropped]:
+        remarks.append(f"No longer listed: {join_truncated(dropped, MAX_REMARKS_OF_A_KIND)}.")
+    if lapsed:
+        remarks.append(f"Mirrors may no longer serve: {join_truncated(lapsed, MAX_REMARKS_OF_A_KIND)}.")
+    if renamed := describe_new_names(succession, names):
+        remarks.append(
+            f"{join_truncated(renamed, MAX_REMARKS_OF_A_KIND, ' ')} To choose a name, use --cite-as."
         )
     listed = sorted(items.values(), key=lambda item: (item.name, item.link))
     publisher = (last.publisher if last else "") if request.publisher is None else request.publisher
@@ -98,6 +125,9 @@ def draft_edition(
             request.title or require_previous_edition(library.database).title, publisher, tuple(listed)
         ),
         entries,
+        succession,
+        names,
+        remarks,
     )
 
 
@@ -130,14 +160,28 @@ def commit_published_edition(
             SignedEditionPointer.decode(signer.uri, followed.newest) if followed and followed.newest else None
         )
         pointer = sign_edition(signer, content, newest, unix_time)
-        listings = []
+        listings, records = [], dict(draft.paths)
         for path, reading in readings.items():
             link, entry = links.issue_share_link(library, draft, id, reading), edition.entries[path]
-            key = hashed_record_key(reading.root)
-            draft.paths[key] = replace(draft.paths[key], typed=entry.typed)
-            files = draft.paths[key].links[0].document
+            before = edition.succession.predecessors.get(path)
+            if draft.published_edition and not (before and before.root == reading.root):
+                move_listed_links(draft, records, reading.root, before)
             listings.append(
-                PublishedCollection(path, reading.root, link, entry.typed, entry.cover, entry.quoted, files)
+                PublishedCollection(
+                    path,
+                    reading.root,
+                    link,
+                    entry.typed,
+                    entry.cover,
+                    entry.quoted,
+                    draft.issued_links_of_path(reading.root)[0].document,
+                    id=before.key if before else hashed_record_key(f"{pointer.version} {reading.root}"),
+                    names=tuple(
+                        dict.fromkeys(
+                            (edition.lasting_names[path], *(before.lasting_names if before else ()))
+                        )
+                    ),
+                )
             )
         document = library.database.add_document(content)
         size = sum(item.bytes for item in catalogue.collections)
@@ -152,11 +196,35 @@ def commit_published_edition(
             tuple(listings),
             seeder_visibility_of(transfer.request) == "public",
             draft.published_edition.number + 1 if draft.published_edition else 1,
+            _retired_after(edition.succession),
         )
         draft.remember_unsigned_publication(None)
+        draft.transfers[id] = replace(draft.transfers[id], predecessors=None)
         allowed = (one.link for one in catalogue.allowed_editions())
         taken_back.note_signed(draft, [*allowed, *(one.root for one in listings)])
         subscriptions.store_if_newer_in_transaction(draft, pointer, catalogue)
+
+
+def _succession_of(
+    library: Library, transfer: Transfer, readings: dict[str, links.ScannedPath]
+) -> Succession:
+    choices = library.database.choices
+    if transfer.predecessors or (choices.published_edition and transfer.predecessors is not None):
+        return recall_succession(library.database, choices, transfer.predecessors or {})
+    if not (known := recall_succession(library.database, choices, {})).listed:
+        return known
+    # An earlier release stored the request, or a new computer has fetched its last edition only since then.
+    folders = {
+        path: Folder(one.root, select_files_to_share(LOCAL_DISK, Path(one.root), one.rules).files, {})
+        for path, one in readings.items()
+    }
+    same = {(one.root, str(one.shared_path.manifest.uri)) for one in readings.values()}
+    return match_folders(library.database, choices, folders, same)
+
+
+def _retired_after(succession: Succession) -> tuple[PublishedCollection, ...]:
+    continued = {one.key for one in succession.predecessors.values()}
+    return *(one for one in succession.retired if one.key not in continued), *succession.dropped
 
 
 def open_published_edition(
@@ -169,11 +237,11 @@ def open_published_edition(
 
 
 def _allowed_editions(
-    library: Library, reading: links.ScannedPath, wanted: set[str]
+    library: Library, reading: links.ScannedPath, origin: str, wanted: set[str]
 ) -> tuple[AllowedEdition, ...]:
-    """Returns those of the wanted links that were listed for a path, and have nothing that it keeps back."""
+    """Returns the wanted links that were listed from `origin`, and have nothing that is kept back."""
     choices, allowed = library.database.choices, []
-    for issued in choices.issued_links_of_path(reading.root) if wanted else ():
+    for issued in choices.issued_links_of_path(origin) if wanted else ():
         if issued.link in wanted and issued.listed and issued.link not in reading.excluded:
             old = issued_links.load_issued_link(library.database, reading.root, issued.document)
             if old is None or Gate(choices).why_withheld(OwnCollection(manifest := old.manifest)):
@@ -190,7 +258,12 @@ def _names(shared_path: SharedPath) -> list[str]:
 
 
 def _cover(
-    path: str, shared_path: SharedPath, entry: CollectionMetadata, describer: MetadataResolver, room: int
+    path: str,
+    shared_path: SharedPath,
+    entry: CollectionMetadata,
+    listing: PublishedCollection | None,
+    item: CatalogueEntry | None,
+    room: int,
 ) -> bytes | None:
     """Makes a collection's cover image, or reuses the previous edition's.
 
@@ -199,7 +272,6 @@ def _cover(
     """
     if entry.cover is None:
         return None
-    listing, item = describer.previous_record_and_entry(path)
     is_same = listing and (listing.link, listing.cover) == (str(shared_path.manifest.uri), entry.cover)
     if is_same and item and item.cover and len(item.cover) <= room:
         return item.cover

@@ -77,6 +77,7 @@ from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.home import Home
 from lanternfish.store import (
     DownloadDestination,
+    FileSelectionRules,
     mount_point,
 )
 from lanternfish.store.source import FULL_DISK_ERRORS
@@ -193,6 +194,8 @@ class Library:
                 for one in validated
             ]
             with self.database.transaction(transfers_only=review is None) as draft:
+                if review and review.following:
+                    add_exclusions(self.database, draft, {**review.following})
                 added = [self._add(draft, *pair) for pair in zip(validated, staged, strict=True)]
                 ids = [id for id, _ in added]
                 if review:
@@ -223,22 +226,29 @@ class Library:
         """Works out which files these requests would share if committed together, without committing them."""
         # Imported here, so that downloads, which need no review, start faster.
         from lanternfish.library.review import review_files_to_share
+        from lanternfish.library.succession import rules_that_follow
 
         transfers = [Transfer(request, roots=_roots_of(request)) for request in requests]
         roots = {path: root for transfer in transfers for path, root in transfer.roots.items()}
         follow_moves(self.database, roots)
         locate_inner_paths(self.database, roots.values())
         before = before_first_withdrawal(self.database.read_snapshot(), transfers)
-        draft = before.copy()
-        ids: dict[str, str] = {}
-        for transfer in transfers:
-            id = find_repeated_transfer(draft, transfer.request) or new_transfer_id(draft.transfers)
-            draft.transfers[id] = transfer
-            propose_rules_of(self.database, draft, id, transfer)
-            ids |= dict.fromkeys(transfer.roots.values(), id)
-        return review_files_to_share(
-            self.database, before, draft, ids, can_ask=self.can_ask, only_excluding=only_excluding
-        )
+
+        def review_with(following: dict[str, FileSelectionRules]) -> "SharingReview":
+            draft, ids = before.copy(), dict[str, str]()
+            add_exclusions(self.database, draft, following)
+            for transfer in transfers:
+                id = find_repeated_transfer(draft, transfer.request) or new_transfer_id(draft.transfers)
+                draft.transfers[id] = transfer
+                propose_rules_of(self.database, draft, id, transfer)
+                ids |= dict.fromkeys(transfer.roots.values(), id)
+            return review_files_to_share(
+                self.database, before, draft, ids, can_ask=self.can_ask, only_excluding=only_excluding
+            )._replace(following=following)
+
+        review = review_with({})
+        following = rules_that_follow(before, review.succession, roots) if review.succession.listed else {}
+        return review_with(following) if following else review
 
     def snapshot_with_daemon_transfers(self) -> LibrarySnapshot:
         """Returns a database snapshot that includes the daemon's transfers, even if it is not running."""
@@ -464,6 +474,11 @@ class Library:
         review = self.review_files_to_share(*requests)
         if faults := [selected.fault for selected in review.selections.values() if selected.fault]:
             raise Refused(". ".join(fault.removesuffix(".") for fault in faults))
+        for request in requests:
+            if isinstance(request, PublishCatalogueRequest):
+                from lanternfish.library.publication import require_possible_terms
+
+                require_possible_terms(self.database.choices, request, review.succession)
         if review.question and all(request.confirm != review.question.code for request in requests):
             raise review.question.to_refusal_error()
         return review

@@ -14,6 +14,7 @@ from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.cover_files import cover_fault
 from lanternfish.library.database import Database
 from lanternfish.library.descriptions import as_description
+from lanternfish.library.lasting_names import choose_lasting_names
 from lanternfish.library.requests import (
     CollectionDescription,
     PublishCatalogueRequest,
@@ -22,12 +23,18 @@ from lanternfish.library.requests import (
 )
 from lanternfish.library.spreadsheets import read_descriptions_from_csv
 from lanternfish.library.stated_rules import bind_rules
+from lanternfish.library.succession import Succession
 from lanternfish.library.validation import absolute_path, normalise_share_link, require_readable_path
 from lanternfish.library.wording import MAX_NAMES_SHOWN
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import KEEP_STORED_RULES, LOCAL_DISK, STAGING_FOLDER, EntryKind
 from lanternfish.store.selection import is_hidden_file, join_truncated
+
+CANNOT_ALLOW_MESSAGE = (
+    "An edition can be allowed only if your catalogue used to list it for one of these collections,"
+    " and it has no file that is excluded or left out now"
+)
 
 
 def interpret_publication(
@@ -72,8 +79,15 @@ def interpret_publication(
             raise Refused(f"{shown(path)} is not among the paths to publish.")
         return by_root[root]
 
-    paths = [*map(require_readable_path, by_root.values())] if must_exist else [*by_root.values()]
-    chosen = {*map(_root_of, named)}
+    paths, chosen = [*by_root.values()], {*map(_root_of, named)}
+    for root, path in by_root.items() if must_exist else ():
+        if root in chosen:
+            require_readable_path(path)
+        elif not os.access(path, os.R_OK):
+            raise Refused(
+                f"{shown(path)} is missing or unreadable. Connect its disk. If you have moved or renamed it,"
+                " give it to --without, and add its new path."
+            )
     rules = bind_rules(
         database,
         request,
@@ -123,6 +137,7 @@ def interpret_publication(
             if rules[path] != KEEP_STORED_RULES
         },
         exclude_as_is=True,
+        lasting_names={listed_as(path): name for path, name in request.lasting_names.items()},
         # If this request fails too, the next one must know what was left out on purpose.
         left_out=[
             *(str(_root_of(path)) for path in (*request.left_out, *request.without)),
@@ -142,6 +157,18 @@ def require_fit_cover(choices: LibrarySnapshot, request: PublishCatalogueRequest
     cover = as_description(request.descriptions.get(path, "")).cover
     if fault := cover and cover_fault(choices, path, cover, exclusion_rules_for_path(request, path)):
         raise Refused(f"{fault}.")
+
+
+def require_possible_terms(
+    choices: LibrarySnapshot, request: PublishCatalogueRequest, succession: Succession
+) -> None:
+    """Refuses, before a request is stored, the names and allowances that would keep it from being signed."""
+    if request.lasting_names:
+        choose_lasting_names(succession, request.paths, request.lasting_names)
+    if unknown := {*request.allow_editions}:
+        roots = [one.root or os.path.realpath(path) for path, one in succession.predecessors.items()]
+        if unknown - {one.link for root in roots for one in choices.issued_links_of_path(root) if one.listed}:
+            raise Refused(CANNOT_ALLOW_MESSAGE)
 
 
 def paths_dropped_by(choices: LibrarySnapshot, paths: Collection[str]) -> list[str]:

@@ -6,7 +6,7 @@ request's `confirm` has the code of each question that it answers, joined by das
 
 import hashlib
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -53,6 +53,16 @@ def damage_question(in_doubt: Mapping[Path, ContentId]) -> Question:
         f" copy: {_by_folder((path, None) for path in in_doubt)}.",
         hashlib.sha256(ascii(subject).encode()).hexdigest()[:CODE_CHARACTERS],
         "Repair any damage with `lanternfish verify`. If you made all these changes on purpose",
+    )
+
+
+def match_question(doubts: Sequence[str]) -> Question:
+    """Asks whether some folders have been matched with the right earlier collections."""
+    text = f"A collection keeps its description, licence and lasting link when it moves. {' '.join(doubts)}"
+    return Question(
+        text,
+        hashlib.sha256(ascii(text).encode()).hexdigest()[:CODE_CHARACTERS],
+        "If that is wrong, publish one change at a time, and add new collections last. If it is right",
     )
 
 

@@ -79,6 +79,8 @@ class Transfer(StoredRecord, frozen=True):
     follows: int = 0
     # The version of the newest edition from elsewhere that the user has agreed to sign over.
     supersedes: int = 0
+    # For a pending publication, the `key` of the collection that each path continues. See `succession.py`.
+    predecessors: dict[str, str] | None = None
 
     @property
     def has_pending_request(self) -> bool:
@@ -200,7 +202,7 @@ class SharedPathRecord(StoredRecord, frozen=True):
     has_early_link: bool = False
     # The new target of a redirected symbolic link, once the exclusions have been copied to that target.
     moved_to: str | None = None
-    # The metadata last entered for this path, kept in case the path skips an edition and is listed again.
+    # The metadata last entered for this path. Only formats up to 4 set this. See `succession.retired_in`.
     typed: CollectionDescription | None = None
     # The exclusions that were committed ahead of their request's review. See `first_withdrawal.py`.
     unreviewed: tuple[str, ...] = ()
@@ -258,6 +260,22 @@ class PublishedCollection(StoredRecord, frozen=True):
     # The files in the collection from which the catalogue's cover image or metadata were taken.
     quoted: tuple[str, ...] = ()
     document: str | None = None  # The hashes of the link's files. Earlier releases did not record it here.
+    id: str | None = None  # See `key`. Earlier releases knew a collection only by its path.
+    names: tuple[str, ...] = ()  # See `lasting_names`.
+
+    @property
+    def key(self) -> str:
+        """Identifies the collection from one edition to the next, wherever its folder is."""
+        return self.id or hashed_record_key(self.root)
+
+    @property
+    def name(self) -> str:
+        return os.path.basename(self.path)
+
+    @property
+    def lasting_names(self) -> tuple[str, ...]:
+        """Every name by which the collection could be cited, the latest first."""
+        return self.names or (self.name,)
 
 
 class PublishedEdition(StoredRecord, frozen=True):
@@ -271,6 +289,8 @@ class PublishedEdition(StoredRecord, frozen=True):
     listings: tuple[PublishedCollection, ...]
     public: bool = False
     number: int = 1  # Incremented by every publication, even one that changes nothing.
+    # The collections that only earlier editions listed. None if an earlier release signed this one.
+    retired: tuple[PublishedCollection, ...] | None = None
 
 
 class ExcludedFilesRecord(StoredRecord, frozen=True):

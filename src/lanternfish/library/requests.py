@@ -165,6 +165,7 @@ class PublishCatalogueRequest(RequestWithExclusionRules, tag="publish", frozen=T
     # Links of earlier editions that mirrors may go on serving, and those that they no longer may. Remembered.
     allow_editions: list[str] = []
     end_editions: list[str] = []
+    lasting_names: dict[str, str] = {}  # The name for a path's lasting link, even if another has had it.
     # The remaining fields are expanded into `paths` and `descriptions` before the request is stored.
     keep: bool = False  # Whether to also list every collection of the last edition.
     subfolders: list[str] = []  # Folders whose subfolders are each listed as a collection.

@@ -32,12 +32,14 @@ from lanternfish.library.damage import Survey, survey_files
 from lanternfish.library.database import Database
 from lanternfish.library.exclusion_rules import EffectiveExclusionRules
 from lanternfish.library.keys import refuse_to_share_secrets
+from lanternfish.library.likeness import Folder
 from lanternfish.library.path_rules import rules_including_pending
 from lanternfish.library.questions import (
     CODE_SEPARATOR,
     Question,
     damage_question,
     first_unanswered,
+    match_question,
     privacy_question,
 )
 from lanternfish.library.records import (
@@ -48,6 +50,7 @@ from lanternfish.library.records import (
     hashed_record_key,
 )
 from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest
+from lanternfish.library.succession import Succession, match_folders
 from lanternfish.library.unchanged import state_of_files, terms_of_scan
 from lanternfish.library.validation import refuse_if_excluded_by_parent
 from lanternfish.library.wording import MAX_NAMES_SHOWN
@@ -109,10 +112,16 @@ class SharingReview(NamedTuple):
     question: Question | None = None
     supersedes: int = 0  # The version of the newer edition that the question warns of, if any.
     is_strict: bool = False  # Whether every new file needs a confirmation or the waiver.
+    succession: Succession = Succession()  # Of the publication among the requests.
+    match_question: Question | None = None
+    following: Mapping[
+        str, FileSelectionRules
+    ] = {}  # The restrictions that follow its folders, by real path.
 
     def questions_as_json(self) -> dict[str, dict[str, str] | None]:
         """Returns the fields in which a preview has the questions."""
         asked = {"damage_question": self.damage_question, "question": self.privacy_question}
+        asked["match_question"] = self.match_question
         return {name: question.to_json() if question else None for name, question in asked.items()}
 
     def record_exclusions(self, database: Database, draft: LibrarySnapshot) -> None:
@@ -135,8 +144,10 @@ class SharingReview(NamedTuple):
             # If a symbolic link was redirected since the review, its new target was not reviewed, so none of
             # the target's files is approved.
             found = {root: self.comparisons.get(root, _UNREVIEWED) for root in transfer.roots.values()}
+            keys = {path: one.key for path, one in self.succession.predecessors.items()}
             draft.transfers[id] = replace(
                 transfer,
+                predecessors=None if isinstance(request, ShareRequest) else keys,
                 request=replace(request, all_new_files=False),
                 supersedes=MAX_EDITION_VERSION if request.all_new_files else self.supersedes,
                 approvals={root: one.approval for root, one in found.items() if not one.unchanged_link},
@@ -259,7 +270,17 @@ def review_files_to_share(
     covered = _digest(warning + restore, unwaived if withdrawn else unconfirmed)
     remarks = [(file.path, file.remark) for file in unconfirmed]
     privacy = privacy_question(warning, remarks, covered) if remarks else None
-    question = first_unanswered([damage if is_asked else None, privacy], answers)
+    succession = Succession()
+    for transfer in (draft.transfers[id] for id in {*transfers.values()}):
+        if isinstance(transfer.request, PublishCatalogueRequest):
+            folders = {
+                path: Folder(root, selections[root].selection.files, comparisons[root].survey.contents)
+                for path, root in transfer.roots.items()
+            }
+            same = {(root, one.unchanged_link) for root, one in comparisons.items() if one.unchanged_link}
+            succession = match_folders(database, before, folders, same)
+    match = match_question(succession.doubts) if succession.doubts else None
+    question = first_unanswered([damage if is_asked else None, match, privacy], answers)
     supersedes = newer.version if newer else before.outdating_version
     return SharingReview(
         selections,
@@ -272,6 +293,8 @@ def review_files_to_share(
         question,
         supersedes,
         is_strict,
+        succession=succession,
+        match_question=match,
     )
 
 

@@ -108,7 +108,7 @@ def export_descriptions(database: Database, usage: UsageTotals) -> str:
                 "subject": "; ".join(about.subject or ()),
                 COVER: listing.cover if item.cover else None,
                 "link": item.link,
-                "lasting_link": ListedCollection(key, item.name),
+                "lasting_link": ListedCollection(key, item.lasting_name),
                 "files": item.files,
                 "bytes": item.bytes,
                 **usage.describe(choices, listing),

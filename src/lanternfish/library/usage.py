@@ -8,22 +8,21 @@ import contextlib
 import msgspec
 
 from lanternfish.library.choices import LibrarySnapshot
-from lanternfish.library.records import PublishedCollection, hashed_record_key
+from lanternfish.library.records import PublishedCollection
 
 SAVED_USAGE_KEY = "bytes served"
 SIGNIFICANT_DIGITS = 2
 
 
 class UsageTotals:
-    """The bytes that have been served from each real path."""
+    """The bytes that have been served from each collection, by its `key`."""
 
     def __init__(self, saved: bytes | None) -> None:
         self._bytes: dict[str, int] = {}
         with contextlib.suppress(msgspec.DecodeError):
             self._bytes = msgspec.msgpack.decode(saved or b"", type=dict[str, int])
 
-    def add(self, root: str, size: int) -> None:
-        key = hashed_record_key(root)
+    def add(self, key: str, size: int) -> None:
         self._bytes[key] = self._bytes.get(key, 0) + size
 
     def encode(self) -> bytes:
@@ -31,7 +30,7 @@ class UsageTotals:
 
     def describe(self, choices: LibrarySnapshot, listing: PublishedCollection) -> dict[str, int]:
         """Returns a collection's rounded bytes, and the number of whole downloads that they amount to."""
-        served = self._bytes.get(hashed_record_key(listing.root), 0)
+        served = self._bytes.get(listing.key, 0)
         size = next((one.size for one in choices.issued_links_of_path(listing.root)), 0)
         return {"served_bytes": _rounded(served), "downloads": _rounded(round(served / size)) if size else 0}
 

@@ -65,7 +65,7 @@ def _link_listed_as(table: SubscriptionTable, uri: CatalogueUri, name: str) -> s
     with holding_whole_editions():
         known = table.get(uri)
         items = known.catalogue.collections if known and known.catalogue else ()
-        links = {item.link for item in items if composed(item.name) == composed(name)}
+        links = {item.link for item in items if composed(item.lasting_name) == composed(name)}
     if len(links) != 1:
         fault = "several collections" if links else "no collection"
         advice = (

@@ -35,7 +35,6 @@ from lanternfish.swarm.upload import Seeding
 
 PUBLISH_POLL_INTERVAL_S = 0.25
 USAGE_COUNT_INTERVAL_S = 60
-MAX_UNLISTED_NAMES_SHOWN = 20
 # After a start, the collections wait at least three times this long for ring relays that do not answer.
 SILENT_RING_PATIENCE_S = 40
 # The pause between lookups of a newer edition doubles from the first of these to the second.
@@ -87,10 +86,13 @@ class PublishTask(SeedingTask):
         """Adds what the collections' seeds send to the saved totals, until the task is stopped."""
 
         def sent_bytes() -> dict[Seeding, int]:
-            roots.update({seed.seeding: seed.offer.root for seed in self._seeds() if seed.seeding})
-            return {seeding: seeding.status(host.now)["sent_bytes"] for seeding in roots}
+            listed = {one.root: one.key for one in self._edition.listings} if self._edition else {}
+            for seed in self._seeds():
+                if seed.seeding and seed.offer.root in listed:
+                    keys.setdefault(seed.seeding, listed[seed.offer.root])
+            return {seeding: seeding.status(host.now)["sent_bytes"] for seeding in keys}
 
-        host, roots = self.host, dict[Seeding, str]()
+        host, keys = self.host, dict[Seeding, str]()
         counted = sent_bytes()
         while True:
             try:
@@ -100,9 +102,9 @@ class PublishTask(SeedingTask):
                 if used := [one for one in counted if counted[one] > before.get(one, 0)]:
                     totals = UsageTotals(host.load_saved_value(SAVED_USAGE_KEY))
                     for seeding in used:
-                        totals.add(roots[seeding], counted[seeding] - before.get(seeding, 0))
+                        totals.add(keys[seeding], counted[seeding] - before.get(seeding, 0))
                     host.save_value(SAVED_USAGE_KEY, totals.encode())
-            roots = {seeding: root for seeding, root in roots.items() if not seeding.closed}
+            keys = {seeding: key for seeding, key in keys.items() if not seeding.closed}
 
     async def _look_up_newest_pointer(self, uri: CatalogueUri) -> SignedEditionPointer | None:
         host, heard = self.host, list[SignedEditionPointer]()
@@ -222,14 +224,14 @@ class PublishTask(SeedingTask):
         return not self._paths_dropped_by(self.transfer)
 
     async def _issue(self, transfer: Transfer, readings: dict[str, links.ScannedPath]) -> str | None:
-        host, library, dropped = self.host, self.client.library, self._paths_dropped_by(transfer)
+        host, library = self.host, self.client.library
         # A home without a key begins a new catalogue, of which nobody can have an edition.
         if uri := await host.await_blocking_job("covers", partial(keys.catalogue_uri_if_any, library.home)):
             await self._look_for_newer_edition(uri)
         else:
             self.client.seeds.note_edition_lookup()
         draft = await host.await_blocking_job(
-            "covers", partial(editions.draft_edition, library, self.request, readings)
+            "covers", partial(editions.draft_edition, library, transfer, readings)
         )
         await self.client.run_library_transaction(
             partial(
@@ -242,7 +244,7 @@ class PublishTask(SeedingTask):
                 host.unix_time(host.now),
             )
         )
-        return f"No longer listed: {join_truncated(dropped, MAX_UNLISTED_NAMES_SHOWN)}." if dropped else None
+        return " ".join(draft.remarks) or None
 
     @property
     def error(self) -> str | None:

@@ -35,6 +35,7 @@ _REWORDINGS = [
         ", as in --to .*": "",
         "get it with --seed": "turn on seeding in Settings, and download it again",
         "get it without --seed": "turn off seeding in Settings before you download it again",
+        "use --cite-as": "choose “Describe”",
         "Give one with --title": "Fill in its title",
         r"repeat the command with --confirm \w+": "review the files, and tick the box that confirms them",
         "with every --exclude .* for none": "again, and leave out what is private",

@@ -14,8 +14,8 @@ const MAX_CSV_BYTES = 8_000_000;
 const EXPORT_LIFETIME_MS = 60_000; // The browser has this long to begin saving an export.
 const ROWS_PER_PAGE = 20;
 const STATUS_COLOURS = { new: "good", changed: "warm", removed: "bad" };
-const ANSWER_LABELS = { damage_question: "review.vouch", question: "review.confirm" };
-const PICTURE = /\.(jpe?g|png|gif|webp)$/i;
+const ANSWER_LABELS = { damage_question: "review.vouch", match_question: "review.match", question: "review.confirm" };
+const PICTURE = /\.(jpe?g|png|gif|webp|tiff?|bmp)$/i;
 
 const PublishModeTabs = ({ page }) => html`
   <div class="chips">
@@ -89,16 +89,16 @@ addEventListener("beforeunload", (event) => hasDraft && event.preventDefault());
 function Edition({ publication, hasEdition }) {
   const [draft, setDraft] = useRetainedState("draft", null, {});
   const [heading, setHeading] = useRetainedState("heading", null, {});
-  hasDraft = Object.keys(draft).length > 0;
+  hasDraft = Object.keys({ ...draft, ...heading }).length > 0;
   const [dialog, setDialog] = useState(null);
   const [unchecked, setUnchecked] = useState(0); // The number of changes that the daemon is still validating.
   const { act, busy: isActing, errorMessage } = useAction();
   const busy = isActing || unchecked > 0;
   const chooser = useRef();
   function request(changes) {
-    const { descriptions = {}, choices = {}, ...rest } = { keep: hasEdition, ...draft, ...changes };
+    const { descriptions = {}, choices = {}, lasting_names = {}, ...rest } = { keep: hasEdition, ...draft, ...changes };
     const listed = (table) => Object.fromEntries(Object.entries(table).filter(([path]) => !rest.without?.includes(path)));
-    return { ...rest, descriptions: listed(descriptions), choices: listed(choices) };
+    return { ...rest, descriptions: listed(descriptions), choices: listed(choices), lasting_names: listed(lasting_names) };
   }
   const isBegun = hasEdition || Object.keys(draft).length > 0;
   const { result: preview, error, isStale } = useQuery(isBegun && "preview_edition", request(), { every: null, version: publication?.state });
@@ -136,8 +136,10 @@ function Edition({ publication, hasEdition }) {
     if (rules.exclude.length > 0) await call("exclude", { path, exclude: rules.exclude });
     await change(setting("choices", path, rules));
   }
+  const citing = (path, name) => (old) => (name === undefined ? {} : { lasting_names: { ...old.lasting_names, [path]: name } });
+  const describing = (path, { lasting_name, ...fields }) => (old) => ({ ...setting("descriptions", path, fields)(old), ...citing(path, lasting_name)(old) });
   // A description that would keep its collection from being published is refused in its dialog.
-  const saveDescription = ({ path, trouble: before }, fields) => change(setting("descriptions", path, fields), ({ collections }) => {
+  const saveDescription = ({ path, trouble: before }, fields) => change(describing(path, fields), ({ collections }) => {
     const trouble = collections.find((one) => one.path === path)?.trouble;
     if (trouble && trouble !== before) throw new Error(trouble);
   });
@@ -149,9 +151,9 @@ function Edition({ publication, hasEdition }) {
   // The request lists exactly the paths that are on the screen, so that a subfolder created since the preview
   // is not published unseen.
   async function publish() {
-    const { descriptions, choices } = request();
+    const { descriptions, choices, lasting_names } = request();
     const naming = { title: terms.title.trim(), publisher: terms.publisher.trim() };
-    await call("publish", { ...terms, ...naming, paths: listed.map(({ path }) => path), left_out: draft.without, descriptions, choices, confirm, unattended: false });
+    await call("publish", { ...terms, ...naming, paths: listed.map(({ path }) => path), left_out: draft.without, descriptions, choices, lasting_names, confirm, unattended: false });
     discard();
     scrollTo(0, 0);
   }
@@ -169,17 +171,26 @@ function Edition({ publication, hasEdition }) {
       <${Describe} collection=${one} typed=${draft.descriptions?.[path]} rules=${draft.choices?.[path]} onSave=${(fields) => saveDescription(one, fields)} onClose=${close} />`);
     const review = () => setDialog(html`
       <${ReviewDialog} collection=${one} rules=${draft.choices?.[path]} onSave=${(rules) => saveRules(path, rules)} onClose=${close} />`);
-    const changes = status === "changed" ? ["added", "edited", "deleted", "damaged"].map((kind) => one[kind] && t(`publish.${kind}`, { count: one[kind] })) : [];
+    const counts = { ...one, deleted: one.deleted - one.withdrawn };
+    const changes = status === "changed" ? ["added", "edited", "deleted", "damaged"].map((kind) => counts[kind] && t(`publish.${kind}`, { count: counts[kind] })) : [];
+    const fields = one.fields.map((key) => t(`about.${key}`)).join(", ");
+    const former = one.former_lasting_name;
     return html`
-      <li key=${path} class="stack tight">
+      <li key=${status === "removed" ? `${path}/` : path} class="stack tight">
         <div class="actions">
           <h3 class="grow"><bdi>${about.title ?? name}</bdi> <span class="pill" data-tone=${STATUS_COLOURS[status]}>${t(`edition.${status}`)}</span></h3>
           ${status !== "removed" && [button("describe", describe), button("review", review), button("leave", act(() => change(adding("without", path))))]}
           ${status === "removed" && button("restore", act(() => change(restoring(path))))}
         </div>
         <small>${joinWithDots(path, status !== "removed" && filesAndSize(one.files, one.bytes), status === "new" && !one.cover && t("publish.noCover"),
-          ...changes, status === "changed" && one.described && t("publish.described"),
+          one.moved_from && t("publish.moved", { path: one.moved_from }), ...changes, fields && t("publish.described", { fields }),
+          one.lasting_name && one.lasting_name !== name && t("publish.citedAs", { name: one.lasting_name }),
           used?.served_bytes && t("publish.served", { size: size(used.served_bytes), count: used.downloads }))}</small>
+        ${former && html`
+          <div class="actions">
+            <p class="grow error">${t("publish.linkEnds", { name: former })}</p>
+            ${button("keepLink", act(() => change(citing(path, former))))}
+          </div>`}
         ${one.withdrawn > 0 && html`<p class="error">${t("publish.withdrawn", { count: one.withdrawn })}</p>`}
         ${trouble && html`<p class="error">${one.bad_names ? t("publish.badNames") : trouble}</p>`}
       </li>`;
@@ -189,6 +200,7 @@ function Edition({ publication, hasEdition }) {
   const [altered, unchanged] = [false, true].map((is) => collections.filter(({ status, trouble }) => is === (status === "unchanged" && !trouble)));
   const listed = collections.filter(({ status }) => status !== "removed");
   const found = collections.length > 1 && words.trim() ? withWords(collections, words) : null;
+  const isRenamed = ["title", "publisher"].some((name) => terms[name].trim() !== (preview?.[name] ?? ""));
   const field = (name) => ({ value: terms[name], onInput: ({ target }) => setHeading({ ...heading, [name]: target.value }) });
   return html`
     <section class="panel stack" aria-labelledby="edition">
@@ -205,7 +217,7 @@ function Edition({ publication, hasEdition }) {
       ${(isStale || busy) && html`<${Busy}>${t("publish.comparing")}<//>`}
       ${isBegun && preview && !isStale && !busy && html`
         <p role="status">
-          ${altered.length ? joinWithDots(...Object.keys(STATUS_COLOURS).map((kind) => preview.counts[kind] && t(`news.${kind}Count`, { count: preview.counts[kind] }))) : t("publish.same")}
+          ${altered.length ? joinWithDots(...Object.keys(STATUS_COLOURS).map((kind) => preview.counts[kind] && t(`news.${kind}Count`, { count: preview.counts[kind] }))) : t(isRenamed ? "publish.renamed" : "publish.same")}
         </p>`}
       ${isBegun && preview?.skipped.length > 0 && html`<p id="skipped" dir="auto">${t("publish.skipped", { names: preview.skipped.join(", ") })}</p>`}
       ${collections.length > 1 && html`
@@ -265,10 +277,10 @@ function Rows({ id, collections, row }) {
     ${shown < sorted.length && html`<button class="centred" onClick=${() => setShown(shown + 10 * ROWS_PER_PAGE)}>${t("common.more")}</button>`}`;
 }
 
-function Describe({ collection: { path, name, about, cover }, typed, rules, onSave, onClose }) {
+function Describe({ collection: { path, name, about, cover, lasting_name }, typed, rules, onSave, onClose }) {
   const pictures = useQuery("preview", { path, ...rules }, { every: null }).result?.files.names.filter((one) => PICTURE.test(one)) ?? [];
   // The preview has no description of a collection that is in trouble, but the draft still has what was typed.
-  const known = { ...typed, ...about, cover: cover ?? typed?.cover };
+  const known = { ...typed, ...about, cover: cover ?? typed?.cover, lasting_name };
   const before = { ...known, subject: known.subject?.join("; ") };
   const field = (key, attributes) => html`
     <${Field} label=${t(`about.${key}`)} name=${key} defaultValue=${before[key] ?? ""} ...${attributes} />`;
@@ -288,7 +300,7 @@ function Describe({ collection: { path, name, about, cover }, typed, rules, onSa
       </div>
       ${field("subject", { hint: t("hint.subject") })} ${field("cover", { list: "pictures", hint: t("hint.cover") })}
       <datalist id="pictures">${pictures.map((one) => html`<option value=${one}></option>`)}</datalist>
-      <details><summary>${t("collection.more")}</summary><div class="pair">${OTHER_FIELDS.map((key) => field(key))}</div></details>
+      <details><summary>${t("collection.more")}</summary><div class="pair">${[...OTHER_FIELDS, "lasting_name"].map((key) => field(key))}</div></details>
     <//>`;
 }
 

@@ -1,0 +1,116 @@
+"""Finds the folders that hold most of an earlier collection's files. Everything here blocks."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Mapping
+from pathlib import Path
+from typing import NamedTuple
+
+from lanternfish.library.contents import ContentId, content_of_hashed, read_content
+from lanternfish.store import join_manifest_path
+from lanternfish.store.disk import FileStat
+from lanternfish.store.hashes import HashedFile, HashesByPath
+from lanternfish.store.selection import PathComponents
+
+# If names and dates do not show where a collection is, only this many of its files are sought by content.
+MAX_FILES_SOUGHT = 15
+
+# A file's size, with its name or its date. A copy keeps the name, and a renaming keeps the date.
+_Trait = tuple[int, str | int]
+
+
+class Folder(NamedTuple):
+    """The files that a request would list for one path."""
+
+    root: str
+    files: Mapping[PathComponents, FileStat]
+    contents: Mapping[str, ContentId]  # Of the files that have been read already, by name.
+
+
+class Likeness(NamedTuple):
+    """A path that holds most of the files which tell a collection from the others."""
+
+    key: str
+    path: str
+    is_distinct: bool  # False if other collections had all of those files too.
+    closeness: float  # From 0 to 1, for the same files and no others.
+    is_weak: bool  # Whether it lacks most of their bytes, or they are only a part of something larger.
+
+
+def find_likenesses(
+    collections: Mapping[str, HashesByPath], others: Iterable[HashesByPath], folders: Mapping[str, Folder]
+) -> Iterator[Likeness]:
+    """A file that several of the `collections` and the `others` had, such as a licence, proves nothing."""
+    holders, stamps = Counter[tuple[str, bytes]](), defaultdict[tuple[str, int, int], set[bytes]](set)
+    for hashes in (*collections.values(), *others):
+        for name, file in hashes.items():
+            holders[name, file.piece_hashes] += 1
+            stamps[_stamp(name, file)].add(file.piece_hashes)
+    finder = _Finder(folders)
+    for key, hashes in collections.items():
+        own = [name for name, file in hashes.items() if file.size and holders[name, file.piece_hashes] == 1]
+        names = sorted(own or hashes)
+        found = defaultdict[str, list[str]](list)
+        for name in names:
+            if len(stamps[stamp := _stamp(name, hashes[name])]) == 1:
+                for path in finder.paths_with_stamp.get(stamp, ()):
+                    found[path].append(name)
+        if not any(2 * len(held) > len(names) for held in found.values()):
+            names, found = names[:: 1 + len(names) // (MAX_FILES_SOUGHT + 1)], defaultdict(list)
+            for name in names:
+                for path in finder.paths_with_content(name, hashes[name]):
+                    found[path].append(name)
+        for path, held in sorted(found.items()):
+            if 2 * len(held) > len(names):
+                files = folders[path].files
+                lacks_bytes = 2 * sum(hashes[one].size for one in held) < sum(
+                    hashes[one].size for one in names
+                )
+                is_part = len(files) > len(hashes) and not any(tuple(one.split("/")) in files for one in held)
+                closeness = len(held) / len(names) * len(hashes) / max(len(hashes), len(files))
+                yield Likeness(key, path, bool(own), closeness, lacks_bytes or is_part)
+
+
+def has_any_of(hashes: HashesByPath, folder: Folder) -> bool:
+    """Whether a folder has one of a collection's files, under the same name."""
+    named = ((hashes.get("/".join(parts)), parts, stat) for parts, stat in folder.files.items())
+    alike = [(old, parts, stat) for old, parts, stat in named if old and old.size == stat.size > 0]
+    return any(
+        read_content(join_manifest_path(Path(folder.root), *parts), stat) == content_of_hashed(old)
+        for old, parts, stat in alike[:MAX_FILES_SOUGHT]
+    )
+
+
+def _stamp(name: str, file: HashedFile | FileStat) -> tuple[str, int, int]:
+    return name.rpartition("/")[2], file.size, file.modified
+
+
+class _Finder:
+    """Looks files up in a request's folders, and reads those of each trait at most once."""
+
+    def __init__(self, folders: Mapping[str, Folder]) -> None:
+        self._folders = folders
+        self.paths_with_stamp = defaultdict[tuple[str, int, int], set[str]](set)
+        self._unread = defaultdict[_Trait, list[tuple[str, PathComponents]]](list)
+        self._paths_with_content = defaultdict[ContentId | None, set[str]](set)
+        for path, folder in folders.items():
+            for parts, stat in folder.files.items():
+                name, size, modified = stamp = _stamp("/".join(parts), stat)
+                self.paths_with_stamp[stamp].add(path)
+                self._unread[size, name].append((path, parts))
+                self._unread[size, modified].append((path, parts))
+
+    def paths_with_content(self, name: str, file: HashedFile) -> set[str]:
+        name, size, modified = _stamp(name, file)
+        paths = self._paths_with_content[content_of_hashed(file)]
+        self._read((size, name))
+        if not paths:
+            self._read((size, modified))
+        return paths
+
+    def _read(self, trait: _Trait) -> None:
+        for path, parts in self._unread.pop(trait, ()):
+            root, files, contents = self._folders[path]
+            place = join_manifest_path(Path(root), *parts)
+            self._paths_with_content[contents.get("/".join(parts)) or read_content(place, files[parts])].add(
+                path
+            )

@@ -1,0 +1,264 @@
+"""Matches each path of a publication, one to one, with the earlier collection that it continues.
+
+A path is matched by most of a collection's files, or else by its path, or else by its name. The description,
+the rules, the allowed editions, the lasting link and the usage all follow this one match, which is made when
+the request is reviewed. Where the evidence is unclear, the owner is asked. Every function here blocks.
+"""
+
+import os
+from collections import Counter
+from collections.abc import Collection, Mapping
+from functools import cache
+from itertools import groupby
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from lanternfish.library.choices import LibrarySnapshot
+from lanternfish.library.database import Database
+from lanternfish.library.likeness import Folder, Likeness, find_likenesses, has_any_of
+from lanternfish.library.lineage import last_published_catalogue
+from lanternfish.library.records import PublishedCollection, SharedPathRecord, hashed_record_key
+from lanternfish.manifest import shown
+from lanternfish.store import KEEP_STORED_RULES, FileSelectionRules
+from lanternfish.store.hashes import HashesByPath
+
+
+class Succession(NamedTuple):
+    """The collections that editions have listed, and the one that each of a request's paths continues."""
+
+    listed: tuple[PublishedCollection, ...] = ()  # By the last edition.
+    retired: tuple[PublishedCollection, ...] = ()
+    predecessors: Mapping[str, PublishedCollection] = {}
+    doubts: tuple[str, ...] = ()  # A sentence for each guess.
+
+    @property
+    def dropped(self) -> list[PublishedCollection]:
+        """The last edition's collections that no path continues."""
+        continued = {one.key for one in self.predecessors.values()}
+        return [one for one in self.listed if one.key not in continued]
+
+
+def recall_succession(database: Database, choices: LibrarySnapshot, keys: Mapping[str, str]) -> Succession:
+    """Rebuilds a match from the `keys` that its transfer has stored."""
+    if choices.published_edition:
+        listed = choices.published_edition.listings
+    else:  # On a new computer, only the catalogue is known, and no path.
+        last = last_published_catalogue(database)
+        listed = tuple(
+            PublishedCollection(
+                one.name, "", one.link, id=hashed_record_key(one.link), names=(one.lasting_name,)
+            )
+            for one in (last.collections if last else ())
+        )
+    retired = retired_in(choices)
+    known = {one.key: one for one in (*retired, *listed)}
+    return Succession(listed, retired, {path: known[key] for path, key in keys.items() if key in known})
+
+
+def retired_in(choices: LibrarySnapshot) -> tuple[PublishedCollection, ...]:
+    """Returns the collections that only earlier editions listed. Up to format 4, only their paths knew."""
+    if not (edition := choices.published_edition):
+        return ()
+    if edition.retired is not None:
+        return edition.retired
+    current = {hashed_record_key(one.root) for one in edition.listings}
+    moved = {link for key in current & choices.paths.keys() for link in choices.paths[key].past_links}
+    issuers = Counter(link for path in choices.paths.values() for link in path.past_links)
+    found = []
+    for key, path in choices.paths.items():
+        link = next((one.link for one in path.links if one.listed), "")
+        if path.root and (link or path.typed) and key not in current and hashed_record_key(link) not in moved:
+            # If the collection has also been elsewhere, its description may have been retracted there.
+            typed = path.typed if issuers[hashed_record_key(link)] < 2 else None
+            found.append(PublishedCollection(path.root, path.root, link, typed))
+    return tuple(found)
+
+
+def match_folders(
+    database: Database,
+    choices: LibrarySnapshot,
+    folders: Mapping[str, Folder],
+    unchanged: Collection[tuple[str, str]],
+) -> Succession:
+    """`unchanged` has the real path and the link of each folder that is known to have that link's files."""
+    known = recall_succession(database, choices, {})
+    matcher = _Matcher(database, choices, folders)
+    for one in known.listed:
+        if (path := matcher.place_of(one)) and (folders[path].root, one.link) in unchanged:
+            matcher.settle(one, path)
+    if not choices.published_edition:
+        matcher.match_by_totals(known.listed)
+    matcher.match_by_files(known.listed, known.retired)
+    matcher.match_by_path(known.listed, is_retired=False)
+    matcher.match_by_name(known.listed)
+    matcher.match_by_path(known.retired[::-1], is_retired=True)
+    return known._replace(predecessors=matcher.matches, doubts=matcher.describe_doubts())
+
+
+class _Matcher:
+    """Each step matches only what the steps before it have left over."""
+
+    def __init__(self, database: Database, choices: LibrarySnapshot, folders: Mapping[str, Folder]) -> None:
+        self._database, self._choices, self._folders = database, choices, folders
+        self._paths = {folder.root: path for path, folder in folders.items()}
+        self._load = cache(database.file_hashes_of_link)
+        self._taken: set[str] = set()
+        self._rivals: dict[str, PublishedCollection] = {}  # What a path may be, on unclear evidence.
+        self._unproven: set[str] = set()  # Paths that have none of their predecessor's files.
+        self.matches: dict[str, PublishedCollection] = {}
+
+    def place_of(self, one: PublishedCollection) -> str | None:
+        return one.path if one.path in self._folders else self._paths.get(one.root)
+
+    def settle(self, one: PublishedCollection, path: str) -> bool:
+        if is_free := self._is_free(one.key, path):
+            self.matches[path] = one
+            self._taken.add(one.key)
+        return is_free
+
+    def match_by_totals(self, listed: Collection[PublishedCollection]) -> None:
+        """Without a record of the files, a catalogue still tells their number, their bytes and some names."""
+        last, by_link = last_published_catalogue(self._database), {one.link: one for one in listed}
+        by_totals: dict[tuple[int, int], list[str]] = {}
+        for path, (_, files, _) in self._folders.items() if last else ():
+            by_totals.setdefault((len(files), sum(one.size for one in files.values())), []).append(path)
+        pairs = [
+            (item.link, path)
+            for item in (last.collections if last else ())
+            for path in by_totals.get((item.files, item.bytes), ())
+            if item.names and all(tuple(name.split("/")) in self._folders[path].files for name in item.names)
+        ]
+        counts = Counter(one for pair in pairs for one in pair)
+        for link, path in pairs:
+            if counts[link] == counts[path] == 1 and link in by_link:
+                self.settle(by_link[link], path)
+
+    def match_by_files(
+        self, listed: Collection[PublishedCollection], retired: Collection[PublishedCollection]
+    ) -> None:
+        if not (free := {path: one for path, one in self._folders.items() if path not in self.matches}):
+            return
+        sought = {one.key: one for one in listed if one.key not in self._taken}
+        may_have_moved = sought and {*map(self.place_of, sought.values())} != free.keys()
+        others = [self._files_of(one) for one in listed if may_have_moved and one.key in self._taken]
+        self._match_alike(sought, others, free)
+        # A retired collection may be an older copy of a listed one, whose own folder it must not take.
+        claimed = {self.place_of(one) for one in listed if one.key not in self._taken}
+        if retired and (free := {path: free[path] for path in free.keys() - self.matches.keys() - claimed}):
+            self._match_alike({one.key: one for one in retired}, [*map(self._files_of, listed)], free)
+
+    def _match_alike(
+        self,
+        sought: Mapping[str, PublishedCollection],
+        others: list[HashesByPath],
+        free: Mapping[str, Folder],
+    ) -> None:
+        def rank(like: Likeness) -> tuple[bool, bool, float, bool]:
+            one = sought[like.key]
+            has_name = one.name == os.path.basename(like.path)
+            return like.is_distinct, self.place_of(one) == like.path, like.closeness, has_name
+
+        files = {key: self._files_of(one) for key, one in sought.items()}
+        ranked = sorted(find_likenesses(files, others, free) if files else (), key=rank, reverse=True)
+        for (_, has_path, _, has_name), equals in groupby(ranked, rank):
+            likes = [like for like in equals if self._is_free(like.key, like.path)]
+            counts = Counter(one for like in likes for one in like[:2])
+            for key, path, _, _, is_weak in likes:
+                if counts[key] == counts[path] == 1 and (has_path or has_name or not is_weak):
+                    self.settle(sought[key], path)
+                    # What is left in the old place may be the collection, and this path an unedited copy.
+                    left = None if has_path else self.place_of(sought[key])
+                    if left and any(
+                        tuple(name.split("/")) in self._folders[left].files for name in files[key]
+                    ):
+                        self._rivals[left] = sought[key]
+                elif (typed := sought[key].typed) and typed.specified_elements():
+                    self._rivals[path] = sought[key]
+        for path in self.matches.keys() & self._rivals.keys():
+            del self._rivals[path]
+
+    def match_by_path(self, collections: Collection[PublishedCollection], *, is_retired: bool) -> None:
+        for one in collections:
+            if (path := self.place_of(one)) and self.settle(one, path) and is_retired:
+                self._require_a_common_file(one, path)
+
+    def match_by_name(self, listed: Collection[PublishedCollection]) -> None:
+        paths = [path for path in self._folders if path not in self.matches]
+        names, by_name = Counter(map(os.path.basename, paths)), {os.path.basename(one): one for one in paths}
+        free = (one for one in listed if one.key not in self._taken and names[one.name] == 1)
+        gone = [one for one in free if not (one.root and os.path.exists(one.path))]
+        counts = Counter(one.name for one in gone)
+        for one in gone:
+            if counts[one.name] == 1 and self.settle(one, by_name[one.name]):
+                self._require_a_common_file(one, by_name[one.name])
+
+    def describe_doubts(self) -> tuple[str, ...]:
+        doubts = []
+        for path in sorted(self._rivals.keys() | self._unproven):
+            taken, rival = self.matches.get(path), self._rivals.get(path)
+            guess = (
+                f"the collection that was listed from {shown(taken.path)}" if taken else "a new collection"
+            )
+            if path in self._unproven:
+                doubts.append(f"{shown(path)} would count as {guess}, although its files are different.")
+            elif rival and rival is not taken:
+                doubts.append(
+                    f"{shown(path)} would count as {guess}, although it resembles the one that was listed"
+                    f" from {shown(rival.path)}."
+                )
+        return tuple(doubts)
+
+    def _require_a_common_file(self, one: PublishedCollection, path: str) -> None:
+        if (files := self._files_of(one)) and not has_any_of(files, self._folders[path]):
+            self._unproven.add(path)
+
+    def _is_free(self, key: str, path: str) -> bool:
+        return key not in self._taken and path not in self.matches
+
+    def _files_of(self, one: PublishedCollection) -> HashesByPath:
+        return self._load(document) if (document := self._choices.document_of_listing(one)) else {}
+
+
+def rules_that_follow(
+    choices: LibrarySnapshot, succession: Succession, roots: Mapping[str, str]
+) -> dict[str, FileSelectionRules]:
+    """Returns the restrictions to add, by real path, where a path holds another collection than it did.
+
+    The exclusions of both places apply. Hidden files go out only if the collection itself has had them.
+    """
+
+    def stored(root: str) -> FileSelectionRules:
+        return choices.paths.get(hashed_record_key(root), SharedPathRecord()).rules or KEEP_STORED_RULES
+
+    added, occupied = {}, {one.root for one in succession.listed}
+    for path, root in roots.items():
+        before = succession.predecessors.get(path)
+        if (before.root not in ("", root) and before.path != path) if before else root in occupied:
+            own = stored(before.root) if before else KEEP_STORED_RULES
+            patterns = sorted({*filter(None, own.exclude or ())} - choices.own_exclusion_patterns(root))
+            hidden = False if stored(root).hidden and not own.hidden else None
+            if patterns or hidden is False:
+                added[root] = FileSelectionRules(hidden, tuple(patterns) or None)
+    return added
+
+
+def move_listed_links(
+    draft: LibrarySnapshot,
+    before: Mapping[str, SharedPathRecord],
+    root: str,
+    origin: PublishedCollection | None,
+) -> None:
+    """Makes a path's earlier listed links those of the collection that has just come to it, in a transaction.
+
+    `before` has the paths' records as they were before any of the edition's links was issued.
+    """
+    path = draft.paths[key := hashed_record_key(root)]
+    old = before.get(hashed_record_key(origin.root if origin else ""), SharedPathRecord())
+    latest, *rest = path.links
+    links = {one.link: replace(one, listed=False) for one in rest}
+    for one in old.links:
+        if one.listed and one.link != latest.link:
+            links[one.link] = replace(links.get(one.link) or replace(one, whole=False), listed=True)
+    past = dict.fromkeys((*path.past_links, *map(hashed_record_key, links)))
+    draft.paths[key] = replace(path, links=(latest, *links.values()), past_links=tuple(past))

@@ -1,0 +1,214 @@
+"""Each folder is matched once with the earlier editions, and all that belongs to a collection follows it."""
+
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfish.library.lineage import last_published_catalogue
+from lanternfish.library.records import SINGLE_ROW_KEY, hashed_record_key
+from lanternfish.library.requests import CollectionDescription
+from lanternfish.runtime import Refused
+from tests.client.test_reconciling import confirm, settle
+from tests.store.rig import put
+
+INTERVIEWS = {"1.wav": b"first voice", "2.wav": b"second voice", "3.wav": b"third voice"}
+MAPS = {"north.tif": b"north", "south.tif": b"south"}
+
+
+@pytest.fixture
+def top(owner):
+    top = owner.folder / "holdings"
+    typed = {
+        str(put(top / "box-1", INTERVIEWS)): {"rights": "Restricted"},
+        str(put(top / "box-2", MAPS)): {"rights": "Public domain"},
+    }
+    publish(owner, top, descriptions=typed)
+    return top
+
+
+def terms(top):
+    return {"subfolders": [str(top)], "title": "Harbour", "public": True}
+
+
+def entries(owner):
+    return {
+        one.lasting_name: one for one in last_published_catalogue(owner.client.library.database).collections
+    }
+
+
+def publish(owner, top, **params):
+    """Returns the licences, by the names in the lasting links."""
+    owner.do("publish", **terms(top), **params)
+    return {name: one.to_dublin_core().rights for name, one in entries(owner).items()}
+
+
+def answer(owner, top, doubt):
+    with pytest.raises(Refused, match=doubt) as refusal:
+        publish(owner, top, all_new_files=True)
+    code = owner.call("preview_edition", **terms(top))["match_question"]["code"]
+    assert str(refusal.value).endswith(code)
+    return publish(owner, top, confirm=code)
+
+
+def cited(owner, name):
+    catalogue = owner.client.choices.published_edition
+    link = owner.call("cite", link=catalogue.listings[0].link, catalogue=catalogue.link, name=name)
+    return owner.call("resolve", link=link)["link"]
+
+
+def renumber(top):
+    (top / "box-2").rename(top / "box-3")
+    (top / "box-1").rename(top / "box-2")
+
+
+@pytest.mark.parametrize("files", ["as they were", "without their dates", "renamed too"])
+def test_renumbered_folders_keep_their_licences_and_take_over_no_link(owner, top, files):
+    before = last_published_catalogue(owner.client.library.database)
+    renumber(top)
+    for file in [*top.glob("*/*")]:
+        if files == "without their dates":
+            os.utime(file, (1, 1))
+        elif files == "renamed too":
+            file.rename(file.with_name(f"{file.parent.name}_{file.name}"))
+    rows = owner.call("preview_edition", **terms(top))["collections"]
+    keys = "name", "status", "former_lasting_name", "fields"
+    assert [[*map(row.get, keys)] for row in rows] == [
+        ["box-2", "changed", "box-1", []],
+        ["box-3", "changed", "box-2", []],
+    ]
+    assert publish(owner, top) == {"2~box-2": "Restricted", "box-3": "Public domain"}
+    notice = owner.call("summary", id="Harbour")["notice"]
+    assert "and not in 'box-2'" in notice and "No longer listed" not in notice
+    with pytest.raises(Refused, match="no collection named"):
+        cited(owner, "box-2")
+    assert not any(
+        last_published_catalogue(owner.client.library.database).links_dropped_since(before).values()
+    )
+
+
+def test_a_renamed_folder_may_go_on_being_cited_by_its_old_name(owner, top):
+    renumber(top)
+    with pytest.raises(Refused, match="cannot be the name"):
+        publish(owner, top, lasting_names={str(top / "box-2"): ""})
+    publish(owner, top, lasting_names={str(top / "box-2"): "box-1", str(top / "box-3"): "box-2"})
+    (top / "box-3").rename(top / "maps")
+    assert publish(owner, top) == {"box-1": "Restricted", "box-2": "Public domain"}
+    assert entries(owner)["box-2"].name == "maps" and cited(owner, "box-2") == entries(owner)["box-2"].link
+    with pytest.raises(Refused, match="has the name 'box-1'"):
+        owner.call("publish", **terms(top), lasting_names={str(top / "maps"): "box-1"})
+
+
+def test_a_namesake_never_takes_over_a_lasting_link(owner, top):
+    original = cited(owner, "box-1")
+    other = put(owner.folder / "annex" / "box-1", {"1.wav": b"another"}).parent
+    assert publish(owner, other, keep=True) == {
+        "box-1": "Restricted",
+        "2~box-1": None,
+        "box-2": "Public domain",
+    }
+    assert cited(owner, "box-1") == original
+    for _ in range(2):
+        assert publish(owner, other) == {"2~box-1": None}
+    assert publish(owner, top) == {"box-1": "Restricted", "box-2": "Public domain"}
+
+
+def test_a_retracted_licence_does_not_return_with_the_folder(owner, top):
+    spare = top.rename(owner.folder / "spare")
+    publish(owner, spare, descriptions={str(spare / "box-2"): {"rights": "No reuse"}})
+    assert publish(owner, spare.rename(top))["box-2"] == "No reuse"
+
+
+def test_a_home_of_format_4_forgets_a_stale_licence_and_an_ambiguous_name(owner, top):
+    spare = top.rename(owner.folder / "spare")
+    namesake = str(put(owner.folder / "annex" / "box-1", {"other": b"other"}))
+    publish(owner, spare, paths=[namesake], descriptions={str(spare / "box-2"): {"rights": "No reuse"}})
+    with owner.client.library.database.transaction() as draft:
+        listings = tuple(replace(one, id=None, names=()) for one in draft.published_edition.listings)
+        draft.editions[SINGLE_ROW_KEY] = replace(draft.published_edition, listings=listings, retired=None)
+        key = hashed_record_key(top / "box-2")
+        draft.paths[key] = replace(draft.paths[key], typed=CollectionDescription(rights="Public domain"))
+    assert publish(owner, spare.rename(top)) == {"2~box-1": "Restricted", "box-2": "No reuse"}
+
+
+def test_allowed_editions_and_usage_follow_a_collection(owner, reader, top):
+    old = cited(owner, "box-1")
+    reader.do("get", link=old, to=str(reader.folder / "out"))
+    owner.sim.run(70)
+    used = owner.call("usage")[str(top / "box-1")]["served_bytes"]
+    put(top / "box-1", {"3.wav": b"corrected"})
+    publish(owner, top, allow_editions=[old])
+    renumber(top)
+    for place in "larger disk", "holdings":
+        publish(owner, top := top.rename(owner.folder / place))
+        allowed = {one.name: [each.link for each in one.earlier or ()] for one in entries(owner).values()}
+        assert allowed == {"box-2": [old], "box-3": []}
+    assert used and [one["served_bytes"] for one in owner.call("usage").values()] == [used, 0]
+    assert owner.call("preview_edition", keep=True, end_editions=[old])["collections"][0]["fields"] == [
+        "allowed_editions"
+    ]
+    publish(owner, top, end_editions=[old])
+    assert not entries(owner)["2~box-2"].earlier
+    publish(owner, top, allow_editions=[old])
+    assert entries(owner)["2~box-2"].earlier
+    publish(owner, top, exclude=["3.wav"])
+    assert f"Mirrors may no longer serve: {old}" in owner.call("summary", id="Harbour")["notice"]
+
+
+def test_a_moved_folder_keeps_its_exclusions_and_gets_no_strangers_hidden_flag(owner, top):
+    put(top, {"box-1/names.csv": b"private", "box-1/1.bak": b"unredacted", "box-2/.index": b"meant"})
+    publish(
+        owner, top, choices={str(top / "box-1"): {"exclude": ["*.csv"]}, str(top / "box-2"): {"hidden": True}}
+    )
+    renumber(top)
+    publish(owner, top, all_new_files=True)
+    assert settle(owner) == {*INTERVIEWS, *MAPS}
+    confirm(owner, "publish", **terms(top), lift_exclusions=True)
+    assert "names.csv" in settle(owner)
+
+
+def test_files_that_all_collections_have_prove_nothing(owner, top):
+    forms = put(owner.folder / "forms", {f"form {n}": b"a long form %d" % n * 9 for n in range(9)})
+    for box in "box-1", "box-2":
+        shutil.copytree(forms, top / box, dirs_exist_ok=True)
+    publish(owner, top)
+    shutil.rmtree(top / "box-2")
+    put(Path(shutil.copytree(forms, top / "diaries")), {"diary": b"diary"})
+    assert publish(owner, top) == {"box-1": "Restricted", "diaries": None}
+
+
+def test_a_copy_beside_its_original_is_a_new_collection(owner, top):
+    shutil.copytree(top / "box-2", top / "a copy")
+    put(top / "box-2", {"east.tif": b"east"})
+    assert publish(owner, top) == {"a copy": None, "box-1": "Restricted", "box-2": "Public domain"}
+
+
+def test_two_equal_successors_are_a_question(owner, top):
+    shutil.copytree((top / "box-2").rename(top / "one"), top / "two")
+    assert answer(owner, top, "resembles") == {"box-1": "Restricted", "one": None, "two": None}
+
+
+def test_a_split_is_a_question(owner, top):
+    (top / "box-1").rename(top / "most")
+    os.renames(top / "most" / "3.wav", top / "box-1" / "3.wav")
+    assert answer(owner, top, "box-1 would count as a new") == {
+        "most": "Restricted",
+        "2~box-1": None,
+        "box-2": "Public domain",
+    }
+
+
+def test_a_name_alone_is_a_question(owner, top):
+    shutil.rmtree(top)
+    other = put(owner.folder / "annex" / "box-2", {"north.tif": b"NORTH"}).parent
+    assert answer(owner, other, "its files are different") == {"box-2": "Public domain"}
+
+
+def test_a_preview_names_each_field_that_changes(owner, top):
+    typed = {str(top / "box-1"): {"rights": "", "title": "Voices"}}
+    assert owner.call("preview_edition", keep=True, descriptions=typed)["collections"][0]["fields"] == [
+        "title",
+        "rights",
+    ]
