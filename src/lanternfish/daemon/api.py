@@ -33,6 +33,7 @@ from lanternfish.library.earlier_editions import find_earlier_edition
 from lanternfish.library.library import NO_SUCH_TRANSFER_MESSAGE
 from lanternfish.library.requests import NonNegativeCount, Request
 from lanternfish.library.spreadsheets import export_descriptions
+from lanternfish.library.stated_rules import refuse_empty_pattern
 from lanternfish.library.usage import SAVED_USAGE_KEY, UsageTotals
 from lanternfish.library.validation import (
     absolute_path,
@@ -296,12 +297,7 @@ class Api:
             ),
             requests.BackUpCatalogueKey,
         )
-        self.register_handler(
-            lambda query: client.run_library_transaction(
-                partial(library.exclude_files, query), f"validating {query.path}"
-            ),
-            requests.ExcludeFiles,
-        )
+        self.register_handler(self._exclude, requests.ExcludeFiles)
 
     def register_handler(self, handler: Callable[[Any], Awaitable[Any]], *kinds: type[Request]) -> None:
         """Registers a handler for these types of request."""
@@ -484,6 +480,11 @@ class Api:
         return await self._host.await_blocking_job(
             queue, partial(list_files, contents, query.indices, query.search, query.offset, query.limit)
         )
+
+    async def _exclude(self, query: requests.ExcludeFiles) -> None:
+        excluding = partial(self._client.library.exclude_files, query)
+        await self._client.run_library_transaction(excluding, f"validating {query.path}")
+        refuse_empty_pattern(query.exclude)  # Only now, so that the other patterns are in force.
 
     async def _preview(self, query: PreviewShare) -> dict[str, Any]:
         library = self._client.library

@@ -56,7 +56,7 @@ from lanternfish.library.requests import (
     states_exclusions,
 )
 from lanternfish.library.roles import SeedingRoleLocks, seeding_roles_of
-from lanternfish.library.stated_rules import bind_rules, refuse_empty_pattern
+from lanternfish.library.stated_rules import bind_rules
 from lanternfish.library.validation import (
     absolute_path,
     errors_as_refusals,
@@ -212,7 +212,6 @@ class Library:
                 _only_added_patterns(ShareRequest(request.path, exclude=request.exclude))
             )
             self._commit_exclusions([share], self.review_files_to_share(share, only_excluding=True))
-        refuse_empty_pattern(request.exclude)
 
     def _commit_exclusions(self, shares: Sequence[ShareRequest], review: "SharingReview") -> None:
         roots = {root: share.selection_rules for share in shares for root in _roots_of(share).values()}
