@@ -203,6 +203,9 @@ class MemoryDisk:
         first, second = self._find(one), self._find(other)
         return bool(first and second and first.content is second.content)
 
+    def close_to_others(self, folder: Path) -> None:
+        """This disk has no permissions."""
+
     def has_other_hard_links(self, path: Path) -> bool:
         everything = (Path("/", *parts) for parts, _ in walk_folder_tree(self, Path("/")))
         return sum(self.is_same_file(path, other) for other in everything) > 1

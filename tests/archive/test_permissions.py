@@ -78,3 +78,12 @@ def test_roots_repair_leaves_a_file_to_its_owner(tmp_path, command):
         assert verify(library, maps, only=EVERYTHING, confirm=(plan_of(library, maps, EVERYTHING)["code"],))
     assert (maps / "kept").read_bytes() == ONE.files["kept"]
     assert {(path.stat().st_uid, path.stat().st_gid) for path in maps.rglob("*")} == {(1234, 5678)}
+
+
+@pytest.mark.parametrize("command", ["verify", "get"])
+def test_a_replaced_file_is_closed_to_other_accounts(tmp_path, command):
+    get(room := tmp_path / "room", ONE)
+    rot(room / "maps/kept")
+    assert get(room, ONE) if command == "get" else verify(Library(Home(tmp_path / "home")), room / "maps")
+    [kept] = (room / ".lanternfish/replaced").iterdir()
+    assert kept.stat().st_mode & 0o777 == 0o700

@@ -1,9 +1,11 @@
 """Exports a download as a BagIt bag. This blocks."""
 
 import contextlib
+import hashlib
 import shutil
-import tempfile
+from collections.abc import Iterator
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 from lanternfish import system
@@ -16,9 +18,12 @@ from lanternfish.archive.fixity import check_fixity
 from lanternfish.manifest import shown
 from lanternfish.store import (
     LOCAL_DISK,
+    STAGING_FOLDER,
+    EntryKind,
     LocalCollection,
     StoreError,
     join_manifest_path,
+    to_manifest_names,
     walk_folder_tree,
 )
 from lanternfish.store.selection import join_truncated
@@ -33,12 +38,10 @@ def export_as_bag(collection: LocalCollection, target: Path) -> None:
         raise StoreError(
             f"cannot create the bag, because {shown(target)} exists already; name another place with --to"
         )
-    if target.is_relative_to(collection.path):
+    if target.is_relative_to(LOCAL_DISK.resolve(collection.path)):
         raise StoreError("a bag cannot go inside its own collection; name another place with --to")
     manifest = collection.manifest
-    with tempfile.TemporaryDirectory(
-        prefix=".lanternfish-bag-", dir=system.to_long_path_form(target.parent)
-    ) as scratch:
+    with _scratch_for(target) as scratch:
         payload = Path(scratch, "bag", PAYLOAD_FOLDER)
         copy = replace(
             collection, path=payload if manifest.is_folder else join_manifest_path(payload, manifest.name)
@@ -65,3 +68,33 @@ def export_as_bag(collection: LocalCollection, target: Path) -> None:
             LOCAL_DISK.sync(draft.joinpath(*parts))
         LOCAL_DISK.rename(draft, target)
     LOCAL_DISK.sync(target.parent)
+
+
+def files_left_out(collection: LocalCollection) -> list[str]:
+    """Returns the files in a download's folder that its link lacks, and so its bag too."""
+    linked, root = {file.path for file in collection.manifest.files}, LOCAL_DISK.resolve(collection.path)
+    entries = walk_folder_tree(LOCAL_DISK, root, STAGING_FOLDER, partial(LOCAL_DISK.permits, writing=False))
+    found = {
+        to_manifest_names(parts) for parts, entry in entries if parts and entry.kind is not EntryKind.FOLDER
+    }
+    return sorted(shown("/".join(parts)) for parts in found - linked)
+
+
+@contextlib.contextmanager
+def _scratch_for(target: Path) -> Iterator[Path]:
+    """Makes a bag's temporary folder. Its name is fixed, so a repetition clears what a killed export left."""
+    name = f".lanternfish-bag-{hashlib.sha256(bytes(target)).hexdigest()[:16]}"
+    system.make_owner_only_folder(scratch := system.to_long_path_form(target.with_name(name)))
+    if scratch.is_symlink():
+        raise StoreError(f"{shown(scratch)} is in the way of the bag's temporary folder; remove it")
+    try:
+        unlock = LOCAL_DISK.lock(scratch / "lock")
+    except BlockingIOError:
+        raise StoreError(f"another command is making {shown(target)}; wait until it has finished") from None
+    try:
+        with contextlib.suppress(FileNotFoundError):
+            shutil.rmtree(scratch / "bag")
+        yield scratch
+    finally:
+        unlock()
+        shutil.rmtree(scratch, ignore_errors=True)

@@ -240,6 +240,7 @@ class CollectionRepair:
         """Copies the intact pieces of the damaged files into the scratch folder."""
         self._refuse_if_replaced()
         with contextlib.closing(DownloadDestination(self._uri, self.scratch)) as destination:
+            LOCAL_DISK.close_to_others(self.scratch)
             store = destination.open_piece_store(self._collection.manifest, self.files)
             with contextlib.ExitStack() as stack:
                 if source := self._source(stack):
@@ -302,6 +303,7 @@ class CollectionRepair:
             entries[file] = LOCAL_DISK.stat(mended.path_of(file))
             aside = replaced / real.path_of(file).relative_to(self._checked_root)
             _replace_file(real.path_of(file), mended.path_of(file), aside)
+        system.copy_ownership(self._checked_root if manifest.is_folder else self._root.parent, kept)
         if self._collection.downloaded:
             ModificationTimes(LOCAL_DISK, record, manifest).record(entries)
             LOCAL_DISK.sync(record)

@@ -397,13 +397,15 @@ def _listing(lists: dict[str, list[str]]) -> list[str]:
 @common
 def bag(common: CommonOptions, path: Path, to: Path | None) -> None:
     """Copy a finished download into a BagIt bag."""
-    from lanternfish.archive.bag_export import export_as_bag
-    from lanternfish.archive.downloads import as_spelled_on_disk, find_download_at_path
+    from lanternfish.archive.bag_export import export_as_bag, files_left_out
+    from lanternfish.archive.downloads import as_spelled_on_disk, download_reached_by, find_download_at_path
     from lanternfish.store import StoreError
     from lanternfish.store.place import settle_places_in
     from lanternfish.store.saved import partial_copy_size
 
-    path = as_spelled_on_disk(path.resolve())
+    # A moved download's record stays beside the symbolic link that has taken its place.
+    moved = download_reached_by(Path(os.path.abspath(path))) if path.is_symlink() else None
+    path = moved.path if moved else as_spelled_on_disk(path.resolve())
     target = to.resolve() if to else Path(f"{path}.bag")
     settle_places_in(path.parent)
     try:
@@ -422,8 +424,11 @@ def bag(common: CommonOptions, path: Path, to: Path | None) -> None:
         export_as_bag(holding, target)
     except StoreError as error:
         raise Refused(str(error)) from None
+    if left_out := files_left_out(holding):
+        print_notice(f"These files are not part of the link, so the bag lacks them: {', '.join(left_out)}.")
     if common.json:
-        print_json({"event": "bagged", "path": str(target), **({"part": part} if part else {})})
+        extras = {name: value for name, value in {"part": part, "left_out": left_out}.items() if value}
+        print_json({"event": "bagged", "path": str(target), **extras})
     else:
         print_result(f"Made the bag {target}")
 

@@ -92,6 +92,9 @@ class Disk(Protocol):
 
     def is_same_file(self, one: Path, other: Path) -> bool: ...
 
+    def close_to_others(self, folder: Path) -> None:
+        """Keeps other accounts out of a folder, if the disk has permissions."""
+
     def has_other_hard_links(self, path: Path) -> bool:
         """Whether the file has more than one hard link."""
 
@@ -214,6 +217,10 @@ class LocalDisk:
                 os.lstat(system.to_long_path_form(one)), os.lstat(system.to_long_path_form(other))
             )
         )
+
+    def close_to_others(self, folder: Path) -> None:
+        with contextlib.suppress(OSError):
+            os.chmod(system.to_long_path_form(folder), 0o700)
 
     def has_other_hard_links(self, path: Path) -> bool:
         return os.lstat(system.to_long_path_form(path)).st_nlink > 1

@@ -76,8 +76,13 @@ def exchange_with_replaced(disk: Disk, path: Path, replacement: Path) -> bool:
 
 
 def make_folders_for_replaced(disk: Disk, aside: Path) -> None:
-    """Durably makes the folders above a path in a `replaced` folder."""
-    make_folders(disk, aside.parent, inside=_replaced_folder_above(aside).parent.parent)
+    """Durably makes the folders above a path in a `replaced` folder.
+
+    They are private, since the file may have relied on its own folder to keep other accounts out.
+    """
+    make_folders(disk, aside.parent, inside=(replaced := _replaced_folder_above(aside)).parent.parent)
+    if aside.parent != replaced:
+        disk.close_to_others(replaced / aside.relative_to(replaced).parts[0])
 
 
 def _replaced_folder_above(path: Path) -> Path:
