@@ -80,3 +80,15 @@ def test_a_mirror_that_cannot_serve_its_edition_is_not_called_mirrored(owner, re
     reader.start()
     reader.sim.run(90)
     assert {"mirrored", "waiting"} & {one["event"] for one in reader.events} == {"waiting"}
+
+
+def test_a_mirror_that_was_away_catches_up_before_it_serves(owner, reader, request_to_mirror):
+    def served():
+        return {one.manifest.name for one in reader.client.user_node._seedings.values()}
+
+    reader.do("mirror", **request_to_mirror)
+    reader.kill()
+    owner.do("publish", paths=[str(put(owner.folder / "maps", {"a": b"a"}))], title="Films")
+    reader.start()
+    reader.sim.run_until(lambda: served() & {"film", "maps"}, 120, step=0.01)
+    assert "film" not in served()

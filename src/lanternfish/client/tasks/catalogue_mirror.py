@@ -50,6 +50,8 @@ MAX_QUEUED_MIRROR_DOWNLOADS = 2000
 # A download that receives nothing for this long yields its slot to a waiting download.
 MIRROR_STALL_TIMEOUT_S = 60.0
 MIRROR_REVIEW_INTERVAL_S = 5.0
+# A starting mirror may have missed a withdrawal, so it first looks for a newer edition, for up to this long.
+CATCHING_UP_PATIENCE_S = 60.0
 COPY_PRESENCE_CHECK_INTERVAL_S = 30.0  # The interval between checks that each saved copy is still on disk.
 # A mirrored catalogue's title is truncated to this length, because its publisher is not trusted.
 MAX_TITLE_CHARS = 200
@@ -185,6 +187,7 @@ class CatalogueMirror:
                 parts.spawn("pruning", subscriber.prune_editions())
             while not await self._news.wait_until(self._edition, MIRROR_REVIEW_INTERVAL_S):
                 self._report(subscriber.make_waiting_event(MIRROR_REVIEW_INTERVAL_S, self._link))
+            await self._news.wait_until(self._has_caught_up, CATCHING_UP_PATIENCE_S)
             self._make_room(len(self._listed()))
             with contextlib.suppress(OSError):  # Each download reports what is wrong with the disk.
                 self._unchecked = await self._host.await_blocking_job(self.job_queue, self._recorded_copies)
@@ -193,6 +196,9 @@ class CatalogueMirror:
             while edition := self._edition():
                 await self._follow(*edition)
             raise StoreError("the home's record of this catalogue has gone")
+
+    def _has_caught_up(self) -> bool:
+        return self._subscriber.is_current or self.awaits_room_for_edition
 
     def _listed(self) -> tuple[CatalogueEntry, ...]:
         return edition[1].collections if (edition := self._edition()) else ()
