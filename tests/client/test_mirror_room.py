@@ -159,3 +159,16 @@ def test_a_mirror_announces_its_collections_once_its_catalogue_is_no_longer_larg
     for one in listed:
         stranger.call("get", link=one["link"], to=str(stranger.folder / "room"))
     world.sim.run_until(lambda: len([*stranger.folder.glob("room/*/a")]) == 3, 60, step=1)
+
+
+def test_a_limited_mirror_leaves_the_copies_of_another_homes_unlimited_one(world, owner, reader, tmp_path):
+    link = owner.do("publish", paths=[str(put(owner.folder / "film", {"reel": TAPE}))], title="Films")["link"]
+    request = {"link": link, "to": str(mirror := reader.folder / "mirror")}
+    id = reader.do("mirror", **request)["id"]
+    second = SimulatedDaemon(world, tmp_path / "second")
+    notice = second.do("mirror", **request, disk=500_000)["notice"]
+    assert used_bytes(mirror) > len(TAPE) and not [one for one in second.events if one["event"] == "released"]
+    reader.call("remove", id=id)
+    [mark] = (path for path in mirror.glob(".mirror/*") if str(path) in notice)
+    mark.unlink()
+    world.sim.run_until(lambda: used_bytes(mirror) < 500_000, 100, step=1)

@@ -7,6 +7,7 @@
     DIR/.mirror/CATALOGUE-ID.leaving   the publisher has served every piece, and deletion has begun
     DIR/.mirror/CATALOGUE-ID-repaired  this mirror has deleted the copy, and lists the damaged files it left
     DIR/.mirror/CATALOGUE.limit        the disk limit that was last requested, which outlasts a home's restore
+    DIR/.mirror/CATALOGUE.allHOME      that home mirrors the catalogue without a limit, so no other may delete
 
 A marker file is created before its collection's folder and removed after it, so a crash never leaves a copy
 unaccounted for.
@@ -57,6 +58,7 @@ PENDING_DELETION_SUFFIX = ".withdrawn"
 _COPY_NAME = re.compile(rf"[0-9a-f]{{12}}({re.escape(PENDING_DELETION_SUFFIX)})?")
 _MARKS = ".mirror"
 _KEEP = ".keep"
+_UNLIMITED = ".all"
 _LEAVING = ".leaving"
 _REPAIRED = "-repaired"  # Not a suffix, so that it does not count among the markers of the copy.
 _DISCARDED = REPAIR_FOLDER_PREFIX + "discarded"
@@ -118,8 +120,13 @@ class MirroredCopy:
 class MirrorFolder:
     """The collections that one catalogue's mirror keeps, in a folder that other mirrors may also use."""
 
-    def __init__(self, disk: Disk, folder: Path, catalogue: CatalogueUri, limit: int | None = None) -> None:
-        """A download is refused if it would take the total size of the copies above `limit` bytes."""
+    def __init__(
+        self, disk: Disk, folder: Path, catalogue: CatalogueUri, limit: int | None = None, home: str = ""
+    ) -> None:
+        """A download is refused if it would take the total size of the copies above `limit` bytes.
+
+        `home` tells this mirror from other homes' mirrors of the same catalogue.
+        """
         self._disk = disk
         self._folder = folder
         self._marks = folder / _MARKS
@@ -127,7 +134,9 @@ class MirrorFolder:
         self._quota = DiskQuota(limit)
         self._measured: dict[ShareUri, int] = {}  # What each copy would take if it shared no file.
         self.refused_sizes: dict[ShareUri, int] = {}  # The true sizes of collections that did not fit.
+        self.held_by: Path | None = None  # At the last scan, the marker of another home's unlimited mirror.
         self._limit, self._limit_file = limit, self._marks / f"{self.name}.limit"
+        self._unlimited_mark = self._marks / f"{self.name}{_UNLIMITED}{home}" if home else None
 
     def record_limit(self) -> None:
         """Notes that the operator has just asked for this mirror's limit, or for none."""
@@ -175,18 +184,29 @@ class MirrorFolder:
 
         disk, place = self._disk, self.folder_of_copy(uri)
         self._recover(place)
+        if self._limit is None and self._unlimited_mark and not disk.stat(self._unlimited_mark):
+            self._write_mark(self._unlimited_mark)
         if not disk.stat(self._mark(place)):
-            for folder in [*reversed(self._marks.parents), self._marks]:
-                if not disk.stat(disk.resolve(folder)):
-                    disk.make_folder(folder)
-            mark = self._mark(place, _KEEP if self._is_occupied(place) else "")
-            if not disk.stat(mark):
-                disk.write(mark, 0, b"", 0)
-            for path in mark, self._marks, disk.resolve(self._folder):
-                disk.sync(path)
+            self._write_mark(self._mark(place, _KEEP if self._is_occupied(place) else ""))
         return DownloadDestination(
             uri, place, disk=disk, earlier=earlier, earlier_drafts=drafts, admit=self._admit
         )
+
+    def _write_mark(self, mark: Path) -> None:
+        disk = self._disk
+        for folder in [*reversed(self._marks.parents), self._marks]:
+            if not disk.stat(disk.resolve(folder)):
+                disk.make_folder(folder)
+        if not disk.stat(mark):
+            disk.write(mark, 0, b"", 0)
+        for path in mark, self._marks, disk.resolve(self._folder):
+            disk.sync(path)
+
+    def _mark_of_unlimited_mirror(self) -> Path | None:
+        """Returns the marker of another home that has mirrored this catalogue here without a limit."""
+        names = self._disk.list_folder(self._marks) if self._disk.stat(self._marks) else []
+        marks = (self._marks / name for name in names if name.startswith(self.name + _UNLIMITED))
+        return next((mark for mark in marks if mark != self._unlimited_mark), None)
 
     def _is_occupied(self, place: Path) -> bool:
         """Whether a copy's folder exists, and is more than what a deleted copy leaves after a repair."""
@@ -213,7 +233,9 @@ class MirrorFolder:
         """
         disk, found, measured = self._disk, {}, {}
         listed = {self.folder_of_copy(uri): uri for uri in offered}
-        marks = self._marks_by_place()
+        if self._limit is not None and self._unlimited_mark:
+            delete_working_files(disk, self._unlimited_mark, within=_MARKS)
+        marks, self.held_by = self._marks_by_place(), self._mark_of_unlimited_mirror()
         for name in disk.list_folder(self._folder) if disk.stat(self._folder) else []:
             place = self._folder / name.removesuffix(PENDING_DELETION_SUFFIX)
             marked = marks.get(place.name, [])
@@ -237,7 +259,7 @@ class MirrorFolder:
                 if not (is_whole or uri in offered):  # It is stranded, and will not grow.
                     entries = walk_folder_tree(disk, place)
                     size = min(size, sum(entry.size + FILE_OVERHEAD_BYTES for _, entry in entries))
-                found[uri] = MirroredCopy(size, is_whole, marked == [self._mark(place)])
+                found[uri] = MirroredCopy(size, is_whole, marked == [self._mark(place)] and not self.held_by)
         self._measured = measured
         # Unlisted editions can seldom be deleted, so they pay for the files that they share with later ones.
         for uri, size in self._bytes_stored_already(sorted(found, key=offered.__contains__)).items():
@@ -500,7 +522,7 @@ class MirrorFolder:
         return marks
 
     def _require_ours(self, place: Path) -> None:
-        if self._marks_by_place().get(place.name) != [self._mark(place)]:
+        if self._marks_by_place().get(place.name) != [self._mark(place)] or self._mark_of_unlimited_mirror():
             raise StoreError("this mirror did not create the copy, or another mirror serves it too")
 
 

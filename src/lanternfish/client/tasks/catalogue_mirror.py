@@ -28,10 +28,11 @@ from lanternfish.client.tasks.curator import MirrorCurator, SharedCopyFinder
 from lanternfish.client.tasks.fetching import AwaitableDownload, event_for_disk_error
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, CatalogueSubscriber
 from lanternfish.client.tasks.unstored_edition import UnstoredEditionReader
+from lanternfish.crypto import derive_key
 from lanternfish.host import Semaphore, TaskGroup, no_op_callback
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.manifest import Manifest, ShareUri
-from lanternfish.node.user import UserNode
+from lanternfish.node.user import SAVED_SEEDER_SECRET_KEY, UserNode
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import (
     STAGING_FOLDER,
@@ -122,7 +123,10 @@ class CatalogueMirror:
         # The wanted collections that have no task yet, and those whose task has never had a slot.
         self._without_keeper: deque[ShareUri] = deque()
         self._before_first_turn: dict[ShareUri, None] = {}
-        self._copies = MirrorFolder(disk, folder, uri, limit=limit)
+        home = derive_key(
+            user.host.persistent_secret(SAVED_SEEDER_SECRET_KEY), b"lanternfish mirror" + uri.key, 6
+        )
+        self._copies = MirrorFolder(disk, folder, uri, limit, home.hex())
         self._subscriptions = subscriptions
         self._editions = MirrorEditionDeduplicator(disk, folder, uri)
         self._curator = (

@@ -361,6 +361,11 @@ class MirrorCurator:
                 " or the record of that cannot be read."
                 " Run `lanternfish catalogue mirror` again, with the size that you want."
             )
+        if mark := self._copies.held_by:
+            message += (
+                " Nothing is deleted, since another home mirrors this catalogue there without a limit."
+                f" If it no longer does, delete {mark}."
+            )
         if self.is_empty_handed:
             message += (
                 " The mirror is waiting for a seeder or for room, and will choose again in the next period."
