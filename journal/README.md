@@ -116,6 +116,7 @@ If you read only a few entries, read these five:
 | [Lasting links](lasting-links.md) | How can a link survive corrections, and which older editions stay available? |
 | [One match](one-match.md) | Which earlier collection does a moved or renamed folder continue, and who gets a cited name? |
 | [Deleting files](deleting.md) | What proof is needed before a file is deleted or replaced, and when must a repair ask first? |
+| [When a draft may go](drafts.md) | Which unfinished files are kept, and which other calls discard data or suppress an error? |
 | [Cheaper bytes](cheaper-bytes.md) | Which reduces the relays' work most: mirrors, shorter paths or caches? |
 | [Packing](packing.md) | How are pieces compressed between the two ends, when seeders may compress differently? |
 | [Mirrors](mirrors.md) | What should a mirror with a small disk hold, and how can it learn the demand? |

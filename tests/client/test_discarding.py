@@ -49,3 +49,23 @@ def test_an_update_that_cannot_set_last_copies_aside_says_where_they_are(owner, 
     notice = reader.do("get", **update)["notice"]
     [tape] = (room / STAGING_FOLDER / REPLACED_FILES_FOLDER).rglob("tape")
     assert notice.endswith(f"kept in {tape.parent}")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Only the home records that a request has ended."
+)
+def test_a_download_that_was_saved_on_a_full_home_does_not_bring_a_deleted_file_back(
+    world, owner, reader, room
+):
+    reader.call("get", link=share(owner, "Manuals", {"a": b"a", "b": b"b"}), to=str(room))
+    reader.full = True
+    world.sim.run_until((room / "Manuals").exists)
+    world.sim.run(5)
+    assert [one["state"] for one in reader.call("list")["transfers"]] == ["saved"]
+    (room / "Manuals/a").unlink()
+    reader.kill()
+    reader.full = False
+    reader.start()
+    world.sim.run(30)
+    assert contents(room / "Manuals") == {"b": b"b"}
+    assert [one["state"] for one in reader.call("list")["transfers"]] == ["saved"]
