@@ -189,9 +189,9 @@ class CatalogueMirror:
             parts.spawn(self._unstored, self._unstored.run())
             if self._curator:
                 parts.spawn("pruning", subscriber.prune_editions())
-            while not await self._news.wait_until(self._edition, MIRROR_REVIEW_INTERVAL_S):
+            may_begin = partial(self._has_caught_up, self._host.now + CATCHING_UP_PATIENCE_S)
+            while not await self._news.wait_until(may_begin, MIRROR_REVIEW_INTERVAL_S):
                 self._report(subscriber.make_waiting_event(MIRROR_REVIEW_INTERVAL_S, self._link))
-            await self._news.wait_until(self._has_caught_up, CATCHING_UP_PATIENCE_S)
             self._make_room(len(self._listed()))
             with contextlib.suppress(OSError):  # Each download reports what is wrong with the disk.
                 self._unchecked = await self._host.await_blocking_job(self.job_queue, self._recorded_copies)
@@ -201,8 +201,9 @@ class CatalogueMirror:
                 await self._follow(*edition)
             raise StoreError("the home's record of this catalogue has gone")
 
-    def _has_caught_up(self) -> bool:
-        return self._subscriber.is_current or self.awaits_room_for_edition
+    def _has_caught_up(self, gives_up_at: float) -> bool:
+        is_newest = self._subscriber.is_current or self.awaits_room_for_edition
+        return self._edition() is not None and (is_newest or self._host.now >= gives_up_at)
 
     def _listed(self) -> tuple[CatalogueEntry, ...]:
         return edition[1].collections if (edition := self._edition()) else ()
