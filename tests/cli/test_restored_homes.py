@@ -1,13 +1,18 @@
 """A restored home, and one on an unfit disk, as their owners meet them at the terminal and in the page."""
 
+import contextlib
 import errno
+import os
 import socket
+import stat
+import sys
 
 import pytest
 from playwright.sync_api import expect
 
 from lanternfish.runtime import ControlServer, Home, Refused
 from tests.cli.browser import click, page, visit  # noqa: F401
+from tests.cli.conftest import TIMEOUT
 from tests.client.restoring import copy_of, put_back
 from tests.store.rig import put
 
@@ -65,3 +70,13 @@ def test_a_disk_that_cannot_hold_a_socket_is_named_as_unfit_for_a_home(tmp_path,
     monkeypatch.setattr(socket.socket, "bind", bind)
     with pytest.raises(Refused, match=r"The home .* cannot hold the socket.*--home"):
         ControlServer(Home(tmp_path), "get", lambda *_: None)
+
+
+@pytest.mark.skipif(sys.platform == "win32", reason="uses a Unix socket")
+def test_stop_finds_a_daemon_whose_socket_a_backup_has_replaced(reader):
+    daemon = reader.daemon()
+    (path := reader.home / "run/daemon.sock").unlink()
+    with contextlib.suppress(FileExistsError):  # The daemon may have been quicker.
+        os.mknod(path, stat.S_IFSOCK | 0o600)
+    assert reader.ask("stop") == {"stopped": True}
+    assert daemon.process.wait(TIMEOUT) == 0

@@ -23,6 +23,7 @@ from lanternfish.library.joining import join_by_invitation
 from lanternfish.library.library import Library
 from lanternfish.library.requests import ExcludeFiles, PublishCatalogueRequest, RemoveTransfer
 from lanternfish.library.restores import confirm_home, describe_home
+from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import FileSelectionRules, LocalDisk
 from tests.client.restoring import (
@@ -242,6 +243,17 @@ def test_a_transfer_that_was_removed_after_the_backup_comes_back_paused(
         assert not settle(owner) and owner.call("summary", id=id)["state"] == "paused"
     owner.call("resume", id=id)
     assert "tape" in settle(owner)
+
+
+@pytest.mark.parametrize("method", ["remove", "pause"])
+def test_so_does_a_download_that_does_not_seed(owner, maps, method):
+    owner.do("share", path=maps)
+    links = (str(ShareUri(bytes([n]) * 32, 100)) for n in range(2))
+    ids = [owner.call("get", link=link, to=str(owner.folder / "room"))["id"] for link in links]
+    backup = back_up(owner)
+    owner.call(method, id=ids[0])
+    restore(owner, backup)
+    assert [owner.call("summary", id=id)["state"] == "paused" for id in ids] == [True, False]
 
 
 def test_until_the_confirmation_a_removed_transfer_too_reports_only_that_it_waits_for_that(

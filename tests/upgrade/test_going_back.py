@@ -8,6 +8,7 @@ from lanternfish.library.library import Library
 from lanternfish.library.requests import ExcludeFiles
 from lanternfish.runtime import ControlServer, Home, Refused
 from lanternfish.wire.stamps import FORMAT_VERSION_FILE_NAME, encode_format_stamp
+from tests.cli.conftest import Person
 from tests.library.rig import offer
 from tests.store.rig import put
 
@@ -50,3 +51,16 @@ def test_a_home_is_not_upgraded_under_an_earlier_release_that_would_miss_new_exc
         assert home.check_format() == LAST_FORMAT_OF_A58953AD
     Library(home).exclude_files(ExcludeFiles(str(folder), ["names"]))
     assert home.check_format() > LAST_FORMAT_OF_A58953AD
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/upgrade_ends_a_running_schedule.md"
+)
+def test_nor_under_an_earlier_release_that_checks_on_a_schedule(tmp_path, folder):
+    with Person(tmp_path / "keeper") as keeper:
+        offer(folder, keeper.home)
+        keeper.start("verify", folder, "--no-repair", "--every", "30d").wait_for("checked")
+        (keeper.home / FORMAT_VERSION_FILE_NAME).write_bytes(encode_format_stamp(LAST_FORMAT_OF_A58953AD))
+        with pytest.raises(Refused, match="earlier release"):
+            Library(Home(keeper.home))

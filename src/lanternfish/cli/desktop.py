@@ -24,7 +24,7 @@ from lanternfish.cli.output import print_json, print_notice, print_result
 from lanternfish.cli.work import ensure_daemon_uses_same_network
 from lanternfish.daemon.remote import NO_DAEMON_ERRORS, DaemonClient
 from lanternfish.runtime import Home, Refused, call_api_method
-from lanternfish.runtime.control_socket import daemon_socket_path
+from lanternfish.runtime.control_socket import daemon_socket_path, is_daemon_listening
 
 # The file in the home that receives the daemon's error output. Each start overwrites it.
 DAEMON_LOG_FILE = "daemon.log"
@@ -164,6 +164,8 @@ def stop(common: CommonOptions) -> None:
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, signal.SIGTERM)
         _wait_while(lambda: find_waiting_daemon(home) == pid)
+    # A daemon that is starting, or whose socket has been replaced, has its lock before it listens.
+    _wait_while(lambda: not is_daemon_listening(home) and _daemon_holds_lock(home))
     if DaemonClient(home).get_network_file_text() is not None:
         running = True
         with contextlib.suppress(*NO_DAEMON_ERRORS):  # The daemon may exit before its reply arrives.

@@ -47,6 +47,7 @@ from lanternfish.library.records import (
     hashed_record_key,
 )
 from lanternfish.library.requests import (
+    DownloadRequest,
     PublishCatalogueRequest,
     ShareRequest,
     TransferRequest,
@@ -96,6 +97,7 @@ class Record(msgspec.Struct, frozen=True):
     outlived: frozenset[str] = frozenset()
     taken_back: frozenset[str] = frozenset()  # What the next edition must not inherit.
     followed: frozenset[str] | None = None  # Hashes of the subscribed catalogues' links, unless not known.
+    fetched: frozenset[str] | None = None  # Likewise, of the downloads that are not paused.
 
 
 def record_of(home: Home, choices: LibrarySnapshot, *, is_adrift: bool = False) -> Record:
@@ -110,6 +112,9 @@ def record_of(home: Home, choices: LibrarySnapshot, *, is_adrift: bool = False) 
         kind_of_home(home) == "hidden",
         "" if is_adrift else network.to_toml() if network else None,
         taken_back=frozenset(choices.current_settings.taken_back),
+        fetched=frozenset(
+            filter(None, choices.derived.of(choices.transfers, _download_unless_paused).values())
+        ),
         followed=frozenset(
             hashed_record_key(link) for link, one in choices.catalogues.items() if not one.is_only_cited
         ),
@@ -138,10 +143,13 @@ def take_on_restrictions(choices: LibrarySnapshot, records: Iterable[Record], *,
 
 
 def pause_what_has_ended(choices: LibrarySnapshot, records: Iterable[Record]) -> None:
-    """Pauses each transfer that seeds what some record does not, and hides what it does not follow."""
+    """Pauses each transfer that some record lacks, and hides the catalogues that it does not follow."""
     for record in records:
         for id, transfer in choices.transfers.items():
-            if record.seeded is not None and not _subjects(transfer) <= record.seeded:
+            download = _download_unless_paused(transfer)
+            if (record.seeded is not None and not _subjects(transfer) <= record.seeded) or (
+                record.fetched is not None and download and download not in record.fetched
+            ):
                 choices.transfers[id] = replace(transfer, paused=True)
         for link, one in choices.catalogues.items():
             if record.followed is not None and hashed_record_key(link) not in record.followed:
@@ -218,7 +226,9 @@ class RecordFiles:
         has_gap = self.retired in found or None in found.values()
         own = next((one for path, one in found.items() if earlier and path.stem == earlier.name), None)
         records = (
-            replace(record, seeded=None, followed=None) if own and path.name in own.outlived else record
+            replace(record, seeded=None, followed=None, fetched=None)
+            if own and path.name in own.outlived
+            else record
             for path, record in found.items()
             if record
         )
@@ -369,6 +379,12 @@ def _subjects(transfer: Transfer) -> set[str]:
 
 def _subjects_unless_paused(transfer: Transfer) -> set[str]:
     return set() if transfer.paused else _subjects(transfer)
+
+
+def _download_unless_paused(transfer: Transfer) -> str | None:
+    if transfer.paused or not isinstance(request := transfer.request, DownloadRequest):
+        return None
+    return hashed_record_key(ascii((request.link, request.to)))
 
 
 def _subject(request: TransferRequest) -> str:

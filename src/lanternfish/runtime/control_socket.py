@@ -33,6 +33,7 @@ MAX_CONTROL_CONNECTIONS = 64  # Further connections to the control socket wait i
 # they are idle, and their clients reconnect.
 MAX_EVENT_STREAMS = 32
 ACCEPT_RETRY_AFTER_S = 0.1
+SOCKET_CHECK_INTERVAL_S = 1
 REQUEST_TIMEOUT_S = 30
 STATUS_TIMEOUT_S = 5
 
@@ -60,12 +61,9 @@ class ControlServer:
         self._streams = threading.Semaphore(MAX_EVENT_STREAMS)
         self._closed = False
         self._path = home.ensure_folder("run") / f"{name}.sock"
-        # `running_command_statuses` deletes sockets that refuse connections, so the socket gets its final
-        # name only after it is listening.
-        draft = self._path.with_suffix(".new")
-        draft.unlink(missing_ok=True)
+        self._replacing = threading.Lock()
         try:
-            self._listener = ControlChannelListener(draft)
+            self._listen()
         except OSError as error:
             if is_due_to_full_disk(error):
                 raise
@@ -74,13 +72,38 @@ class ControlServer:
                 f" ({error.strerror or error}). Disks with FAT or exFAT cannot, nor can many network drives."
                 " Name a home on another disk, with --home. Collections may stay on this one."
             ) from None
-        system.rename_replacing(draft, self._path)
         threading.Thread(target=self._accept, daemon=True).start()
+        if self._path == daemon_socket_path(home):
+            threading.Thread(target=self._stay_reachable, args=(home,), daemon=True).start()
 
     def close(self) -> None:
-        self._closed = True
+        with self._replacing:
+            self._closed = True
         self._path.unlink(missing_ok=True)
         self._listener.close()
+
+    def _listen(self) -> None:
+        # `running_command_statuses` deletes sockets that refuse connections, so the socket gets its final
+        # name only after it is listening.
+        draft = self._path.with_suffix(".new")
+        draft.unlink(missing_ok=True)
+        with contextlib.ExitStack() as undo:
+            listener = undo.enter_context(contextlib.closing(ControlChannelListener(draft)))
+            system.rename_replacing(draft, self._path)
+            self._listener, self._identity = listener, _identity(self._path)
+            undo.pop_all()
+
+    def _stay_reachable(self, home: Home) -> None:
+        """Listens anew if the socket's file has been replaced, as by a backup copied over the home."""
+        while not self._closed:
+            time.sleep(SOCKET_CHECK_INTERVAL_S)
+            with contextlib.suppress(OSError):
+                if _identity(self._path) != self._identity and not is_daemon_listening(home):
+                    with self._replacing:
+                        if not self._closed:
+                            unreachable = self._listener
+                            self._listen()
+                            unreachable.close()
 
     def _accept(self) -> None:
         while self._connection_slots.acquire() and not self._closed:
@@ -118,6 +141,12 @@ class ControlServer:
                 except Exception as error:
                     return _refusal(error)
         return {"error": 'Send one line of JSON, such as {"method": "status", "params": {}}.'}
+
+
+def _identity(path: Path) -> tuple[int, int] | None:
+    with contextlib.suppress(FileNotFoundError):
+        return (found := path.lstat()).st_ino, found.st_ctime_ns
+    return None
 
 
 def _refusal(error: Exception) -> dict[str, Any]:
