@@ -349,6 +349,16 @@ def test_nor_does_a_script_that_keeps_the_backups_collections_list_it_again(owne
     assert "sheet" in settle(owner)
 
 
+def test_nor_if_the_release_that_dropped_it_kept_no_note_of_that(owner, voices, maps):
+    owner.do("publish", paths=[voices, maps], title="Harbour")
+    backup = back_up(owner)
+    with mock.patch("lanternfish.library.taken_back.record"):
+        owner.do("publish", keep=True, without=[maps])
+    restore(owner, backup)
+    owner.do("publish", keep=True, all_new_files=True)
+    assert settle(owner) == {"tape", "notes", "names.csv"}
+
+
 def test_a_backup_from_before_the_first_share_has_its_exclusions(owner, voices):
     backup = back_up(owner)
     owner.do("share", path=voices)

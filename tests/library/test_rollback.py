@@ -126,6 +126,26 @@ def test_an_original_that_was_set_aside_is_held_when_it_takes_its_copys_place(ho
     assert not is_confirmed(aside.rename(home)) and after_confirming(home) == (False, ["a"])
 
 
+@pytest.mark.parametrize("for_daemon", [False, True])
+@pytest.mark.parametrize("used", ["the original, before", "the original, afterwards", "the copy"])
+def test_so_it_is_although_one_of_the_two_was_used_under_another_name(home, folder, used, for_daemon):
+    def use(path, when):
+        for _ in range(9 if when == used else 0):
+            confirm_home(Library(Home(path), for_daemon=for_daemon))
+
+    copy_of(aside := home.rename(home.with_name("aside")), home)
+    confirm_home(Library(Home(home)))
+    use(aside, "the original, before")
+    exclude(home, folder, "a")
+    use(aside, "the original, afterwards")
+    use(home.rename(home.with_name("broken")), "the copy")
+    assert not is_confirmed(aside.rename(home)) and after_confirming(home) == (False, ["a"])
+
+
+def test_a_home_that_moves_with_the_folder_above_it_is_not_held(home):
+    assert is_confirmed(home.parent.rename(home.parent.with_name("moved")) / home.name)
+
+
 def test_a_file_that_another_account_names_like_a_later_record_holds_no_home(home):
     [record] = home.parent.glob(".lanternfish-*")
     record.with_suffix(".999").write_bytes(bytes(100))

@@ -3,15 +3,18 @@
 import contextlib
 import errno
 import shutil
+import time
+from unittest import mock
 
 import pytest
 
+from lanternfish import system
 from lanternfish.library.library import Library
 from lanternfish.library.restores import confirm_home
 from lanternfish.library.rollback import RecordFiles
 from lanternfish.runtime import Home, Refused
 from tests.client.restoring import copy_of, put_back
-from tests.client.test_restored_homes import Killed, failing_at, is_confirmed
+from tests.client.test_restored_homes import Killed, change_permissions, failing_at, is_confirmed
 from tests.library.rig import offer
 from tests.store.rig import put
 from tests.upgrade.make_homes import ROOT
@@ -129,3 +132,13 @@ def test_it_is_held_even_if_its_first_use_is_cut_short_at_any_step(tmp_path, err
 def test_so_is_a_backup_without_a_key_on_another_computer(tmp_path):
     unpack("e2e0ed49", tmp_path)
     assert not is_confirmed(copy_of(tmp_path / "archivist/home", tmp_path / "server/home"))
+
+
+def test_a_change_of_owner_holds_no_home_that_was_made_on_a_disk_without_generations(tmp_path):
+    with mock.patch.multiple(system, inode_generation=lambda _: 0, creation_mark=lambda _: 0):
+        for commit in "3331745e", "a58953ad":
+            unpack(commit, tmp_path / commit)
+    time.sleep(0.011)  # A file's change time is coarse, and must differ.
+    for commit in "3331745e", "a58953ad":
+        change_permissions(home := tmp_path / commit / "archivist/home")
+        assert is_confirmed(home)

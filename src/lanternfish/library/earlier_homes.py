@@ -19,7 +19,7 @@ from lanternfish.library.rollback import (
     has_left_network,
     record_of,
 )
-from lanternfish.library.stamps import is_same_file
+from lanternfish.library.stamps import has_bare_inode, is_same_file
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 
@@ -84,7 +84,8 @@ def may_be_original(home: Home, choices: LibrarySnapshot) -> bool:
     if not identities:
         return not has_had_a_successor(home)
     with contextlib.suppress(FileNotFoundError):
-        is_same = any(is_same_file(home.path / KEY_FILE, one) for one in identities.values())
+        key = home.path / KEY_FILE
+        is_same = any(is_same_file(key, one) or has_bare_inode(key, one[0]) for one in identities.values())
         return is_same and not _has_missed_anything(home, choices)
     return False
 

@@ -61,7 +61,13 @@ class CopyGuard:
         # A service that cannot write the record now could not before the restore, so it may lack anything.
         was_misled = self._has_trusted_a_record(stamp) and not files.can_be_written()
         self.stamp, self.is_copy = stamp, not is_original or serial > stamp.serial or was_misled
-        self.is_record_behind = serial < stamp.serial and self._needs_record(files) and files.can_be_written()
+        # Merely looking at a home that has been set aside must not take the record from its place.
+        self.is_record_behind = (
+            serial < stamp.serial
+            and self._needs_record(files)
+            and files.can_be_written()
+            and not files.has_moved()
+        )
 
     def _has_trusted_a_record(self, stamp: Stamp) -> bool:
         with contextlib.suppress(FileNotFoundError):

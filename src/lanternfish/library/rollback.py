@@ -53,7 +53,7 @@ from lanternfish.library.requests import (
     TransferRequest,
     seeder_visibility_of,
 )
-from lanternfish.library.stamps import identity_of
+from lanternfish.library.stamps import has_bare_inode, identity_of
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import NETWORK_FILE_NAME, Home
 from lanternfish.store import KEEP_STORED_RULES, FileSelectionRules
@@ -98,6 +98,7 @@ class Record(msgspec.Struct, frozen=True):
     taken_back: frozenset[str] = frozenset()  # What the next edition must not inherit.
     followed: frozenset[str] | None = None  # Hashes of the subscribed catalogues' links, unless not known.
     fetched: frozenset[str] | None = None  # Likewise, of the downloads that are not paused.
+    listed: frozenset[str] | None = None  # The keys of that edition's paths, if this home signed it.
 
 
 def record_of(home: Home, choices: LibrarySnapshot, *, is_adrift: bool = False) -> Record:
@@ -112,6 +113,7 @@ def record_of(home: Home, choices: LibrarySnapshot, *, is_adrift: bool = False) 
         kind_of_home(home) == "hidden",
         "" if is_adrift else network.to_toml() if network else None,
         taken_back=frozenset(choices.current_settings.taken_back),
+        listed=frozenset(hashed_record_key(one.root) for one in own.listings) if own and not newest else None,
         fetched=frozenset(
             filter(None, choices.derived.of(choices.transfers, _download_unless_paused).values())
         ),
@@ -136,7 +138,11 @@ def take_on_restrictions(choices: LibrarySnapshot, records: Iterable[Record], *,
                 choices.paths[key] = new
         taken_back.record(choices, sorted(record.taken_back))
         link, pointer = record.edition or ("", b"")
-        followed = choices.catalogues.get(link) if choices.published_edition else None
+        own = choices.published_edition
+        if own and own.link == link and record.listed and _version(pointer) > _version(own.pointer):
+            roots = (one.root for one in own.listings)
+            taken_back.record(choices, [one for one in roots if hashed_record_key(one) not in record.listed])
+        followed = choices.catalogues.get(link) if own else None
         # The home then treats itself as it would once it had heard of that edition from the network.
         if followed and _version(pointer) > _version(followed.newest):
             choices.catalogues[link] = replace(followed, newest=pointer)
@@ -209,10 +215,21 @@ class RecordFiles:
         """False in a sandbox that lets a service write only to its home."""
         return bool(self.folder and all(os.access(one, os.W_OK) for one in (self.folder, *self._own_files())))
 
+    def has_moved(self) -> bool:
+        return self._earlier() not in (None, self._own())
+
     def serial(self, known: int) -> int:
-        """Returns the number of this place's last change. Above `known`, only a genuine record counts."""
-        numbers = {path: _serial_of(path) for path in self._own_files()}
-        return next((number for path, number in numbers.items() if number <= known or self.decrypt(path)), 0)
+        """Returns the number of the last change recorded for a home that is at the change `known`.
+
+        A higher one proves a restore, so then only a genuine record counts.
+        """
+        own, earlier, family = self._own_files(), self._earlier(), self._family()
+        if earlier and any(path.stem != earlier.name and self.decrypt(path) for path in own):
+            return max(known, _serial_of(own[0])) + 1  # It has taken the place of a copy that was in use.
+        left = [path for path in family if path == self.retired or (earlier and path.stem == earlier.name)]
+        # If its record has gone, a copy may have taken that along to another name.
+        numbers = {path: _serial_of(path) for path in own + left or family}
+        return max((one for path, one in numbers.items() if one <= known or self.decrypt(path)), default=0)
 
     def of_other_homes(self) -> list[Path]:
         """Returns the records that homes with other keys have kept in this place."""
@@ -283,8 +300,11 @@ class RecordFiles:
     def _read(self, path: Path) -> Record | None:
         with contextlib.suppress(OSError, msgspec.ValidationError):
             record = msgspec.convert(self.decrypt(path), Record)
+            is_written_here = record.inode == identity_of(path)[0] or (
+                not path.suffix and has_bare_inode(path, record.inode)
+            )
             # A file that this process could not even retire may be outdated.
-            is_current = record.inode == identity_of(path)[0] and os.access(path, os.W_OK)
+            is_current = is_written_here and os.access(path, os.W_OK)
             return replace(record, inode=0, epoch=record.epoch if is_current else None)
         return None
 

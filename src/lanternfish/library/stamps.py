@@ -80,6 +80,11 @@ def is_same_file(path: Path, recorded: Identity, identify: Callable[[Path], Iden
     return inode == recorded[0] or changed == recorded[1]
 
 
+def has_bare_inode(path: Path, recorded: int) -> bool:
+    """Whether a file has the identity that formats up to 4 gave it, on a disk that shows no generations."""
+    return LOCAL_DISK.inode_and_ctime(path)[0] == recorded
+
+
 def create_stamp(home: Home, stamp: Stamp) -> None:
     _ensure_empty_file(home, witness := home.path / f"{_PREFIX}{stamp}")
     _ensure_empty_file(home, home.path / "{}.{}.{}".format(witness.name, *_identity_of_stamp(witness)))
@@ -106,9 +111,10 @@ def list_stamps(home: Home) -> dict[Stamp, bool]:
         if (stamp := Stamp.parse(label[1])) and not stamps.setdefault(stamp, False):
             witness, recorded = home.path / f"{_PREFIX}{stamp}", (int(label["inode"]), int(label["ctime"]))
             with contextlib.suppress(FileNotFoundError):
-                stamps[stamp] = (
-                    is_same_file(witness, recorded, _identity_of_stamp) and not witness.lstat().st_size
+                is_same = is_same_file(witness, recorded, _identity_of_stamp) or (
+                    not stamp.serial and has_bare_inode(witness, recorded[0])
                 )
+                stamps[stamp] = is_same and not witness.lstat().st_size
     return stamps
 
 
