@@ -23,7 +23,8 @@ dates are also recorded before a repair. A check still expects the accepted edit
 **Cost.** The first check after a copy reads the files twice, and writes to the download's record. `--accept` also reads a
 download's unedited files once more.
 
-**Rot between a copy and its first check (K25).** If no file has kept its date, and at least half of those with their size are intact, the
-dates show a copy and no edit. A check then puts the others in doubt, in downloads and in a person's own folders. They are called corrupted, are
-repaired only by a plan, and are accepted only after `touch` (`test_rot_in_a_copy_without_dates_is_not_taken_for_an_edit`). A lone file has no
-others to show the copy. Rot that an overlapping share has given out still cannot be told from a confirmed edit.
+**A failed attempt at rot between a copy and its first check (K25).** If no file had kept its date, and at least half were intact, a check
+took the dates for a copy's, and put the files that differed at the same size in doubt. That caught the rot. But an independent tester showed
+that `sed -i` on all files looks the same ([`redaction_by_sed_is_called_corruption`](redaction_by_sed_is_called_corruption.md)), which is plain use
+and worse, so it was undone. `test_rot_in_a_copy_without_dates_is_not_taken_for_an_edit` is an expected failure. Still to try: require the
+folder's own inode to be new too, and leave such a file out of the default plan.

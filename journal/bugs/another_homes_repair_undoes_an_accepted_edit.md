@@ -26,7 +26,7 @@ collection's disk. A user who may not write to the working folder still cannot s
 
 **The same gap in the notes of consent (K1).** The [notes](../repair-plans.md#a-repair-that-waits) that replaced that count ignored every
 error again. Now an acceptance or a share is refused if it cannot read or delete a note about its files, and names the note
-(`test_a_home_that_cannot_stop_a_waiting_repair_confirms_nothing`). A note that a crash has left blocks such an account until somebody deletes it.
+(`test_a_home_that_cannot_stop_a_waiting_repair_confirms_nothing`).
 
 One case is open, as an expected failure of that test: a `.lanternfish` further up, which the account may not even list. Refusing
 there would let any account's private download folder block every share below it, for good.

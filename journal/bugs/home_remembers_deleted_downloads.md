@@ -16,5 +16,7 @@ it.
 **Cost.** Rot in an unlisted download that was moved without its `.lanternfish` is no longer recognised. The index is rebuilt
 after a removal. A mirror writes one small file for each copy.
 
+A tester's `moved_downloads_rot_is_given_out_again` shows the first of these costs.
+
 **Failed attempts.** None was built. Keying the fingerprints by each file's date was rejected, since a date can be guessed.
 Erasing them once the files have gone would need the download's path in the home, and a process that runs.

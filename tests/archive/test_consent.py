@@ -12,7 +12,7 @@ from lanternfish.store import LocalDisk, StoreError
 from tests.archive.plans import EVERYTHING, confirmed
 from tests.archive.test_rot_in_downloads import accept, checked, edition_of, fetch_repairs, library, own  # noqa: F401
 from tests.library.rig import share
-from tests.store.rig import contents, put
+from tests.store.rig import contents, linux_only, put
 
 # ruff: noqa: F811
 
@@ -97,7 +97,15 @@ def failing(monkeypatch, operation, code):
 def test_a_home_that_cannot_stop_a_waiting_repair_confirms_nothing(
     library, own, colleague, monkeypatch, decide, operation, code
 ):
-    confirmed(library, put(own, {"inner/tape": b"redacted since"}), EVERYTHING)
+    check = confirmed(library, put(own, {"inner/tape": b"redacted since"}), EVERYTHING)
     failing(monkeypatch, operation, code)
     with pytest.raises((StoreError, Refused, OSError), match=os.strerror(code)[1:]):
         decide(colleague, own / "inner")
+    assert check.to_repair
+
+
+@linux_only
+def test_the_note_of_a_repair_that_has_died_stops_nobody(library, own, colleague, monkeypatch):
+    confirmed(library, put(own, {"inner/tape": b"redacted since"}), EVERYTHING)._consent._held.close()
+    failing(monkeypatch, "remove", errno.EACCES)
+    assert share(colleague, own) and [*own.parent.glob(".lanternfish/consent-*")]

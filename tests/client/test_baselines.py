@@ -1,9 +1,11 @@
 """What each link changes in the record that checks compare with, whoever issues it and whenever they run."""
 
+import os
 import shutil
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from lanternfish.client.tasks.fixity_check import FixityCheck
 from lanternfish.library import links
@@ -12,7 +14,7 @@ from lanternfish.library.requests import FixityCheckOptions, RemoveTransfer, Sha
 from lanternfish.runtime import Home
 from tests.client.test_reconciling import voices  # noqa: F401
 from tests.client.test_saved_downloads import checked, folder, get, later_edition  # noqa: F401
-from tests.store.rig import put
+from tests.store.rig import link, put
 
 # ruff: noqa: F811
 
@@ -154,3 +156,53 @@ def test_a_file_that_an_update_drops_is_not_missed_for_having_been_shared(owner,
     Path(voices, "interviews/notes").unlink()
     reader.do("get", replace="voices", **later_edition(owner, voices, get))
     assert checked(reader, folder)["intact"]
+
+
+def test_a_moved_folder_keeps_the_files_that_no_check_has_seen(shelf, tmp_path):
+    shelf.share({"lost": b"lost"})
+    link(shelf.path, shelf.path.rename(tmp_path / "larger disk"))
+    (shelf.path / "lost").unlink()
+    assert shelf.unsound() == ["lost"]
+
+
+def test_an_edit_of_the_same_size_can_be_accepted_although_every_file_was_rewritten(shelf):
+    for path in put(shelf.path, {"tape": b"XXXX"}).iterdir():
+        os.utime(path, (1, 1))
+    assert shelf.unsound() == ["tape"] and not shelf.unsound(accept=True)
+
+
+def as_an_earlier_release(library):
+    with library.database.transaction() as draft:
+        for key, path in [*draft.paths.items()]:
+            draft.paths[key] = replace(path, amendments=None)
+
+
+def test_a_file_that_an_earlier_release_shared_from_a_download_is_missed(reader, get, folder):
+    reader.do("get", **get)
+    reader.do("share", path=str(put(folder, {"mine": b"mine"})))
+    as_an_earlier_release(reader.client.library)
+    (folder / "mine").unlink()
+    assert checked(reader, folder)["missing"] == ["mine"]
+
+
+@pytest.mark.xfail(strict=True, reason="the first releases did not record who had issued a link")
+def test_an_earlier_releases_script_hides_no_loss_from_a_first_check(tmp_path):
+    (shelf := Shelf(tmp_path)).share()
+    shelf.share({"tape": None})
+    as_an_earlier_release(shelf.library)
+    assert shelf.unsound() == ["tape"]
+
+
+@pytest.mark.parametrize("how", ["interrupts", "restarts"])
+def test_a_person_who_has_gone_before_the_notice_accepts_nothing(owner, voices, how):
+    owner.do("publish", paths=[voices], title="Harbour")
+    put(Path(voices), {"tape": b""})
+    owner.machine.job_seconds = 1
+    id = owner.call("publish", keep=True, unattended=False)["id"]
+    if how == "interrupts":
+        owner.run(owner.api.open_stream("follow", {"id": id})).close(owner.sim.now)
+    else:
+        owner.start()
+    owner.machine.job_seconds = 0.001
+    owner.follow(id)
+    assert checked(owner, voices)["damaged"] == ["tape"]

@@ -184,7 +184,7 @@ def own_files_are_repaired_unasked():
     call.get(which=0, only=None, fault=None),
 )
 def download_reverts_an_edit_of_the_same_size():
-    return [patch.object(ModificationTimes, "looks_edited", lambda *_: False)]
+    return [patch.object(ModificationTimes, "may_be_edited", lambda *_: False)]
 
 
 @bug("sharing", "a file is leaked", call.share("voices", exclude=[COMPLETED], hidden=None, fault=None))

@@ -10,6 +10,7 @@ import os
 from collections.abc import Iterable
 from pathlib import Path
 
+from lanternfish import system
 from lanternfish.archive.repair import working_folder_of
 from lanternfish.manifest import shown
 from lanternfish.store import LOCAL_DISK, STAGING_FOLDER, SharedPath, StoreError, join_manifest_path
@@ -28,10 +29,12 @@ class RepairConsent:
         self._note = folder / f"{CONSENT_NOTE_PREFIX}{os.urandom(8).hex()}"
         self._has_made_folder = not LOCAL_DISK.stat(folder)
         self._failure: OSError | None = None
+        self._held = contextlib.ExitStack()
         subject = self._name_of(root)
         try:
             LOCAL_DISK.make_folder(folder)
             LOCAL_DISK.write(self._note, 0, subject, len(subject))
+            self._held.callback(system.hold_file(self._note))
         except OSError as error:  # The check itself needs no disk that can be written to.
             self._failure = error
 
@@ -47,6 +50,7 @@ class RepairConsent:
         return bool(LOCAL_DISK.stat(self._note))
 
     def end(self) -> None:
+        self._held.close()
         with contextlib.suppress(OSError):
             delete_working_files(LOCAL_DISK, self._note)
             delete_working_files(LOCAL_DISK, self._note.with_suffix(".files"))
@@ -73,6 +77,8 @@ def withdraw_consent_to_repair(new: SharedPath, old: SharedPath | None = None) -
         except FileNotFoundError:
             continue  # The repair has ended.
         except OSError as error:
+            if not system.may_be_held(note):
+                continue
             raise StoreError(
                 "a repair that is waiting would undo your changes, and cannot be stopped from here"
                 f" ({error.strerror}). Have its owner delete {shown(note)}, and ask again"

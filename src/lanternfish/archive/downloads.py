@@ -64,7 +64,7 @@ def real_path_of(collection: LocalCollection, file: int) -> Path:
     return collection.path_of(file) if collection.manifest.is_folder else LOCAL_DISK.resolve(collection.path)
 
 
-def _names_of(path: Path) -> list[Path]:
+def names_of(path: Path) -> list[Path]:
     """Returns a path, and what it becomes as each symbolic link in it is followed.
 
     The record of a download that was moved, and replaced with a link, stays beside that link.
@@ -88,7 +88,7 @@ def _is_link(path: Path) -> bool:
 
 def download_reached_by(path: Path) -> LocalCollection | None:
     """Returns the download that is saved at a path, or at any other name that the path leads through."""
-    return next(filter(None, map(_download_at, _names_of(path))), None)
+    return next(filter(None, map(_download_at, names_of(path))), None)
 
 
 def _download_at(path: Path) -> LocalCollection | None:
@@ -98,7 +98,7 @@ def _download_at(path: Path) -> LocalCollection | None:
 
 
 def _downloads_containing(path: Path) -> Iterator[LocalCollection]:
-    for place in dict.fromkeys(one for name in _names_of(path) for one in (name, *name.parents) if one.name):
+    for place in dict.fromkeys(one for name in names_of(path) for one in (name, *name.parents) if one.name):
         with contextlib.suppress(PermissionError, FileNotFoundError, NotADirectoryError):
             if (saved := _download_at(place)) and _real(path).is_relative_to(_real(place)):
                 yield saved

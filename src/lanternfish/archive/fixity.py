@@ -113,8 +113,10 @@ def load_expected_collection(
     latest, settled = staging_folder_name(shared.uri) if shared else None, notes.settled if notes else None
     changes = [*outstanding(amendments, notes)]
     if shared:
-        linked = _present(files_of(shared), path) if settled == latest or amendments else files_of(shared)
-        changes.append(Amendment("", [], linked))
+        # An earlier release's link lends its name to its amendment, which may lack some of its files.
+        is_entered = amendments and all(one.id != latest for one in amendments)
+        linked = _present(files_of(shared), path) if settled == latest or is_entered else files_of(shared)
+        changes.append(Amendment("", [], linked, is_in_download=True))
     if saved := download or saved:
         changes = [_for_download(one, saved) for one in changes]
     if saved and notes and notes.download == staging_folder_name(saved.manifest.uri):
@@ -144,7 +146,7 @@ def load_expected_collection(
             before_first_record(found := _hash_provisionally(path, cache, rules))
             found.save_hashes()
             manifest = found.manifest
-        after_amending(sorted(name or manifest.name for name in before if files.get(name) != before[name]))
+        after_amending(sorted({name or manifest.name for one in changes for name in one.dropped}))
     if not stored or manifest.uri != stored.uri:
         save_baseline(record, manifest)
     downloaded = {file.path for file in saved.manifest.files} if saved else set()

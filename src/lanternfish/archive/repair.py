@@ -41,7 +41,7 @@ from lanternfish.store import (
     join_manifest_path,
     staging_folder_name,
 )
-from lanternfish.store.dates import ModificationTimes, is_copy_without_dates
+from lanternfish.store.dates import ModificationTimes
 from lanternfish.store.disk import FileStat
 from lanternfish.store.hashes import is_unmodified_since_hashing, load_cached_hashes
 from lanternfish.store.mounts import is_mount_point
@@ -160,36 +160,27 @@ def _was_killed_between_renames(collection: LocalCollection, file: int) -> bool:
     return False
 
 
-def refresh_saved_mtimes(download: LocalCollection, *, only_after_copy: bool = False) -> None:
+def refresh_saved_mtimes(download: LocalCollection) -> None:
     """Records the present date of each downloaded file that has a new one but is intact, as after a copy.
 
     Otherwise later corruption of that file would be taken for an edit. After a failure, for example on a
-    read-only disk, the next check tries again. `only_after_copy` is as for `refresh_cached_mtimes`.
+    read-only disk, the next check tries again.
     """
-    record, unedited, differing = record_folder_of(download), {}, {}
+    record, unedited = record_folder_of(download), {}
     with contextlib.suppress(OSError, StoreError):
-        dates, outdated = ModificationTimes(LOCAL_DISK, record, download.manifest), {}
+        dates = ModificationTimes(LOCAL_DISK, record, download.manifest)
         for file in download.files:
-            entry = LOCAL_DISK.stat(real_path_of(download, file))
-            if entry and only_after_copy and not dates.looks_edited(file, entry):
-                return
-            if entry and dates.is_outdated(file, entry):
-                outdated[file] = entry
-        for file, entry in outdated.items():
             path, (_, size, root) = real_path_of(download, file), download.manifest.files[file]
+            if not ((entry := LOCAL_DISK.stat(path)) and dates.is_outdated(file, entry)):
+                continue
             if not dates.may_be_edited(file, entry) or (
                 matches_merkle_root(LOCAL_DISK, path, size, root) and LOCAL_DISK.stat(path) == entry
             ):
                 unedited[file] = entry
-            elif only_after_copy and entry[:2] == (EntryKind.FILE, size):
-                differing[file] = entry
-        in_doubt = differing if is_copy_without_dates(len(unedited), len(differing)) else {}
         if unedited:
             with Place(LOCAL_DISK, download.path).locked():
                 if LOCAL_DISK.stat(record / "saved"):
-                    ModificationTimes(LOCAL_DISK, record, download.manifest).record(
-                        unedited | in_doubt, in_doubt
-                    )
+                    ModificationTimes(LOCAL_DISK, record, download.manifest).record(unedited)
                     LOCAL_DISK.sync(record)
 
 

@@ -47,7 +47,7 @@ FULL_DISK_PAUSE_FACTOR = 10
 # Each waiting repair holds a manifest or a connection to the daemon. Beyond this, the oldest is awaited.
 MAX_REPAIRS_PUT_OFF = 16
 CHANGE_DESCRIPTIONS = {
-    "corrupted": "corrupted, unless you have edited it and kept its size",
+    "corrupted": "corrupted, unless you have edited it and kept its size and date",
     "edited": "edited",
     "missing": "missing",
 }

@@ -122,6 +122,7 @@ def _amendments_of_links(database: Database, path: SharedPathRecord) -> Iterable
                 staging_folder_name(ShareUri.parse(link.link)),
                 [name for name in before if link.by_person and before[name] != now.get(name)],
                 now if link is start else {k: v for k, v in now.items() if before.get(k) != v},
+                is_in_download=bool(link.download),
                 is_start=link is start and not path.amendments,
             )
             before = now

@@ -99,6 +99,7 @@ class ScannedPath:
     lasting_remarks: str | None = None
     kept: IssuedLink | None = None  # The link that the path keeps, if it was not scanned again.
     amendment: Amendment | None = None
+    is_attended: bool = False  # Whether the amendment counts on a person to read the notice.
 
     @property
     def notice(self) -> str | None:
@@ -227,6 +228,7 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
     # A file that has gone since the request was reviewed is no removal that a person has asked to publish.
     reviewed = len(transfer.approvals.get(root, b"")) // FILE_METADATA_HASH_BYTES - len(vouched)
     is_attended = not transfer.request.unattended and reviewed == len(manifest.files)
+    is_attended = is_attended and library.deserted_rounds.get(id) != transfer.round
     replaced = _files_replaced_by(library, choices, transfer, root) if is_attended else None
     record = choices.paths.get(hashed_record_key(root), SharedPathRecord())
     amendment, changes, is_open = amendments.propose(
@@ -249,6 +251,7 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
         state,
         " ".join(lasting) or None,
         amendment=amendment,
+        is_attended=is_attended and bool(amendment.dropped),
     )
 
 
@@ -294,6 +297,8 @@ def issue_share_link(library: Library, draft: LibrarySnapshot, id: str, reading:
     path = draft.paths.get(hashed_record_key(reading.root)) or SharedPathRecord(reading.root)
     if path.copy_hold == "found":
         raise Refused(f"{shown(reading.root)} was not given out, since {COPIED_HOME_REASON}. Ask again")
+    if reading.is_attended and library.deserted_rounds.get(id) == draft.transfers[id].round:
+        raise ScanSupersededError
     last = path.last_scan
     if (
         reading.kept

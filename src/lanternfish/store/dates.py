@@ -11,7 +11,7 @@ new inode, or a date that has moved by a time zone, somebody has written it, and
 import contextlib
 import struct
 from collections import Counter
-from collections.abc import Container, Mapping
+from collections.abc import Mapping
 from functools import cached_property
 from pathlib import Path
 
@@ -23,7 +23,6 @@ DATES_FILE = "dates"
 # The record has each file's modification time in nanoseconds, and then each one's inode number. Zero means
 # that the number is not known.
 _NUMBER = struct.Struct("<q")
-_IN_DOUBT = -1  # Stands for the inode of a file that already differed when its date was recorded.
 _FAT_TIME_STEP_NS = 10_000_000
 _TIME_ZONE_STEP_NS = 15 * 60 * 10**9
 _MAX_TIME_ZONE_SHIFT_NS = 26 * 3600 * 10**9  # From UTC-12 to UTC+14.
@@ -44,11 +43,6 @@ def is_date_of_copy(copy: int, original: int) -> bool:
     """Whether a modification time (ns) may be another, after a disk or an archive has rounded it."""
     step = _step_of(copy)
     return any(is_same_date(copy, one) for one in (original - original % step, original + -original % step))
-
-
-def is_copy_without_dates(intact: int, differing: int) -> bool:
-    """Whether a collection whose dates are all new has been copied, so that a new date shows no edit."""
-    return intact >= differing
 
 
 def phase_of(date: int) -> int:
@@ -98,20 +92,16 @@ class ModificationTimes:
 
     def may_be_edited(self, file: int, entry: FileStat) -> bool:
         """Whether there is any sign that a saved file was written, so that a repair needs consent."""
-        if self.looks_edited(file, entry) or self._recorded(file)[1] == _IN_DOUBT:
+        if self.looks_edited(file, entry):
             return True
         drift = self._drift(file, entry)
         return any(drift) and 0 < self._drifts[0, False] >= self._drifts[drift]
 
     def is_outdated(self, file: int, entry: FileStat) -> bool:
         """Whether a saved file's record should be renewed if the file is intact."""
-        return (
-            self.looks_edited(file, entry)
-            or self._recorded(file)[1] == _IN_DOUBT
-            or any(self._drift(file, entry))
-        )
+        return self.looks_edited(file, entry) or any(self._drift(file, entry))
 
-    def record(self, verified: Mapping[int, FileStat | None], in_doubt: Container[int] = ()) -> None:
+    def record(self, verified: Mapping[int, FileStat | None]) -> None:
         """Records the modification times of verified files. The caller must sync the staging folder."""
         numbers = bytearray(self._stored)
         for file, entry in verified.items():
@@ -119,7 +109,7 @@ class ModificationTimes:
                 inode = self._inode(self._draft, file, entry) or self._inode(self._final, file, entry)
                 date_at, inode_at = self._offsets(file)
                 _NUMBER.pack_into(numbers, date_at, entry.modified)
-                _NUMBER.pack_into(numbers, inode_at, _IN_DOUBT if file in in_doubt else inode)
+                _NUMBER.pack_into(numbers, inode_at, inode)
         if numbers != self._stored:
             self._disk.write(self._path, 0, bytes(numbers), len(numbers))
             self._disk.sync(self._path)

@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from lanternfish.manifest import HASH_SIZE, shown
-from lanternfish.store.dates import is_copy_without_dates, is_same_date, reports_writes
+from lanternfish.store.dates import is_same_date, reports_writes
 from lanternfish.store.disk import Disk, EntryKind, FileStat, join_manifest_path
 from lanternfish.store.source import FILE_DAMAGE_ERRORS, StoreError, hash_pieces, read_or_empty_if_damaged
 
@@ -175,31 +175,24 @@ def note_damage(disk: Disk, cache: Path, root: Path, damaged: Container[Path]) -
         update_cached_hashes(disk, cache, root, suspects)
 
 
-def refresh_cached_mtimes(disk: Disk, root: Path, cache: Path, *, only_after_copy: bool = False) -> None:
+def refresh_cached_mtimes(disk: Disk, root: Path, cache: Path) -> None:
     """Records the present date of each file that still has its cached contents, as after a repair.
 
-    Otherwise later corruption of that file would be taken for an edit. With `only_after_copy`, nothing is
-    done if any file has kept its date. If none has, those that differ but have their size are put in doubt.
+    Otherwise later corruption of that file would be taken for an edit.
     """
-    known, written = load_cached_hashes(disk, cache, root), {}
+    known, refreshed = load_cached_hashes(disk, cache, root), {}
     for key, old in known.items():
         path = join_manifest_path(root, *filter(None, key.split("/")))
-        with contextlib.suppress(OSError):
-            if (entry := disk.stat(path)) and entry[:2] == (EntryKind.FILE, old.size):
-                if only_after_copy and old.fits(entry.size, entry.modified):
-                    return
-                if not is_unmodified_since_hashing(disk, path, old):
-                    written[key] = path, entry, disk.inode_and_ctime(path)
-    refreshed, in_doubt = {}, {}
-    for key, (path, entry, identity) in written.items():
         with contextlib.suppress(OSError, StoreError):
-            new = known[key]._replace(modified=entry.modified, identity=identity)
-            if _hash(disk, path, entry) == new.piece_hashes:
-                refreshed[key] = new
-            elif only_after_copy:
-                in_doubt[key] = new.as_suspect(identity)
-    if is_copy_without_dates(len(refreshed), len(in_doubt)):
-        refreshed |= in_doubt
+            entry = disk.stat(path)
+            if (
+                entry
+                and entry[:2] == (EntryKind.FILE, old.size)
+                and not is_unmodified_since_hashing(disk, path, old)
+            ):
+                identity = disk.inode_and_ctime(path)
+                if _hash(disk, path, entry) == old.piece_hashes:
+                    refreshed[key] = old._replace(modified=entry.modified, identity=identity)
     if refreshed:
         update_cached_hashes(disk, cache, root, refreshed)
 

@@ -243,6 +243,21 @@ def lock_file(path: Path) -> Callable[[], None]:
         return held.pop_all().close
 
 
+def hold_file(path: Path) -> Callable[[], None]:
+    """Shows that a file's maker lives, until the returned function is called or the process ends."""
+    with contextlib.suppress(OSError):
+        return lock_file(path)
+    return lambda: None
+
+
+def may_be_held(path: Path) -> bool:
+    """Returns False if no process is in `hold_file` for a file. It needs only the permission to read."""
+    with contextlib.suppress(OSError), _opened(path, os.O_RDONLY) as file:
+        fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        return False
+    return True
+
+
 def lock_name(file: BinaryIO, name: bytes) -> Callable[[], None]:
     """Locks a name within an open file, until the returned function is called or the file is closed.
 

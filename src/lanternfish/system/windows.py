@@ -228,6 +228,15 @@ def lock_file(path: Path) -> Callable[[], None]:
         return held.pop_all().close
 
 
+def hold_file(path: Path) -> Callable[[], None]:
+    """Does nothing, since a file that is open may outlast its deletion."""
+    return lambda: None
+
+
+def may_be_held(path: Path) -> bool:
+    return True
+
+
 def lock_name(file: BinaryIO, name: bytes) -> Callable[[], None]:
     """Each name has a range of bytes. Whoever holds the name locks one of them, exclusively."""
 

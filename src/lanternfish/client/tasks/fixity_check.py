@@ -11,7 +11,7 @@ from typing import Any
 from lanternfish.archive.bags import require_valid_bags
 from lanternfish.archive.baseline import baseline_version
 from lanternfish.archive.consent import RepairConsent, withdraw_consent_to_repair
-from lanternfish.archive.downloads import as_spelled_on_disk, download_reached_by, record_folder_of
+from lanternfish.archive.downloads import as_spelled_on_disk, download_reached_by, names_of, record_folder_of
 from lanternfish.archive.fixity import (
     check_fixity,
     corrupted_added_files,
@@ -143,10 +143,10 @@ class FixityCheck:
         first = not (options.accept or has_fixity_record(path, baselines))
         shared, rules = last_shared_manifest_and_rules(self._library, as_spelled_on_disk(path))
         self._rules = rules
-        refresh_cached_mtimes(LOCAL_DISK, root, self._cache, only_after_copy=True)
-        if saved := self._saved_download():
-            refresh_saved_mtimes(saved, only_after_copy=True)
-        record = self._library.database.choices.paths.get(hashed_record_key(root), SharedPathRecord())
+        saved, known = self._saved_download(), self._library.database.choices.paths
+        # A folder that was moved, and replaced by a symbolic link, keeps its record until it is shared again.
+        records = (known.get(hashed_record_key(name)) for name in reversed(names_of(path)))
+        record = next(filter(None, records), SharedPathRecord())
         amendments, issued = load_amendments(self._library.database, record), record.links
         # A link says nothing about the present files if a download or a removed share has come since.
         is_outdated = record.removed_document or (saved and issued and issued[0].download != _link_of(saved))
