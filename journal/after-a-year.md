@@ -6,12 +6,13 @@ looks for others of its kind, by reading and by a soak.
 ## Reading
 
 We searched the source for every multiplication of a stored value, power, shift, exponential, running total, fixed-width encoding and C integer, and followed those
-that outlive one request. The times are calculations. Only the first two rows needed a change.
+that outlive one request. The times are calculations. Only the first three rows needed a change. Reading missed the third, which a rerun with real processes showed.
 
 | figure | what bounds it | after a year |
 |---|---|---|
 | A line's peak, in either direction | **Nothing did.** Now 3.4 times what was just delivered | bounded |
 | The saved uplink rate, in eight bytes | **Nothing did.** Now 1.25 times what was delivered | bounded |
+| A witness's delivered rate | **Nothing did,** since its interval could be nearly zero. Now that is at least 30 ms | bounded |
 | A line's rate in a climb or a measurement | Beyond the peak it rises only while it is used in full, or up to a ceiling. The slope's exponent stops at 20. A downlink's becomes "no limit" | bounded |
 | A line's random loss, noise and lag; a downlink's path loss | Averages of bounded readings, with caps | bounded |
 | A relay's downlink capacity | The rate of arrivals, forgotten after 300 s | bounded |

@@ -7,7 +7,8 @@ import pytest
 from lab import MBIT
 from lab.rigs.link import LinkTestbed, neighbours
 from lanternfish.link.line import LineEstimator, Reading
-from lanternfish.link.uplink_estimator import INITIAL_UPLINK_BYTES_PER_S
+from lanternfish.link.uplink_estimator import INITIAL_UPLINK_BYTES_PER_S, UplinkEstimator
+from lanternfish.link.witnesses import DelaySample
 
 
 def beside_an_upload(line, delivered, start_s, stop_s):
@@ -28,6 +29,13 @@ def test_traffic_whose_bottleneck_is_elsewhere_still_gets_room_on_a_contested_li
     line = LineEstimator(4 * MBIT, yields=False)
     beside_an_upload(line, 3.5 * MBIT, 0, 900)
     assert 1.5 * 3.5 * MBIT < line.rate < 2.5 * 3.5 * MBIT
+
+
+def test_two_cells_that_seem_to_have_left_at_once_prove_no_speed():
+    estimator = UplinkEstimator(None, lambda *_: False)
+    estimator.on_delay_sample(DelaySample(1.0, 1, 0.04, "guard"), 1.2)
+    estimator.on_delay_sample(DelaySample(1.04001, 2, 0.0, "guard"), 1.3)
+    assert 0 < estimator.line.most_delivered < estimator.line.peak == INITIAL_UPLINK_BYTES_PER_S
 
 
 def test_the_rate_that_an_earlier_release_saved_is_not_believed():

@@ -231,7 +231,9 @@ def _reading_of(samples: list[DelaySample]) -> Reading:
             start, span_s = sample, age_s
         if age_s > RATE_WINDOW_S:
             break
-    delivered = (last.sent_cells - start.sent_cells) * CELL_WIRE_BYTES / span_s if span_s > 0 else 0.0
+    # Jitter and the clocks' rounding can make two cells seem to have left at once, which shows no such speed.
+    sent_bytes = (last.sent_cells - start.sent_cells) * CELL_WIRE_BYTES
+    delivered = sent_bytes / max(span_s, MIN_SAMPLE_SPACING_S) if span_s > 0 else 0.0
     return Reading(least.sent_at, delivered, least.queued_s, 1 - sum(arriving) / len(arriving))
 
 
