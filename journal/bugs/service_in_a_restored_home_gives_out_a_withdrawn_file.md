@@ -14,5 +14,7 @@ random name of that restore.
 **Test.** `test_no_flag_that_a_service_repeats_lifts_a_hold` in `tests/library/test_rollback.py`.
 
 **Cost.** After such a restore, a service exits with the question until a person has answered it once.
+From then on it counts as a home that has excluded something, as a daemon's did already, so new files need the code or the waiver. A tester
+reported that (`restored_service_is_asked_about_new_files_for_ever`). It is kept, since a lost pattern may have covered those files.
 
 **Failed attempts.** None.

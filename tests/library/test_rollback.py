@@ -184,6 +184,13 @@ def test_what_a_successor_has_removed_stays_paused_in_a_restore_of_the_original(
     ]
 
 
+def test_a_restored_home_is_not_held_again_when_it_moves_to_a_folder_that_it_cannot_write(home, backup):
+    confirm_home(Library(Home(put_back(backup, home))))
+    moved, access = home.rename(home.parent.with_name("moved")), os.access
+    with mock.patch.object(os, "access", lambda path, mode: path != moved.parent and access(path, mode)):
+        assert is_confirmed(moved)
+
+
 def test_a_sandbox_holds_no_home_whose_daemon_has_run_outside_one_since_the_restore(home, backup):
     confirm_home(Library(Home(put_back(backup, home)), for_daemon=True))
     with in_a_sandbox(home):

@@ -60,6 +60,7 @@ class CopyGuard:
         serial = (files := rollback.RecordFiles(self._home)).serial(stamp.serial)
         # A service that cannot write the record now could not before the restore, so it may lack anything.
         was_misled = self._has_trusted_a_record(stamp) and not files.can_be_written()
+        was_misled &= not (files.folder and files.has_moved())  # A move says nothing of the earlier place.
         self.stamp, self.is_copy = stamp, not is_original or serial > stamp.serial or was_misled
         # Merely looking at a home that has been set aside must not take the record from its place.
         self.is_record_behind = (
