@@ -13,3 +13,6 @@
 **Cost.** Whoever redacts a download and publishes it must also accept that.
 
 **Failed attempts.** None.
+
+A tester's `repair_undoes_a_published_redaction_of_a_download` shows that cost: until the redaction is accepted, a confirmed plan for
+`--only '*'` restores the original, after saying that the path's link has another version.

@@ -206,3 +206,14 @@ def test_a_person_who_has_gone_before_the_notice_accepts_nothing(owner, voices, 
     owner.machine.job_seconds = 0.001
     owner.follow(id)
     assert checked(owner, voices)["damaged"] == ["tape"]
+
+
+@pytest.mark.xfail(strict=True, reason="the link that would show whose edit it was has been forgotten")
+def test_a_persons_edit_under_an_earlier_release_counts_although_it_came_with_an_exclusion(tmp_path):
+    (shelf := Shelf(tmp_path)).share()
+    assert not shelf.unsound()
+    shelf.share({"tape": b"redacted"}, person=True, exclude=("notes",))
+    with shelf.library.database.transaction() as draft:
+        [(key, path)] = draft.paths.items()
+        draft.paths[key] = replace(path, amendments=None, links=(replace(path.links[0], by_person=True),))
+    assert not shelf.unsound()
