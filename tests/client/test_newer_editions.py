@@ -144,3 +144,9 @@ def test_a_bare_link_cannot_choose_which_unfinished_download_it_reads(world, own
     with pytest.raises(Refused, match="--replace Manuals"):
         reader.do("get", update=True, **terms)
     assert bytes_fetched_by(world, reader, replace="Manuals", **terms) < 3_600_000
+
+
+def test_an_earlier_edition_in_the_download_folder_is_found_although_it_is_not_listed(owner, reader, room):
+    reader.call("configure", folder=str(room))
+    reader.call("remove", id=reader.do("get", link=publish(owner, reader, {"a": b"teh"}), to=str(room))["id"])
+    assert reader.call("earlier_edition", link=publish(owner, reader, {"a": b"the."}))["folder"] == str(room)

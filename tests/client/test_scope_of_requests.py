@@ -11,7 +11,8 @@ from lanternfish.library.requests import PublishCatalogueRequest
 from lanternfish.runtime import Home, Refused
 from tests.archive.test_descriptions import picture
 from tests.cli.publishers import signed
-from tests.client.test_reconciling import INVALID_BAG, served, settle, voices  # noqa: F401
+from tests.client.restoring import back_up, put_back, restore, start_and_confirm
+from tests.client.test_reconciling import INVALID_BAG, question, served, settle, voices  # noqa: F401
 from tests.store.rig import put
 
 # ruff: noqa: F811
@@ -117,3 +118,28 @@ def test_a_spreadsheets_cover_may_be_typed_in_any_spelling_but_must_be_shared(ow
         owner.call("publish", exclude=["*.png"], **terms)
     owner.do("publish", **terms)
     assert signed(owner)["maps"].cover
+
+
+def test_a_restored_home_names_the_later_collection_that_keep_would_drop(owner, voices, maps):
+    backup = back_up(owner)
+    later = str(put(owner.folder / "letters", {"a": b"letter"}))
+    owner.do("publish", keep=True, paths=[later], public=True)
+    restore(owner, backup)
+    text, code = question(owner, "publish", keep=True, public=True)
+    assert f"after the backup: {later}." in text
+    assert "after the backup" not in question(owner, "publish", keep=True, paths=[later], public=True)[0]
+    owner.do("publish", keep=True, public=True, confirm=code)
+    assert later in owner.call("summary", id="Harbour")["notice"]
+
+
+def test_a_copied_home_does_not_claim_that_its_cover_was_excluded(owner, voices):
+    owner.do("publish", paths=[str(put(Path(voices), {"cover.png": picture()}))], title="Harbour")
+    backup = back_up(owner)
+    owner.kill()
+    for record in owner.folder.glob(".lanternfish-*"):
+        record.unlink()
+    put_back(backup, owner.home)
+    start_and_confirm(owner)
+    settle(owner)
+    error = owner.call("summary", id="Harbour")["error"]
+    assert "restored" in error and "Publish it again" in error and "you have excluded" not in error

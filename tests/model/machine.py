@@ -6,6 +6,7 @@ from hypothesis.stateful import run_state_machine_as_test
 from tests.model.checking import Checking
 from tests.model.competing import Competing
 from tests.model.confirming import Confirming
+from tests.model.curating import Curating
 from tests.model.mirroring import Mirroring
 from tests.model.nesting import Nesting
 from tests.model.reading import Reading
@@ -28,6 +29,7 @@ SCENES = {
         Mirroring,
         Everything,
         Nesting,
+        Curating,
         Competing,
         Confirming,
         Restoring,

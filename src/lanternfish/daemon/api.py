@@ -444,9 +444,10 @@ class Api:
     async def _earlier_edition(self, query: FindEarlierEdition) -> dict[str, Any] | None:
         client, link = self._client, normalise_share_link(query.link)
         await client.newer_editions.refresh()
-        for task in client.newer_editions.downloads_replaced_by(link):
-            find = partial(find_earlier_edition, client.library.database, link, Path(task.path))
-            if earlier := await self._host.await_blocking_job(f"validating {task.path}", find):
+        listed = [task.path for task in client.newer_editions.downloads_replaced_by(link)]
+        for folder in dict.fromkeys((*listed, self._setup.network_and_settings_summary()["folder"])):
+            find = partial(find_earlier_edition, client.library.database, link, Path(folder))
+            if earlier := await self._host.await_blocking_job(f"validating {folder}", find):
                 return earlier._asdict()
         return None
 

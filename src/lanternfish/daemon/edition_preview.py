@@ -12,7 +12,12 @@ from lanternfish.library.descriptions import MetadataResolver
 from lanternfish.library.lasting_names import choose_lasting_names
 from lanternfish.library.library import Library
 from lanternfish.library.lineage import last_published_catalogue
-from lanternfish.library.publication import interpret_publication, require_fit_cover, skipped_subfolders
+from lanternfish.library.publication import (
+    interpret_publication,
+    require_fit_cover,
+    require_rows_in_place,
+    skipped_subfolders,
+)
 from lanternfish.library.records import PublishedCollection
 from lanternfish.library.requests import CollectionDescription, PublishCatalogueRequest
 from lanternfish.library.review import SharingReview
@@ -43,6 +48,7 @@ def preview_edition(library: Library, request: PublishCatalogueRequest) -> dict[
         there = [path for path in request.paths if os.access(path, os.R_OK)]
         review = library.review_files_to_share(replace(request, paths=there))
         succession = review.succession if there else recall_succession(library.database, choices, {})
+        require_rows_in_place(request, succession)
         describer = MetadataResolver(request, last, succession)
         names = choose_lasting_names(succession, there, request.lasting_names)
         rows = [_row(library, request, describer, path, review, names) for path in request.paths]
@@ -52,7 +58,7 @@ def preview_edition(library: Library, request: PublishCatalogueRequest) -> dict[
         if row["path"] in were_listed:
             row["status"] = "changed"
         if stated := imported.get(row["path"]):
-            row["imported"] = stated.specified_elements()
+            row["imported"] = stated.description.specified_elements()
     rows += [_blank(one.path, "removed") for one in succession.dropped if one.root and one.path not in absent]
     counts = Counter(row["status"] for row in rows)
     return {

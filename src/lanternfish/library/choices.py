@@ -42,6 +42,7 @@ from lanternfish.library.requests import (
     SeederVisibility,
     ShareRequest,
 )
+from lanternfish.manifest import shown
 from lanternfish.store import FileSelectionRules
 
 COPIED_HOME_REASON = "this home has been moved, restored or damaged, and may lack later exclusions"
@@ -347,19 +348,16 @@ class LibrarySnapshot:
         return "its link has been ended by an exclusion or a removal"
 
     @cached_property
-    def excluded_file_in_edition(self) -> str | None:
-        """A file that is now excluded, but from which the last edition took a cover or metadata.
-
-        While there is such a file, that edition is not served.
-        """
+    def fault_of_own_edition(self) -> str | None:
+        """Why the last edition is not served, if its covers or metadata may be from an excluded file."""
         for listing in self.published_edition.listings if self.published_edition else ():
             path = self.paths.get(hashed_record_key(listing.root))
             for name in listing.quoted:
-                if path and path.rules and not (path.doubted or path.copy_hold):
-                    rules = self.effective_rules(listing.root, FileSelectionRules(exclude=path.rules.exclude))
-                    if not (rules.barred_by or rules.excludes(tuple(name.split("/")))):
-                        continue
-                return os.path.join(listing.root, name)
+                if not (path and path.rules) or path.doubted or path.copy_hold:
+                    return self.why_not_served(listing.root, listing.link)
+                rules = self.effective_rules(listing.root, FileSelectionRules(exclude=path.rules.exclude))
+                if rules.barred_by or rules.excludes(tuple(name.split("/"))):
+                    return f"it quotes {shown(os.path.join(listing.root, name))}, which you have excluded"
         return None
 
     @cached_property

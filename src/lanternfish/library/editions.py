@@ -30,6 +30,7 @@ from lanternfish.library.lasting_names import choose_lasting_names, describe_new
 from lanternfish.library.library import Library
 from lanternfish.library.likeness import Folder
 from lanternfish.library.lineage import (
+    describe_unlisted_later_folders,
     find_newer_edition,
     last_published_catalogue,
     refusal_for_newer_edition,
@@ -109,7 +110,8 @@ def draft_edition(
         items[item.link] = replace(item, earlier=earlier or msgspec.UNSET, cited_as=cited_as)
     if asked - {old.link for item in items.values() for old in item.earlier or ()}:
         raise Refused(CANNOT_ALLOW_MESSAGE)
-    remarks = []
+    roots = {*transfer.roots.values()}
+    remarks = [describe_unlisted_later_folders(choices, roots)] if choices.outdating_version else []
     if dropped := [shown(one.path) for one in succession.dropped]:
         remarks.append(f"No longer listed: {join_truncated(dropped, MAX_REMARKS_OF_A_KIND)}.")
     if lapsed:

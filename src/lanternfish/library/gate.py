@@ -85,8 +85,8 @@ class Gate:
         choices, own = self._choices, self._choices.published_edition
         if own and own.link == item.link:
             is_own = item.version <= int.from_bytes(own.pointer[:EDITION_VERSION_BYTES])
-            if is_own and (name := choices.excluded_file_in_edition):
-                return f"it quotes {shown(name)}, which you have excluded"
+            if is_own and choices.fault_of_own_edition:
+                return choices.fault_of_own_edition
             # Until a public request has been signed, the last edition may still be a hidden one.
             asked = {choices.transfers[id].visibility_unless_paused() for id in choices.publications()}
             if audience == "visitors" and not (own.public and "public" in asked):

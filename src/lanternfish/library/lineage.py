@@ -5,6 +5,8 @@ from a backup, or in a thief's hands. Such an edition's text is not signed again
 files that this home does not know to be private.
 """
 
+from collections.abc import Collection
+
 from lanternfish.archive.catalogue import Catalogue
 from lanternfish.archive.pointer import SignedEditionPointer, format_version_date, key_generation_of_version
 from lanternfish.library.choices import LibrarySnapshot
@@ -12,7 +14,11 @@ from lanternfish.library.database import Database
 from lanternfish.library.keys import has_catalogue_key, load_or_create_signer
 from lanternfish.library.records import hashed_record_key
 from lanternfish.library.subscriptions import SubscriptionTable
+from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
+from lanternfish.store.selection import join_truncated
+
+MAX_LATER_FOLDERS_SHOWN = 100
 
 
 def last_published_catalogue(database: Database) -> Catalogue | None:
@@ -66,6 +72,19 @@ def describe_newer_edition(newer: SignedEditionPointer) -> str:
         " If you made it, this home may lack exclusions that you added for it. If you did not, first run"
         " `lanternfish catalogue rekey`."
     )
+
+
+def describe_unlisted_later_folders(choices: LibrarySnapshot, roots: Collection[str]) -> str:
+    """Warns that an edition of these real paths would withdraw whatever a newer one has added.
+
+    A restored home knows of its later folders from the record beside it, although it has never read them.
+    """
+    unread = (one.root for one in choices.paths.values() if one.root and not (one.links or one.given_out))
+    later = join_truncated(
+        sorted(shown(root) for root in unread if root not in roots), MAX_LATER_FOLDERS_SHOWN
+    )
+    warning = "A collection that only the newer edition has is withdrawn, unless you publish its folder too."
+    return f"{warning} You shared or published these after the backup: {later}." if later else warning
 
 
 def refusal_for_newer_edition(newer: SignedEditionPointer) -> Refused:

@@ -113,7 +113,10 @@ def interpret_publication(
             is_unfit = typed.cover and fault_of_cover(path, typed.cover)  # It would fail every later request.
             descriptions[path] = replace(typed, cover=None) if is_unfit else typed
     imported = {} if request.csv is None else read_descriptions_from_csv(request.csv, paths, fault_of_cover)
-    for path, stated in (*imported.items(), *request.descriptions.items()):
+    for path, stated in (
+        *((path, row.description) for path, row in imported.items()),
+        *request.descriptions.items(),
+    ):
         typed = as_description(stated).with_defaults_from(
             descriptions.get(listed_as(path), CollectionDescription())
         )
@@ -137,6 +140,8 @@ def interpret_publication(
             if rules[path] != KEEP_STORED_RULES
         },
         exclude_as_is=True,
+        exported_rows=request.exported_rows
+        | {path: (row.line, row.lasting_name) for path, row in imported.items() if row.lasting_name},
         lasting_names={listed_as(path): name for path, name in request.lasting_names.items()},
         # If this request fails too, the next one must know what was left out on purpose.
         left_out=[
@@ -163,12 +168,25 @@ def require_possible_terms(
     choices: LibrarySnapshot, request: PublishCatalogueRequest, succession: Succession
 ) -> None:
     """Refuses, before a request is stored, the names and allowances that would keep it from being signed."""
+    require_rows_in_place(request, succession)
     if request.lasting_names:
         choose_lasting_names(succession, request.paths, request.lasting_names)
     if unknown := {*request.allow_editions}:
         roots = [one.root or os.path.realpath(path) for path, one in succession.predecessors.items()]
         if unknown - {one.link for root in roots for one in choices.issued_links_of_path(root) if one.listed}:
             raise Refused(CANNOT_ALLOW_MESSAGE)
+
+
+def require_rows_in_place(request: PublishCatalogueRequest, succession: Succession) -> None:
+    """Refuses a spreadsheet's row that was exported for another collection than its folder holds."""
+    known = {name for one in (*succession.listed, *succession.retired) for name in one.lasting_names}
+    for path, (line, name) in request.exported_rows.items():
+        before = succession.predecessors.get(path)
+        if name in known and not (before and name in before.lasting_names) and os.access(path, os.R_OK):
+            raise Refused(
+                f"Line {line}: the folder is '{shown(os.path.basename(path))}', but the lasting_link is another"
+                f" collection's, '{shown(name)}'. Correct the folder, or clear the link. Nothing was imported."
+            )
 
 
 def paths_dropped_by(choices: LibrarySnapshot, paths: Collection[str]) -> list[str]:

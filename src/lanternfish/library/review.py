@@ -215,6 +215,9 @@ def review_files_to_share(
     listings = _listings_by_root(before, [draft.transfers[id] for id in {*transfers.values()}])
     # The newer edition may have withdrawn any file, so none counts as having been given out already.
     warning = f"{lineage.describe_newer_edition(newer)} " if newer and (publication or doubted) else ""
+    warning += (
+        f"{lineage.describe_unlisted_later_folders(before, selections)} " if newer and publication else ""
+    )
     warning += "" if copied.isdisjoint(selections) else f"{COPIED_HOME_REASON.capitalize()}. "
     comparer = _Comparer(draft, before.withdrawn_contents.union(*withdrawn.values()), warning)
 

@@ -6,28 +6,38 @@ import re
 import unicodedata
 from collections.abc import Callable, Sequence
 from pathlib import PurePath
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from lanternfish.archive.dublin_core import DUBLIN_CORE_ELEMENTS, dublin_core_element_for_label
 from lanternfish.archive.pointer import CatalogueUri
+from lanternfish.library.cells import protected, unprotected
 from lanternfish.library.database import Database
 from lanternfish.library.requests import CollectionDescription
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.library.usage import UsageTotals
 from lanternfish.manifest import shown
-from lanternfish.manifest.citation import ListedCollection
+from lanternfish.manifest.citation import Citation, ListedCollection
 from lanternfish.runtime.errors import Refused
 from lanternfish.store.selection import join_truncated
 from lanternfish.system.text import decode_text
 
 FOLDER, COVER = "folder", "cover"
-# An export has these too. An import ignores them, so that the same file can be edited and read back.
+# An export has these too. An import changes nothing by them, so that the same file can be read back.
 REPORT_COLUMNS = ("link", "lasting_link", "files", "bytes", "served_bytes", "downloads")
 MAX_ERRORS_SHOWN = 10
 MAX_LINES_ABOVE_HEADING = 20  # The heading is looked for only this far, and is otherwise the first row.
 
 _HEADING = re.compile(rf'(^|[,;\t])[ "]*{FOLDER}[ "]*([,;\t\r\n]|$)', re.IGNORECASE)
+
+
+class Row(NamedTuple):
+    """What a spreadsheet says about one collection."""
+
+    line: int
+    description: CollectionDescription
+    lasting_name: str | None  # Of the collection for which the row was exported.
 
 
 def decode_spreadsheet(content: bytes, name: str) -> str:
@@ -42,8 +52,8 @@ def decode_spreadsheet(content: bytes, name: str) -> str:
 
 def read_descriptions_from_csv(
     text: str, paths: Sequence[str], cover_fault: Callable[[str, str], str | None] = lambda *_: None
-) -> dict[str, CollectionDescription]:
-    """Parses a CSV file into descriptions by path, ignoring empty cells.
+) -> dict[str, Row]:
+    """Parses a CSV file into rows by path, ignoring empty cells.
 
     Raises Refused with the number and fault of each invalid line.
     """
@@ -55,7 +65,7 @@ def read_descriptions_from_csv(
     rows = csv.reader(lines[start:], delimiter=delimiter, strict=True)
     by_name = _names_of(paths)
     columns: list[str] = []
-    descriptions: dict[str, CollectionDescription] = {}
+    descriptions: dict[str, Row] = {}
     faults, line = [], start + 1
     try:
         for row in rows:
@@ -67,10 +77,10 @@ def read_descriptions_from_csv(
                 columns = _columns(row)
             elif any(map(str.strip, row)):
                 try:
-                    path, description = _row(columns, row, by_name)
+                    path, description, exported_as = _row(columns, row, by_name)
                     if unfit := description.cover and cover_fault(path, description.cover):
                         raise ValueError(unfit)
-                    if descriptions.setdefault(path, description) is not description:
+                    if descriptions.setdefault(path, Row(line, description, exported_as)).line != line:
                         raise ValueError(f"{shown(PurePath(path).name)} has an earlier row, so keep only one")
                 except ValueError as fault:
                     faults.append(f"Line {line}: {fault}")
@@ -96,17 +106,22 @@ def export_descriptions(database: Database, usage: UsageTotals) -> str:
         raise Refused("This home has published no catalogue, so there is nothing to export.")
     items, key = {item.link: item for item in catalogue.collections}, CatalogueUri.parse(edition.link).key
     by_name = _names_of([listing.path for listing in edition.listings])
-    rows = csv.DictWriter(text := io.StringIO(), (FOLDER, *DUBLIN_CORE_ELEMENTS, COVER, *REPORT_COLUMNS))
-    rows.writeheader()
+    text, columns = io.StringIO(), (FOLDER, *DUBLIN_CORE_ELEMENTS, COVER, *REPORT_COLUMNS)
+    csv.writer(text).writerow(columns)
+    # Outside quotation marks, LibreOffice would also split a cell at a semicolon.
+    rows = csv.DictWriter(text, columns, quoting=csv.QUOTE_NONNUMERIC)
     for listing in (one for one in edition.listings if one.link in items):
         item, name = items[listing.link], PurePath(listing.path).name
         about = item.to_dublin_core()
+        texts = {
+            FOLDER: name if len(by_name[_spelling(name)]) == 1 else shown(listing.path),
+            **about.specified_elements(),
+            "subject": "; ".join(about.subject or ()),
+            COVER: listing.cover if item.cover else None,
+        }
         rows.writerow(
             {
-                FOLDER: name if len(by_name[_spelling(name)]) == 1 else shown(listing.path),
-                **about.specified_elements(),
-                "subject": "; ".join(about.subject or ()),
-                COVER: listing.cover if item.cover else None,
+                **{column: protected(cell or "") for column, cell in texts.items()},
                 "link": item.link,
                 "lasting_link": ListedCollection(key, item.lasting_name),
                 "files": item.files,
@@ -133,14 +148,20 @@ def _columns(row: list[str]) -> list[str]:
 
 def _row(
     columns: list[str], row: list[str], by_name: dict[str, list[str]]
-) -> tuple[str, CollectionDescription]:
+) -> tuple[str, CollectionDescription, str | None]:
     if len(row) != len(columns):
         raise ValueError(f"the row has {len(row)} cells, and the heading has {len(columns)}")
+    if not {*REPORT_COLUMNS}.isdisjoint(columns):
+        row = [*map(unprotected, row)]
     cells = list(zip(columns, map(str.strip, row), strict=True))
     if any(cell and not column for column, cell in cells):
         raise ValueError("the row has text in a column without a heading")
     folder, cover = dict(cells)[FOLDER], dict(cells).get(COVER)
-    if len(found := by_name.get(_spelling(folder), [])) != 1:
+    # A folder's name may really end in a space.
+    if (
+        len(found := by_name.get(_spelling(row[columns.index(FOLDER)])) or by_name.get(_spelling(folder), []))
+        != 1
+    ):
         problem = (
             "names several collections, so give its whole path" if found else "is not among the collections"
         )
@@ -150,7 +171,11 @@ def _row(
     )
     if objection := description.validation_error():
         raise ValueError(objection)
-    return found[0], description
+    try:
+        cited = Citation.find(link).collection if (link := dict(cells).get("lasting_link")) else None
+    except ValueError:
+        raise ValueError("the lasting_link is not valid, so export again or clear that cell") from None
+    return found[0], description, cited.name if isinstance(cited, ListedCollection) else None
 
 
 def _names_of(paths: Sequence[str]) -> dict[str, list[str]]:
