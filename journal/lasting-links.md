@@ -12,4 +12,5 @@ A link to exact bytes dies at the collection's first correction, so nothing coul
 | Which older editions do mirrors serve? | Those that the newest catalogue names, if the mirror holds them. | All of them, since an edition may be a redaction. |
 
 The publisher checks every allowed edition again whenever it signs, and drops any that has an excluded, hidden or withdrawn
-file. It can do so only for links of which it has a record, so a new computer allows none.
+file. It can do so only for links of which it has a record, so a new computer keeps its
+catalogue's allowances only until something is excluded.

@@ -147,6 +147,16 @@ def test_a_bare_link_cannot_choose_which_unfinished_download_it_reads(world, own
 
 
 def test_an_earlier_edition_in_the_download_folder_is_found_although_it_is_not_listed(owner, reader, room):
+    room.mkdir()
     reader.call("configure", folder=str(room))
     reader.call("remove", id=reader.do("get", link=publish(owner, reader, {"a": b"teh"}), to=str(room))["id"])
     assert reader.call("earlier_edition", link=publish(owner, reader, {"a": b"the."}))["folder"] == str(room)
+
+
+def test_a_reader_who_saw_a_takedown_is_told_of_the_correction(owner, reader):
+    olds = [publish(owner, reader, {"a": text}) for text in (b"t", b"teh")]
+    other = str(put(owner.folder / "other", {"b": b"b"}))
+    reader.stream("update_catalogues", links=[owner.do("publish", paths=[other])["link"]])
+    assert not reader.call("resolve", link=olds[0])["newer_link"]
+    new = publish(owner, reader, {"a": b"the."})
+    assert [reader.call("resolve", link=old)["newer_link"] for old in olds] == [new, new]

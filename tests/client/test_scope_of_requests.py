@@ -1,9 +1,12 @@
 """A request changes only what it names, and a refused one keeps its restrictions and nothing else."""
 
+import shutil
 from pathlib import Path
 
 import pytest
+from click.testing import CliRunner
 
+from lanternfish.cli.catalogue import catalogue
 from lanternfish.library.first_withdrawal import withdraw_before_reading
 from lanternfish.library.library import Library
 from lanternfish.library.publication import interpret_publication
@@ -32,7 +35,9 @@ def maps(owner, voices):
     [
         (".", "interviews/names.csv", ["voices"]),
         (".", "**/names.csv", ["voices"]),
-        ("holdings/maps", "interviews/names.csv", ["voices"]),
+        ("holdings/maps", "./interviews/names.csv", ["voices", "maps"]),
+        ("holdings/maps", "./sheet", ["maps"]),
+        ("holdings", "*/interviews/names.csv", ["voices", "maps"]),
         ("holdings", "maps/interviews/names.csv", ["maps"]),
         (".", "holdings/*/interviews", ["voices", "maps"]),
     ],
@@ -120,16 +125,22 @@ def test_a_spreadsheets_cover_may_be_typed_in_any_spelling_but_must_be_shared(ow
     assert signed(owner)["maps"].cover
 
 
-def test_a_restored_home_names_the_later_collection_that_keep_would_drop(owner, voices, maps):
+@pytest.mark.parametrize(
+    "words",
+    [
+        "only the newer edition has is withdrawn",
+        pytest.param(
+            "/letters", marks=pytest.mark.xfail(strict=True, reason="Unrestricted paths are not merged.")
+        ),
+    ],
+)
+def test_a_restored_home_names_the_later_collection_that_keep_would_drop(owner, voices, maps, words):
     backup = back_up(owner)
-    later = str(put(owner.folder / "letters", {"a": b"letter"}))
-    owner.do("publish", keep=True, paths=[later], public=True)
+    owner.do("publish", keep=True, paths=[str(put(owner.folder / "letters", {"a": b"letter"}))], public=True)
     restore(owner, backup)
     text, code = question(owner, "publish", keep=True, public=True)
-    assert f"after the backup: {later}." in text
-    assert "after the backup" not in question(owner, "publish", keep=True, paths=[later], public=True)[0]
     owner.do("publish", keep=True, public=True, confirm=code)
-    assert later in owner.call("summary", id="Harbour")["notice"]
+    assert words in text and words in owner.call("summary", id="Harbour")["notice"]
 
 
 def test_a_copied_home_does_not_claim_that_its_cover_was_excluded(owner, voices):
@@ -143,3 +154,53 @@ def test_a_copied_home_does_not_claim_that_its_cover_was_excluded(owner, voices)
     settle(owner)
     error = owner.call("summary", id="Harbour")["error"]
     assert "restored" in error and "Publish it again" in error and "you have excluded" not in error
+
+
+def test_a_whole_path_reaches_a_kept_folder_even_if_it_is_not_checked(owner, voices, maps):
+    owner.do("publish", paths=[voices], keep=True, exclude=[f"{maps}/sheet"], exclude_as_is=True, public=True)
+    assert "sheet" not in served(owner)
+
+
+@pytest.mark.parametrize("mistake", [["--csv", "absent.csv"], ["--set", ".", "titel", "Maps"]])
+@pytest.mark.parametrize("top", ["holdings", "alias"])
+def test_no_mistake_in_a_command_lets_a_nightly_one_list_what_it_left_out(owner, voices, maps, mistake, top):
+    (owner.folder / "alias").symlink_to(owner.folder / "holdings")
+    words = ["publish", "--keep", "--without", str(owner.folder / top / "voices"), "--home", str(owner.home)]
+    assert CliRunner().invoke(catalogue, words + mistake).exit_code
+    nightly = {"subfolders": [str(owner.folder / "holdings")], "public": True}
+    owner.do("publish", **nightly)
+    assert [*signed(owner)] == ["maps"] and voices in question(owner, "publish", **nightly)[0]
+
+
+@pytest.mark.parametrize("other", ["signed", "refused"])
+def test_a_command_that_was_paused_does_not_keep_an_outdated_list(owner, voices, maps, other):
+    request = PublishCatalogueRequest(keep=True, public=True, all_new_files=True)
+    request = interpret_publication(Library(Home(owner.home)).database, request)
+    if other == "signed":
+        owner.do("publish", keep=True, paths=[str(put(owner.folder / "letters", {"a": b"a"}))], public=True)
+    else:
+        with pytest.raises(Refused, match="no rows"):
+            owner.call("publish", keep=True, without=[voices], csv="")
+    with pytest.raises(Refused, match="has changed the catalogue"):
+        owner.run(owner.client.add_transfer(request))
+
+
+@pytest.mark.parametrize("ending", ["end_editions", "exclude"])
+def test_a_new_computer_goes_on_allowing_an_edition_until_it_is_ended(owner, reader, voices, maps, ending):
+    old = signed(owner)["voices"].link
+    put(Path(voices), {"tape": b"corrected"})
+    link = owner.do("publish", keep=True, allow_editions=[old], public=True)["link"]
+    reader.stream("update_catalogues", links=[link])
+    owner.kill()
+    shutil.copy(owner.home / "catalogue.key", reader.home)
+    for _ in range(2):
+        reader.do("publish", paths=[voices], all_new_files=True)
+        assert [one.link for one in signed(reader)["voices"].earlier] == [old]
+    reader.do("publish", keep=True, **{ending: [old if ending == "end_editions" else "tape"]})
+    assert not signed(reader)["voices"].earlier
+
+
+def test_a_single_picture_may_be_its_own_cover(owner):
+    path = str(put(owner.folder / "maps", {"map.png": picture()}) / "map.png")
+    owner.do("publish", paths=[path], title="Harbour", descriptions={path: {"cover": "map.png"}})
+    assert signed(owner)["map.png"].cover

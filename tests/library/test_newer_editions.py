@@ -32,7 +32,7 @@ def follow(home, editions):
         (["A maps=0", "A maps=1", "A maps=1 talk=3", "A maps=2"], {0: 2, 1: 2}),
         (["A maps=0", "A maps=1", "A maps=0"], {1: 0}),
         (["A maps=0", "A maps=1", "A talk=2"], {}),
-        (["A maps=0", "A", "A maps=1"], {}),
+        (["A maps=0", "A", "A maps=1"], {0: 1}),
         (["A maps=0", "B maps=1"], {}),
         (["A maps=0", "B maps=1", "A maps=2", "B maps=3"], {0: 2, 1: 3}),
         # Two entries have one name.

@@ -23,6 +23,8 @@ _ALIASES = {
     "source-organization": "publisher",
 }
 _YEAR = re.compile(r"(?<![0-9])([12][0-9]{2})[0-9](?![0-9])")
+# A range such as 1939-45. An end of up to 12 would be a month.
+_SHORT_RANGE = re.compile(r"(?<![0-9])([12][0-9])([0-9]{2}) ?[-/\u2013] ?(1[3-9]|[2-9][0-9])(?![-/0-9])")
 
 
 class DublinCore(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -99,6 +101,8 @@ class DublinCore(msgspec.Struct, frozen=True, omit_defaults=True):
         creators = (self.creator or "").split(";")[:MAX_SUBJECT_KEYWORDS]
         languages = (self.language or "").split(";")[:MAX_SUBJECT_KEYWORDS]
         spanned = [*map(int, _YEAR.findall(self.date or ""))]
+        ranges = _SHORT_RANGE.findall(self.date or "")
+        spanned += [int(century + end[0]) for century, start, end in ranges if end > start]
         decades = (
             [f"{n}0s" for n in range(min(spanned), max(spanned) + 1)[:MAX_SUBJECT_KEYWORDS]]
             if spanned

@@ -116,7 +116,7 @@ class SearchIndex:
         insert(
             "INSERT INTO facets VALUES (?, ?, ?, ?)",
             (
-                (name, _folded(text), text, row)
+                (name, _folded(_plain(text)), text, row)
                 for row, (name, text) in islice(facets, MAX_INDEXED_FACET_VALUES)
             ),
         )
@@ -137,7 +137,10 @@ class SearchIndex:
         first. Without a query, the order is that of the catalogues, or of the titles if `by_title` is set.
         """
         conditions: list[tuple[str, tuple[str | bytes, ...]]] = [
-            ("+rowid IN (SELECT row FROM facets WHERE name = ? AND folded = ?)", (name, _folded(value)))
+            (
+                "+rowid IN (SELECT row FROM facets WHERE name = ? AND folded = ?)",
+                (name, _folded(_plain(value))),
+            )
             for name, value in (filters or {}).items()
         ]
         if link:

@@ -5,7 +5,7 @@ import re
 import time
 from collections.abc import Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, BinaryIO
+from typing import TYPE_CHECKING, Any
 
 import click
 
@@ -78,7 +78,10 @@ if TYPE_CHECKING:
     help="A title, creator, date, rights, language, subject, cover or other field. Remembered. Repeatable.",
 )
 @click.option(
-    "--csv", type=click.File("rb"), help="Descriptions, with a row for each collection. Remembered."
+    "--csv",
+    type=click.Path(readable=False),
+    metavar="FILE",
+    help="Descriptions, with a row for each collection. Remembered.",
 )
 @click.option(
     "--allow-edition",
@@ -115,7 +118,7 @@ def publish(
     public: bool,
     describe: tuple[tuple[str, str], ...],
     elements: tuple[tuple[str, str, str], ...],
-    csv: BinaryIO | None,
+    csv: str | None,
     allow_edition: tuple[str, ...],
     end_edition: tuple[str, ...],
     cite_as: tuple[tuple[str, str], ...],
@@ -163,7 +166,6 @@ def publish(
         paths=[*map(os.path.abspath, paths)],
         title=title and _signable(title),
         publisher=publisher and _signable(publisher),
-        descriptions=_descriptions([*((path, "description", text) for path, text in describe), *elements]),
         public=public,
         confirm=confirm,
         all_new_files=all_new_files,
@@ -178,8 +180,12 @@ def publish(
     )
     excluding = [] if preview else [typed]
     with withdrawing_first(library, excluding, (*paths, *subfolders)) as code, errors_as_refusals():
-        if csv:  # Only now, since an exclusion must take effect even if the file is refused.
-            typed = replace(typed, csv=decode_spreadsheet(csv.read(), csv.name))
+        # These are read only now, since an exclusion must take effect even if they are refused.
+        described = ((path, "description", text) for path, text in describe)
+        typed = replace(typed, descriptions=_descriptions([*described, *elements]))
+        if csv is not None:
+            sheet = click.File("rb").convert(csv, None, click.get_current_context())
+            typed = replace(typed, csv=decode_spreadsheet(sheet.read(), csv))
         choices = library.snapshot_with_daemon_transfers()
         wanted = interpret_publication(
             library.database, typed, choices=choices, cwd=Path.cwd(), must_exist=not preview

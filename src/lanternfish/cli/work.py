@@ -87,12 +87,15 @@ def withdrawing_first(
     """
     from lanternfish.library.first_withdrawal import withdraw_before_reading
     from lanternfish.library.requests import takes_something_back
-    from lanternfish.library.validation import refusal_after_withdrawal
+    from lanternfish.library.validation import errors_as_refusals, refusal_after_withdrawal
 
     is_excluding = all(paths) and any(map(takes_something_back, requests))
     code = os.urandom(8).hex()
     withdrawn = withdraw_before_reading(library, requests, Path.cwd(), code) if is_excluding else []
     try:
+        for request in requests if is_excluding else ():
+            with errors_as_refusals():
+                library.take_back(request, follows_links=True)
         for path in paths:
             click.Path(exists=True).convert(path, None, click.get_current_context())
         yield code if withdrawn else None

@@ -10,7 +10,7 @@ _FORMULA_OR_TRUTH = re.compile(
     r"\s*([=+@#-]|(true|false|wahr|falsch|vrai|faux|verdadero|verdadeiro|vero|falso|waar|onwaar)\s*$)",
     re.IGNORECASE,
 )
-# The words that may be part of a number, a time or a date. Months go by their first letters in many languages.
+# The words that may be part of a number, a time or a date. Months go by their first letters.
 _NUMERIC_WORD = re.compile(
     "([etzr]|[ap]m?)$|jan|ene|gen|fe[bv]|ma[ragyij]|mr[zt]|mei|a[pvb]r|ju[nli]|giu|lug|aug|ago|se[pt]|o[ckut]t|nov"
     "|de[czs]|dic|.*[^a-z]",

@@ -31,7 +31,8 @@ def cover_fault(choices: LibrarySnapshot, path: str, cover: str, asked: FileSele
     place = root = LOCAL_DISK.resolve(Path(path))
     record = choices.paths.get(hashed_record_key(root), SharedPathRecord())
     try:
-        for part in cover.split("/"):
+        is_its_own_cover = root.is_file() and folded(cover) == folded(Path(path).name)
+        for part in () if is_its_own_cover else cover.split("/"):
             names = [name for name in LOCAL_DISK.list_folder(place) if folded(name) == folded(part)]
             if not names:
                 name = shown(cover)

@@ -32,6 +32,7 @@ from lanternfish.library.likeness import Folder
 from lanternfish.library.lineage import (
     describe_unlisted_later_folders,
     find_newer_edition,
+    holds_newest_edition,
     last_published_catalogue,
     refusal_for_newer_edition,
     require_previous_edition,
@@ -94,6 +95,7 @@ def draft_edition(
     )
     items, lapsed, choices = dict[str, CatalogueEntry](), list[str](), library.database.choices
     asked = {*request.allow_editions} - taken_back.firmly(choices)
+    is_newest = holds_newest_edition(library.database, choices)
     ended = {*choices.current_settings.taken_back, *request.end_editions}
     for path, reading in readings.items():
         listing, before = succession.predecessors.get(path), describer.last_entry(path)
@@ -101,8 +103,14 @@ def draft_edition(
         item = _item(reading.shared_path, entries[path], cover, room_for_names)
         inherited = {old.link for old in (before and before.earlier) or ()} - ended - {item.link}
         # An edition that this home did not sign may have ended any of them.
-        wanted = (asked - {item.link}) | (set() if choices.outdating_version else inherited)
+        wanted = (asked - {item.link}) | (inherited if is_newest else set())
         earlier = _allowed_editions(library, reading, (listing and listing.root) or reading.root, wanted)
+        # Another computer issued these, so their files are unknown. Any exclusion may concern them.
+        if before and not (reading.rules.has_patterns or choices.withdrawn_contents):
+            foreign = wanted.intersection(listing.foreign_links) if listing and listing.root else wanted
+            earlier += tuple(
+                old for old in before.earlier or () if old.link in foreign and old not in earlier
+            )
         lapsed += sorted(inherited - {old.link for old in earlier})
         # Identical folders have one link, and so one entry.
         name = min(names[path], items[item.link].lasting_name, key=len) if item.link in items else names[path]
@@ -163,6 +171,9 @@ def commit_published_edition(
         )
         pointer = sign_edition(signer, content, newest, unix_time)
         listings, records = [], dict(draft.paths)
+        allowances = {
+            one.link: [old.link for old in one.earlier] for one in catalogue.collections if one.earlier
+        }
         for path, reading in readings.items():
             link, entry = links.issue_share_link(library, draft, id, reading), edition.entries[path]
             before = edition.succession.predecessors.get(path)
@@ -177,6 +188,12 @@ def commit_published_edition(
                     entry.cover,
                     entry.quoted,
                     draft.issued_links_of_path(reading.root)[0].document,
+                    foreign_links=tuple(
+                        one
+                        for one in allowances.get(link, ())
+                        if hashed_record_key(one)
+                        not in draft.paths[hashed_record_key(reading.root)].past_links
+                    ),
                     id=before.key if before else hashed_record_key(f"{pointer.version} {reading.root}"),
                     names=tuple(
                         dict.fromkeys(

@@ -11,7 +11,6 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from lanternfish.library import taken_back
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.contents import content_of_hashed, size_of, split_ids
 from lanternfish.library.library import Library
@@ -42,11 +41,7 @@ def withdraw_before_reading(
     with errors_as_refusals():
         names = _withdraw_files(library, requests, cwd, code)
         for request in requests:
-            if isinstance(request, PublishCatalogueRequest):
-                choices = library.database.choices
-                if new := {*taken_back.stated_by(request, choices)} - taken_back.firmly(choices):
-                    with library.database.transaction() as draft:
-                        taken_back.record(draft, sorted(new))
+            library.take_back(request, follows_links=False)
         return names
 
 
@@ -121,12 +116,10 @@ def _stated_patterns(
         stated = dict.fromkeys(request.exclude or (), path in named) | dict.fromkeys(own.get(path, ()), True)
         patterns = []
         for typed in filter(None, stated):
-            if request.exclude_as_is:
-                patterns += [typed] * stated[typed]
-            else:
-                patterns += interpret_without_reading(
-                    [Path(path), Path(root)], typed, cwd, is_named=stated[typed]
-                )
+            start = None if request.exclude_as_is else cwd
+            patterns += interpret_without_reading(
+                [Path(path), Path(root)], typed, start, is_named=stated[typed]
+            )
         yield root, patterns
 
 

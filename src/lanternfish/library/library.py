@@ -153,11 +153,26 @@ class Library:
             return self._add_transfers(requests)
         except Refused as refusal:
             withdrawals = [self._withdraw_despite_refusal(request) for request in requests]
+            for request in requests:
+                with contextlib.suppress(Refused), errors_as_refusals():
+                    self.take_back(request, follows_links=True)
             if not any(withdrawals):
                 raise
             raise Refused(
                 f"What you excluded is no longer served, but there is no new link yet. {refusal}", "withdrawn"
             ) from None
+
+    def take_back(self, request: TransferRequest, *, follows_links: bool) -> None:
+        """Records what a publication leaves out or ends. Following symbolic links may block on any disk."""
+        if isinstance(request, PublishCatalogueRequest):
+            if follows_links:
+                request = replace(
+                    request, without=[*map(os.path.realpath, filter(os.path.isabs, request.without))]
+                )
+            choices = self.database.choices
+            if new := {*taken_back.stated_by(request, choices)} - taken_back.firmly(choices):
+                with self.database.transaction() as draft:
+                    taken_back.record(draft, sorted(new))
 
     def _withdraw_despite_refusal(self, request: TransferRequest) -> bool:
         """Commits a refused request's exclusions if they withdraw a file, and returns whether it did."""
@@ -479,7 +494,7 @@ class Library:
             if isinstance(request, PublishCatalogueRequest):
                 from lanternfish.library.publication import require_possible_terms
 
-                require_possible_terms(self.database.choices, request, review.succession)
+                require_possible_terms(self.database, request, review.succession)
         if review.question and all(request.confirm != review.question.code for request in requests):
             raise review.question.to_refusal_error()
         return review
@@ -489,7 +504,14 @@ class Library:
     def _add(self, draft: LibrarySnapshot, new: Transfer, staged: bool) -> tuple[str, int]:
         request = new.request
         if isinstance(request, PublishCatalogueRequest) and draft.published_edition:
-            new = replace(new, follows=draft.published_edition.number)
+            number, kept = request.kept_from or (draft.published_edition.number, [])
+            is_taken_back = any(new.roots.get(path) in draft.current_settings.taken_back for path in kept)
+            if is_taken_back or number != draft.published_edition.number:
+                raise Refused(
+                    "Another `publish` has changed the catalogue since this one began. Publish again."
+                )
+            request = replace(request, kept_from=None)
+            new = replace(new, request=request, follows=number)
             taken_back.note_named_again(draft, {*new.roots.values(), *request.allow_editions})
         if (id := find_repeated_transfer(draft, request)) is None:
             id = new_transfer_id(draft.transfers)

@@ -8,7 +8,12 @@ files that this home does not know to be private.
 from collections.abc import Collection
 
 from lanternfish.archive.catalogue import Catalogue
-from lanternfish.archive.pointer import SignedEditionPointer, format_version_date, key_generation_of_version
+from lanternfish.archive.pointer import (
+    CatalogueUri,
+    SignedEditionPointer,
+    format_version_date,
+    key_generation_of_version,
+)
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
 from lanternfish.library.keys import has_catalogue_key, load_or_create_signer
@@ -64,6 +69,22 @@ def find_newer_edition(database: Database, choices: LibrarySnapshot) -> SignedEd
         if catalogue and issued >= {hashed_record_key(item.link) for item in catalogue.collections}:
             return None
     return newest
+
+
+def holds_newest_edition(database: Database, choices: LibrarySnapshot) -> bool:
+    """Whether no edition is known to be newer than the `last_published_catalogue`."""
+    if not (newer := find_newer_edition(database, choices)):
+        return True
+    return (
+        not choices.published_edition
+        and choices.catalogues[str(CatalogueUri(newer.key))].version == newer.version
+    )
+
+
+def links_allowed_elsewhere(database: Database) -> set[str]:
+    """Returns the older editions that the catalogue allows, in a home that has yet to sign its first."""
+    last = None if database.choices.published_edition else last_published_catalogue(database)
+    return {one.link for one in last.allowed_editions()} if last else set()
 
 
 def describe_newer_edition(newer: SignedEditionPointer) -> str:

@@ -15,6 +15,7 @@ from lanternfish.library.cover_files import cover_fault
 from lanternfish.library.database import Database
 from lanternfish.library.descriptions import as_description
 from lanternfish.library.lasting_names import choose_lasting_names
+from lanternfish.library.lineage import links_allowed_elsewhere
 from lanternfish.library.requests import (
     CollectionDescription,
     PublishCatalogueRequest,
@@ -65,8 +66,14 @@ def interpret_publication(
         for folder in request.subfolders
         for path in _subfolders(require_readable_path(folder), {*listed})
     ]
-    named = [*map(absolute_path, request.paths), *inner]
-    still_out = _still_left_out(request, named, listed, unsigned, choices) if request.keep else set()
+    listings = choices.published_edition.listings if choices.published_edition else ()
+    taken = {one.path for one in listings if one.root in choices.current_settings.taken_back}
+    named = [*map(absolute_path, request.paths), *(path for path in inner if path not in taken)]
+    still_out = (
+        _still_left_out(request, named, listed, unsigned, choices)
+        if request.keep
+        else taken.intersection(inner)
+    )
     kept = [path for path in listed if request.keep and path not in still_out]
     by_root: dict[Path, str] = {}
     for path in *kept, *named:
@@ -88,11 +95,13 @@ def interpret_publication(
                 f"{shown(path)} is missing or unreadable. Connect its disk. If you have moved or renamed it,"
                 " give it to --without, and add its new path."
             )
+    unnamed = [path for root, path in by_root.items() if root not in chosen]
     rules = bind_rules(
         database,
         request,
         [path for root, path in by_root.items() if root in chosen],
-        kept=[path for root, path in by_root.items() if root not in chosen],
+        kept=unnamed,
+        is_general=not (request.paths or request.subfolders),
         cwd=cwd,
         as_is=request.exclude_as_is,
     )
@@ -124,7 +133,9 @@ def interpret_publication(
             raise Refused(f"In the description of {shown(path)}, {objection}.")
         descriptions[listed_as(path)] = typed
     allowed = [*map(normalise_share_link, request.allow_editions)]
-    ended = {taken_back.require_older_edition(link, choices) for link in request.end_editions}
+    if ended := {*map(normalise_share_link, request.end_editions)}:
+        for link in sorted(ended - links_allowed_elsewhere(database)):
+            taken_back.require_older_edition(link, choices)
     if not ended.isdisjoint(allowed):
         raise Refused("An edition cannot be both allowed and ended, so it counts as ended. Publish again.")
     ended.update(link for link in (unsigned.end_editions if unsigned else ()) if link not in allowed)
@@ -140,6 +151,9 @@ def interpret_publication(
             if rules[path] != KEEP_STORED_RULES
         },
         exclude_as_is=True,
+        kept_from=(edition.number, unnamed)
+        if request.keep and (edition := choices.published_edition)
+        else request.kept_from,
         exported_rows=request.exported_rows
         | {path: (row.line, row.lasting_name) for path, row in imported.items() if row.lasting_name},
         lasting_names={listed_as(path): name for path, name in request.lasting_names.items()},
@@ -165,15 +179,17 @@ def require_fit_cover(choices: LibrarySnapshot, request: PublishCatalogueRequest
 
 
 def require_possible_terms(
-    choices: LibrarySnapshot, request: PublishCatalogueRequest, succession: Succession
+    database: Database, request: PublishCatalogueRequest, succession: Succession
 ) -> None:
     """Refuses, before a request is stored, the names and allowances that would keep it from being signed."""
     require_rows_in_place(request, succession)
     if request.lasting_names:
         choose_lasting_names(succession, request.paths, request.lasting_names)
-    if unknown := {*request.allow_editions}:
+    if request.allow_editions and (unknown := {*request.allow_editions} - links_allowed_elsewhere(database)):
         roots = [one.root or os.path.realpath(path) for path, one in succession.predecessors.items()]
-        if unknown - {one.link for root in roots for one in choices.issued_links_of_path(root) if one.listed}:
+        if unknown - {
+            one.link for root in roots for one in database.choices.issued_links_of_path(root) if one.listed
+        }:
             raise Refused(CANNOT_ALLOW_MESSAGE)
 
 
@@ -184,8 +200,9 @@ def require_rows_in_place(request: PublishCatalogueRequest, succession: Successi
         before = succession.predecessors.get(path)
         if name in known and not (before and name in before.lasting_names) and os.access(path, os.R_OK):
             raise Refused(
-                f"Line {line}: the folder is '{shown(os.path.basename(path))}', but the lasting_link is another"
-                f" collection's, '{shown(name)}'. Correct the folder, or clear the link. Nothing was imported."
+                f"Line {line}: the folder is '{shown(os.path.basename(path))}', but the lasting_link is"
+                f" another collection's, '{shown(name)}'. Correct the folder, or clear the link. Nothing was"
+                " imported."
             )
 
 

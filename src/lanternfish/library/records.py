@@ -262,6 +262,7 @@ class PublishedCollection(StoredRecord, frozen=True):
     document: str | None = None  # The hashes of the link's files. Earlier releases did not record it here.
     id: str | None = None  # See `key`. Earlier releases knew a collection only by its path.
     names: tuple[str, ...] = ()  # See `lasting_names`.
+    foreign_links: tuple[str, ...] = ()  # The allowed editions that another computer issued.
 
     @property
     def key(self) -> str:
@@ -321,6 +322,7 @@ class SubscriptionRecord(StoredRecord, frozen=True):
     # The links that earlier editions listed and this one does not, oldest first. Each maps to the link that
     # its entry has now, or to None if the entry has gone.
     former_links: dict[str, str | None] = {}
+    dropped_names: dict[str, str] = {}  # For those whose entry has gone, a hash of that entry's names.
 
 
 class FixityCheckSchedule(StoredRecord, frozen=True):

@@ -168,6 +168,7 @@ class PublishCatalogueRequest(RequestWithExclusionRules, tag="publish", frozen=T
     lasting_names: dict[str, str] = {}  # The name for a path's lasting link, even if another has had it.
     # For each path that `csv` described with an exported row, its line and the name in its lasting link.
     exported_rows: dict[str, tuple[int, str]] = {}
+    kept_from: tuple[int, list[str]] | None = None  # The edition's number, and the paths that `keep` added.
     # The remaining fields are expanded into `paths` and `descriptions` before the request is stored.
     keep: bool = False  # Whether to also list every collection of the last edition.
     subfolders: list[str] = []  # Folders whose subfolders are each listed as a collection.

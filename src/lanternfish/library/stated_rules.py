@@ -11,7 +11,7 @@ from lanternfish.library.validation import errors_as_refusals
 from lanternfish.library.withdrawals import names_given_out
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import KEEP_STORED_RULES, LOCAL_DISK, FileSelectionRules
-from lanternfish.store.exclusions import resolve_exclusions
+from lanternfish.store.exclusions import interpret_without_reading, resolve_exclusions
 
 
 def bind_rules(
@@ -20,22 +20,25 @@ def bind_rules(
     named: Sequence[str],
     *,
     kept: Sequence[str] = (),
+    is_general: bool = False,
     cwd: Path | None = None,
     as_is: bool = False,
 ) -> dict[str, FileSelectionRules]:
     """Returns the rules for each path. Unless they are taken `as_is`, every pattern must match something.
 
     The `kept` paths are carried over from the last edition. Only an exclusion that is given as a path into
-    one of them changes it, unless the request names no folder at all, and so is about the whole catalogue.
+    one of them changes it, unless the request `is_general`, by naming no folder at all.
     """
     refuse_empty_pattern(stated.exclude or ())
-    if not named:
+    if is_general:
         _refuse_to_open_unnamed(database, stated, kept)
         named, kept = kept, ()
     asked = stated.selection_rules
     rules = dict.fromkeys(kept, KEEP_STORED_RULES) | dict.fromkeys(named, asked)
-    if as_is or not asked.exclude:
+    if not asked.exclude:
         return rules
+    if as_is:
+        return {path: _with_whole_paths(path, one, asked.exclude) for path, one in rules.items()}
     with errors_as_refusals():
         choices = database.read_snapshot()
         roots = {Path(path): str(LOCAL_DISK.resolve(Path(path))) for path in rules}
@@ -48,6 +51,14 @@ def bind_rules(
             given_out=lambda path: names_given_out(database, choices, roots[path]),
         )
     return {path: dataclasses.replace(one, exclude=patterns.get(Path(path))) for path, one in rules.items()}
+
+
+def _with_whole_paths(path: str, rules: FileSelectionRules, typed: Sequence[str]) -> FileSelectionRules:
+    """Adds a pattern for each of the typed ones that is an absolute path into this folder."""
+    inner = (
+        one for text in typed for one in interpret_without_reading([Path(path)], text, None, is_named=False)
+    )
+    return dataclasses.replace(rules, exclude=tuple(dict.fromkeys((*(rules.exclude or ()), *inner))) or None)
 
 
 def refuse_empty_pattern(patterns: Sequence[str]) -> None:

@@ -9,7 +9,9 @@ prove nothing, because anybody can give a folder any name.
 """
 
 import contextlib
+import hashlib
 import threading
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
@@ -143,9 +145,8 @@ class SubscriptionTable:
             if followed.document not in (None, document):
                 held = self.load_edition(followed.document)
                 followed = replace(
-                    followed,
+                    _with_former_links(followed, held or catalogue, catalogue),
                     news=catalogue.changes_since(held) if held else None,
-                    former_links=_former_links(followed.former_links, held or catalogue, catalogue),
                 )
             followed = replace(followed, version=pointer.version, document=document, awaited=False)
         draft.catalogues[str(uri)] = followed
@@ -189,6 +190,29 @@ class SubscriptionTable:
 
 def describe_replacement(newer_link: str) -> str:
     return f"This link is to an edition that its publisher has replaced. The newer one is {newer_link}"
+
+
+def _with_former_links(record: SubscriptionRecord, held: Catalogue, new: Catalogue) -> SubscriptionRecord:
+    """An entry that was taken down is recognised by its names when it is listed again."""
+    former, listed = _former_links(record.former_links, held, new), _links_by_names(new)
+    were_listed = {link: names for names, link in _links_by_names(held).items()}
+    dropped = {}
+    for link in [link for link, now in former.items() if now is None]:
+        if names := record.dropped_names.get(link):
+            former[link] = listed.get(names)
+        if not former[link] and (names := names or were_listed.get(record.former_links.get(link) or link)):
+            dropped[link] = names
+    return replace(record, former_links=former, dropped_names=dropped)
+
+
+def _links_by_names(catalogue: Catalogue) -> dict[str, str]:
+    """Keys each entry's link by a hash of both its names, unless another entry has those too."""
+    keys = [
+        hashlib.sha256(ascii((one.name, one.lasting_name)).encode()).hexdigest()[:16]
+        for one in catalogue.collections
+    ]
+    counts = Counter(keys)
+    return {key: one.link for key, one in zip(keys, catalogue.collections, strict=True) if counts[key] == 1}
 
 
 def _former_links(known: dict[str, str | None], held: Catalogue, new: Catalogue) -> dict[str, str | None]:

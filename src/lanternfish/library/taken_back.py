@@ -38,7 +38,7 @@ def require_older_edition(link: str, choices: LibrarySnapshot) -> str:
     key = hashed_record_key(link := normalise_share_link(link))
     for listing in choices.published_edition.listings if choices.published_edition else ():
         record = choices.paths.get(hashed_record_key(listing.root))
-        if record and key in record.past_links and link != listing.link:
+        if link in listing.foreign_links or (record and key in record.past_links and link != listing.link):
             return link
     raise Refused(
         f"{link} is not an older edition of a collection in your catalogue, so it cannot be ended."

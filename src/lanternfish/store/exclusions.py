@@ -45,7 +45,7 @@ def resolve_exclusions(
         if pattern and len(roots) > 1:
             _refuse_whole_root(roots, pattern, cwd)
         for root in unnamed:
-            if _covers(root, pattern, _cwd_for_unnamed(LOCAL_DISK.resolve(root), pattern, cwd)):
+            if _covers(root, pattern, _cwd_for_unnamed(pattern, cwd)):
                 _refuse_whole_root([root], pattern, cwd)
         matches = (
             _matches(root, patterns) or any(map(_rules(patterns).excludes, given_out(root)))
@@ -65,21 +65,21 @@ def resolve_exclusions(
 def interpret_without_reading(
     spellings: Sequence[Path], pattern: str, cwd: Path | None, *, is_named: bool = True
 ) -> list[str]:
-    """Returns the patterns that a typed one may stand for in one folder, following no symbolic link.
-
-    The last of the folder's `spellings` is its real path.
-    """
-    cwd = cwd if is_named else _cwd_for_unnamed(spellings[-1], pattern, cwd)
+    """Returns the patterns that a typed one may stand for in one folder, following no symbolic link."""
+    if pattern.startswith(ROOT_ANCHORED_PATTERN_PREFIX):
+        return [pattern] * is_named
+    cwd = cwd if is_named else _cwd_for_unnamed(pattern, cwd)
     path = Path(os.path.normpath((cwd or Path()) / os.path.expanduser(pattern)))
     rests = (rest for top in spellings if path.is_absolute() for rest in _remainders(path.parts, top.parts))
     inner = {"/".join(to_manifest_names(rest)) for rest in rests if rest}
-    inner.discard(pattern.removeprefix("./").rstrip("/"))
+    if is_named:
+        inner.discard(pattern.removeprefix("./").rstrip("/"))
     return [pattern] * is_named + [ROOT_ANCHORED_PATTERN_PREFIX + rest for rest in sorted(inner)]
 
 
-def _cwd_for_unnamed(root: Path, pattern: str, cwd: Path | None) -> Path | None:
-    """Returns `cwd` if a relative pattern would have to spell out its way from there into a folder."""
-    return None if cwd is None or cwd.is_relative_to(root) or pattern.startswith("*") else cwd
+def _cwd_for_unnamed(pattern: str, cwd: Path | None) -> Path | None:
+    """A pattern that begins with `**` would lead from `cwd` into every folder, and so names none of them."""
+    return None if pattern.startswith("**") else cwd
 
 
 def _interpretations(
@@ -88,16 +88,17 @@ def _interpretations(
     """Returns the exclusion patterns that one typed pattern stands for, by shared path."""
     inner = {root: rests for root in roots if (rests := _relative_to(root, pattern, cwd))}
     for root in unnamed:
-        if rests := _relative_to(root, pattern, _cwd_for_unnamed(LOCAL_DISK.resolve(root), pattern, cwd)):
+        if rests := _relative_to(root, pattern, _cwd_for_unnamed(pattern, cwd)):
             inner[root] = rests
     # A file path that points inside one shared folder does not apply to the other shared folders, unless it
     # also matches something as a relative pattern.
     is_only_a_path = (
         bool(inner) and "/" in pattern.rstrip("/") and not any(_matches(root, [pattern]) for root in roots)
     )
+    named = {*roots}
     interpretations = {} if is_only_a_path else {root: [pattern] for root in roots}
     for root, rest in ((root, rest) for root, rests in inner.items() for rest in rests):
-        if is_only_a_path or "/".join(rest) != pattern.removeprefix("./").rstrip("/"):
+        if is_only_a_path or root not in named or "/".join(rest) != pattern.removeprefix("./").rstrip("/"):
             interpretations.setdefault(root, []).append(ROOT_ANCHORED_PATTERN_PREFIX + "/".join(rest))
     return interpretations
 
