@@ -212,3 +212,52 @@ def test_a_preview_names_each_field_that_changes(owner, top):
         "title",
         "rights",
     ]
+
+
+def test_a_link_that_was_taken_down_is_not_served_from_the_renamed_folder(owner, top):
+    put(top, {"box-1/.informants": b"names"})
+    publish(owner, top, hidden=True)
+    publish(owner, top, without=[str(top / "box-1")])
+    (top / "box-1").rename(top / "box-7")
+    for _ in range(2):
+        publish(owner, top, all_new_files=True)
+        assert settle(owner) == {*INTERVIEWS, *MAPS}
+
+
+def test_a_redacted_copy_does_not_inherit_its_originals_allowed_edition(owner, top):
+    old = cited(owner, "box-1")
+    put(top, {"box-1/4.wav": b"fourth voice"})
+    publish(owner, top, allow_editions=[old])
+    Path(shutil.copytree(top / "box-1", top / "redacted"), "1.wav").unlink()
+    publish(owner, top, without=[str(top / "box-1")])
+    assert not entries(owner)["redacted"].earlier
+
+
+def test_a_sample_does_not_pass_its_licence_to_the_whole(owner, top):
+    put((top / "box-2").rename(top / "atlas"), {f"{n}.tif": b"%d" % n for n in range(9)})
+    assert answer(owner, top, "resembles")["atlas"] is None
+
+
+@pytest.mark.parametrize(
+    ("folder", "pattern"), [("box-1", "*.csv"), ("box-1/notes", "names.csv"), (".", "box-1/notes/names.csv")]
+)
+@pytest.mark.parametrize("is_split", [False, True])
+def test_exclusions_follow_a_collection_or_its_parts(owner, top, folder, pattern, is_split):
+    put(top, {"box-1/notes/names.csv": b"private"})
+    owner.call("exclude", path=str(top / folder), exclude=[pattern])
+    new = (top / "box-1").rename(top / "part 1")
+    for number in (2, 3) if is_split else ():
+        os.renames(new / f"{number}.wav", top / f"part {number}" / f"{number}.wav")
+    question = owner.call("preview_edition", **terms(top))["match_question"]
+    assert bool(question) == is_split
+    publish(owner, top, all_new_files=True, confirm=question and question["code"])
+    assert settle(owner) == {*INTERVIEWS, *MAPS}
+
+
+def test_a_collection_that_was_left_out_and_has_taken_anothers_place_is_a_question(owner, top):
+    with pytest.raises(Refused, match="no rows"):
+        owner.call("publish", keep=True, without=[str(top / "box-1")], csv="")
+    renumber(top)
+    (top / "box-3").rename(top / "box-1")
+    with pytest.raises(Refused, match="box-2 would be listed, although you left"):
+        owner.call("publish", keep=True, public=True, all_new_files=True)

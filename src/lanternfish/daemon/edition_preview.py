@@ -22,7 +22,7 @@ from lanternfish.library.records import PublishedCollection
 from lanternfish.library.requests import CollectionDescription, PublishCatalogueRequest
 from lanternfish.library.review import SharingReview
 from lanternfish.library.spreadsheets import read_descriptions_from_csv
-from lanternfish.library.succession import recall_succession
+from lanternfish.library.succession import links_listed_for, recall_succession
 from lanternfish.library.validation import errors_as_refusals
 from lanternfish.manifest import shown
 from lanternfish.runtime import Refused
@@ -148,7 +148,7 @@ def _row(
         row["described"] = bool(row["fields"])
         choices = library.database.choices
         allowed, ended = {one.link for one in item.earlier or ()}, choices.current_settings.taken_back
-        asked = {one.link for one in choices.issued_links_of_path(listing.root)} & {*request.allow_editions}
+        asked = {one.link for one in links_listed_for(choices, listing.root)} & {*request.allow_editions}
         if allowed != asked | allowed.difference(ended, request.end_editions):
             row["fields"].append("allowed_editions")
         changes = "fields", "added", "edited", "deleted", "damaged", "moved_from", "former_lasting_name"

@@ -1,5 +1,6 @@
 """Builds and signs a new edition of the user's catalogue, and commits it together with its links."""
 
+import os
 from pathlib import Path
 from typing import NamedTuple
 
@@ -47,7 +48,13 @@ from lanternfish.library.records import (
 )
 from lanternfish.library.requests import PublishCatalogueRequest, seeder_visibility_of
 from lanternfish.library.subscriptions import SubscriptionTable
-from lanternfish.library.succession import Succession, match_folders, move_listed_links, recall_succession
+from lanternfish.library.succession import (
+    Succession,
+    links_listed_for,
+    match_folders,
+    move_listed_links,
+    recall_succession,
+)
 from lanternfish.library.withdrawals import end_links_in_doubt
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
@@ -95,6 +102,7 @@ def draft_edition(
     )
     items, lapsed, choices = dict[str, CatalogueEntry](), list[str](), library.database.choices
     asked = {*request.allow_editions} - taken_back.firmly(choices)
+    roots = {*transfer.roots.values()}
     is_newest = holds_newest_edition(library.database, choices)
     ended = {*choices.current_settings.taken_back, *request.end_editions}
     for path, reading in readings.items():
@@ -102,8 +110,16 @@ def draft_edition(
         cover = _cover(path, reading.shared_path, entries[path], listing, before, room_for_cover)
         item = _item(reading.shared_path, entries[path], cover, room_for_names)
         inherited = {old.link for old in (before and before.earlier) or ()} - ended - {item.link}
-        # An edition that this home did not sign may have ended any of them.
-        wanted = (asked - {item.link}) | (inherited if is_newest else set())
+        # An edition that this home did not sign may have ended any of them. And a different copy
+        # that is listed in place of its original may be a redaction.
+        is_copy = bool(
+            inherited
+            and listing
+            and listing.root not in roots
+            and listing.link != item.link
+            and os.path.exists(listing.root)
+        )
+        wanted = (asked - {item.link}) | (inherited if is_newest and not is_copy else set())
         earlier = _allowed_editions(library, reading, (listing and listing.root) or reading.root, wanted)
         # Another computer issued these, so their files are unknown. Any exclusion may concern them.
         if before and not (reading.rules.has_patterns or choices.withdrawn_contents):
@@ -118,7 +134,6 @@ def draft_edition(
         items[item.link] = replace(item, earlier=earlier or msgspec.UNSET, cited_as=cited_as)
     if asked - {old.link for item in items.values() for old in item.earlier or ()}:
         raise Refused(CANNOT_ALLOW_MESSAGE)
-    roots = {*transfer.roots.values()}
     remarks = [describe_unlisted_later_folders(choices, roots)] if choices.outdating_version else []
     if dropped := [shown(one.path) for one in succession.dropped]:
         remarks.append(f"No longer listed: {join_truncated(dropped, MAX_REMARKS_OF_A_KIND)}.")
@@ -260,8 +275,8 @@ def _allowed_editions(
 ) -> tuple[AllowedEdition, ...]:
     """Returns the wanted links that were listed from `origin`, and have nothing that is kept back."""
     choices, allowed = library.database.choices, []
-    for issued in choices.issued_links_of_path(origin) if wanted else ():
-        if issued.link in wanted and issued.listed and issued.link not in reading.excluded:
+    for issued in links_listed_for(choices, origin) if wanted else ():
+        if issued.link in wanted and issued.link not in reading.excluded:
             old = issued_links.load_issued_link(library.database, reading.root, issued.document)
             if old is None or Gate(choices).why_withheld(OwnCollection(manifest := old.manifest)):
                 continue

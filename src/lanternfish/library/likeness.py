@@ -27,13 +27,14 @@ class Folder(NamedTuple):
 
 
 class Likeness(NamedTuple):
-    """A path that holds most of the files which tell a collection from the others."""
+    """A path that holds some of the files which tell a collection from the others."""
 
     key: str
     path: str
     is_distinct: bool  # False if other collections had all of those files too.
     closeness: float  # From 0 to 1, for the same files and no others.
     is_weak: bool  # Whether it lacks most of their bytes, or they are only a part of something larger.
+    has_most: bool = True
 
 
 def find_likenesses(
@@ -54,20 +55,26 @@ def find_likenesses(
             if len(stamps[stamp := _stamp(name, hashes[name])]) == 1:
                 for path in finder.paths_with_stamp.get(stamp, ()):
                     found[path].append(name)
+        touched = {*found}
         if not any(2 * len(held) > len(names) for held in found.values()):
             names, found = names[:: 1 + len(names) // (MAX_FILES_SOUGHT + 1)], defaultdict(list)
             for name in names:
                 for path in finder.paths_with_content(name, hashes[name]):
                     found[path].append(name)
-        for path, held in sorted(found.items()):
-            if 2 * len(held) > len(names):
+        for path in sorted(touched.union(found)):
+            if 2 * len(held := found[path]) <= len(names):
+                if own:
+                    yield Likeness(key, path, True, 0, True, has_most=False)
+            else:
                 files = folders[path].files
                 lacks_bytes = 2 * sum(hashes[one].size for one in held) < sum(
                     hashes[one].size for one in names
                 )
                 is_part = len(files) > len(hashes) and not any(tuple(one.split("/")) in files for one in held)
                 closeness = len(held) / len(names) * len(hashes) / max(len(hashes), len(files))
-                yield Likeness(key, path, bool(own), closeness, lacks_bytes or is_part)
+                yield Likeness(
+                    key, path, bool(own), closeness, lacks_bytes or is_part or len(files) > 2 * len(hashes)
+                )
 
 
 def has_any_of(hashes: HashesByPath, folder: Folder) -> bool:

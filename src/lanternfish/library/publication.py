@@ -24,7 +24,7 @@ from lanternfish.library.requests import (
 )
 from lanternfish.library.spreadsheets import read_descriptions_from_csv
 from lanternfish.library.stated_rules import bind_rules
-from lanternfish.library.succession import Succession
+from lanternfish.library.succession import Succession, links_listed_for
 from lanternfish.library.validation import absolute_path, normalise_share_link, require_readable_path
 from lanternfish.library.wording import MAX_NAMES_SHOWN
 from lanternfish.manifest import shown
@@ -187,9 +187,7 @@ def require_possible_terms(
         choose_lasting_names(succession, request.paths, request.lasting_names)
     if request.allow_editions and (unknown := {*request.allow_editions} - links_allowed_elsewhere(database)):
         roots = [one.root or os.path.realpath(path) for path, one in succession.predecessors.items()]
-        if unknown - {
-            one.link for root in roots for one in database.choices.issued_links_of_path(root) if one.listed
-        }:
+        if unknown - {one.link for root in roots for one in links_listed_for(database.choices, root)}:
             raise Refused(CANNOT_ALLOW_MESSAGE)
 
 

@@ -214,6 +214,11 @@ class SharedPathRecord(StoredRecord, frozen=True):
     # served until a request that was accepted after that has issued one.
     copy_hold: Literal["found", "accepted"] | None = None
     held_by_restore: str = ""  # A random name for the restore, if no record vouched for it, until an answer.
+    # What was listed for its collection before that moved here. These may be allowed, but are never served.
+    brought_links: tuple[IssuedLink, ...] = ()
+
+    def listed_links(self) -> list[IssuedLink]:
+        return [*{one.link: one for one in (*self.links, *self.brought_links) if one.listed}.values()]
 
     def with_root_path(self, root: str) -> "SharedPathRecord":
         """Fills in the path of a record from an earlier release, which stored only the path's hash."""
@@ -222,7 +227,12 @@ class SharedPathRecord(StoredRecord, frozen=True):
         return replace(self, root=root, rules=self.rules and with_relative_exclusions(self.rules, root))
 
     def documents(self) -> tuple[str | None, ...]:
-        return self.given_out, self.removed_document, self.amendments, *(link.document for link in self.links)
+        return (
+            self.given_out,
+            self.removed_document,
+            self.amendments,
+            *(link.document for link in self.links + self.brought_links),
+        )
 
     def may_exclude(self) -> bool:
         return not self.rules or bool(self.rules.exclude)

@@ -5,23 +5,28 @@ the rules, the allowed editions, the lasting link and the usage all follow this 
 the request is reviewed. Where the evidence is unclear, the owner is asked. Every function here blocks.
 """
 
+import glob
 import os
 from collections import Counter
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from functools import cache
 from itertools import groupby
+from pathlib import Path, PurePath
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from lanternfish.archive.catalogue import MAX_ALLOWED_EDITIONS
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
 from lanternfish.library.likeness import Folder, Likeness, find_likenesses, has_any_of
 from lanternfish.library.lineage import last_published_catalogue
-from lanternfish.library.records import PublishedCollection, SharedPathRecord, hashed_record_key
+from lanternfish.library.records import IssuedLink, PublishedCollection, SharedPathRecord, hashed_record_key
 from lanternfish.manifest import shown
 from lanternfish.store import KEEP_STORED_RULES, FileSelectionRules
+from lanternfish.store.exclusions import interpret_without_reading
 from lanternfish.store.hashes import HashesByPath
+from lanternfish.store.selection import ROOT_ANCHORED_PATTERN_PREFIX
 
 
 class Succession(NamedTuple):
@@ -31,6 +36,8 @@ class Succession(NamedTuple):
     retired: tuple[PublishedCollection, ...] = ()
     predecessors: Mapping[str, PublishedCollection] = {}
     doubts: tuple[str, ...] = ()  # A sentence for each guess.
+    # The collections that have left their place, and from which a new one has some of its files.
+    sources: Mapping[str, list[PublishedCollection]] = {}
 
     @property
     def dropped(self) -> list[PublishedCollection]:
@@ -93,7 +100,16 @@ def match_folders(
     matcher.match_by_path(known.listed, is_retired=False)
     matcher.match_by_name(known.listed)
     matcher.match_by_path(known.retired[::-1], is_retired=True)
-    return known._replace(predecessors=matcher.matches, doubts=matcher.describe_doubts())
+    sources = matcher.find_sources()
+    # A takedown is remembered by path, and would miss a collection that has since taken another's place.
+    doubts, places = matcher.describe_doubts(), {one.path for one in known.listed}
+    unwanted = {one.key for one in known.listed if one.root in choices.current_settings.taken_back}
+    doubts += tuple(
+        f"{shown(path)} would be listed, although you left that collection out as {shown(one.path)}."
+        for path, one in sorted(matcher.matches.items())
+        if one.key in unwanted and path in places and path != one.path
+    )
+    return known._replace(predecessors=matcher.matches, doubts=doubts, sources=sources)
 
 
 class _Matcher:
@@ -106,6 +122,7 @@ class _Matcher:
         self._taken: set[str] = set()
         self._rivals: dict[str, PublishedCollection] = {}  # What a path may be, on unclear evidence.
         self._unproven: set[str] = set()  # Paths that have none of their predecessor's files.
+        self._traces: list[tuple[str, PublishedCollection]] = []  # Paths with any file of a collection.
         self.matches: dict[str, PublishedCollection] = {}
 
     def place_of(self, one: PublishedCollection) -> str | None:
@@ -161,10 +178,11 @@ class _Matcher:
 
         files = {key: self._files_of(one) for key, one in sought.items()}
         ranked = sorted(find_likenesses(files, others, free) if files else (), key=rank, reverse=True)
-        for (_, has_path, _, has_name), equals in groupby(ranked, rank):
+        self._traces += [(like.path, sought[like.key]) for like in ranked]
+        for (_, has_path, _, has_name), equals in groupby((like for like in ranked if like.has_most), rank):
             likes = [like for like in equals if self._is_free(like.key, like.path)]
             counts = Counter(one for like in likes for one in like[:2])
-            for key, path, _, _, is_weak in likes:
+            for key, path, _, _, is_weak, _ in likes:
                 if counts[key] == counts[path] == 1 and (has_path or has_name or not is_weak):
                     self.settle(sought[key], path)
                     # What is left in the old place may be the collection, and this path an unedited copy.
@@ -195,6 +213,20 @@ class _Matcher:
         for one in gone:
             if counts[one.name] == 1 and self.settle(one, by_name[one.name]):
                 self._require_a_common_file(one, by_name[one.name])
+
+    def find_sources(self) -> dict[str, list[PublishedCollection]]:
+        """Also doubts each new collection that has a part of a described one which no path continues."""
+        sources: dict[str, list[PublishedCollection]] = {}
+        for path, one in self._traces:
+            if (
+                path not in self.matches
+                and self.matches.get(self.place_of(one) or "") is not one
+                and (self.place_of(one) or not os.path.exists(one.root))
+            ):
+                sources.setdefault(path, []).append(one)
+                if one.key not in self._taken and one.typed and one.typed.specified_elements():
+                    self._rivals.setdefault(path, one)
+        return sources
 
     def describe_doubts(self) -> tuple[str, ...]:
         doubts = []
@@ -237,13 +269,32 @@ def rules_that_follow(
     added, occupied = {}, {one.root for one in succession.listed}
     for path, root in roots.items():
         before = succession.predecessors.get(path)
-        if (before.root not in ("", root) and before.path != path) if before else root in occupied:
-            own = stored(before.root) if before else KEEP_STORED_RULES
-            patterns = sorted({*filter(None, own.exclude or ())} - choices.own_exclusion_patterns(root))
-            hidden = False if stored(root).hidden and not own.hidden else None
-            if patterns or hidden is False:
-                added[root] = FileSelectionRules(hidden, tuple(patterns) or None)
+        has_moved = before and before.root not in ("", root) and before.path != path
+        origins = [before] if before and has_moved else succession.sources.get(path, [])
+        patterns = {one for origin in origins for one in _patterns_leaving(choices, origin.root, root)}
+        patterns -= choices.own_exclusion_patterns(root)
+        is_strangers = has_moved and not stored(before.root).hidden if before else root in occupied
+        hidden = False if is_strangers and stored(root).hidden else None
+        if patterns or hidden is False:
+            added[root] = FileSelectionRules(hidden, tuple(sorted(patterns)) or None)
     return added
+
+
+def _patterns_leaving(choices: LibrarySnapshot, origin: str, root: str) -> Iterator[str]:
+    """Yields a folder's exclusions for its new place, with those of the folders inside and above it."""
+    yield from choices.own_exclusion_patterns(origin)
+    for other in choices.related_paths(origin):
+        for pattern in choices.own_exclusion_patterns(other):
+            rest = pattern.removeprefix("./").strip("/")
+            is_name = "/" not in rest and not pattern.startswith(ROOT_ANCHORED_PATTERN_PREFIX)
+            if PurePath(other).is_relative_to(origin):
+                inner = glob.escape(PurePath(other).relative_to(origin).as_posix())
+                yield f"{ROOT_ANCHORED_PATTERN_PREFIX}{inner}/{'**/' * is_name}{rest}"
+            elif not is_name:
+                whole = os.path.join(other, rest)
+                yield from interpret_without_reading([Path(origin)], whole, None, is_named=False)
+            elif not PurePath(root).is_relative_to(other):
+                yield pattern
 
 
 def move_listed_links(
@@ -259,9 +310,19 @@ def move_listed_links(
     path = draft.paths[key := hashed_record_key(root)]
     old = before.get(hashed_record_key(origin.root if origin else ""), SharedPathRecord())
     latest, *rest = path.links
-    links = {one.link: replace(one, listed=False) for one in rest}
-    for one in old.links:
-        if one.listed and one.link != latest.link:
-            links[one.link] = replace(links.get(one.link) or replace(one, whole=False), listed=True)
-    past = dict.fromkeys((*path.past_links, *map(hashed_record_key, links)))
-    draft.paths[key] = replace(path, links=(latest, *links.values()), past_links=tuple(past))
+    brought = tuple(one for one in old.listed_links() if one.link != latest.link)[:MAX_ALLOWED_EDITIONS]
+    draft.paths[key] = replace(
+        path,
+        links=(latest, *(replace(one, listed=False) for one in rest)),
+        brought_links=brought,
+        past_links=tuple(
+            dict.fromkeys((*path.past_links, *(hashed_record_key(one.link) for one in brought)))
+        ),
+    )
+
+
+def links_listed_for(choices: LibrarySnapshot, root: str) -> list[IssuedLink]:
+    """Returns the links that editions have listed for the collection at a real path."""
+    path = choices.paths.get(hashed_record_key(root), SharedPathRecord())
+    # Nobody has confirmed the files of the links that a restored home's collection had elsewhere.
+    return (replace(path, brought_links=()) if path.copy_hold else path).listed_links()
