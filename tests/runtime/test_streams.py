@@ -4,6 +4,7 @@ import contextlib
 import gc
 import socket
 import sys
+import weakref
 from itertools import pairwise
 from random import Random
 
@@ -309,3 +310,19 @@ def test_the_systems_proxy_serves_only_public_addresses_and_can_be_overruled(mon
     monkeypatch.setenv(PROXY_VARIABLE, "socks5://127.0.0.1:1080")
     with pytest.raises(Malformed, match="must be given as"):
         find_proxy(private)
+
+
+def test_a_web_request_leaves_nothing_for_the_collector():
+    client, server = Framing.dial(ADDRESS, b"key"), Framing.accept(server_context(), b"key")
+    client._websocket.writes = [b"GET / HTTP/1.1\r\nHost: relay\r\n\r\n"]
+    server.receive(client.take_output(), 0)
+    client.receive(server.take_output(), 0)
+    gc.disable()
+    try:
+        with contextlib.suppress(Malformed):
+            server.receive(client.take_output(), 0)
+        server.close()
+        server = weakref.ref(server)
+        assert server() is None
+    finally:
+        gc.enable()

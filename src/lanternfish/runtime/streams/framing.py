@@ -193,6 +193,7 @@ class Framing:
         assert isinstance(self._websocket, ServerProtocol)
         response = self._websocket.accept(request)
         if request.path != self._path or response.status_code != HTTPStatus.SWITCHING_PROTOCOLS:
+            vars(request).clear()  # It holds the error, whose traceback leads back to it and to our callers.
             raise Malformed("the request is not for this node's WebSocket")
         with contextlib.suppress(KeyError):
             del response.headers["Date"]
