@@ -17,8 +17,9 @@ An exclusion names a path, and a gateway asks about a link. These ways of connec
 
 The first is kept beside the last, for those homes and for copies that arrive after the exclusion.
 
-The recorded content stops only what the home has fetched. Adding it to the withdrawn content would have needed no new field, but
-leaving a licence out of a downloaded folder would then have stopped every share of the user's own that has the same licence.
+The recorded content stops only what the home has fetched, unless the copy was being seeded. Always withdrawing it would have needed no
+new field, but leaving a licence out of a downloaded folder would then have stopped every share of the user's own that has that licence.
+Our first version made no exception for seeded copies, which [broke a promise](bugs/share_seeds_what_a_download_gave_out_and_excluded.md).
 
 ## Where it is asked
 

@@ -19,3 +19,14 @@ def test_a_search_makes_do_with_the_catalogues_that_have_arrived(archivist, netw
         Library(Home(archivist.home)).change_subscription(absent)
         with pytest.warns(UserWarning, match="not searched"):
             assert [one.name for one in node.search()] == ["maps"]
+
+
+def test_a_first_search_does_not_wait_for_every_catalogue(archivist, reader, network_file):
+    archivist.daemon()
+    maps = put(archivist.folder / "maps", {"a": b"a"})
+    present = archivist.ask("catalogue", "publish", maps, "--title=Harbour")["link"]
+    with Lanternfish(reader.home, network_file) as node:
+        for link in present, str(CatalogueUri.from_secret_key(bytes(32))):
+            Library(Home(reader.home)).change_subscription(SubscribeToCatalogue(link))
+        with pytest.warns(UserWarning, match="not searched"):
+            assert [one.name for one in node.search()] == ["maps"]

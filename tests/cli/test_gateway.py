@@ -15,6 +15,7 @@ from yarl import URL
 from lanternfish.daemon.page.gateway import MAX_CONNECTIONS
 from lanternfish.daemon.page.visitors import MAX_REQUESTS_AT_ONCE
 from lanternfish.daemon.remote import DaemonClient
+from lanternfish.library.database import Database
 from lanternfish.runtime import Home, Refused
 from tests.cli.browser import (
     PHONE_WIDTH,
@@ -26,6 +27,7 @@ from tests.cli.browser import (
     picture,
     recording,
     traffic,
+    visit,
     wait_until_played,
 )
 from tests.cli.conftest import free_addresses
@@ -246,3 +248,17 @@ def test_a_gateway_heeds_the_daemons_settings(reader):
     put(reader.home, {"settings.toml": f"downloads = '{reader.folder / 'shelf'}'".encode()})
     reader.start("gateway", "--listen", *free_addresses(1)).wait_for("ready")
     assert DaemonClient(Home(reader.home)).call("settings")["folder"] == str(reader.folder / "shelf")
+
+
+def test_opening_the_operators_page_does_not_offer_a_catalogue_that_was_only_cited(page, reader, archivist):
+    archivist.daemon()
+    archivist.ask("catalogue", "publish", put(archivist.folder / "maps", {"a": b"a"}), "--title=Members")
+    reader.ask("get", archivist.ask("catalogue", "browse")["lasting_link"], "--to", "room")
+    sent = []
+    page.on("websocket", lambda tab: tab.on("framesent", lambda frame: sent.append(frame)))
+    visit(page, reader)
+    reader.wait_for(lambda: page.wait_for_timeout(100) or any('"subscribe"' in frame for frame in sent))
+    reader.ask("catalogue", "update")  # The page's request has been handled by the time that this ends.
+    assert [one.is_only_cited for one in Database(Home(reader.home)).read_snapshot().catalogues.values()] == [
+        True
+    ]

@@ -138,7 +138,9 @@ def assert_not_offered(daemon, room, link):
 
 
 @pytest.mark.parametrize("shared", ["the copy", "its parent"])
-@pytest.mark.parametrize("copy", ["mirror", "download", "removed download", "deleted download"])
+@pytest.mark.parametrize(
+    "copy", ["mirror", "download", "removed download", "deleted download", "renamed download"]
+)
 def test_a_file_that_is_excluded_from_any_copy_is_not_offered(owner, reader, copy, shared):
     catalogue, link = publish(owner)
     room, to = follow(reader, catalogue), reader.folder / "copies"
@@ -150,6 +152,8 @@ def test_a_file_that_is_excluded_from_any_copy_is_not_offered(owner, reader, cop
             reader.call("remove", id=id)
     assert reader.run(room.fetch_manifest(link)) and listed(reader, room) == [link]
     [place] = to.glob("*/papers" if copy == "mirror" else "papers")
+    if copy == "renamed download":
+        place = place.rename(place.with_name("Harbour papers"))
     reader.do("share", path=str(place if shared == "the copy" else place.parent), exclude=["members.txt"])
     if copy == "deleted download":
         shutil.rmtree(to)
@@ -210,6 +214,7 @@ def test_a_catalogue_that_was_only_cited_is_offered_once_the_operator_subscribes
     reader.call("resolve", link=owner.call("cite", link=link, catalogue=catalogue, name="papers"))
     room = ReadingRoom(reader.api, reader.client)
     reader.stream("update_catalogues", links=[catalogue], only_followed=True)
+    reader.call("subscribe", link=catalogue, only_followed=True)
     reader.sim.run(30)
     assert reader.run(room.answer("catalogues", {})) == listed(reader, room) == []
     assert_not_offered(reader, room, link)
@@ -248,3 +253,15 @@ def test_catalogues_beyond_the_limit_on_updates_get_their_turn(world, owner, rea
     reader.call("list")
     world.sim.run(60)
     assert {*listed(reader, room)} == links
+
+
+def test_an_exclusion_from_a_listed_download_needs_no_record_of_its_files(owner, reader, monkeypatch):
+    """Earlier releases kept none."""
+    catalogue, link = publish(owner)
+    follow(reader, catalogue)
+    monkeypatch.setattr("lanternfish.library.review.record_copied_files", lambda *_: None)
+    reader.do("get", link=link, to=str(reader.folder / "copies"))
+    reader.do("share", path=str(reader.folder / "copies/papers"), exclude=["members.txt"])
+    reader.start()
+    reader.sim.run(15)
+    assert_not_offered(reader, ReadingRoom(reader.api, reader.client), link)

@@ -13,6 +13,7 @@ from tests.client.conftest import reader as reader
 from tests.client.conftest import world as world
 from tests.client.test_reconciling import served
 from tests.daemon.test_reading_room import FILES, follow, listed, publish
+from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 SOURCE = Path(lanternfish.__file__).parent
@@ -90,3 +91,22 @@ def test_a_file_that_is_excluded_from_a_mirrors_copy_stays_excluded_in_the_next_
     reader.stream("update_catalogues", links=[catalogue])
     world.sim.run(60)
     assert served(reader) == {"minutes.txt", "quay"}
+
+
+@pytest.mark.parametrize(
+    "then",
+    [
+        "still seeding",
+        pytest.param("removed", marks=open_bug("share_seeds_what_a_download_gave_out_and_excluded")),
+    ],
+)
+def test_no_share_seeds_what_a_download_gave_out_and_its_owner_then_excluded(world, owner, reader, then):
+    id = reader.do("get", link=publish(owner)[1], to=str(reader.folder / "copies"), seed=True)["id"]
+    reader.do(
+        "share", path=str(put(reader.folder / "notes", {"source": FILES["members.txt"], "essay": b"e"}))
+    )
+    if then == "removed":
+        reader.call("remove", id=id)
+    reader.do("share", path=str(reader.folder / "copies/papers"), exclude=["members.txt"])
+    world.sim.run(10)
+    assert served(reader) == {"minutes.txt"}

@@ -259,17 +259,23 @@ class Lanternfish:
         """
         from lanternfish.api.searching import search_catalogues
 
+        def awaited() -> list[str]:
+            return [link for link, one in database.read_snapshot().catalogues.items() if one.awaited]
+
+        def has_any() -> bool:
+            return any(one.document for one in database.read_snapshot().catalogues.values())
+
         database = self._client.library.database
-        followed = database.read_snapshot().catalogues
-        awaited = [link for link, one in followed.items() if one.awaited]
-        if not any(one.document for one in followed.values()):
-            self._update(awaited)
-        elif awaited := [link for link in awaited if link not in self._sought]:
-            self._sought.update(awaited)
+        unsought = [link for link in awaited() if link not in self._sought]
+        if unsought and len(database.choices.catalogues) > 1:
+            self._sought.update(unsought)
             try:
-                self._update(awaited, max_patience_s=ABSENT_CATALOGUE_PATIENCE_S)
+                self._update(unsought, max_patience_s=ABSENT_CATALOGUE_PATIENCE_S)
             except Refused as error:
-                warnings.warn(f"Some catalogues are not searched. {error}", stacklevel=2)
+                if has_any():
+                    warnings.warn(f"Some catalogues are not searched. {error}", stacklevel=2)
+        if not has_any():
+            self._update(awaited())
         return search_catalogues(database, words, filters)
 
     def publish(

@@ -171,7 +171,9 @@ class CatalogueService:
     async def subscribe(self, request: SubscribeToCatalogue) -> dict[str, str]:
         link = normalise_catalogue_link(request.link)
         self.require_update_capacity([link])
-        await self._client.run_library_transaction(partial(self._client.library.change_subscription, request))
+        if not request.only_followed:
+            change = partial(self._client.library.change_subscription, request)
+            await self._client.run_library_transaction(change)
         self._begin_update(link)
         return {"link": link}
 

@@ -5,16 +5,19 @@ copy is deleted, or a later edition is saved elsewhere.
 """
 
 import contextlib
-from collections.abc import Iterator, Mapping
+import dataclasses
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from lanternfish.library.choices import LibrarySnapshot
-from lanternfish.library.contents import content_id
+from lanternfish.library.contents import ContentId, content_id, read_content, size_of
 from lanternfish.library.path_table import components
 from lanternfish.library.records import CopiedFile, hashed_record_key
+from lanternfish.library.requests import DownloadRequest, MirrorCatalogueRequest
 from lanternfish.store import (
+    LOCAL_DISK,
     FileSelectionRules,
     LocalCollection,
     downloads_saved_in_folder,
@@ -29,14 +32,32 @@ def find_excluded_copied_files(
     """Reads the records of the downloads around and inside a path. This blocks."""
     rules, top = FileSelectionRules(exclude=tuple(draft.own_exclusion_patterns(root))), components(root)
     found = set()
-    for copy in _copies_near(Path(root), selection) if rules.has_patterns else ():
+    for copy, is_renamed in _copies_near(Path(root), selection) if rules.has_patterns else ():
         place, link = components(str(copy.path)), str(copy.manifest.uri)
         if rules.excludes(place[len(top) :]):
             continue  # An exclusion of a whole copy only keeps it out of the share.
-        for path, size, merkle_root in copy.manifest.files if copy.manifest.is_folder else ():
+        for index, (path, size, merkle_root) in enumerate(
+            copy.manifest.files if copy.manifest.is_folder else ()
+        ):
             if (parts := place + path)[: len(top)] == top and rules.excludes(parts := parts[len(top) :]):
-                found.add(CopiedFile("/".join(parts), link, content_id(size, merkle_root) if size else None))
+                content = content_id(size, merkle_root) if size else None
+                if not is_renamed or (content and _has_content(copy.path_of(index), content)):
+                    found.add(CopiedFile("/".join(parts), link, content))
     return found
+
+
+def contents_given_out(choices: LibrarySnapshot, root: str, files: Iterable[CopiedFile]) -> set[ContentId]:
+    """Returns the content of those newly excluded files that a download or a mirror is seeding."""
+    requests = [transfer.request for transfer in choices.transfers.values() if transfer.visibility()]
+    links = {one.link for one in requests if isinstance(one, DownloadRequest)}
+    folders = [Path(one.to) for one in requests if isinstance(one, MirrorCatalogueRequest)]
+    known = {*path.copied} if (path := choices.paths.get(hashed_record_key(root))) else set()
+    return {
+        file.content
+        for file in files
+        if file.content and file not in known
+        if file.link in links or any(map(Path(root, file.name).is_relative_to, folders))
+    }
 
 
 def record_copied_files(draft: LibrarySnapshot, found: Mapping[str, set[CopiedFile]]) -> None:
@@ -46,10 +67,19 @@ def record_copied_files(draft: LibrarySnapshot, found: Mapping[str, set[CopiedFi
             draft.paths[key] = replace(path, copied=tuple(sorted(files.union(path.excluded_copied_files()))))
 
 
-def _copies_near(root: Path, selection: FileSelection) -> Iterator[LocalCollection]:
+def _copies_near(root: Path, selection: FileSelection) -> Iterator[tuple[LocalCollection, bool]]:
+    """Yields each copy, and whether its place is only a guess at the new name of one that has gone."""
     for folder in *root.parents, *(join_manifest_path(root, *parts[:-1]) for parts in selection.staging):
         # An unreadable record must not hold up the exclusion, which still applies to that place by name.
         with contextlib.suppress(OSError):
             for copy in downloads_saved_in_folder(folder):
-                if root.is_relative_to(copy.path) or copy.path.is_relative_to(root):
-                    yield copy
+                for place in [copy.path] if LOCAL_DISK.stat(copy.path) else folder.iterdir():
+                    if root.is_relative_to(place) or place.is_relative_to(root):
+                        yield dataclasses.replace(copy, path=place), place != copy.path
+
+
+def _has_content(file: Path, content: ContentId) -> bool:
+    with contextlib.suppress(OSError):
+        stat = LOCAL_DISK.stat(file)
+        return bool(stat and stat.size == size_of(content) and read_content(file, stat) == content)
+    return False

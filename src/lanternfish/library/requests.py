@@ -295,6 +295,7 @@ class SubscribeToCatalogue(Request, tag="subscribe", frozen=True):
     """Subscribes to a catalogue, and fetches its newest edition."""
 
     link: str
+    only_followed: bool = False  # Whether only to look for a new edition of a catalogue that is followed.
 
 
 class UnsubscribeFromCatalogue(Request, tag="unsubscribe", frozen=True):

@@ -27,7 +27,11 @@ from lanternfish.archive.pointer import MAX_EDITION_VERSION
 from lanternfish.library import lineage, withdrawals
 from lanternfish.library.choices import COPIED_HOME_REASON, LibrarySnapshot
 from lanternfish.library.contents import ContentId, content_of_hashed, read_content, size_of
-from lanternfish.library.copied_files import find_excluded_copied_files, record_copied_files
+from lanternfish.library.copied_files import (
+    contents_given_out,
+    find_excluded_copied_files,
+    record_copied_files,
+)
 from lanternfish.library.damage import Survey, survey_files
 from lanternfish.library.database import Database
 from lanternfish.library.exclusion_rules import EffectiveExclusionRules
@@ -193,6 +197,9 @@ def review_files_to_share(
     copied_files = {
         root: find_excluded_copied_files(draft, root, one.selection) for root, one in selections.items()
     }
+    for root, files in copied_files.items():
+        if files and (given_out := contents_given_out(before, root, files)):
+            withdrawn.setdefault(root, set()).update(given_out)
     requests = [draft.transfers[id].request for id in {*transfers.values()}]
     publication = next((one for one in requests if isinstance(one, PublishCatalogueRequest)), None)
     newer = lineage.find_newer_edition(database, before)

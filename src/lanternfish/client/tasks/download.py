@@ -479,7 +479,7 @@ class DownloadTask(TransferTask):
         return why and f"{why}. Remove this download, and get it without --seed"
 
     def places_of(self, manifest: Manifest) -> tuple[str, ...]:
-        return self._copy.found.real_paths if manifest.uri == self._uri else ()
+        return (*self._copy.found.real_paths, *self.collection_paths) if manifest.uri == self._uri else ()
 
     @property
     def is_working_locally(self) -> bool:

@@ -76,3 +76,6 @@ export function useAction() {
   };
   return { act, busy, forget: () => error && setState({}), errorMessage: html`<p class="error" role="alert">${error}</p>` };
 }
+
+// A catalogue that was only cited must not become a subscription, which a gateway would offer.
+export const lookForEdition = (link) => call("subscribe", { link, only_followed: true });

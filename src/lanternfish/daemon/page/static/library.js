@@ -1,6 +1,6 @@
 // The library page, which lists and searches the subscribed catalogues. Searches run locally, in the daemon.
 
-import { call, useAction, useQuery } from "./api.js";
+import { call, lookForEdition, useAction, useQuery } from "./api.js";
 import { IS_GATEWAY } from "./connection.js";
 import { follow, isLink, LinkForm } from "./links.js";
 import { go, open, updateRoute } from "./navigation.js";
@@ -20,7 +20,7 @@ export function LibraryPage({ here, node }) {
   useEffect(() => {
     if (!catalogues || hasLookedForEditions || catalogues.some(({ indexing }) => indexing)) return;
     hasLookedForEditions = true;
-    for (const { link, yours, updating } of catalogues) if (!yours && !updating) call("subscribe", { link }).catch(() => {});
+    for (const { link, yours, updating } of catalogues) if (!yours && !updating) lookForEdition(link).catch(() => {});
   }, [catalogues]);
   if (!catalogues) return null;
   if (catalogues.length === 0) {
@@ -52,7 +52,7 @@ function Catalogue({ catalogue, node }) {
   const close = () => setDialog(null);
   const count = () => call("count_seeders", { catalogue: link }).then(() => updateRoute({ scarce: true }));
   const update = html`
-    <button onClick=${act(() => call("subscribe", { link }))}>${t(updating ? "library.updating" : "library.update")}</button>`;
+    <button onClick=${act(() => lookForEdition(link))}>${t(updating ? "library.updating" : "library.update")}</button>`;
   const controls = html`
     ${!yours && update}
     ${edition && html`<button onClick=${act(count)}>${t(counting ? "care.counting" : "library.count")}</button>`}

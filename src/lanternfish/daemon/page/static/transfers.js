@@ -1,7 +1,7 @@
 // The list of this computer's downloads, shares, published catalogues and mirrors, and the panels that
 // describe one of them.
 
-import { call, useAction, useQuery } from "./api.js";
+import { call, lookForEdition, useAction, useQuery } from "./api.js";
 import { Circuits, Pieces, Speed } from "./charts.js";
 import { currentRoute, open, updateRoute } from "./navigation.js";
 import { html, useState } from "./vendor/preact.js";
@@ -69,7 +69,7 @@ function NewerEdition({ transfer: { saved, newer_edition: { link, catalogue } } 
 function CheckForEditions() {
   const { act, errorMessage } = useAction();
   const followed = useQuery("catalogues").result?.filter(({ yours }) => !yours) ?? [];
-  const check = act(() => Promise.all(followed.map(({ link }) => call("subscribe", { link }))));
+  const check = act(() => Promise.all(followed.map(({ link }) => lookForEdition(link))));
   const label = followed.some(({ updating }) => updating) ? "library.updating" : "library.update";
   return followed.length > 0 && html`<div class="actions"><button onClick=${check}>${t(label)}</button></div>${errorMessage}`;
 }
