@@ -9,7 +9,7 @@ provoked](bugs/one_flood_slows_a_relay_for_minutes.md). Gentler gains had failed
 **The experiment** is backpressure. The relay tells each neighbour a rate, and the excess waits in that neighbour's fair queue.
 **It is not merged.** [Its latest version](#the-latest-version) holds every scene, but [gives attackers two new
 powers](#why-it-is-not-merged), and has never run on real processes. Its code and tests are in `lab/experiments/grants.patch`, which
-applies to 46e45ce0.
+applies to 7eca0ee3.
 
 ## Results
 
@@ -44,6 +44,22 @@ and only the second and third rows ran with it.
 
 The last two rows have little margin. At 75% of 5 Mbit/s, each of 200 circuits gets about 1.2 cells a second. With the whole patch, the
 file's five expected failures pass, and so do three of its other tests. Its three longest were not run.
+
+### Spacing CREATE cells alone
+
+Spacing had seemed to do most of the work in one scene, and it needs no new cell, so it was tried by itself
+(`lab/experiments/create_spacing.patch`). These are the added milliseconds at the 99th percentile, on three seeds that nobody had used, from
+`python -m tests.promises.crowd_seeds 11 12 13`. Both patches were applied to 7eca0ee3.
+
+| scene, with Mbit/s up/down | a58953ad | CREATE cells 40 ms apart | grants |
+|---|---|---|---|
+| the start of one download, 50/50 | 495, 492, 219 | 230, 497, 441 | 35, 33, 29 |
+| 400 circuits at once, 10/20 | 397, 325, 405 | 214, 197, 179 | 14, 14, 17 |
+| established users at once, 10/40 | 116, 125, 91 | 51, 58, 54 | 11, 23, 27 |
+| an arriving crowd, 5/5 | 149, 120, 561 | 296, 324, 518 | 34, 31, 31 |
+
+Spacing alone halves two scenes, and meets the bound of 50 ms in none of the twelve runs. Grants meet it in all, so the work that remains
+is [closing their two attacks](#why-it-is-not-merged), and checking that the common rate does not help to find a guard.
 
 ### What it costs
 
