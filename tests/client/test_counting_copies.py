@@ -21,3 +21,11 @@ def test_a_share_that_has_lost_a_file_is_no_copy(world, owner, reader):
     world.sim.run(60)
     (owner.folder / "voices/tape").unlink()
     assert counted(world, owner, shared["id"]) == (1, True)
+
+
+def test_a_download_that_has_lost_a_file_is_no_copy(world, owner, reader):
+    link = owner.do("share", path=str(put(owner.folder / "voices", FILES)))["link"]
+    id = reader.do("get", link=link, to=str(reader.folder / "copies"), seed=True)["id"]
+    world.sim.run(60)
+    (reader.folder / "copies/voices/tape").unlink()
+    assert counted(world, reader, id) == (1, True)

@@ -8,9 +8,11 @@ import pytest
 import lanternfish
 from lanternfish.daemon.reading_room import NotOffered, ReadingRoom
 from lanternfish.library.gate import Gate
+from lanternfish.runtime import Refused
 from tests.client.conftest import owner as owner
 from tests.client.conftest import reader as reader
 from tests.client.conftest import world as world
+from tests.client.test_other_editions import confirm
 from tests.client.test_reconciling import served
 from tests.daemon.test_reading_room import FILES, follow, listed, publish
 from tests.open_bugs import open_bug
@@ -110,3 +112,11 @@ def test_no_share_seeds_what_a_download_gave_out_and_its_owner_then_excluded(wor
     reader.do("share", path=str(reader.folder / "copies/papers"), exclude=["members.txt"])
     world.sim.run(10)
     assert served(reader) == {"minutes.txt"}
+
+
+@open_bug("exclusion_from_a_listed_download_cannot_be_lifted", Refused)
+def test_an_exclusion_from_a_listed_download_can_be_lifted(owner, reader):
+    reader.do("get", link=publish(owner)[1], to=str(reader.folder / "copies"))
+    reader.do("share", path=(copy := str(reader.folder / "copies/papers")), exclude=["members.txt"])
+    confirm(reader, "share", path=copy, lift_exclusions=True)
+    assert not reader.client.choices.own_exclusion_patterns(copy)
