@@ -103,7 +103,10 @@ def fetch_and_seed(relays: int, seeds_from: float) -> Auditor:
 @pytest.mark.parametrize("seeds_from", [0, 8])
 def test_no_guard_of_a_downloader_carries_a_public_seeders_end(seeds_from):
     assert fetch_and_seed(10, seeds_from).at_a_guard_of_the_downloader() == 0
-    with patch.object(SeedGuards, "_avoided", return_value=[]):  # The claims alone must suffice.
+    with (  # The claims alone must suffice.
+        patch.object(SeedGuards, "_avoided", return_value=[]),
+        patch.object(SeedGuards, "_barred", return_value=[]),
+    ):
         assert fetch_and_seed(10, seeds_from).at_a_guard_of_the_downloader() == 0
         with (
             patch.object(RelayClaims, "is_claimed", return_value=False),

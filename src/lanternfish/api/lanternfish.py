@@ -327,7 +327,7 @@ class Lanternfish:
     ) -> None:
         if links:
             self._require_confirmed_home()
-            patience = min(filter(None, [self._timeout_s, max_patience_s]), default=None)
+            patience = min((s for s in (self._timeout_s, max_patience_s) if s is not None), default=None)
             update = coroutine_for_request(UpdateCatalogues(links, patience, only_followed))
             self._bridge.run(run_to_end(self._client, update))
 
