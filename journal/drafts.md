@@ -13,8 +13,8 @@ These are counted, not measured. Files that are kept under a number, because the
 still deleted with their draft.
 
 The model's scene `sampling` checks the rule. Its first two versions passed on a58953ad, in about 500 steps each. Every edition had a
-new index, so the earlier one was always set aside, and the draft survived beside it. With an index that two editions share, and a
-stricter check of waits, it fails there on the seed that CI uses.
+new index, so the earlier one was always set aside, and the draft survived beside it. With an index that two editions share, it
+finds the lost file there, on the seed that CI uses. One version failed on both commits, by forbidding an edition to adopt a saved part.
 
 ## The same mistake elsewhere
 

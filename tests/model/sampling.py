@@ -23,7 +23,8 @@ class Sampling(Scene):
         self.room = self.disk / "room"
         self.links = {name: [self._share(name, number) for number in range(EDITIONS)] for name in NAMES}
         self.name_of = {link: name for name, links in self.links.items() for link in links}
-        self.updates: set[str] = set()  # the links that have been asked for as updates
+        self.asked: set[str] = set()  # the links that have been asked for
+        self.updates: set[str] = set()  # those that have been asked for as updates
         self.discarded: set[bytes] = set()  # what the reader is having deleted just now
 
     def _share(self, name: str, number: int) -> str:
@@ -45,6 +46,7 @@ class Sampling(Scene):
         params = {"link": link, "to": str(self.room), "only": ["index"] * only}
         if self.ask("get", fault, may_refuse=True, **params, **terms):
             self.paused["get", link] = False
+            self.asked.add(link)
             self.updates |= {link} if terms else set()
             self.suffer(fault)
             self.sim.run(2)
@@ -103,11 +105,12 @@ class Sampling(Scene):
                 self.held[content] = path
 
     def check_choices(self, listed) -> None:
-        asked = self.updates & {link for _, link in self.paused}
+        updating = self.updates & {link for _, link in self.paused}
         for key in [*self.paused]:
             rivals = {*self.links[self.name_of[key[1]]]} - {key[1]}
             wait = listed.get(key, {}).get("waiting") or {}
-            require(rivals & asked or wait.get("stage") != "update", "a guess stopped a download")
-            if key not in listed and rivals & self.updates:
+            require(rivals & updating or wait.get("stage") != "update", "a guess stopped a download")
+            # Even without an update, an edition takes the place of one whose saved files it has too.
+            if key not in listed and rivals & self.asked:
                 del self.paused[key]
         super().check_choices(listed)
