@@ -7,7 +7,9 @@ import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.archive import pointer
+from lanternfish.client.tasks import catalogue_mirror
 from lanternfish.store import LocalDisk
+from tests.client.test_other_editions import with_a_real_period
 from tests.store.rig import put, rot
 
 TAPE = Random(1).randbytes(1_000_000)
@@ -172,3 +174,22 @@ def test_a_limited_mirror_leaves_the_copies_of_another_homes_unlimited_one(world
     [mark] = (path for path in mirror.glob(".mirror/*") if str(path) in notice)
     mark.unlink()
     world.sim.run_until(lambda: used_bytes(mirror) < 500_000, 100, step=1)
+
+
+def test_a_draft_that_is_listed_again_does_not_grow_while_it_has_no_room(world, owner, reader, monkeypatch):
+    monkeypatch.setattr(catalogue_mirror, "MirrorCurator", with_a_real_period)
+    tapes = str(put(owner.folder / "tapes", {f"{n}": Random(n).randbytes(300_000) for n in range(20)}))
+    maps, mirror = str(put(owner.folder / "maps", {"map": 2 * TAPE})), reader.folder / "mirror"
+    link = owner.do("publish", paths=[tapes], title="Harbour")["link"]
+    reader.call("configure", download_limit=50_000)
+    reader.call("mirror", link=link, to=str(mirror), disk=6_500_000)
+    world.sim.run_until(lambda: used_bytes(mirror) > 400_000, 100, step=1)
+    reader.call("configure", download_limit=None)
+    reader.kill()
+    owner.do("publish", paths=[maps], title="Harbour")
+    reader.start()
+    world.sim.run_until(lambda: [*mirror.glob("*/maps/map")], 200, step=1)
+    owner.do("publish", paths=[maps, tapes], title="Harbour", all_new_files=True)
+    for _ in range(120):
+        world.sim.run(1)
+        assert used_bytes(mirror) <= 6_500_000

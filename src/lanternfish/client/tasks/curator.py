@@ -12,6 +12,7 @@ import math
 import struct
 from collections.abc import Awaitable, Callable, Collection, Iterable
 from functools import partial
+from pathlib import Path
 from typing import Protocol
 
 from lanternfish.archive.catalogue import CatalogueEntry
@@ -59,6 +60,7 @@ class MirrorDownloadControl(Protocol):
 
     public: bool
     job_queue: str
+    saved: dict[ShareUri, Path]
 
     @property
     def started(self) -> Collection[ShareUri]: ...
@@ -229,7 +231,7 @@ class MirrorCurator:
         stranded = [
             uri for uri, copy in unlisted.items() if copy.ours and not (copy.whole or uri in self._trimmed)
         ]
-        free = self._policy.disk - sum(copy.size for copy in self._held.values())
+        free = self._free_bytes
         most, estimates = free + sum(unlisted[uri].size for uri in stranded), self._policy.estimates
         wishes = (size for uri, size in offered.items() if uri not in self._held and estimates[uri].seeders)
         if not any(free < size <= most for size in (0, *wishes)):
@@ -334,11 +336,21 @@ class MirrorCurator:
         """
         wanted = sorted(self._held, key=lambda uri: not self._held[uri].whole)
         wanted = [uri for uri in wanted if uri in self._offered and uri != self._withdrawn]
+        if self._free_bytes < 0:  # An unfinished copy must not grow until room has been made for all of it.
+            wanted = [uri for uri in wanted if self._held[uri].whole or uri in self._keeper.saved]
         self._keeper.set_wanted_collections([*wanted, *self._new_copies_that_fit()])
+
+    @property
+    def _free_bytes(self) -> int:
+        """A draft that was measured while it was unlisted needs its whole size once it is listed again."""
+        return self._policy.disk - sum(
+            copy.size if copy.whole else max(copy.size, self._offered.get(uri, 0))
+            for uri, copy in self._held.items()
+        )
 
     def _new_copies_that_fit(self) -> dict[ShareUri, int]:
         """Returns the newly chosen collections that fit in the space already free, with their sizes."""
-        fitting, free = {}, self._policy.disk - sum(copy.size for copy in self._held.values())
+        fitting, free = {}, self._free_bytes
         for uri in filter(self._offered.__contains__, self._to_fetch):
             if (free := free - self._offered[uri]) >= 0:
                 fitting[uri] = self._offered[uri]
