@@ -14,6 +14,7 @@ from lanternfish.archive import repair_plan
 from lanternfish.archive.copies import MirrorFolder
 from lanternfish.archive.fixity import has_fixity_record
 from lanternfish.client.tasks import fixity_check
+from lanternfish.client.tasks.catalogue_mirror import CatalogueMirror
 from lanternfish.client.tasks.claiming import DestinationClaimer
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.library import library, path_rules, stated_rules
@@ -116,6 +117,7 @@ def mirror_is_its_own_witness():
         real(copies, uri)
 
     return [
+        patch.object(CatalogueMirror, "is_publishers_seeder", lambda *_: True),
         around(MirrorFolder, "_marks_by_place", own_marks),
         patch.object(
             MirrorFolder,
