@@ -111,6 +111,8 @@ class MirrorCurator:
         self._withdrawn: ShareUri | None = None
         self._new_edition = ConditionVariable(user.host)
         self._kept_until: dict[ShareUri, float] = {}
+        # The unfinished copies that were unlisted at the last review, which reserved no room for their rest.
+        self._stranded: set[ShareUri] = set()
         self._trimmed: set[ShareUri] = set()
 
     def set_candidate_collections(self, items: dict[ShareUri, CatalogueEntry], reserved: int) -> None:
@@ -169,8 +171,9 @@ class MirrorCurator:
             self._replaced = await self._host.await_blocking_job(
                 self._keeper.job_queue, self._copies.measure_replaced_files
             )
+            measured_for = self._offered
             found = await self._host.await_blocking_job(
-                self._keeper.job_queue, partial(self._copies.list_copies, self._offered)
+                self._keeper.job_queue, partial(self._copies.list_copies, measured_for)
             )
             self._is_limit_outdated = self._is_limit_recorded and await self._host.await_blocking_job(
                 self._keeper.job_queue, self._copies.has_larger_recorded_limit
@@ -179,6 +182,7 @@ class MirrorCurator:
             self._report(WaitingEvent("disk", user_message_for_error(error), CURATOR_RETRY_S, self._link))
             return False
         self._update_room()
+        self._stranded = {uri for uri, copy in found.items() if not (copy.whole or uri in measured_for)}
         # A download that has started but has stored nothing yet keeps its reserved space for one more period.
         begun = [uri for uri in self._to_fetch if uri in self._keeper.started and uri in self._offered]
         self._held = {uri: MirroredCopy(self._offered[uri], whole=False, ours=True) for uri in begun} | found
@@ -336,17 +340,14 @@ class MirrorCurator:
         """
         wanted = sorted(self._held, key=lambda uri: not self._held[uri].whole)
         wanted = [uri for uri in wanted if uri in self._offered and uri != self._withdrawn]
+        wanted = [uri for uri in wanted if uri not in self._stranded]
         if self._free_bytes < 0:  # An unfinished copy must not grow until room has been made for all of it.
             wanted = [uri for uri in wanted if self._held[uri].whole or uri in self._keeper.saved]
         self._keeper.set_wanted_collections([*wanted, *self._new_copies_that_fit()])
 
     @property
     def _free_bytes(self) -> int:
-        """A draft that was measured while it was unlisted needs its whole size once it is listed again."""
-        return self._policy.disk - sum(
-            copy.size if copy.whole else max(copy.size, self._offered.get(uri, 0))
-            for uri, copy in self._held.items()
-        )
+        return self._policy.disk - sum(copy.size for copy in self._held.values())
 
     def _new_copies_that_fit(self) -> dict[ShareUri, int]:
         """Returns the newly chosen collections that fit in the space already free, with their sizes."""
