@@ -8,13 +8,14 @@ from lab.world import Original, World
 from lanternfish.archive import mirror_policy
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.copies import mirrored_copy_folder
+from lanternfish.archive.signer import CatalogueSigner
 from lanternfish.directory.periods import TEST_NETWORK_TIMINGS
 from lanternfish.rendezvous.client import SwarmSizeQuery
 from lanternfish.rendezvous.messages import MAX_TALLIES_PER_REQUEST
 from lanternfish.rendezvous.topic import DESCRIPTOR_REPLICAS
 from lanternfish.swarm import messages
 from lanternfish.swarm.download import availability_check
-from tests.archive.test_catalogues import HOME, Person, as_publisher, signed
+from tests.archive.test_catalogues import HOME, SECRET, Person, as_publisher, signed
 
 SIZE = 300_000
 MAPS, TALK = Original.make("maps", [SIZE]), Original.make("talk", [SIZE])
@@ -91,16 +92,23 @@ def test_seeders_that_only_claim_to_have_a_collection_do_not_make_it_delete_the_
     # The mirror takes this collection because it has too few seeders.
     world.sim.run_until(lambda: mirror.has(MAPS), 5 * PERIOD)
 
-    origin.machine.kill()
-    for _ in range(3):
-        Seeder(world).listener.offer(
+    def claim():
+        def greet(hello, now):
+            voucher = CatalogueSigner.from_master_key(SECRET).vouch_for_seeder(MAPS.uri, offer.key)
+            return messages.encode_seeder_greeting(messages.FULL_BITSET, voucher)
+
+        offer = Seeder(world).listener.offer(
             MAPS.uri,
             True,
             world.sim.now,
-            admit=lambda hello, now: messages.encode_seeder_greeting(messages.FULL_BITSET, b""),
+            admit=greet,
             on_open=lambda connection, now: None,
             on_findable=lambda now: None,
         )
+
+    origin.machine.kill()
+    for _ in range(3):
+        claim()
     crowd_for(world, TALK, 60)
     world.sim.run_until(lambda: mirror.machine.reported("kept"), 10 * PERIOD)
     assert mirror.has(MAPS) and not mirror.disk.stat(mirrored_copy_folder(TALK.uri, HOME))
@@ -116,7 +124,7 @@ def test_two_mirrors_that_give_up_a_collection_together_do_not_take_each_other_f
     world.seeder(TALK), world.seeder(TALK)
     world.settle()
     publish(world, MAPS, TALK)
-    mirrors = [start(Person(world)) for _ in range(2)]
+    mirrors = [as_publisher(start(Person(world))) for _ in range(2)]
     monkeypatch.setattr(
         mirror_policy.DemandEstimate, "has_too_few_seeders", lambda self, held: self.seeders - self.public < 2
     )
