@@ -142,6 +142,26 @@ def test_so_it_is_although_one_of_the_two_was_used_under_another_name(home, fold
     assert not is_confirmed(aside.rename(home)) and after_confirming(home) == (False, ["a"])
 
 
+def test_a_snapshot_that_is_tried_in_another_folder_leaves_the_live_record_alone(home, folder, backup):
+    exclude(home, folder, "a")
+    as_if_never_copied(trial := copy_of(backup, backup.with_name("trial")))
+    assert Library(Home(trial), for_daemon=True).database.is_unconfirmed
+    as_if_never_copied(put_back(backup, home))
+    assert not is_confirmed(home) and after_confirming(home) == (False, ["a"])
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/waiver_passes_a_restore_at_another_path.md",
+)
+def test_the_waiver_does_not_pass_a_restore_without_a_record_at_another_path(home, folder, backup):
+    exclude(home, folder, "a")
+    confirm_home(Library(Home(backup)))
+    with pytest.raises(Refused, match="may be private"):
+        offer(folder.rename(folder.with_name("moved")), backup, all_new_files=True)
+
+
 def test_a_home_that_moves_with_the_folder_above_it_is_not_held(home):
     assert is_confirmed(home.parent.rename(home.parent.with_name("moved")) / home.name)
 

@@ -58,6 +58,9 @@ class CopyGuard:
         is_original = is_earlier and earlier_homes.is_original(self._home, choices)
         is_original = bool(is_original or list_stamps(self._home).get(stamp))
         serial = (files := rollback.RecordFiles(self._home)).serial(stamp.serial)
+        if is_original and files.has_moved():  # A copy's earlier place may be on a disk that hangs.
+            with contextlib.suppress(OSError):
+                is_original = not files.is_ahead_elsewhere(stamp.serial)
         # A service that cannot write the record now could not before the restore, so it may lack anything.
         was_misled = self._has_trusted_a_record(stamp) and not files.can_be_written()
         was_misled &= not (files.folder and files.has_moved())  # A move says nothing of the earlier place.

@@ -231,6 +231,11 @@ class RecordFiles:
         numbers = {path: _serial_of(path) for path in own + left or family}
         return max((one for path, one in numbers.items() if one <= known or self.decrypt(path)), default=0)
 
+    def is_ahead_elsewhere(self, known: int) -> bool:
+        """Whether the place from which the home came has a later change, as it does for a snapshot."""
+        found = _records_in(earlier.parent, earlier.name) if (earlier := self._earlier()) else []
+        return any(_serial_of(path) > known and self.decrypt(path) for path in found)
+
     def of_other_homes(self) -> list[Path]:
         """Returns the records that homes with other keys have kept in this place."""
         own, found = self._own(), _records_in(self.folder, f".lanternfish-{'?' * 16}-{self.place}")
