@@ -58,4 +58,7 @@ traffic is a sawtooth of delay and not packets, and takes no bandwidth.
 A first draft gave each download 1.7 times its ideal time, and one missed that. Traces of such spells showed steady progress through relays that had yielded to their households,
 down to 20 kB/s, so the soak now asks for progress and not for speed.
 
+One run failed because a relay had 28 links, where the soak allowed two for each of the 13 machines. That check was wrong. A trace of another run showed five neighbours
+that had each dialled a relay again, whose abandoned links stayed until their idle timeout, as they should. The count may now exceed 26 only for the 450 s that this can take.
+
 A seed fixes the lines and the files. It does not fix the whole run, since daemons keep real homes, whose keys are random.

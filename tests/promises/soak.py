@@ -22,6 +22,7 @@ from lab.rigs.daemon import SimulatedDaemon
 from lab.world import World
 from lanternfish.daemon.reading_room import ReadingRoom
 from lanternfish.directory.periods import HOUR, MINUTE
+from lanternfish.link.incoming import INCOMING_LINK_IDLE_TIMEOUT_S
 from lanternfish.runtime import Refused
 from tests.store.rig import put
 
@@ -33,6 +34,7 @@ MAX_STALL_S = 10 * MINUTE  # A download with a live source verifies a piece at l
 # A search for a line's rate overshoots it, and a contest leaves room for the traffic to double.
 MAX_ESTIMATE_OVER_LINE = 4
 MAX_RTT_MS = 60_000
+MAX_ABANDONED_LINK_S = 1.25 * INCOMING_LINK_IDLE_TIMEOUT_S
 
 
 class HouseholdLine(Fifo):
@@ -93,6 +95,7 @@ class Soak:
         for line in self.reader.machine.up, self.reader.machine.down:
             line.share_for_good()
         self._tapes: dict[str, bytes] = {}
+        self._excess_links_since: dict[str, float] = {}
         self._links: list[str] = []
         catalogue, _ = self._publish_another(1000)
         self.mirror.call("mirror", link=catalogue, to=str(self.mirror.folder / "copies"), public=True)
@@ -182,6 +185,12 @@ class Soak:
         status = machine.node.status(now)
         json.dumps(status, allow_nan=False)
         up, down = (getattr(line, "full_rate", line.rate) for line in (machine.up, machine.down))
+        # Two machines need one link each way. One that a neighbour has abandoned stays until it expires.
+        if status["links"]["links"] <= 2 * len(self.sim.machines):
+            self._excess_links_since.pop(machine.name, None)
+        else:
+            since = self._excess_links_since.setdefault(machine.name, now)
+            assert now - since <= MAX_ABANDONED_LINK_S, f"{machine.name} keeps too many links at {now:.0f} s"
         limits = {
             "uplink_rate": MAX_ESTIMATE_OVER_LINE * up,
             "share": up,
@@ -192,7 +201,6 @@ class Soak:
             "loss": 1,
             "rtt_ms": MAX_RTT_MS,
             "relays": RELAYS,
-            "links": 2 * len(self.sim.machines),
         }
         for name, figure in figures_of(status):
             assert 0 <= figure <= limits.get(name, 2**53), (
