@@ -14,5 +14,5 @@
 
 **Failed attempts.** None.
 
-A tester's `repair_undoes_a_published_redaction_of_a_download` shows that cost: until the redaction is accepted, a confirmed plan for
-`--only '*'` restores the original, after saying that the path's link has another version.
+At first a confirmed plan for `--only '*'` then undid such a redaction, as a tester's `repair_undoes_a_published_redaction_of_a_download`
+showed. A published change to a download is now planned only by its exact name (`test_a_repair_does_not_undo_a_published_redaction_of_a_download`).

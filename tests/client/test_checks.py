@@ -181,11 +181,12 @@ def test_a_repair_does_not_undo_a_published_redaction_of_a_download(reader, get,
     reader.do("get", **get)
     redact(folder / "interviews/names.csv")
     reader.do("publish", paths=[str(folder)], title="Harbour")
-    assert checked(reader, folder, accept=True)["accepted"] == ["interviews/names.csv"]
     redacted = contents(folder)
     (folder / "tape").unlink()
     restore_files(reader, folder)
     assert contents(folder) == redacted
+    restore_files(reader, folder, only=("interviews/names.csv",))
+    assert contents(folder) == VOICES
 
 
 def test_downloading_the_same_link_again_does_not_forget_accepted_files(reader, get, folder):

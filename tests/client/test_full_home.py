@@ -184,7 +184,8 @@ def test_a_removed_share_remembers_the_hashes_that_had_found_no_room(owner, voic
     owner.do("share", path=voices)
     owner.call("remove", id="voices")
     rot(Path(voices, "new"))
-    assert checked(owner, voices)["damaged"] == ["new"]
+    [file] = checked(owner, voices)["plan"]["files"]  # Only its remembered date shows that it is no edit.
+    assert (file["name"], file["change"]) == ("new", "corrupted")
 
 
 def test_a_removed_share_remembers_the_hashes_whose_cache_was_cut_short(owner, voices):
@@ -196,4 +197,5 @@ def test_a_removed_share_remembers_the_hashes_whose_cache_was_cut_short(owner, v
         cache.write_bytes(cache.read_bytes()[:40])
     owner.call("remove", id="voices")
     rot(Path(voices, "new"))
-    assert checked(owner, voices)["damaged"] == ["new"]
+    [file] = checked(owner, voices)["plan"]["files"]  # Only its remembered date shows that it is no edit.
+    assert (file["name"], file["change"]) == ("new", "corrupted")

@@ -189,7 +189,7 @@ class FixityCheck:
         superseded = files_differing_from_latest_link(path, baselines, self.holding, latest)
         self._superseded = sorted({*superseded}.difference(findings.damaged_or_missing_files))
         if findings.damaged_or_missing_files or repairable:
-            self._plan_repair(findings.damaged_or_missing_files, repairable, shared, saved)
+            self._plan_repair(findings.damaged_or_missing_files, repairable, shared, saved, latest)
             if self.to_repair:  # The repair may fail, and the check then goes no further.
                 self._refresh_dates()
         # The first check of files that were never shared has no earlier hashes to compare with, so it cannot
@@ -283,6 +283,7 @@ class FixityCheck:
         added: dict[str, FileVersion],
         shared: Manifest | None,
         saved: LocalCollection | None,
+        latest: Manifest | None,
     ) -> None:
         """Decides which damaged files to repair now, and which to leave to a person's confirmation.
 
@@ -294,7 +295,11 @@ class FixityCheck:
         found = find_restorations(holding, damaged, added, links, saved, self._cache)
         rot = [*compress(found, is_rot_in_download(found, holding if holding.downloaded else saved))]
         matches = match_patterns(holding.manifest, [*options.only]).values()
-        only = {*options.only, *self._names([*chain(*matches)])} if options.only else None
+        matched = [*chain(*matches)]
+        if saved and latest:  # A published change to a download may be a redaction. Only its name undoes it.
+            changed = {*saved.manifest.files}.difference(latest.files)
+            matched = [file for file in matched if holding.manifest.files[file] not in changed]
+        only = {*options.only, *self._names(matched)} if options.only else None
         plan = RepairPlan(found, only, basis_of_plans(holding, self._baselines)).without(rot)
         wanted = [*rot, *filter(plan.includes, plan.files), *plan.confirmed_by(options.confirm)]
         linked = self._find_sources({one.version for one in wanted}, shared, saved)
