@@ -9,6 +9,7 @@ catalogue.
 
 **Fix.** The question, and the notice after signing, say that such collections are withdrawn, and name the later folders that
 the record beside the home knows.
+Partly open: `take_on_restrictions` merges only later folders that have restrictions, so the others are not named yet.
 
 **Test.** `test_a_restored_home_names_the_later_collection_that_keep_would_drop` in `tests/client/test_scope_of_requests.py`.
 

@@ -261,3 +261,12 @@ def test_a_collection_that_was_left_out_and_has_taken_anothers_place_is_a_questi
     (top / "box-3").rename(top / "box-1")
     with pytest.raises(Refused, match="box-2 would be listed, although you left"):
         owner.call("publish", keep=True, public=True, all_new_files=True)
+
+
+def test_an_identical_copy_does_not_strip_its_originals_entry(owner, top):
+    old = cited(owner, "box-1")
+    put(top, {"box-1/3.wav": b"corrected"})
+    licences = publish(owner, top, allow_editions=[old])
+    backup = shutil.copytree(top, owner.folder / "backup")
+    for _ in range(2):
+        assert publish(owner, backup, keep=True) == licences and entries(owner)["box-1"].earlier

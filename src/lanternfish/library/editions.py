@@ -105,7 +105,15 @@ def draft_edition(
     roots = {*transfer.roots.values()}
     is_newest = holds_newest_edition(library.database, choices)
     ended = {*choices.current_settings.taken_back, *request.end_editions}
-    for path, reading in readings.items():
+
+    def standing(path: str) -> tuple[bool, int]:
+        """Of identical folders, the last gives the entry, so a bare copy must come first."""
+        origin = succession.predecessors.get(path)
+        history = links_listed_for(choices, origin.root) if origin else []
+        return bool(entries[path].typed.specified_elements()), len(history)
+
+    for path in sorted(readings, key=standing):
+        reading = readings[path]
         listing, before = succession.predecessors.get(path), describer.last_entry(path)
         cover = _cover(path, reading.shared_path, entries[path], listing, before, room_for_cover)
         item = _item(reading.shared_path, entries[path], cover, room_for_names)
@@ -137,7 +145,8 @@ def draft_edition(
     remarks = [describe_unlisted_later_folders(choices, roots)] if choices.outdating_version else []
     if dropped := [shown(one.path) for one in succession.dropped]:
         remarks.append(f"No longer listed: {join_truncated(dropped, MAX_REMARKS_OF_A_KIND)}.")
-    if lapsed:
+    still_allowed = {old.link for item in items.values() for old in item.earlier or ()}
+    if lapsed := sorted({*lapsed} - still_allowed):
         remarks.append(f"Mirrors may no longer serve: {join_truncated(lapsed, MAX_REMARKS_OF_A_KIND)}.")
     if renamed := describe_new_names(succession, names):
         remarks.append(

@@ -215,7 +215,7 @@ class _Matcher:
                 self._require_a_common_file(one, by_name[one.name])
 
     def find_sources(self) -> dict[str, list[PublishedCollection]]:
-        """Also doubts each new collection that has a part of a described one which no path continues."""
+        """Also doubts each part of a described collection that has been split, if no part continues it."""
         sources: dict[str, list[PublishedCollection]] = {}
         for path, one in self._traces:
             if (
@@ -224,7 +224,11 @@ class _Matcher:
                 and (self.place_of(one) or not os.path.exists(one.root))
             ):
                 sources.setdefault(path, []).append(one)
-                if one.key not in self._taken and one.typed and one.typed.specified_elements():
+        parts = Counter(one.key for found in sources.values() for one in found)
+        for path, found in sources.items():
+            for one in found:
+                is_split = parts[one.key] > 1 and one.key not in self._taken
+                if is_split and one.typed and one.typed.specified_elements():
                     self._rivals.setdefault(path, one)
         return sources
 
