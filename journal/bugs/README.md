@@ -1,6 +1,6 @@
 # Bugs
 
-Each file here records one bug that was found in release 0.1.0 as it stood at e2e0ed49, or in a fix since. A file is named
+Each file here records one bug that was found in e2e0ed49, or in any later commit. A file is named
 after the scene that first showed the bug. Scenes with one cause share a file, which names them all. A name that begins
 with `sim_` is a scene in the simulator.
 
