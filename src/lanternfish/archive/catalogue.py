@@ -165,8 +165,9 @@ class Catalogue(msgspec.Struct, frozen=True, weakref=True):
         return catalogue
 
 
-def _both_names(item: CatalogueEntry) -> tuple[str, str]:
-    return item.name, item.lasting_name
+def _both_names(item: CatalogueEntry) -> str | tuple[str, str]:
+    """Makes a pair only if the names differ, since a pair for every entry would take many megabytes."""
+    return item.name if item.name == item.lasting_name else (item.name, item.lasting_name)
 
 
 def _entries_only_in(catalogue: Catalogue, other: Catalogue) -> list[CatalogueEntry]:

@@ -11,7 +11,6 @@ prove nothing, because anybody can give a folder any name.
 import contextlib
 import hashlib
 import threading
-from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
@@ -20,7 +19,7 @@ from weakref import WeakValueDictionary
 from msgspec.structs import replace
 
 from lanternfish import system
-from lanternfish.archive.catalogue import Catalogue, EditionChanges, lists_link
+from lanternfish.archive.catalogue import Catalogue, CatalogueEntry, EditionChanges, lists_link
 from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
 from lanternfish.host import evict_oldest_entries
 from lanternfish.library.choices import LibrarySnapshot
@@ -194,10 +193,13 @@ def describe_replacement(newer_link: str) -> str:
 
 def _with_former_links(record: SubscriptionRecord, held: Catalogue, new: Catalogue) -> SubscriptionRecord:
     """An entry that was taken down is recognised by its names when it is listed again."""
-    former, listed = _former_links(record.former_links, held, new), _links_by_names(new)
-    were_listed = {link: names for names, link in _links_by_names(held).items()}
-    dropped = {}
-    for link in [link for link, now in former.items() if now is None]:
+    former = _former_links(record.former_links, held, new)
+    gone = [link for link, now in former.items() if now is None]
+    last_links = {record.former_links.get(link) or link for link in gone}
+    last_names = {_hash_of_names(one) for one in held.collections if one.link in last_links}
+    were_listed = {link: names for names, link in _links_by_names(held, last_names).items()}
+    listed, dropped = _links_by_names(new, {*record.dropped_names.values()}), {}
+    for link in gone:
         if names := record.dropped_names.get(link):
             former[link] = listed.get(names)
         if not former[link] and (names := names or were_listed.get(record.former_links.get(link) or link)):
@@ -205,14 +207,17 @@ def _with_former_links(record: SubscriptionRecord, held: Catalogue, new: Catalog
     return replace(record, former_links=former, dropped_names=dropped)
 
 
-def _links_by_names(catalogue: Catalogue) -> dict[str, str]:
-    """Keys each entry's link by a hash of both its names, unless another entry has those too."""
-    keys = [
-        hashlib.sha256(ascii((one.name, one.lasting_name)).encode()).hexdigest()[:16]
-        for one in catalogue.collections
-    ]
-    counts = Counter(keys)
-    return {key: one.link for key, one in zip(keys, catalogue.collections, strict=True) if counts[key] == 1}
+def _hash_of_names(entry: CatalogueEntry) -> str:
+    return hashlib.sha256(ascii((entry.name, entry.lasting_name)).encode()).hexdigest()[:16]
+
+
+def _links_by_names(catalogue: Catalogue, wanted: set[str]) -> dict[str, str]:
+    """Returns the link for each wanted hash of names that exactly one entry has."""
+    links: dict[str, str | None] = {}
+    for entry in catalogue.collections if wanted else ():
+        if (names := _hash_of_names(entry)) in wanted:
+            links[names] = None if names in links else entry.link
+    return {names: link for names, link in links.items() if link}
 
 
 def _former_links(known: dict[str, str | None], held: Catalogue, new: Catalogue) -> dict[str, str | None]:

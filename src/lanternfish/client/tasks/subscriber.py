@@ -182,6 +182,8 @@ class CatalogueSubscriber:
         newest = max(pointers, key=lambda one: one.version, default=None)
         if not newest or self.refusal or (known and (known.version or 0) >= newest.version):
             return None
+        if self._storing and not self._storage_error:  # Storing a very large edition takes many seconds.
+            return None
         fetching = self._fetching.get(newest.version)
         return None if fetching and not fetching.download.has_disk_trouble else newest
 

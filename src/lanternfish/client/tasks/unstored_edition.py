@@ -15,7 +15,7 @@ from lanternfish.client.tasks.subscriber import (
     as_needed_by_mirror,
 )
 from lanternfish.host import ConditionVariable, no_op_callback
-from lanternfish.library.subscriptions import SubscriptionTable
+from lanternfish.library.subscriptions import SubscriptionTable, holding_whole_editions
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.errors import Refused
 from lanternfish.swarm.download import OnDemandFetcher
@@ -53,20 +53,25 @@ class UnstoredEditionReader:
 
     async def _read(self, pointer: SignedEditionPointer) -> None:
         def from_home() -> tuple[int, Catalogue] | None:
-            with contextlib.suppress(OSError, Refused):
+            with contextlib.suppress(OSError, Refused), holding_whole_editions():
                 known = self._table.get(self._subscriber.uri, self._subscriber.subscription)
                 if known and known.catalogue and known.version:
                     return known.version, as_needed_by_mirror(known.catalogue)
             return None
 
+        def decode() -> Catalogue:
+            with holding_whole_editions():
+                return as_needed_by_mirror(Catalogue.decode(document))
+
         def store() -> None:
-            self._table.store_if_newer(pointer, Catalogue.decode(document), may_add=False)
+            with holding_whole_editions():
+                self._table.store_if_newer(pointer, Catalogue.decode(document), may_add=False)
 
         job = self._host.await_blocking_job
         if stored := await job(_JOB_QUEUE, from_home):
             self._follow(*stored)
         if self._held_up() == pointer and (document := await self._fetch(pointer)):
-            catalogue = await job(_JOB_QUEUE, lambda: as_needed_by_mirror(Catalogue.decode(document)))
+            catalogue = await job(_JOB_QUEUE, decode)
             self._follow(pointer.version, catalogue)
             # If the home has room, the edition then outlasts a restart.
             self._host.run(_JOB_QUEUE, store, no_op_callback, no_op_callback)
