@@ -37,6 +37,10 @@ MAX_RTT_MS = 60_000
 MAX_ABANDONED_LINK_S = 1.25 * INCOMING_LINK_IDLE_TIMEOUT_S
 
 
+class StalledDownloadError(AssertionError):
+    """A download with a live source has verified nothing for `MAX_STALL_S`."""
+
+
 class HouseholdLine(Fifo):
     """A modem whose rate changes every few minutes, and whose queue another program fills for hours on end.
 
@@ -118,7 +122,9 @@ class Soak:
         while not task.goal_reached:
             had = task.resume_data.verified_bytes
             self._live_until(
-                lambda had=had: task.goal_reached or task.resume_data.verified_bytes > had, MAX_STALL_S
+                lambda had=had: task.goal_reached or task.resume_data.verified_bytes > had,
+                MAX_STALL_S,
+                StalledDownloadError,
             )
         assert (shelf / name / "tape").read_bytes() == tape
 
@@ -164,10 +170,13 @@ class Soak:
             except Refused:
                 await self.gateway.client.host.sleep(MINUTE)
 
-    def _live_until(self, condition: Callable[[], object], patience_s: float) -> None:
+    def _live_until(
+        self, condition: Callable[[], object], patience_s: float, error: type[Exception] = AssertionError
+    ) -> None:
         deadline = self.sim.now + patience_s
         while not condition():
-            assert self.sim.now < deadline, f"still waiting at {self.sim.now:.0f} s"
+            if self.sim.now >= deadline:
+                raise error(f"still waiting at {self.sim.now:.0f} s")
             self._live(LOOK_INTERVAL_S)
 
     def _live(self, seconds: float) -> None:
