@@ -121,10 +121,15 @@ class ModificationTimes:
         return [_NUMBER.unpack_from(self._stored, at)[0] for at in self._offsets(file)]
 
     def _drift(self, file: int, entry: FileStat) -> tuple[int, bool]:
-        """Returns how far a saved file's date has moved, and whether it has another inode."""
+        """Returns how far a saved file's date has moved, and whether it is a new file."""
         date, inode = self._recorded(file)
-        is_replaced = bool(inode) and self._inode(self._final, file, entry) not in (0, inode)
+        is_replaced = bool(inode) and self._inode(self._final, file, entry) not in self._known_inodes
         return date and entry.modified - date, is_replaced
+
+    @cached_property
+    def _known_inodes(self) -> set[int]:
+        """Saved files that have only changed places were not written."""
+        return {0, *(self._recorded(file)[1] for file in range(len(self._manifest.files)))}
 
     @cached_property
     def _drifts(self) -> Counter[tuple[int, bool]]:
