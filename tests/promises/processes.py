@@ -117,15 +117,25 @@ class Command:
     def _confirm_home(self) -> None:
         """Runs the command in its restored home first, where it must only wait, and send nothing."""
         sent = (self.folder / "sent").read_bytes()
-        with self._launch(stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as unconfirmed:
-            said = [unconfirmed.stdout.readline()]
-            time.sleep(1)
-            unconfirmed.kill()
-            said += unconfirmed.stdout.readlines()
+        said, code = self._try_unconfirmed()
+        if code:  # The record was restored too, so a seeder's owner must also confirm its files.
+            assert not said, f"{self.part.name} asked about its files, but said {said}"
+            self.argv = [*self.argv, "--confirm", code]
+            said, _ = self._try_unconfirmed()
         events = {(event["event"], event.get("stage")) for event in map(json.loads, said)}
         assert events == {("waiting", "home")}, f"{self.part.name} was not confirmed, but said {events}"
         assert (self.folder / "sent").read_bytes() == sent, f"{self.part.name} was not confirmed, but sent"
         self.launcher.ask("home", "confirm", "--json")
+
+    def _try_unconfirmed(self) -> tuple[list[bytes], str | None]:
+        """Returns the command's first events, and the code of any question with which it has ended."""
+        with self._launch(stdout=subprocess.PIPE, stderr=subprocess.PIPE) as unconfirmed:
+            said = [unconfirmed.stdout.readline()]
+            time.sleep(1)
+            unconfirmed.kill()
+            said += unconfirmed.stdout.readlines()
+            asked = re.search(rb"--confirm (\w+)", unconfirmed.stderr.read())
+        return [*filter(None, said)], asked and asked[1].decode()
 
     def _launch(self, **streams: object) -> subprocess.Popen:
         watched = [sys.executable, "-m", "tests.promises.watched", self.folder]
