@@ -15,6 +15,7 @@ import tempfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from random import Random
+from unittest.mock import patch
 
 from lab import MBIT, Weather
 from lab.internet import Fifo
@@ -217,6 +218,12 @@ class Soak:
             )
 
 
+def soak(seed: int, folder: Path, spells: int, download_s: int) -> None:
+    """Runs a soak in which the homes' keys follow the seed too, so that a failure can be replayed."""
+    with patch("os.urandom", Random(seed).randbytes):
+        Soak(seed, folder).run(spells, download_s)
+
+
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--spells", type=int, default=6)
@@ -224,4 +231,4 @@ if __name__ == "__main__":
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
-        Soak(options.seed, Path(scratch)).run(options.spells, options.minutes * MINUTE)
+        soak(options.seed, Path(scratch), options.spells, options.minutes * MINUTE)
