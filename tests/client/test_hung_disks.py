@@ -8,7 +8,9 @@ from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.archive.fixity_log import FixityLog
 from lanternfish.client.seeds import MAX_SEEDS_OPENING
 from lanternfish.client.tasks.fixity_check import FixityCheck
+from lanternfish.host import no_op_callback
 from lanternfish.library import links
+from lanternfish.runtime import Refused
 from lanternfish.store import LocalDisk, disk_name, mounts
 from tests.archive.plans import confirmation, restore_files
 from tests.store.rig import put, rot
@@ -61,18 +63,7 @@ def test_a_read_that_hangs_does_not_stop_another_collection(owner, reader, hang)
     reader.do("get", link=maps["link"], to=str(reader.folder / "maps"))
 
 
-@pytest.mark.parametrize(
-    "lists_mounts",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=TimeoutError, reason="journal/bugs/hung_disk_stops_all_seeding.md"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("lists_mounts", [True, False])
 def test_a_daemon_that_starts_while_a_disk_hangs_serves_its_other_disks(
     owner, reader, hang, monkeypatch, lists_mounts
 ):
@@ -95,9 +86,6 @@ def test_a_daemon_that_starts_while_a_collections_disk_hangs_serves_the_catalogu
     reader.sim.run_until(lambda: reader.call("search")["collections"], 300, step=1)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="journal/bugs/removed_hung_download_blocks_another_get.md"
-)
 def test_a_download_that_was_removed_from_a_hung_disk_can_be_made_to_another(owner, reader, hang):
     link = share(reader, "films")["link"]
     id = owner.do("get", link=link, to=str(owner.folder / "nas"), seed=True)["id"]
@@ -204,7 +192,6 @@ def test_a_folder_is_not_checked_during_a_check_of_a_disk_inside_it(owner, monke
     assert {one["entry"]["path"] for one in owner.events[before:] if one["event"] == "fixity"} == {str(inner)}
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bugs/hung_disk_stops_all_checks.md")
 def test_a_link_to_a_disk_that_hangs_does_not_stop_the_checks_beside_it(owner, hang):
     def checks_of_maps():
         return sum(one["event"] == "fixity" and one["entry"]["path"] == str(maps) for one in owner.events)
@@ -237,16 +224,7 @@ def test_a_mirror_on_a_hung_disk_does_not_stop_another_mirror(
     owner.do("mirror", link=publish("maps"), to=str(owner.folder / "mirror"), **limit)
 
 
-@pytest.mark.parametrize(
-    "hangs",
-    [
-        "a check",
-        pytest.param(
-            "a repair",
-            marks=pytest.mark.xfail(strict=True, raises=TimeoutError, reason="Repairs take turns."),
-        ),
-    ],
-)
+@pytest.mark.parametrize("hangs", ["a check", "a repair"])
 def test_rot_is_repaired_while_another_disk_hangs(owner, reader, hang, monkeypatch, hangs):
     def hang_and_prepare(*given):
         hang()
@@ -272,7 +250,6 @@ def test_rot_is_repaired_while_another_disk_hangs(owner, reader, hang, monkeypat
     assert (maps / "tape").read_bytes() == b"maps" * 9000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="All logs are written under one lock.")
 def test_a_log_is_not_written_under_a_lock_that_other_disks_need(owner, monkeypatch):
     """If the disk of a `--log` hung during the write, every other check would wait for that lock."""
     append, held = FixityLog.append_entry, []
@@ -288,7 +265,6 @@ def test_a_log_is_not_written_under_a_lock_that_other_disks_need(owner, monkeypa
     assert not held[-1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only shares are watched for a silent disk.")
 def test_a_mirror_whose_disk_hangs_says_so(owner, reader, hang):
     films = put(reader.folder / "films", {"tape": b"tape"})
     link = reader.do("publish", paths=[str(films)], title="Films")["link"]
@@ -297,3 +273,44 @@ def test_a_mirror_whose_disk_hangs_says_so(owner, reader, hang):
     owner.start()
     owner.sim.run(150)
     assert "has not answered" in str(owner.call("summary", id=id))
+
+
+def test_a_log_whose_disk_hangs_stops_only_the_checks_that_write_to_it(owner, hang):
+    def checks_of_maps():
+        return sum(one["event"] == "fixity" and one["entry"]["path"] == str(maps) for one in owner.events)
+
+    films, maps = (put(owner.folder / name, {"tape": b"tape"}) for name in ("films", "maps"))
+    (owner.folder / "nas").mkdir()
+    owner.call("verify", paths=[str(films)], every=10, log=str(owner.folder / "nas" / "log"))
+    owner.call("verify", paths=[str(maps)], every=10)
+    owner.sim.run(25)
+    hang()
+    owner.start()
+    before = checks_of_maps()
+    owner.sim.run_until(lambda: checks_of_maps() > before + 2, 100, step=1)
+
+
+def test_a_download_that_was_just_removed_can_be_repeated_through_a_symbolic_link(owner, reader):
+    link, shelf = share(reader, "films")["link"], owner.folder / "shelf"
+    reader.kill()
+    id = owner.call("get", link=link, to=str(shelf))["id"]
+    (alias := owner.folder / "alias").symlink_to(shelf)
+    owner.sim.run(5)
+    for _ in range(500):  # Its disk is slow to release the folder.
+        owner.client.host.run(owner.client.transfers[id].download.job_queue, int, no_op_callback)
+    owner.call("remove", id=id)
+    assert owner.call("get", link=link, to=str(alias))["id"]
+
+
+def test_a_download_says_that_its_disk_hangs_and_its_files_are_not_awaited_for_ever(owner, reader, hang):
+    link = share(reader, "films")["link"]
+    id = owner.do("get", link=link, to=str(owner.folder / "nas"), seed=True)["id"]
+    other = owner.do("get", link=share(reader, "maps")["link"], to=str(owner.folder / "healthy"))["id"]
+    hang()
+    with pytest.raises(Refused, match="nas: The disk has not answered"):
+        owner.call("files", id=id)
+    assert owner.call("files", id=other)["files"][0]["saved"]
+    owner.sim.run(20)
+    assert "nas has not answered" in owner.call("summary", id=id)["waiting"]["cause"]
+    assert any("nas has not answered" in event.get("cause", "") for event in owner.events)
+    assert not owner.client.transfers[id].is_working_locally

@@ -8,6 +8,7 @@ from typing import Any
 
 from lanternfish import system
 from lanternfish.archive.fixity_log import MAX_ORDER_DIGITS, FixityLog
+from lanternfish.host import Host, PathQueue, SilentDiskError
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
@@ -59,12 +60,26 @@ def logs_of_home(library: Library) -> list[Path]:
     return logs_read_by_daemon(library.home, choices)
 
 
-def next_entry_order(home: Home, logs: Iterable[Path]) -> int:
+async def answering_logs(host: Host, logs: Iterable[Path]) -> list[Path]:
+    """Leaves out the logs whose disks hang."""
+    answering = []
+    for log in logs:
+        with contextlib.suppress(SilentDiskError):
+            await host.await_job_unless_silent(PathQueue("log", log), FixityLog(log).last_order)
+            answering.append(log)
+    return answering
+
+
+def last_entry_order(logs: Iterable[Path]) -> int:
+    return max((FixityLog(log).last_order() for log in logs), default=0)
+
+
+def next_entry_order(home: Home, last_logged: int) -> int:
     """Returns a number above that of every entry that this home has written, to whichever log.
 
-    The home's counter may have been restored or left unwritten, so the clock and the `logs` count too.
+    The home's counter may have been restored or left unwritten, so the clock and the logs count too.
     """
-    order = max(int(datetime.now(UTC).timestamp() * 1000), *(FixityLog(log).last_order() + 1 for log in logs))
+    order = max(int(datetime.now(UTC).timestamp() * 1000), last_logged + 1)
     with contextlib.suppress(OSError, ValueError):
         # A longer number is damage. Its successor might also be passed over when the logs are searched.
         if len(counter := (home.path / FIXITY_ORDER_NAME).read_bytes()) < MAX_ORDER_DIGITS:

@@ -134,9 +134,8 @@ class Client:
         self.news = ConditionVariable(host)
         # Each disk has one fixity check at a time, because it is fastest when it is read sequentially.
         self.fixity_locks: defaultdict[str, Semaphore] = defaultdict(lambda: Semaphore(host, 1))
-        self.repair_lock = Semaphore(host, 1)
-        # The link of the collection whose files are being repaired, if any.
-        self.repairing: str | None = None
+        self.repair_locks: defaultdict[str, Semaphore] = defaultdict(lambda: Semaphore(host, 1))
+        self.repairing: list[str] = []  # The link of each repair that is under way.
         self._sides = SideChooser(keep_circuits_ready_s)
         self._closed = False
         self._reason_to_suspend: WaitingEvent | None = None
@@ -154,6 +153,7 @@ class Client:
         for task in self._unread:
             task.read_progress_from_ledger()
         host.spawn(self._watch_other_commands())
+        host.spawn(self._report_silent_disks())
         host.spawn(self.newer_editions.run())
 
     def connect_to_network(self, network: Network, now: float) -> None:
@@ -275,9 +275,9 @@ class Client:
         backwards.
         """
         if self.library.has_unsaved_resume_data:
-            # The transfers must still be shown when the home folder's disk is full.
+            # The transfers must still be shown when the home folder's disk is full, or hangs.
             with contextlib.suppress(OSError, Refused):
-                await self.host.await_blocking_job("library", self.library.save_resume_data)
+                await self.host.await_job_unless_silent("library", self.library.save_resume_data)
 
     async def wait_out_full_disk(self, step: Callable[[], Awaitable[ResultT]], task: Task | None) -> ResultT:
         """Repeats a step that writes to the home, for as long as the home's disk is too full for it."""
@@ -315,7 +315,7 @@ class Client:
     @contextlib.contextmanager
     def paused_for_repair(self, link: str) -> Iterator[None]:
         """Stops every transfer that could write to this collection, until the context exits."""
-        self.repairing = link
+        self.repairing.append(link)
         try:
             for task in self.transfers.values():
                 if task.may_write_to_collection(link):
@@ -324,7 +324,7 @@ class Client:
             self.reconcile_tasks(self.host.now)
             yield
         finally:
-            self.repairing = None
+            self.repairing.remove(link)
             self.schedule_reconcile()
 
     # Delivery of events.
@@ -554,7 +554,7 @@ class Client:
             return WAITING_FOR_CONFIRMATION
         if task.transfer.paused:
             return WaitingEvent("paused", f"continue it with `lanternfish resume {task.id}`", None, task.link)
-        if self.repairing and task.may_write_to_collection(self.repairing):
+        if any(map(task.may_write_to_collection, self.repairing)):
             return WaitingEvent("repair", "`verify` is repairing it", None, task.link)
         if cause := task.why_withheld():
             return WaitingEvent("excluded", cause, None, task.link)
@@ -582,6 +582,12 @@ class Client:
         elif self.library.has_unsaved_resume_data:
             self._progress_due_at = now + len(self.transfers) // 100 * PROGRESS_DELAY_PER_100_TRANSFERS_S
             self.host.run("library", self.library.save_resume_data, no_op_callback, no_op_callback)
+
+    async def _report_silent_disks(self) -> None:
+        while True:
+            await self.host.watchdog.news.wait()
+            for task in *self.transfers.values(), *self.one_shot_tasks.values():
+                task.report_silent_disk()
 
     async def _watch_other_commands(self) -> None:
         while not self._closed:

@@ -13,17 +13,18 @@ from typing import Protocol
 
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.client.anthologies import AnthologySeeder
+from lanternfish.client.disks import find_disk, find_disk_unless_silent
 from lanternfish.client.task import TaskContext, close_on_exit, user_message_for_error
-from lanternfish.host import ConditionVariable, Semaphore
+from lanternfish.host import ConditionVariable, PathQueue, Semaphore
 from lanternfish.library import served_links
 from lanternfish.library.changes import changed_keys
 from lanternfish.library.choices import ServableLink
 from lanternfish.library.gate import OwnCollection
 from lanternfish.library.records import PublishedEdition
-from lanternfish.manifest import Anthology, ShareUri, shown
+from lanternfish.manifest import Anthology, ShareUri
 from lanternfish.rendezvous.service import Listing
 from lanternfish.runtime.errors import Refused
-from lanternfish.store import SharedPath, disk_name
+from lanternfish.store import SharedPath
 from lanternfish.swarm.upload import Seeding
 
 SEED_RETRY_INTERVAL_S = 30
@@ -31,7 +32,6 @@ SEED_RETRY_INTERVAL_S = 30
 MAX_SEEDS_OPENING = 8
 # Likewise for the steps before that, so that a seed which a reader awaits finds their job queues short.
 MAX_SEEDS_PREPARING = 32
-WARN_OF_SILENT_DISK_AFTER_S = 120
 
 # A shared link's files are checked for changes at this interval. The interval is lengthened for each file in
 # the link and for each seeded link, which bounds the load on the disk.
@@ -70,25 +70,16 @@ class Seed:
     @property
     def check_queue(self) -> str:
         """The job queue for work that looks at this link's files."""
-        return f"share checks {self._disk}"
+        return PathQueue("share checks", self.offer.root, self._disk)
 
-    async def _find_disk(self) -> None:
-        self._disk = await self._host.await_blocking_job("mounts", partial(disk_name, Path(self.offer.root)))
+    @property
+    def _opening_queue(self) -> str:
+        return PathQueue("links", self.offer.root, self._disk)
 
-    @contextmanager
-    def _warning_if_disk_hangs(self) -> Iterator[None]:
-        def warn(now: float) -> None:
-            self.file_warning = (
-                f"The disk that holds {shown(self.offer.root)} has not answered for minutes, so readers may"
-                " get nothing. Check that disk; it is served again as soon as it is back."
-            )
-            self._client.seeds.notify_path_watchers(self.offer.root)
-
-        timer = self._host.timer(warn, self._host.now + WARN_OF_SILENT_DISK_AFTER_S)
-        try:
-            yield
-        finally:
-            timer.close()
+    @property
+    def job_queues(self) -> list[str]:
+        """The queues whose silence means that readers of this link may get nothing."""
+        return [self.check_queue] if self.shared_path else [self.check_queue, self._opening_queue]
 
     async def _run(self) -> None:
         # Opening a large catalogue's links takes seconds, so it is done while the lookup is under way.
@@ -114,7 +105,8 @@ class Seed:
         held.enter_context(client.user_node.expected.expecting(ShareUri.parse(self.offer.link), hurry))
         with await client.seeds.preparing_slots.acquire(lambda: self._is_awaited):
             held.enter_context(await client.lock_seeding_roles("public" if self.offer.public else "hidden"))
-            await self._find_disk()
+            disk = await find_disk_unless_silent(self._host, root := Path(self.offer.root))
+        self._disk = disk or await find_disk(self._host, root)
 
     async def _serve(self) -> None:
         # Imported lazily, because loading this module would slow the start of every download.
@@ -125,9 +117,9 @@ class Seed:
 
         host, seeds, database = self._host, self._client.seeds, self._client.library.database
         slots = seeds.opening_slots[self._disk]
-        with self._warning_if_disk_hangs(), await slots.acquire(lambda: self._is_awaited):
+        with await slots.acquire(lambda: self._is_awaited):
             shared_path = await host.await_blocking_job(
-                f"links {self._disk}", partial(served_links.open_servable_link, database, self.offer)
+                self._opening_queue, partial(served_links.open_servable_link, database, self.offer)
             )
         await seeds.wait_for_edition_lookup(self.offer.root)
         if reason := self._client.gate.why_withheld(OwnCollection(shared_path.manifest)):
@@ -143,15 +135,15 @@ class Seed:
                 seeds.anthology.add(seeding, host.now)
             seeds.notify_path_watchers(self.offer.root)
             while True:
-                with self._warning_if_disk_hangs():
-                    health = await host.await_blocking_job(self.check_queue, check_files)
+                health = await host.await_blocking_job(self.check_queue, check_files)
                 self.intact_bytes, file_warning = health
                 seeding.has_lost_files = file_warning is not None
                 if file_warning != self.file_warning:
                     self.file_warning = file_warning
                     seeding.recheck_damaged_pieces(host.now)
                     seeds.notify_path_watchers(self.offer.root)
-                    await self._find_disk()  # The files may have come back because their disk was mounted.
+                    # The files may have come back because their disk was mounted.
+                    self._disk = await find_disk(host, Path(self.offer.root))
                 files = len(shared_path.manifest.files)
                 await host.sleep(
                     SHARED_FILE_CHECK_INTERVAL_S

@@ -5,11 +5,12 @@ from functools import partial
 
 from lanternfish.client.task import TaskContext, TransferTask
 from lanternfish.client.tasks.download import DownloadTask
+from lanternfish.host import PathQueue
 from lanternfish.library import requests
-from lanternfish.library.validation import refusal_after_withdrawal, with_exact_link
+from lanternfish.library.validation import absolute_path, refusal_after_withdrawal, with_exact_link
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime.errors import Refused
-from lanternfish.swarm.download import disk_job_queue_name
+from lanternfish.swarm.download import disk_job_queue_name, wait_for_disk_jobs
 
 
 async def store_requests(
@@ -21,16 +22,18 @@ async def store_requests(
     # Validating a request reads the disk. Each path gets its own job queue, so that one hung disk does
     # not block requests for other paths.
     match request := wanted[0]:
-        # Use the download's own queue, so that a download that was just removed has released its folder
-        # first.
         case requests.DownloadRequest():
             request = with_exact_link(request)
-            queue = disk_job_queue_name(ShareUri.parse(link := request.link))
+            uri = ShareUri.parse(link := request.link)
+            queue: str = disk_job_queue_name(uri, absolute_path(request.to))
+            await wait_for_disk_jobs(client.host, uri)  # A download of it may have just been removed.
             for task in [*tasks_by_subject.get(link, ())] if request.only else ():
                 if isinstance(task, DownloadTask):
                     await task.require_patterns_match_files(request.only)
         case requests.ShareRequest():
-            queue = f"validating {request.path}"
+            queue = PathQueue("validating", request.path)
+        case requests.MirrorCatalogueRequest():
+            queue = PathQueue("validating", request.to)
         case _:
             queue = f"validating {type(request).__name__}"
     withdrawn = await _withdraw_before_reading(client, wanted)
@@ -59,7 +62,7 @@ async def _withdraw_before_reading(
 async def store_change(client: TaskContext, task: TransferTask, request: requests.TransferChange) -> int:
     """Commits a change to a task's transfer, and returns the transfer's round."""
     discards = isinstance(request, requests.RemoveTransfer) and request.discard
-    if discards and client.repairing and task.may_write_to_collection(client.repairing):
+    if discards and any(map(task.may_write_to_collection, client.repairing)):
         raise Refused("This download is being repaired. Discard it after the repair has finished.")
     if isinstance(request, requests.AddFilesToDownload):
         if not (isinstance(task, DownloadTask) and task.manifest):

@@ -2,7 +2,7 @@
 
 import contextlib
 from abc import ABC, abstractmethod
-from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Any, Protocol, TypeVar
 
 from msgspec.structs import replace
@@ -21,6 +21,7 @@ from lanternfish.manifest import Manifest
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.errors import Refused, describe_os_error, describe_unexpected_error
 from lanternfish.store import StoreError
+from lanternfish.swarm.wait import silent_disk_reason
 
 DISK_RETRY_S = 30
 
@@ -53,8 +54,7 @@ class TaskContext(Protocol):
     gate: Gate
     news: ConditionVariable
     agenda: Agenda["TransferTask"]
-    repairing: str | None
-    repair_lock: Semaphore
+    repairing: list[str]
 
     @property
     def user_node(self) -> UserNode: ...
@@ -67,6 +67,9 @@ class TaskContext(Protocol):
 
     @property
     def fixity_locks(self) -> Mapping[str, Semaphore]: ...
+
+    @property
+    def repair_locks(self) -> Mapping[str, Semaphore]: ...
 
     def dispatch_event(self, event: Event, tasks: Sequence["Task"]) -> None: ...
 
@@ -110,6 +113,7 @@ class Task(ABC):
         self.full_disk_wait: WaitingEvent | None = None  # Set while the task waits for room in the home.
         self._coroutine: host.Task | None = None
         self._latest: dict[type, Event] = {}
+        self._reported_silence: WaitingEvent | None = None
 
     @abstractmethod
     async def run(self) -> object: ...
@@ -118,10 +122,34 @@ class Task(ABC):
     def is_running(self) -> bool:
         return self._coroutine is not None
 
+    def awaited_queues(self) -> Iterable[str | None]:
+        """The job queues on which the task's work is waiting now."""
+        return [self._coroutine.awaited_queue] if self._coroutine else []
+
+    def watched_queues(self) -> Iterable[str | None]:
+        """The job queues whose silence holds the task up. They include those that it uses in passing."""
+        return self.awaited_queues()
+
+    @property
+    def silent_disk_wait(self) -> WaitingEvent | None:
+        watchdog = self.host.watchdog
+        if queue := watchdog.silent and self.is_running and watchdog.first_silent(self.watched_queues()):
+            return WaitingEvent("disk", silent_disk_reason(queue).cause, None, self.link)
+        return None
+
+    def report_silent_disk(self) -> None:
+        """Reports that the task's disk hangs, or withdraws that report once it is no longer true."""
+        wait, reported = self.silent_disk_wait, self._reported_silence
+        if wait and wait != self._latest.get(WaitingEvent):
+            self.emit_event(wait)
+        elif reported and not wait and reported == self._latest.get(WaitingEvent):
+            del self._latest[WaitingEvent]
+        self._reported_silence = wait
+
     @property
     def is_working_locally(self) -> bool:
         """Whether the task is waiting for work on this computer, such as hashing, and not for the network."""
-        return bool(self._coroutine and self._coroutine.awaits_blocking_job)
+        return any(self.awaited_queues()) and not self.silent_disk_wait
 
     @property
     def received_chunks(self) -> int:

@@ -5,6 +5,7 @@ change the user's stored choices are defined in `library/requests.py`, and are a
 is committed to the database. Read-only queries are defined here.
 """
 
+import os
 from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
@@ -28,6 +29,7 @@ from lanternfish.daemon.followers import EventStream
 from lanternfish.daemon.player import NO_MANIFEST_MESSAGE, PlaybackPieceReader
 from lanternfish.daemon.setup import SetupService
 from lanternfish.daemon.views import TransferSnapshot, TransferStatusViews, list_files, render_piece_map
+from lanternfish.host import PathQueue
 from lanternfish.library import keys, requests
 from lanternfish.library.earlier_editions import find_earlier_edition
 from lanternfish.library.library import NO_SUCH_TRANSFER_MESSAGE
@@ -47,7 +49,6 @@ from lanternfish.manifest.citation import Citation, ListedCollection
 from lanternfish.manifest.share_uri import SHARE_URI_SCHEME
 from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.traffic_meter import TrafficMeter
-from lanternfish.swarm.download import disk_job_queue_name
 
 
 class ListTransfers(Request, tag="list", frozen=True):
@@ -269,20 +270,24 @@ class Api:
         self.register_handler(catalogues.search, SearchCatalogues)
         self.register_handler(lambda query: catalogues.count_seeders(_catalogue(query)), CountSeeders)
         self.register_handler(
-            lambda query: host.await_blocking_job(
-                "browsing", partial(folders.complete_folder_path, query.prefix)
+            lambda query: host.await_job_unless_silent(
+                PathQueue("browsing", os.path.dirname(query.prefix)),
+                partial(folders.complete_folder_path, query.prefix),
             ),
             CompleteFolderPath,
         )
         self.register_handler(
-            lambda query: host.await_blocking_job(
-                "browsing", partial(folders.list_folder_entries, Path(absolute_path(query.path)))
+            lambda query: host.await_job_unless_silent(
+                PathQueue("browsing", query.path),
+                partial(folders.list_folder_entries, Path(absolute_path(query.path))),
             ),
             BrowseFolder,
         )
         self.register_handler(self._preview, PreviewShare)
         self.register_handler(
-            lambda query: host.await_blocking_job("previews", partial(preview_edition, library, query)),
+            lambda query: host.await_job_unless_silent(
+                f"previews {query.paths}", partial(preview_edition, library, query)
+            ),
             PreviewEdition,
         )
         self.register_handler(
@@ -392,8 +397,9 @@ class Api:
         )
         if request.every != 0:
             try:
-                await self._host.await_blocking_job(
-                    "validating", partial(open_fixity_log, library.home, request)
+                await self._host.await_job_unless_silent(
+                    PathQueue("log", request.log or library.home.path),
+                    partial(open_fixity_log, library.home, request),
                 )
             except OSError as error:
                 raise Refused(
@@ -447,7 +453,7 @@ class Api:
         listed = [task.path for task in client.newer_editions.downloads_replaced_by(link)]
         for folder in dict.fromkeys((*listed, self._setup.network_and_settings_summary()["folder"])):
             find = partial(find_earlier_edition, client.library.database, link, Path(folder))
-            if earlier := await self._host.await_blocking_job(f"validating {folder}", find):
+            if earlier := await self._host.await_job_unless_silent(PathQueue("validating", folder), find):
                 return earlier._asdict()
         return None
 
@@ -476,21 +482,20 @@ class Api:
             contents = TransferSnapshot(manifest, frozenset(), ())
         if contents is None:
             raise Refused(NO_MANIFEST_MESSAGE)
-        # A share's disk may hang, which must not hold up the views of other transfers.
-        queue = disk_job_queue_name(contents.manifest.uri) if contents.shared_path else "views"
-        return await self._host.await_blocking_job(
+        queue = PathQueue("views", tasks[0].path) if tasks else "views"
+        return await self._host.await_job_unless_silent(
             queue, partial(list_files, contents, query.indices, query.search, query.offset, query.limit)
         )
 
     async def _exclude(self, query: requests.ExcludeFiles) -> None:
         excluding = partial(self._client.library.exclude_files, query)
-        await self._client.run_library_transaction(excluding, f"validating {query.path}")
+        await self._client.run_library_transaction(excluding, PathQueue("validating", query.path))
         refuse_empty_pattern(query.exclude)  # Only now, so that the other patterns are in force.
 
     async def _preview(self, query: PreviewShare) -> dict[str, Any]:
         library = self._client.library
-        return await self._host.await_blocking_job(
-            "previews",
+        return await self._host.await_job_unless_silent(
+            PathQueue("previews", query.path),
             lambda: folders.preview_share(library, Path(require_readable_path(query.path)), query),
         )
 

@@ -5,7 +5,7 @@ import heapq
 import logging
 import math
 import os
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from datetime import UTC, datetime
 from functools import partial
 from operator import itemgetter
@@ -18,7 +18,9 @@ from lanternfish.archive.copies import was_deleted_by_mirror
 from lanternfish.archive.fixity_log import UNREADABLE_EVENT, FixityLog
 from lanternfish.client.check_logs import (
     FixityLogEntry,
+    answering_logs,
     due_time_after,
+    last_entry_order,
     logs_read_by_daemon,
     next_check_due_time,
     next_entry_order,
@@ -28,13 +30,13 @@ from lanternfish.client.client import Client
 from lanternfish.client.events import Event, FixityCheckLogged
 from lanternfish.client.task import OneShotTask, TransferTask
 from lanternfish.client.tasks.download import DownloadTask
-from lanternfish.client.tasks.verify import inspect
-from lanternfish.host import TaskGroup, no_op_callback
+from lanternfish.client.tasks.verify import disks_behind, inspect
+from lanternfish.host import ConditionVariable, PathQueue, SilentDiskError, TaskGroup, no_op_callback
 from lanternfish.library.records import FixityCheckSchedule
 from lanternfish.library.requests import FixityCheckOptions, ScheduleFixityChecks
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
-from lanternfish.store import LOCAL_DISK, disk_name
+from lanternfish.store import LOCAL_DISK
 from lanternfish.store.hashes import read_checksummed_cache, write_checksummed_cache
 from lanternfish.store.selection import join_truncated
 
@@ -112,9 +114,8 @@ class FixityScheduler:
         Unless the request has an id, a path that has no scheduled check is refused.
         """
         scheduled = [*self._schedules()]
-        roots = await self._host.await_blocking_job(
-            "validating", lambda: {path: os.path.realpath(path) for path in (*scheduled, *request.paths)}
-        )
+        places = await self._locate([*scheduled, *request.paths])
+        roots = {path: real for path, (real, _) in places.items()}
         wanted, known = ({roots[path] for path in paths} for paths in (request.paths, scheduled))
         for path in request.paths if request.id is None else ():
             if roots[path] not in known:
@@ -191,9 +192,9 @@ class FixityScheduler:
 
     async def _run(self) -> None:
         client, host = self._client, self._host
-        recall = partial(
-            _recall_results, home := client.library.home, logs_read_by_daemon(home, client.choices)
-        )
+        logs = logs_read_by_daemon(client.library.home, client.choices)
+        # The home keeps copies of the entries in its other logs, so it can do without one that hangs.
+        recall = partial(_recall_results, client.library.home, await answering_logs(host, logs))
         self._results = await host.await_blocking_job("fixity logs", recall) | self._results
         with TaskGroup(host) as turns:
             while True:
@@ -215,16 +216,38 @@ class FixityScheduler:
                 lambda: client.choices.schedules != stored or self._turns != turns_now, min(wait, MAX_SLEEP_S)
             )
         elif unknown := [path for path in due if due[path] <= unix_time and path not in self._disks]:
-            self._disks |= await self._disks_of(unknown)
+            self._disks |= {path: disk for path, (_, disk) in (await self._locate(unknown)).items()}
         else:
             path = min(due, key=due.__getitem__)
             self._turns[path] = self._disks[path]
             turns.spawn(object(), self._take_turn(path, schedules[path]))
 
-    async def _disks_of(self, paths: Collection[str]) -> dict[str, str]:
-        return await self._host.await_blocking_job(
-            "mounts", lambda: {path: disk_name(Path(path)) for path in sorted(paths)}
-        )
+    async def _locate(self, paths: Sequence[str]) -> dict[str, tuple[Path, str]]:
+        """Returns where each path leads, and its disks. One that hangs counts as a disk of its own.
+
+        There may be thousands, so each gets a queue of its own only once their common queue has hung.
+        """
+
+        def locate(*paths: str) -> dict[str, tuple[Path, str]]:
+            found = {path: disks_behind(Path(path)) for path in paths}
+            return {path: (real, " ".join(disks)) for path, (real, disks) in found.items()}
+
+        async def locate_alone(path: str) -> None:
+            try:
+                places.update(await job(PathQueue("validating", path), partial(locate, path)))
+            except SilentDiskError:
+                places[path] = Path(path), f"behind {path}"
+            news.notify()
+
+        job, news = self._host.await_job_unless_silent, ConditionVariable(self._host)
+        with contextlib.suppress(SilentDiskError):
+            return await job("locating", partial(locate, *paths))
+        places: dict[str, tuple[Path, str]] = {}
+        with TaskGroup(self._host) as group:
+            for path in (wanted := dict.fromkeys(paths)):
+                group.spawn(path, locate_alone(path))
+            await news.wait_until(lambda: len(places) == len(wanted))
+        return places
 
     async def _take_turn(self, path: str, schedule: FixityCheckSchedule) -> None:
         if await self._has_left_its_mirror(path, schedule):
@@ -240,7 +263,7 @@ class FixityScheduler:
         if schedule.at_once:
             return False
         return await self._host.await_blocking_job(
-            f"validating {path}", partial(was_deleted_by_mirror, LOCAL_DISK, Path(path))
+            PathQueue("validating", path), partial(was_deleted_by_mirror, LOCAL_DISK, Path(path))
         )
 
     async def _check(self, path: str, schedule: FixityCheckSchedule) -> None:
@@ -250,6 +273,11 @@ class FixityScheduler:
 
         options = self._permitted.pop(path, schedule.at_once) if schedule.at_once else schedule.options
         client, began, one_shot = self._client, self._host.now, self.start_check(path, options, free_disk)
+        await client.news.wait_until(
+            lambda: one_shot.is_finished or one_shot.error or one_shot.silent_disk_wait
+        )
+        if one_shot.silent_disk_wait:  # It may be its log's disk that hangs.
+            free_disk()
         await client.news.wait_until(lambda: one_shot.is_finished or one_shot.error)
         client.release_one_shot(one_shot, self._host.now)
         unix_time = self._host.unix_time(self._host.now)
@@ -313,7 +341,7 @@ class _DamagedEnds:
             size = log.stat().st_size
         known = self._known.get(key)
         if not known or known[0] != size:
-            known = size, next_entry_order(self._home, self._logs)
+            known = size, next_entry_order(self._home, last_entry_order(self._logs))
         self._seen[key] = known
         return known[1]
 

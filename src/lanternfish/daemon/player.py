@@ -15,7 +15,7 @@ from lanternfish.client.task import TransferTask
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.client.tasks.mirror import MirrorTask
 from lanternfish.client.tasks.one_shots import OnDemandPieceFetcher
-from lanternfish.host import no_op_callback
+from lanternfish.host import PathQueue
 from lanternfish.manifest import PIECE_SIZE, Manifest, ShareUri, verify_piece
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import (
@@ -26,7 +26,7 @@ from lanternfish.store import (
     StoreError,
     join_manifest_path,
 )
-from lanternfish.swarm.download import disk_job_queue_name
+from lanternfish.swarm.download import wait_for_disk_jobs
 
 POLL_INTERVAL_S = 0.1
 # A viewer keeps its connections to seeders for this many seconds after its last read.
@@ -107,22 +107,22 @@ class PlaybackPieceReader:
     def manifest_if_known(self, link: str) -> Manifest | None:
         if shared_path := self._client.seeds.served_files(link):
             return shared_path.manifest
-        if store := self._mirrored_store(link):
+        for store, _ in self._mirrored_stores(link):
             return store.manifest
         manifests = (task.manifest for task in self.transfers_of_link(link))
         return next(filter(None, manifests), self._manifests.get(link))
 
-    def _mirrored_store(self, link: str) -> PieceStore | None:
-        mirrors = [task for task in self._client.transfers.values() if isinstance(task, MirrorTask)]
-        stores = (one.store_of(ShareUri.parse(link)) for one in mirrors if one.may_write_to_collection(link))
-        return next(filter(None, stores), None)
+    def _mirrored_stores(self, link: str) -> Iterator[tuple[PieceStore, str]]:
+        """Yields the store of each mirror's complete copy of a collection, with its job queue."""
+        for task in [one for one in self._client.transfers.values() if isinstance(one, MirrorTask)]:
+            if task.may_write_to_collection(link) and (store := task.store_of(uri := ShareUri.parse(link))):
+                yield store, task.job_queue_of_copy(uri)
 
     async def _find_manifest(self, link: str, patience: float) -> Manifest | None:
         for task in self.downloads_of_link(link):
             if not (task.manifest or task.is_running):
                 task.contents.load_manifest_and_pieces(self._host.now)
-                # Wait for the job that reads the stored manifest, by queueing an empty job behind it.
-                await self._host.await_blocking_job(disk_job_queue_name(ShareUri.parse(link)), no_op_callback)
+                await wait_for_disk_jobs(self._host, ShareUri.parse(link))
         is_coming = any(task.contents.is_at_work for task in self.downloads_of_link(link))
         if self.manifest_if_known(link) or self._is_own(link) or is_coming:
             return await self._client.news.wait_until(partial(self.manifest_if_known, link), patience)
@@ -140,12 +140,14 @@ class PlaybackPieceReader:
     async def _read(self, manifest: Manifest, file: int, coming: list[int]) -> bytes | None:
         link = str(manifest.uri)
         if shared_path := self._client.seeds.served_files(link):
-            return await self._host.await_blocking_job("playback", partial(shared_path.read_piece, coming[0]))
-        if store := self._mirrored_store(link):
+            return await self._host.await_blocking_job(
+                f"playback {id(shared_path)}", partial(shared_path.read_piece, coming[0])
+            )
+        for store, queue in self._mirrored_stores(link):
             # The store is closed on this queue. A piece that the mirror has lost is fetched like any other.
             with contextlib.suppress(DamagedPiecesError, StoreError, OSError):
                 read = partial(store.read_piece, coming[0])
-                return await self._host.await_blocking_job(disk_job_queue_name(manifest.uri), read)
+                return await self._host.await_job_unless_silent(queue, read)
         for task in self.downloads_of_link(link):
             if task.contents.can_supply_piece(file, coming[0]):
                 try:
@@ -154,7 +156,7 @@ class PlaybackPieceReader:
                     # A piece of a deleted file is fetched like any other, but damage is not covered up.
                     look = partial(_lacks_a_file, task.path, manifest, coming[0])
                     if isinstance(error, DamagedPiecesError) and not await self._host.await_blocking_job(
-                        "playback", look
+                        PathQueue("playback", task.path), look
                     ):
                         raise
         if self._is_own(link):

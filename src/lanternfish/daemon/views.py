@@ -246,8 +246,8 @@ class TransferStatusViews:
         if isinstance(transfer, DownloadTask) and (absence := transfer.missing_files_event):
             return {"state": "waiting", "waiting": absence.summary_fields()}
         if transfer.is_running:
-            room = transfer.full_disk_wait
-            return transfer.activity_status(now) | ({"waiting": room.summary_fields()} if room else {})
+            disk = transfer.full_disk_wait or transfer.silent_disk_wait
+            return transfer.activity_status(now) | ({"waiting": disk.summary_fields()} if disk else {})
         if transfer.is_finished:
             return {"state": "saved"}
         if transfer.transfer.paused:

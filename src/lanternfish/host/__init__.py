@@ -23,6 +23,7 @@ from lanternfish.host.host import (
 )
 from lanternfish.host.other_commands import OtherCommands
 from lanternfish.host.timers import Timer, TimerQueue
+from lanternfish.host.watchdog import PathQueue, SilentDiskError
 
 __all__ = [
     "MAX_REPLAY_PAGES_BYTES",
@@ -38,7 +39,9 @@ __all__ = [
     "Host",
     "Node",
     "OtherCommands",
+    "PathQueue",
     "Semaphore",
+    "SilentDiskError",
     "Task",
     "TaskGroup",
     "Timer",

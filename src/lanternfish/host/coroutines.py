@@ -45,7 +45,7 @@ class Task:
         Without `on_end`, an exception from the coroutine is treated as a bug and stops the node.
         """
         self.ended = False
-        self.awaits_blocking_job = False
+        self.awaited_queue: str | None = None  # The queue of the blocking job that it is waiting for.
         self._host = host
         self._coroutine = coroutine
         self._on_end = on_end

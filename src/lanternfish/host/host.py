@@ -2,8 +2,9 @@
 
 import math
 from collections import Counter, deque
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass
+from functools import partial
 from random import Random
 from typing import Any, NoReturn, Protocol, TypeVar
 
@@ -11,6 +12,7 @@ from lanternfish.host.coroutines import Task, TaskDoneCallback, suspend_task_unt
 from lanternfish.host.other_commands import OtherCommands
 from lanternfish.host.streams import HostStreams
 from lanternfish.host.timers import Timer, TimerQueue
+from lanternfish.host.watchdog import JobWatchdog, SilentDiskError
 from lanternfish.wire import Address
 
 ResultT = TypeVar("ResultT")
@@ -76,6 +78,7 @@ class Host:
         self.fresh_port_outbox: list[tuple[bytes, Address]] = []
         self.streams = HostStreams()
         self.jobs: list[BlockingJob] = []
+        self.watchdog = JobWatchdog(self)
         self.events: list[Event] = []
         self.unsaved: dict[str, bytes] = {}
         # The driver takes these timers with `unsaved`, and fires them once the consensus is on the disk.
@@ -140,7 +143,12 @@ class Host:
         done: Callable[[ResultT, float], object],
         failed: Callable[[Exception, float], object] | None = None,
     ) -> None:
-        self.jobs.append(BlockingJob(queue, work, done, failed))
+        def end(callback: Callable[[Any, float], object], outcome: object, now: float) -> None:
+            self.watchdog.note_ended(queue)
+            callback(outcome, now)
+
+        self.watchdog.note_submitted(queue)
+        self.jobs.append(BlockingJob(queue, work, partial(end, done), failed and partial(end, failed)))
 
     def spawn(self, coroutine: Coroutine[Any, Any, Any], on_end: TaskDoneCallback | None = None) -> Task:
         return Task(self, coroutine, on_end)
@@ -195,6 +203,29 @@ class Host:
         started and succeeds, `undo` receives the result so that it can release whatever the work acquired.
         `undo` runs on the same queue, before any job that is submitted after the cancellation.
         """
+        return await self._await_job(queue, work, undo, suspend_task_until)
+
+    async def await_job_unless_silent(self, queue: str, work: Callable[[], ResultT]) -> ResultT:
+        """Awaits work that the caller can do without. Raises SilentDiskError if its queue stops moving."""
+
+        def require_moving() -> None:
+            if queue in self.watchdog.silent:
+                raise SilentDiskError(queue)
+
+        async def wait() -> None:
+            require_moving()
+            await self.watchdog.news.wait()
+
+        require_moving()
+        return await self._await_job(queue, work, no_op_callback, wait)
+
+    async def _await_job(
+        self,
+        queue: str,
+        work: Callable[[], ResultT],
+        undo: Callable[[ResultT], object],
+        wait: Callable[[], Awaitable[None]],
+    ) -> ResultT:
         task = self.current_task()
         results: list[ResultT] = []
         endings: list[Exception | None] = []
@@ -205,16 +236,16 @@ class Host:
             task.wake()
 
         self.run(queue, lambda: None if abandoned else results.append(work()), end, end)
-        task.awaits_blocking_job = True
+        task.awaited_queue = queue
         try:
             while not endings:
-                await suspend_task_until()
+                await wait()
         except BaseException:
             abandoned = True
             self.run(queue, lambda: results and undo(results[0]), no_op_callback, no_op_callback)
             raise
         finally:
-            task.awaits_blocking_job = False
+            task.awaited_queue = None
         if endings[0]:
             raise endings[0]
         return results[0]

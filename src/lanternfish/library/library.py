@@ -8,6 +8,7 @@ nothing, apart from withdrawing files.
 import contextlib
 import os
 import threading
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
@@ -118,7 +119,9 @@ class Library:
         self, home: Home, *, for_daemon: bool = False, at_terminal: bool = False, for_program: bool = False
     ) -> None:
         self.home = home
-        self.fixity_log_lock = threading.Lock()  # Checks of different disks write the same logs.
+        self.fixity_log_lock = threading.Lock()  # Checks of different disks share one counter of entries.
+        # Each log's entries are numbered and written under its own lock, so that they stay in order.
+        self.locks_by_log: defaultdict[Path, threading.RLock] = defaultdict(threading.RLock)
         self.paths_being_checked: set[Path] = set()  # Only the event loop uses this.
         # False for a command that may be a service starting again, which a refusal would keep from seeding.
         self.can_ask = for_daemon or at_terminal or for_program

@@ -68,6 +68,7 @@ class EventLoopDriver:
         self._awaiting_next_save: list[Timer] = []
         self._save_timer = self.host.timer(self._save)
         self._workers = WorkerThreads(self.call_soon_threadsafe)
+        self.host.watchdog.position_of = self._workers.position_of
         self._posted: deque[LoopCallback] = deque()
         self._wakeup_reader, self._wakeup_writer = socket.socketpair()
         self._wakeup_writer.setblocking(False)

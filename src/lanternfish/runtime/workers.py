@@ -1,5 +1,6 @@
 """Runs blocking jobs on threads. Each job queue has its own thread, so a slow disk delays only one queue."""
 
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -26,6 +27,7 @@ class WorkerThreads:
         """`post` must schedule the callback that it is given on the event loop."""
         self._post = post
         self._queues: dict[str, SimpleQueue[BlockingJob]] = {}
+        self._running: dict[str, int] = {}  # The thread of each queue whose job is running.
         self._lock = threading.Lock()
         self._line = threading.Lock()  # The first in line holds this, while the others sleep.
         self._turn_done, self._turn_ends_at = threading.Event(), 0.0
@@ -40,6 +42,16 @@ class WorkerThreads:
                 threading.Thread(target=self._serve, args=(job.queue, queue), daemon=True).start()
             queue.put(job)
 
+    def position_of(self, queue: str) -> object:
+        """Returns a value that stays the same only while a queue's job is blocked in one call.
+
+        The job's innermost frame tells hours of hashing from a hang, without any help from the job. Its
+        variables tell the turns of a loop apart.
+        """
+        if (thread := self._running.get(queue)) and (frame := sys._current_frames().get(thread)):
+            return frame, frame.f_lasti, [*map(id, frame.f_locals.values())]
+        return object()
+
     def _serve(self, name: str, queue: SimpleQueue[BlockingJob]) -> None:
         while True:
             try:
@@ -52,7 +64,10 @@ class WorkerThreads:
 
     def _run(self, job: BlockingJob) -> None:
         done = self._take_turn() if len(self._queues) > MAX_INDEPENDENT_QUEUES else None
-        self._post(_perform(job))
+        self._running[job.queue] = threading.get_ident()
+        deliver = _perform(job)
+        del self._running[job.queue]
+        self._post(deliver)
         if done:
             done.set()
 

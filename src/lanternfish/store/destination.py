@@ -125,6 +125,7 @@ class DownloadDestination:
         self._earlier_drafts = earlier_drafts
         self._admit = admit
         self.uri = uri
+        self.directory_as_given = directory
         self.directory = disk.resolve(directory)
         self._disk = disk
         self._repair = repair
@@ -425,7 +426,7 @@ class NoDestination(DownloadDestination):
     """The destination of a download that selects no files. It has no folder, so it needs no lock."""
 
     def __init__(self) -> None:
-        self.replace, self.was_saved = None, False
+        self.replace, self.was_saved, self.directory_as_given = None, False, Path()
 
     def stored_manifest(self) -> None:
         return None

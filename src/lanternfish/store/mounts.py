@@ -5,12 +5,14 @@ import os
 import re
 from pathlib import Path
 
+from lanternfish.store.disk import LOCAL_DISK
+
 _MOUNTS = Path("/proc/self/mounts")
 
 
 def mount_point(path: Path) -> str:
     """Returns the mount point of the file system that holds this path. The path need not exist yet."""
-    path = Path(os.path.realpath(path))
+    path = LOCAL_DISK.resolve(path)
     listed = _listed()
     return next(
         str(above) for above in (path, *path.parents) if str(above) in listed or os.path.ismount(above)
@@ -38,24 +40,25 @@ def contains_mount_point(path: Path) -> bool:
 
 
 def disk_name(real: Path) -> str:
-    """Names the disk that holds a real path, without touching that disk, which may hang.
-
-    A path that has other disks mounted inside it gets a name of its own. Where the system lists no mounts,
-    only drives, network shares and macOS's volumes are told apart.
-    """
+    """Names the disk that holds a real path. One with other disks mounted inside it gets its own name."""
     own, *inner = disks_of(real)
     return f"all of {real}" if inner else own
 
 
 def disks_of(real: Path) -> list[str]:
-    """Names the disk that holds a real path, and then those mounted inside it, without touching any."""
+    """Names the disk that holds a real path, and then those mounted inside it.
+
+    No disk is touched, since one may hang, unless the system lists no mounts. Then only the first is named.
+    """
     points: set[str] = set()
     with contextlib.suppress(OSError):
         points = _listed()
-    inside = os.path.join(real, "")
-    inner = sorted(point for point in points if point.startswith(inside))
     if real.parts[1:2] == ("Volumes",):
         points.add(str(Path(*real.parts[:3])))
+    if not points:
+        return [mount_point(real)]
+    inside = os.path.join(real, "")
+    inner = sorted(point for point in points if point.startswith(inside))
     own = next((above for above in (real, *real.parents) if str(above) in points), real.anchor)
     return [str(own), *inner]
 

@@ -1,12 +1,14 @@
 """Runs a download's disk jobs, and retries them while the disk is full or disconnected."""
 
+import contextlib
 import errno
 from collections.abc import Callable
 from functools import partial
+from pathlib import PurePath
 from typing import TypeVar
 
-from lanternfish.host import Host, no_op_callback
-from lanternfish.manifest import shown
+from lanternfish.host import Host, PathQueue, SilentDiskError, no_op_callback
+from lanternfish.manifest import ShareUri, shown
 from lanternfish.store import StoreError
 from lanternfish.store.source import DISCONNECTED_DISK_ERRORS, REFUSED_NAME_ERRORS
 
@@ -35,6 +37,27 @@ _ADVICE_AFTER_FAILURE = {
 }
 
 
+def disk_job_queue_name(uri: ShareUri, folder: PurePath | str) -> PathQueue:
+    """Returns the name of the job queue that runs the disk operations of a download to this folder."""
+    return PathQueue(_purpose(uri), PurePath(folder))
+
+
+async def wait_for_disk_jobs(host: Host, uri: ShareUri) -> None:
+    """Waits for the jobs that a link's downloads have queued, except on disks that hang.
+
+    A download that has stopped releases its folder in its last job. That folder may have other names, so
+    this waits for the link's downloads to every folder.
+    """
+    for queue in host.watchdog.busy_queues:
+        if queue.startswith(_purpose(uri)):
+            with contextlib.suppress(SilentDiskError):
+                await host.await_job_unless_silent(queue, no_op_callback)
+
+
+def _purpose(uri: ShareUri) -> str:
+    return f"store {uri.info_hash.hex()}"
+
+
 class DiskQueue:
     """Runs disk jobs one at a time, and retries a job for as long as its error is one that can pass."""
 
@@ -44,7 +67,7 @@ class DiskQueue:
         self.refusal: StoreError | None = None  # The store's own reason for failing a job, if any.
         self.waited_s = 0.0  # The sum of the pauses before failed jobs were retried.
         self._host = host
-        self._queue = queue
+        self.name = queue
         self._on_refused = on_refused
         self._closed = False
         self._other_errors = 0
@@ -83,8 +106,8 @@ class DiskQueue:
 
         if not self._closed:
             self.busy = True
-            self._host.run(self._queue, work, succeeded, failed)
+            self._host.run(self.name, work, succeeded, failed)
 
     def close(self, last: Callable[[], object]) -> None:
         self._closed = True
-        self._host.run(self._queue, last, no_op_callback, no_op_callback)
+        self._host.run(self.name, last, no_op_callback, no_op_callback)

@@ -2,6 +2,9 @@
 
 from dataclasses import dataclass, field
 
+from lanternfish.host import PathQueue
+from lanternfish.manifest import shown
+
 
 @dataclass(frozen=True, slots=True)
 class WaitReason:
@@ -18,3 +21,9 @@ class WaitReason:
 
 # A download that reports this is slow, but not stalled.
 TRICKLING = WaitReason("transfer", "data is arriving, but too slowly to have completed a piece")
+
+
+def silent_disk_reason(queue: str) -> WaitReason:
+    """Returns the reason of whoever waits for a job queue that has stopped moving."""
+    disk = f"the disk that holds {shown(queue.path)}" if isinstance(queue, PathQueue) else "a disk"
+    return WaitReason("disk", f"{disk} has not answered. Check it and its connection")

@@ -29,7 +29,7 @@ from lanternfish.client.tasks.fetching import AwaitableDownload, event_for_disk_
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, CatalogueSubscriber
 from lanternfish.client.tasks.unstored_edition import UnstoredEditionReader
 from lanternfish.crypto import derive_key
-from lanternfish.host import Semaphore, TaskGroup, no_op_callback
+from lanternfish.host import PathQueue, Semaphore, TaskGroup, no_op_callback
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.node.user import SAVED_SEEDER_SECRET_KEY, UserNode
@@ -60,7 +60,7 @@ MAX_TITLE_CHARS = 200
 
 def job_queue_of(folder: Path | str) -> str:
     """Each mirror folder has its own job queue, so that one whose disk hangs stops no other."""
-    return f"mirror {folder}"
+    return PathQueue("mirror", folder)
 
 
 class CatalogueMirror:
@@ -76,7 +76,7 @@ class CatalogueMirror:
         *,
         disk: Disk,
         real_folder: Path | None = None,
-        disk_name: str = "",
+        editions_queue: str = CATALOGUE_JOB_QUEUE,
         public: bool = False,
         limit: int | None = None,
         is_limit_recorded: bool = False,
@@ -145,7 +145,7 @@ class CatalogueMirror:
             disk=disk,
             seed=True,
             public=public,
-            job_queue=f"{CATALOGUE_JOB_QUEUE} {disk_name}",
+            job_queue=editions_queue,
         )
         self._unstored = UnstoredEditionReader(user, self._subscriber, subscriptions)
         self._news = self._subscriber.news

@@ -46,7 +46,7 @@ class DownloadContents:
         self._client = client
         self._host = client.host
         self._task = task
-        self._queue = disk_job_queue_name(uri)
+        self._queue = disk_job_queue_name(uri, task.request.to)
         # The pieces on disk, as last known. This is used only while the download is not running.
         self._held: Collection[int] = ()
         self._contents_requested = False
@@ -112,7 +112,7 @@ class DownloadContents:
 
     @property
     def _may_open_for_playback(self) -> bool:
-        return not self._task.is_running and self._client.repairing != self._task.request.link
+        return not self._task.is_running and self._task.request.link not in self._client.repairing
 
     def close_files(self, now: float) -> None:
         if self._contents_requested or self._playback_timer.armed or self._playback_store.is_open:

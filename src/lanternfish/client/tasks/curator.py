@@ -243,7 +243,9 @@ class MirrorCurator:
         for uri in stranded:
             try:
                 trim = partial(self._copies.trim_stranded_copy, uri)
-                await self._host.await_blocking_job(disk_job_queue_name(uri), trim)
+                await self._host.await_blocking_job(
+                    disk_job_queue_name(uri, self._copies.folder_of_copy(uri)), trim
+                )
                 self._trimmed.add(uri)
             except (OSError, StoreError) as error:
                 self._report(self._skipped(uri, error))
@@ -263,7 +265,7 @@ class MirrorCurator:
         host, place = self._host, self._copies.folder_of_copy(uri)
         # Use the download's own job queue, so that the copy is moved only after the download has closed its
         # files.
-        queue = disk_job_queue_name(uri)
+        queue = disk_job_queue_name(uri, place)
         if await self._shared_among(uri):  # It has been shared since the choice began.
             return
         self._withdrawn = uri

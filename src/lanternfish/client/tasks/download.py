@@ -2,7 +2,7 @@
 
 import contextlib
 import itertools
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from functools import partial
 from pathlib import Path
 from typing import Any, Protocol
@@ -22,7 +22,7 @@ from lanternfish.client.tasks.stored_download import (
     stored_progress,
     unmatched_pattern_message,
 )
-from lanternfish.host import no_op_callback
+from lanternfish.host import SilentDiskError, no_op_callback
 from lanternfish.library import rounds
 from lanternfish.library.gate import CopiedCollection
 from lanternfish.library.records import Transfer
@@ -64,7 +64,7 @@ class DownloadTask(TransferTask):
         self.staging = Path(self.path, STAGING_FOLDER, staging_folder_name(self._uri))
         # This is the same job queue that the download uses, so this task's disk jobs run after the
         # download's.
-        self._queue = disk_job_queue_name(self._uri)
+        self._queue = disk_job_queue_name(self._uri, self.path)
         self.download: Download | None = None
         self._claimer = DestinationClaimer(self, self._queue)
         self._is_outranked = False
@@ -357,8 +357,9 @@ class DownloadTask(TransferTask):
                 unmatched_pattern_message(manifest, match_patterns(manifest, patterns)) if manifest else None
             )
 
-        if refusal := await self.host.await_blocking_job(self._queue, unmatched):
-            raise Refused(refusal)
+        with contextlib.suppress(SilentDiskError):  # The request may be for another disk.
+            if refusal := await self.host.await_job_unless_silent(self._queue, unmatched):
+                raise Refused(refusal)
 
     async def discard_partial_data(self) -> None:
         """Deletes the download's unfinished data. Call this only after the transfer has been removed."""
@@ -483,9 +484,13 @@ class DownloadTask(TransferTask):
     def places_of(self, manifest: Manifest) -> tuple[str, ...]:
         return (*self._copy.found.real_paths, *self.collection_paths) if manifest.uri == self._uri else ()
 
-    @property
-    def is_working_locally(self) -> bool:
-        return super().is_working_locally or bool(self.download and self.download.is_using_disk)
+    def awaited_queues(self) -> Iterable[str | None]:
+        yield from super().awaited_queues()
+        if self.download and self.download.is_using_disk:
+            yield self._queue
+
+    def watched_queues(self) -> Iterable[str | None]:
+        return *self.awaited_queues(), self._copy.awaited_queue
 
     @property
     def received_chunks(self) -> int:
@@ -516,10 +521,8 @@ class DownloadTask(TransferTask):
 
     def activity_status(self, now: float) -> dict[str, Any]:
         if (download := self.download) is None:
-            return {
-                "state": "looking",
-                "waiting": self._claimer.wait and self._claimer.wait.summary_fields(),
-            }
+            wait = self.silent_disk_wait or self._claimer.wait
+            return {"state": "looking", "waiting": wait and wait.summary_fields()}
         if self.goal_reached and download.seeding:
             return {"state": "seeding"} | download.seeding.status(now)
         state = "looking" if not download.manifest else "choosing" if self._is_choosing else "downloading"

@@ -12,7 +12,7 @@ from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.store import DownloadDestination, StoreError
 from lanternfish.store.source import FULL_DISK_ERRORS
-from lanternfish.swarm.download import Download, disk_job_queue_name
+from lanternfish.swarm.download import Download
 
 
 def event_for_disk_error(error: OSError | StoreError, link: str, retry_s: float) -> TaskFailed | WaitingEvent:
@@ -37,16 +37,14 @@ class AwaitableDownload:
         user: UserNode,
         uri: ShareUri,
         claim: Callable[[], DownloadDestination],
-        queue: str = "",
+        queue: str,
         **options: Any,
     ) -> Self:
         """Runs `claim` as a job to lock a destination, and starts downloading to it.
 
         `options` are passed to `UserNode.start_download`.
         """
-        destination = await user.host.await_blocking_job(
-            queue or disk_job_queue_name(uri), claim, undo=DownloadDestination.close
-        )
+        destination = await user.host.await_blocking_job(queue, claim, undo=DownloadDestination.close)
         return cls(user.host, user.start_download(uri, destination, user.host.now, **options))
 
     def __enter__(self) -> Self:

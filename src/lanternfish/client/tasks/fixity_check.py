@@ -45,6 +45,7 @@ from lanternfish.client.check_logs import (
     FIXITY_COPIES_NAME,
     FIXITY_LOG_NAME,
     FixityLogEntry,
+    last_entry_order,
     logs_of_home,
     next_entry_order,
     open_fixity_log,
@@ -107,7 +108,7 @@ class FixityCheck:
         self._library = library
         self._path = path
         self._log = open_fixity_log(library.home, options)
-        self._ordered_logs = {self._log.path, *(logs or logs_of_home(library))}
+        self._last_order = last_entry_order(logs or logs_of_home(library))
         self._cache = library.home.ensure_folder("hashes")
         self._baselines = library.home.ensure_folder("fixity")
         self._rules: FileSelectionRules | None = None
@@ -478,21 +479,27 @@ class FixityCheck:
         """Logs an entry. One that leaves reading or a repair still to be done does not satisfy a schedule."""
         if is_unfinished:
             fields["unfinished"] = True
-        with self._library.fixity_log_lock:
+        with self._library.locks_by_log[self._log.path]:
             return self._append(event, fields)
 
     def _append(self, event: str, fields: dict[str, Any]) -> FixityLogEntry:
+        home = self._library.home
+        logs = self._log.path, home.path / FIXITY_COPIES_NAME, home.path / FIXITY_LOG_NAME
+        last_order = max(self._last_order, last_entry_order(logs))
+        with self._library.fixity_log_lock:
+            order = next_entry_order(home, last_order)
         entry = {
             "event": event,
             "time": datetime.now(UTC).isoformat(timespec="seconds"),
             "path": str(self._path),
-            "order": next_entry_order(self._library.home, self._ordered_logs),
+            "order": order,
         } | self._subject
         self._log.append_entry(entry | fields)
         # The daemon may never read another log. And a damaged line voids all passes until one follows it.
         for name in FIXITY_COPIES_NAME, FIXITY_LOG_NAME:
-            own = FixityLog(self._library.home.path / name)
-            with contextlib.suppress(OSError):  # A full home must not stop a check that has another log.
+            own = FixityLog(home.path / name)
+            # A full home must not stop a check that has another log.
+            with self._library.locks_by_log[own.path], contextlib.suppress(OSError):
                 if (self.options.log and name == FIXITY_COPIES_NAME) or own.ends_with_damage():
                     own.append_entry(entry | fields)
         return entry | fields

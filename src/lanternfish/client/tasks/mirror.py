@@ -8,6 +8,7 @@ from weakref import WeakValueDictionary
 
 from lanternfish.archive.copies import MirrorFolder, mirrored_copy_folder
 from lanternfish.archive.pointer import CatalogueUri
+from lanternfish.client.disks import find_disk
 from lanternfish.client.events import (
     Event,
     MirrorFollowsNewEdition,
@@ -23,7 +24,7 @@ from lanternfish.client.tasks.catalogue_mirror import (
     job_queue_of,
 )
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE
-from lanternfish.host import TaskGroup
+from lanternfish.host import PathQueue, TaskGroup
 from lanternfish.library import requests
 from lanternfish.library.database import Database
 from lanternfish.library.gate import CopiedCollection, Edition
@@ -36,11 +37,11 @@ from lanternfish.runtime.errors import Refused
 from lanternfish.store import (
     LOCAL_DISK,
     PieceStore,
-    disk_name,
     join_manifest_path,
 )
 from lanternfish.store.selection import join_truncated
 from lanternfish.store.source import FULL_DISK_ERRORS
+from lanternfish.swarm.download import disk_job_queue_name
 
 # The most collections that one node's mirrors may list in all, since each takes about 800 bytes of memory.
 # Beyond this, the mirror with the longest list fails, so that one publisher cannot stop the smaller mirrors.
@@ -58,6 +59,7 @@ class MirrorTask(TransferTask):
         self._outcome: MirrorUpToDate | None = None
         self._places: dict[ShareUri, Path] = {}  # The copies' paths when the summary was last refreshed.
         self._holdings: str | None = None
+        self._editions_queue: str | None = None  # The mirrors on one disk share it.
         self._listed = 0  # The number of collections in the edition that `_mirror` holds.
         self._real_folder = Path(self.request.to)  # Exclusions are stored by real path.
         # The manifests that are in use, and those that were refused, so that the mirror can skip their links.
@@ -107,7 +109,9 @@ class MirrorTask(TransferTask):
         with await client.lock_seeding_roles(*seeding_roles_of(request), *unstored, task=self):
             real_folder = await self.host.await_blocking_job(job_queue_of(self.request.to), make_folder)
             self._real_folder = real_folder
-            on_disk = await self.host.await_blocking_job("mounts", partial(disk_name, real_folder))
+            self._editions_queue = PathQueue(
+                CATALOGUE_JOB_QUEUE, folder, await find_disk(self.host, real_folder)
+            )
             self._holdings, is_limit_recorded = None, await self._record_limit()
             self._mirror = CatalogueMirror(
                 client.user_node,
@@ -117,7 +121,7 @@ class MirrorTask(TransferTask):
                 self.emit_event,
                 disk=MountCheckingDisk(home),
                 real_folder=real_folder,
-                disk_name=on_disk,
+                editions_queue=self._editions_queue,
                 public=request.public,
                 limit=request.disk,
                 is_limit_recorded=is_limit_recorded,
@@ -280,6 +284,12 @@ class MirrorTask(TransferTask):
     def store_of(self, uri: ShareUri) -> PieceStore | None:
         """Returns the store of a complete copy that is being seeded."""
         return self._mirror.stores.get(uri) if self._mirror and self.is_running else None
+
+    def job_queue_of_copy(self, uri: ShareUri) -> str:
+        return disk_job_queue_name(uri, mirrored_copy_folder(uri, Path(self.path)))
+
+    def watched_queues(self) -> Iterable[str | None]:
+        return *self.awaited_queues(), job_queue_of(self._real_folder), self._editions_queue
 
     def why_withheld(self) -> str | None:
         # A mirror must run to fetch a newer edition than its home's own.

@@ -44,7 +44,7 @@ async def run_to_end(client: TaskContext, work: OneShotCoroutineFunction) -> One
 
 async def list_files(uri: ShareUri, one_shot: OneShotTask) -> None:
     with await AwaitableDownload.open_destination_and_start(
-        one_shot.client.user_node, uri, NoDestination, files=[], task=one_shot.id
+        one_shot.client.user_node, uri, NoDestination, "listing", files=[], task=one_shot.id
     ) as fetching:
         manifest = await fetching.news.wait_until(lambda: fetching.download.manifest)
     assert manifest
@@ -60,16 +60,16 @@ class PatienceExhaustedError(Refused):
 async def fetch_copies(
     uri: ShareUri, folder: Path, files: Sequence[int], patience: float, one_shot: OneShotTask
 ) -> None:
-    claim = partial(DownloadDestination, uri, folder)
+    claim, queue = partial(DownloadDestination, uri, folder), disk_job_queue_name(uri, folder)
     with await AwaitableDownload.open_destination_and_start(
-        one_shot.client.user_node, uri, claim, files=files, task=one_shot.id
+        one_shot.client.user_node, uri, claim, queue, files=files, task=one_shot.id
     ) as fetching:
         if not await fetching.wait_until_saved(lambda: fetching.idle_s() > patience):
             raise (Refused if fetching.download.closed else PatienceExhaustedError)(
                 "the files were not repaired, because no intact copy could be reached; try again later"
             )
     # Wait until the download has closed its files, after which the caller may move the copies.
-    await one_shot.host.await_blocking_job(disk_job_queue_name(uri), no_op_callback)
+    await one_shot.host.await_blocking_job(queue, no_op_callback)
 
 
 async def ping(uri: ShareUri, interval: float, one_shot: OneShotTask) -> None:

@@ -7,7 +7,7 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
-from lanternfish.host import Host
+from lanternfish.host import Host, PathQueue
 from lanternfish.manifest import shown
 from lanternfish.store import LOCAL_DISK, PartialCopySize, partial_copy_size
 from lanternfish.store.saved import DownloadRecord, LocalCollection
@@ -53,6 +53,7 @@ class SavedCopyWatcher:
         """`on_found` is given the state from before each check, once `found` has the new one."""
         self.found = SavedCopy()
         self.has_looked = False
+        self.awaited_queue: str | None = None
         self._host = host
         self._staging = staging
         self._on_found = on_found
@@ -78,7 +79,7 @@ class SavedCopyWatcher:
 
         def done(found: SavedCopy, now: float) -> None:
             self._check_at = now + CHECK_INTERVAL_S + CHECK_DELAY_PER_TRANSFER_S * transfers
-            earlier = self.found
+            earlier, self.awaited_queue = self.found, None
             if earlier is before:
                 self.found = found
                 if found.files_counted:
@@ -93,7 +94,8 @@ class SavedCopyWatcher:
             allowed = rate * (now - self._counted_at)
             look = partial(_look, self._staging, saved, is_whole, before, allowed)
             failed = before._replace(is_gone=bool(saved), files_counted=0)
-            self._host.run(f"file checks {mount}", look, done, lambda _, now: done(failed, now))
+            self.awaited_queue = PathQueue("file checks", self._staging.parent.parent, mount)
+            self._host.run(self.awaited_queue, look, done, lambda _, now: done(failed, now))
 
 
 def _look(staging: Path, saved: str | None, is_whole: bool, before: SavedCopy, allowed: float) -> SavedCopy:

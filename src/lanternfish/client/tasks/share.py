@@ -5,11 +5,12 @@ The `seeds` module does the actual seeding, which continues while a path is bein
 
 import contextlib
 from abc import abstractmethod
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from functools import partial
 from pathlib import Path, PurePath
 from typing import Any, NamedTuple
 
+from lanternfish.client.disks import find_disk
 from lanternfish.client.events import (
     Event,
     HashingStarted,
@@ -21,7 +22,7 @@ from lanternfish.client.events import (
 )
 from lanternfish.client.seeds import SHARED_FILE_CHECK_INTERVAL_S, Seed, SeedingContext
 from lanternfish.client.task import DISK_RETRY_S, TransferTask, user_message_for_error
-from lanternfish.host import TaskGroup
+from lanternfish.host import PathQueue, TaskGroup
 from lanternfish.library import links, served_links
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.damage import KnownDamage
@@ -29,7 +30,6 @@ from lanternfish.library.records import ResumeData, Transfer
 from lanternfish.library.roles import seeding_roles_of
 from lanternfish.library.wording import MAX_NAMES_SHOWN
 from lanternfish.manifest import Manifest, shown
-from lanternfish.store import disk_name
 from lanternfish.store.selection import join_truncated
 
 # A report examines every seed of the task, so changes are batched for this long for each hundred paths.
@@ -127,14 +127,14 @@ class SeedingTask(TransferTask):
             recall = partial(links.recall_unchanged_paths, self.client.library, self.id, transfer, served)
             readings |= (unchanged := await host.await_blocking_job(f"recalling {self.id}", recall))
         for path in (path for path in transfer.roots if path not in unchanged):
+            # Each disk has one job queue for hashing, because it is fastest when it is read sequentially.
+            queue = PathQueue("hashing", path, await find_disk(host, Path(transfer.roots[path])))
             # The owner may have deleted or changed some of the files to make room.
-            if path in readings and await host.await_blocking_job("file checks", readings[path].is_current):
+            if path in readings and await host.await_blocking_job(queue, readings[path].is_current):
                 continue
             self.emit_event(HashingStarted(f"Reading {path}"))
             reading = partial(links.scan_path, self.client.library, self.id, transfer, path)
-            # Each disk has one job queue for hashing, because it is fastest when it is read sequentially.
-            disk = await host.await_blocking_job("mounts", partial(disk_name, Path(transfer.roots[path])))
-            readings[path] = await host.await_blocking_job(f"hashing {disk}", reading)
+            readings[path] = await host.await_blocking_job(queue, reading)
         warning = await self._issue(transfer, readings)
         # Issuing a link again repairs its stored record, so retry any link that could not be served.
         for root, link in self._main_links():
@@ -143,10 +143,10 @@ class SeedingTask(TransferTask):
         self._damage = {one.root: one.damage for one in readings.values() if one.damage.notice}
 
     async def _follow_repairs(self, root: str, damage: KnownDamage) -> None:
-        disk = await self.host.await_blocking_job("mounts", partial(disk_name, Path(root)))
+        queue = PathQueue("hashing", root, await find_disk(self.host, Path(root)))
         while notice := damage.notice:
             await self.host.sleep(SHARED_FILE_CHECK_INTERVAL_S)
-            await self.host.await_blocking_job(f"hashing {disk}", damage.forget_repaired_files)
+            await self.host.await_blocking_job(queue, damage.forget_repaired_files)
             if damage.notice != notice:
                 self.news.notify()
 
@@ -252,10 +252,12 @@ class SeedingTask(TransferTask):
             self._links = _OwnLinks(choices, transfer, pairs, frozenset(link for _, link in pairs))
         return self._links
 
-    @property
-    def is_working_locally(self) -> bool:
-        opening = (seed.coroutine.awaits_blocking_job for seed in self._seeds() if not seed.shared_path)
-        return super().is_working_locally or any(opening)
+    def awaited_queues(self) -> Iterable[str | None]:
+        opening = (seed.coroutine.awaited_queue for seed in self._seeds() if not seed.shared_path)
+        return *super().awaited_queues(), *opening
+
+    def watched_queues(self) -> Iterable[str | None]:
+        return *self.awaited_queues(), *(queue for seed in self._seeds() for queue in seed.job_queues)
 
     def _seeds(self) -> list[Seed]:
         return list(filter(None, (self.client.seeds.get(*key) for key in self._main_links())))

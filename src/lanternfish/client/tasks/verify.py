@@ -8,6 +8,8 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
+from lanternfish.archive.fixity_log import FixityLog
+from lanternfish.client.check_logs import answering_logs, logs_of_home
 from lanternfish.client.events import FixityCheckLogged, WaitingEvent
 from lanternfish.client.task import OneShotTask
 from lanternfish.client.tasks.fixity_check import (
@@ -15,7 +17,7 @@ from lanternfish.client.tasks.fixity_check import (
 )
 from lanternfish.client.tasks.one_shots import PatienceExhaustedError, fetch_copies
 from lanternfish.directory import Side
-from lanternfish.host import Semaphore, no_op_callback
+from lanternfish.host import PathQueue, Semaphore, no_op_callback
 from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.library.validation import with_absolute_log_path
 from lanternfish.runtime.errors import Refused
@@ -25,7 +27,7 @@ from lanternfish.store import (
     StoreError,
     disks_of,
 )
-from lanternfish.swarm.download import disk_job_queue_name
+from lanternfish.swarm.download import wait_for_disk_jobs
 
 # These errors end a check, and are written to the log as its result.
 FIXITY_CHECK_EXCEPTIONS = StoreError, Refused, OSError
@@ -44,22 +46,25 @@ async def inspect(
     A repair may wait long for a seeder, so it leaves the disks to other paths, and calls `on_repair`.
     """
     host, client = one_shot.host, one_shot.client
-    real, disks = await host.await_blocking_job(f"validating {path}", partial(_disks_behind, path))
-    job = partial(host.await_blocking_job, queue := f"verifying {disks[0]}")
+    real, disks = await host.await_blocking_job(PathQueue("validating", path), partial(disks_behind, path))
+    job = partial(host.await_blocking_job, queue := PathQueue("verifying", path, disks[0]))
+    logs = await answering_logs(
+        host, await host.await_blocking_job("fixity logs", partial(logs_of_home, client.library))
+    )
+    if log := (options := with_absolute_log_path(options)).log:  # If its disk hangs, no lock is held yet.
+        await host.await_blocking_job(PathQueue("log", log), FixityLog(Path(log)).last_order)
     with await _claim_path(real, one_shot), contextlib.ExitStack() as locks:
         for disk in sorted({*disks}):
             locks.enter_context(await _take_turn(client.fixity_locks[disk], one_shot))
         one_shot.finishes_if_abandoned = True
-        inspection = await job(
-            partial(FixityCheck, one_shot.client.library, path, with_absolute_log_path(options))
-        )
+        inspection = await job(partial(FixityCheck, one_shot.client.library, path, options, logs))
         inspection.job_queue = queue
         try:
             one_shot.emit_event(FixityCheckLogged(await job(inspection.verify_and_log)))
             if inspection.to_repair:
                 locks.close()
                 on_repair()
-                with await _take_turn(client.repair_lock, one_shot):
+                with await _take_turn(client.repair_locks[disks[0]], one_shot):
                     await repair(inspection, one_shot)
             entry = await job(inspection.log_unrepaired_files)
         except FIXITY_CHECK_EXCEPTIONS as error:
@@ -69,7 +74,8 @@ async def inspect(
             one_shot.emit_event(FixityCheckLogged(entry))
 
 
-def _disks_behind(path: Path) -> tuple[Path, list[str]]:
+def disks_behind(path: Path) -> tuple[Path, list[str]]:
+    """Returns where a path leads, and the disks that a check of it reads."""
     with contextlib.suppress(*FIXITY_CHECK_EXCEPTIONS):  # The check itself reports what is wrong.
         path = LOCAL_DISK.resolve(path)
     return path, disks_of(path)
@@ -125,7 +131,7 @@ async def _repair_from(
     job = partial(host.await_blocking_job, inspection.job_queue)
     with one_shot.client.paused_for_repair(str(uri)):
         # Wait until the stopped download has closed its files, which it does in its last job.
-        await host.await_blocking_job(disk_job_queue_name(uri), no_op_callback)
+        await wait_for_disk_jobs(host, uri)
         if (file_repair := await job(partial(inspection.prepare_repair, source))) is not None:
             if one_shot.abandoned:
                 raise Refused("the files were not repaired, because the repair was stopped")

@@ -4,9 +4,10 @@
 and `piece_writer` commits it to disk.
 """
 
+from lanternfish.swarm.disk_queue import disk_job_queue_name, wait_for_disk_jobs
 from lanternfish.swarm.download.availability_check import AvailabilityCheck
 from lanternfish.swarm.download.connection_pool import ConnectionPool, ConnectionPoolOwner
-from lanternfish.swarm.download.download import Download, disk_job_queue_name
+from lanternfish.swarm.download.download import Download
 from lanternfish.swarm.download.idle_pools import IdleConnectionPools
 from lanternfish.swarm.download.on_demand import OnDemandFetcher
 from lanternfish.swarm.download.ping import Pinger
@@ -24,4 +25,5 @@ __all__ = [
     "Pinger",
     "ViewedPieces",
     "disk_job_queue_name",
+    "wait_for_disk_jobs",
 ]

@@ -11,14 +11,14 @@ from lanternfish.manifest import BadManifest, Manifest, ShareUri, WholeCollectio
 from lanternfish.store import DownloadDestination, PieceSet, PieceStore, StoreError
 from lanternfish.store.reuse import PieceReuseBatchResult
 from lanternfish.swarm import bits
-from lanternfish.swarm.disk_queue import DISK_RETRY_INTERVAL_S, DiskQueue
+from lanternfish.swarm.disk_queue import DISK_RETRY_INTERVAL_S, DiskQueue, disk_job_queue_name
 from lanternfish.swarm.download.connection_pool import ConnectionPool, ConnectionPoolOwner
 from lanternfish.swarm.download.fetch import PieceFetcher
 from lanternfish.swarm.download.piece_writer import REREAD_INTERVAL_S, PieceWriter
 from lanternfish.swarm.download.throttle import DownloadRateLimiter
 from lanternfish.swarm.download.viewed_pieces import ViewedPieces
 from lanternfish.swarm.upload.seeding import Seeding
-from lanternfish.swarm.wait import TRICKLING, WaitReason
+from lanternfish.swarm.wait import TRICKLING, WaitReason, silent_disk_reason
 from lanternfish.wire.sizes import CHUNK_SIZE
 
 PROGRESS_CHECK_INTERVAL_S = 1.0
@@ -33,11 +33,6 @@ SeedingFactory = Callable[[PieceStore, int, float, Callable[[int, float], None]]
 
 
 SLOW_DISK = WaitReason("transfer", "the disk is slow to store the pieces that have arrived")
-
-
-def disk_job_queue_name(uri: ShareUri) -> str:
-    """Returns the name of the job queue that runs a download's disk operations."""
-    return f"store {uri.info_hash[:4].hex()}"
 
 
 class Download:
@@ -84,7 +79,9 @@ class Download:
         # about.
         self._set_aside = 0
         self._piece_writer: PieceWriter | None = None
-        self._disk_queue = DiskQueue(host, disk_job_queue_name(uri), self._fail)
+        self._disk_queue = DiskQueue(
+            host, disk_job_queue_name(uri, destination.directory_as_given), self._fail
+        )
         self._make_fetch = partial(
             PieceFetcher,
             host,
@@ -127,6 +124,10 @@ class Download:
     @property
     def saved(self) -> Path | None:
         return self._piece_writer.saved if self._piece_writer else None
+
+    @property
+    def job_queue(self) -> str:
+        return self._disk_queue.name
 
     @property
     def is_using_disk(self) -> bool:
@@ -379,7 +380,9 @@ class Download:
         if self._moved_at == now or all_here or self.is_throttled(now):
             self.active_at = now
         waiting = None
-        if self._disk_queue.trouble:
+        if self.job_queue in self._host.watchdog.silent:
+            waiting = silent_disk_reason(self.job_queue)
+        elif self._disk_queue.trouble:
             waiting = WaitReason("disk", self._disk_queue.trouble, DISK_RETRY_INTERVAL_S)
         elif unreadable and now > self._moved_at + STALL_REPORT_DELAY_S:
             cause = f"{shown(unreadable)} cannot be read, and no seeder has sent a replacement yet"
