@@ -58,9 +58,8 @@ gateway's operator who wants copies on disk can mirror the catalogue.
 ## PDFs
 
 PDF.js checks the last page before it shows the first, and to find any page of a flat page tree it fetches every page's
-dictionary. Those are spread over the whole file, linearised or not. `pdf.html` therefore patches one loop as it loads the
-library. The patch would pick a wrong page in a node that mixes empty and larger subtrees so that its count still equals its
-number of children. Text is not stored apart from scans, so a search costs the pages that it passes.
+dictionary. Those are spread over the whole file, linearised or not. `pdf.html` therefore patches the library as it loads it, and
+[checks the page's number more cheaply](bugs/uneven_pdf_shows_the_wrong_page.md). Text is not stored apart from scans, so a search costs the pages that it passes.
 
 A search used to await each batch of pages before asking for the next, so the end of every batch was fetched redundantly.
 After its first megabyte, it now stays at least 2 MB ahead. Searching all of 8.1 MB cost 12.1 MB before, 11.8 and 11.9 with

@@ -6,10 +6,12 @@
 
 **Cause.** The character maps of PDF.js are not shipped.
 
-**Fix.** Open.
+**Fix.** They are shipped, with the fonts Symbol and ZapfDingbats, which were missing likewise. The frame asks the page for each file
+when a document needs it. If one does not arrive, the viewer says that the file could not be shown.
 
-**Test.** An expected failure in `tests/cli/test_open_bugs_of_the_page.py`.
+**Test.** `test_east_asian_text_is_drawn_and_found` in `tests/cli/test_pdfs.py`.
 
-**Cost.** None.
+**Cost.** 1.2 MB more to install, and in the memory of a daemon that serves the page. A font that a PDF does not embed must still be on
+the reader's computer.
 
 **Failed attempts.** None.

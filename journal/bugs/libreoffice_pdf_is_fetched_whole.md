@@ -6,10 +6,13 @@
 
 **Cause.** Its pages share one list of resources, all of which PDF.js loads.
 
-**Fix.** Open.
+**Fix.** The loader stops at a list of pictures and forms, and each is loaded when it is drawn (`static/sandboxed/ranges.js`). Those
+that a page's contents name are asked for together beforehand, to save round trips.
 
-**Test.** The project has none yet. The review's scene of this name shows it.
+**Test.** `test_pages_that_share_one_list_of_pictures_cost_only_their_own` in `tests/cli/test_pdfs.py`.
 
-**Cost.** None.
+**Cost.** Three more patches to fit at each update of PDF.js. The contents of a page with pictures are decompressed twice. Fonts and
+patterns in a shared list are still all loaded.
 
-**Failed attempts.** None.
+**Failed attempts.** Cutting the list down to the names in the page's contents was rejected. Forms and patterns may use the page's list,
+so their pictures would have vanished in silence.

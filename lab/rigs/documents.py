@@ -19,9 +19,14 @@ def book(pages: int, scan_bytes: int) -> bytes:
         objects += [
             f"<</Type/Page/Parent 2 0 R/MediaBox[0 0 300 400]/Contents {5 + 3 * page} 0 R"
             f"/Resources<</Font<</F 3 0 R>>/XObject<</I {6 + 3 * page} 0 R>>>>>>".encode(),
-            _stream("", content.encode()),
-            _stream(scan, dice.randbytes(side * side)),
+            stream("", content.encode()),
+            stream(scan, dice.randbytes(side * side)),
         ]
+    return document(objects)
+
+
+def document(objects: list[bytes]) -> bytes:
+    """The objects are numbered from 1, and the first is the catalog."""
     parts = [b"%PDF-1.4\n", *(b"%d 0 obj\n%s\nendobj\n" % each for each in enumerate(objects, 1))]
     *offsets, end = accumulate(map(len, parts))
     table = f"xref\n0 {len(parts)}\n0000000000 65535 f \n" + "".join(f"{at:010} 00000 n \n" for at in offsets)
@@ -29,5 +34,5 @@ def book(pages: int, scan_bytes: int) -> bytes:
     return b"".join(parts) + (table + trailer).encode()
 
 
-def _stream(entries: str, content: bytes) -> bytes:
+def stream(entries: str, content: bytes) -> bytes:
     return b"<<%s/Length %d>>stream\n%s\nendstream" % (entries.encode(), len(content), content)

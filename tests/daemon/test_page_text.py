@@ -7,7 +7,7 @@ from importlib import resources
 STATIC = resources.files("lanternfish.daemon.page") / "static"
 SCRIPTS = {file.name: file.read_text("utf-8") for file in STATIC.iterdir() if file.name.endswith(".js")}
 SOURCE = "\n".join(SCRIPTS.values())
-FILE_NAMES = {"icon.svg", "pdf.js", "pdf.html", "picture.html", "openjpeg.wasm", "utif.js", "pako.js"}
+FILE_NAMES = {"icon.svg", "pdf.html", "picture.html"}
 KEYS = {
     f"{group}.{re.sub('_(one|other)$', '', name)}"
     for group, texts in json.loads((STATIC / "en.json").read_text("utf-8")).items()
@@ -41,5 +41,6 @@ def test_the_page_does_not_call_dead_relays_a_busy_network():
 
 
 def test_the_patch_that_lets_a_pdf_be_read_by_ranges_fits_the_library():
-    [loop] = re.findall('VISITS_EVERY_CHILD = "(.*)";', (STATIC / "pdf.html").read_text("utf-8"))
-    assert (STATIC / "vendor/pdf.worker.js").read_text("utf-8").count(loop) == 1
+    [patches] = re.findall(r"(?s)PATCHES = (.*?\]);\n", (STATIC / "pdf.html").read_text("utf-8"))
+    worker = (STATIC / "vendor/pdf.worker.js").read_text("utf-8")
+    assert {worker.count(piece) for piece, _ in json.loads(patches)} == {1}

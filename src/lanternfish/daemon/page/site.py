@@ -23,6 +23,8 @@ STATIC_FILE_MIME_TYPES = {
     "json": "application/json",
     "svg": "image/svg+xml",
     "wasm": "application/wasm",
+    "bcmap": "application/octet-stream",
+    "pfb": "application/octet-stream",
 }
 SECURITY_HEADERS = {
     # Otherwise the browser's cache would keep a record of what the user has read.
@@ -86,7 +88,7 @@ async def serve(
 
     app = web.Application(middlewares=[guarded], client_max_size=max_request_bytes)
     app.on_response_prepare.append(_add_headers)
-    app.add_routes([*routes, web.get("/{name:[a-z0-9./]*}", file)])
+    app.add_routes([*routes, web.get("/{name:[A-Za-z0-9./-]*}", file)])
     runner = web.AppRunner(app, access_log=None, logger=_QUIET, handler_cancellation=True)
     await runner.setup()
     assert runner.server

@@ -1,14 +1,17 @@
 // The controls of the PDF reader. They command pdf.html, and fetch the ranges of the file that it asks for.
 //
-// The frame handles a stranger's file, so only numbers are taken from it, and it is given no other file.
+// The frame handles a stranger's file, so only numbers are taken from it, and it is given nothing else but PDF.js's own files.
 
 import { fetchBytes, Fetching, fetchLibraries } from "./fetching.js";
 import { keepPlace, placeIn } from "./navigation.js";
 import { html, useLayoutEffect, useRef, useState } from "./vendor/preact.js";
+import { Notice } from "./widgets.js";
 import { LANGUAGE, size, t } from "./words.js";
 
 const MAX_PDF_BYTES = 1_000_000_000; // PDF.js reserves memory for the whole file. A larger one must be downloaded.
-const LIBRARIES = ["pdf.js", "pdf.worker.js", "jbig2.wasm", "openjpeg.wasm"];
+const LIBRARIES = ["vendor/pdf.js", "vendor/pdf.worker.js", "sandboxed/ranges.js"];
+// The frame asks for these when a document needs them: decoders of scans, fonts of symbols, and East Asian character maps.
+const OPTIONAL_LIBRARY = /^vendor\/(\w+\.(wasm|pfb)|cmaps\/[\w-]+\.bcmap)$/;
 const ZOOMS = [50, 75, 100, 150, 200, 300, 400]; // A page's width, as a percentage of the frame's.
 const GATHER_RANGES_MS = 30; // Adjacent ranges that are asked for within this time are fetched together.
 
@@ -28,7 +31,7 @@ function gatherRanges(onRun) {
 }
 
 function Book({ link, file, address, failure, waiting, onClose }) {
-  const [{ pages, page, failed, busy, searching, found }, setNews] = useState({ busy: 1 });
+  const [{ pages, page, failed, locked, busy, searching, found }, setNews] = useState({ busy: 1 });
   const [zoom, setZoom] = useState(ZOOMS.indexOf(100));
   const [typed, setTyped] = useState(null);
   const [frame, words] = [useRef(), useRef()];
@@ -52,21 +55,33 @@ function Book({ link, file, address, failure, waiting, onClose }) {
       if (source !== frame.current.contentWindow) return;
       const opening = { length: file.size, page: placeIn(link, file) ?? 1, language: LANGUAGE };
       if (data.ready) fetchLibraries(LIBRARIES).then((files) => command({ open: { ...opening, files } }), fail);
+      if (typeof data.needs === "string") {
+        const fetched = OPTIONAL_LIBRARY.test(data.needs) ? fetchLibraries([data.needs]) : Promise.reject();
+        fetched.then((files) => command({ supply: files }), fail);
+      }
       if (data.begin >= 0 && data.begin < data.end && data.end <= file.size) ask({ begin: Number(data.begin), end: Number(data.end) });
       if (data.page) keepPlace(link, file, Number(data.page));
       if (document.activeElement === frame.current) shortcuts.get(data.key)?.();
-      for (const name of ["pages", "page", "failed", "busy", "searching", "found"]) if (name in data) note({ [name]: Number(data[name]) });
+      for (const name of ["pages", "page", "failed", "locked", "busy", "searching", "found"]) if (name in data) note({ [name]: Number(data[name]) });
     }
     addEventListener("message", onMessage);
     return () => (control.abort(), removeEventListener("message", onMessage));
   }, []);
   function goToTyped(event) {
     event.preventDefault();
-    if (Number(typed)) command({ go: Number(typed) });
+    const number = Number(typed?.normalize("NFKC").replace(/[\s,.'’](?=\d{3})/g, "")); // Thousands may be set apart.
+    if (number) command({ go: number });
     setTyped(null);
     if (event.type === "submit") frame.current.focus();
   }
   const find = (step) => (event) => (event.preventDefault(), command({ find: { words: step ? words.current.value : "", step } }));
+  // In a box, Escape leads back to the document, and leaves that open.
+  function leaveOnEscape(event) {
+    if (event.key !== "Escape") return;
+    event.stopPropagation();
+    command({ find: { words: "", step: 0 } });
+    frame.current.focus();
+  }
   function outcome() {
     if (searching) return t("book.searching", { number: searching, size: size(file.size) });
     return found > 0 ? t("book.found", { number: found }) : found === 0 && t("book.notFound");
@@ -76,14 +91,15 @@ function Book({ link, file, address, failure, waiting, onClose }) {
       <div key="controls" class="actions">
         <form class="actions" onSubmit=${goToTyped}>
           <input id="page" inputmode="numeric" autocomplete="off" aria-label=${t("book.page")} value=${typed ?? page}
-            onInput=${({ target }) => setTyped(target.value)} onFocus=${({ target }) => target.select()} onBlur=${goToTyped} />
+            onInput=${({ target }) => setTyped(target.value)} onFocus=${({ target }) => target.select()} onBlur=${goToTyped} onKeyDown=${leaveOnEscape} />
           <small>${t("book.of", { count: pages })}</small>
         </form>
         <button aria-label=${t("book.zoomOut")} aria-disabled=${zoom === 0} onClick=${() => zoomBy(-1)}>−</button>
         <small>${t("units.percent", { number: ZOOMS[zoom] })}</small>
         <button aria-label=${t("viewer.zoom")} aria-disabled=${zoom === ZOOMS.length - 1} onClick=${() => zoomBy(1)}>+</button>
         <form class="actions find" role="search" onSubmit=${find(1)}>
-          <input ref=${words} type="search" aria-label=${t("book.search")} placeholder=${t("book.search")} autocomplete="off" spellcheck=${false} dir="auto" />
+          <input ref=${words} type="search" aria-label=${t("book.search")} placeholder=${t("book.search")} autocomplete="off" spellcheck=${false} dir="auto"
+            onKeyDown=${leaveOnEscape} />
           <button type="button" aria-label=${t("book.findPrevious")} onClick=${find(-1)}>↑</button>
           <button aria-label=${t("book.findNext")}>↓</button>
         </form>
@@ -96,5 +112,5 @@ function Book({ link, file, address, failure, waiting, onClose }) {
         ${searching > 0 && html`<button onClick=${find(0)}>${t("viewer.stop")}</button>`}
       </div>
     </div>
-    ${failed > 0 && failure}`;
+    ${failed > 0 && (locked ? html`<${Notice}>${t("viewer.locked")}<//>` : failure)}`;
 }

@@ -159,7 +159,7 @@ export function Contents({ looked: { link, content, file_count, yours }, listed,
   return html`
     <div class="desk ${file ? "open" : ""}">
       ${file && html`
-        <${Viewer} link=${link} file=${file} files=${root.files} address=${address} start=${here.start} waiting=${waiting}
+        <${Viewer} link=${link} file=${file} files=${root.files} address=${address} waiting=${waiting}
           onTurn=${(other) => updateRoute({ file: other.path })} onClose=${close}>
           ${download && html`<${Cite} link=${link} listed=${listed} file=${file} start=${() => placeIn(link, file)} />`}
           ${canDownload && html`<${DownloadOne} key=${file.index} link=${link} file=${file} download=${download} />`}

@@ -2,7 +2,7 @@
 
 import { html, useEffect, useState } from "./vendor/preact.js";
 import { Busy } from "./widgets.js";
-import { t, waitingFor } from "./words.js";
+import { nameOf, t, waitingFor } from "./words.js";
 
 // The reason for a delay is shown only after this long, because shorter waits are normal.
 const EXPLAIN_AFTER_MS = 15_000;
@@ -46,15 +46,15 @@ export function useBytes(address, length) {
 
 const libraries = {};
 
-// Resolves to files of the vendor folder by name. A sandboxed frame cannot load them itself.
-export async function fetchLibraries(names) {
-  async function one(name) {
-    if (!libraries[name]) {
-      const response = await fetch(`vendor/${name}`);
+// Resolves to some of the page's own files, by their names. A sandboxed frame cannot load them itself.
+export async function fetchLibraries(paths) {
+  async function one(path) {
+    if (!libraries[path]) {
+      const response = await fetch(path);
       if (!response.ok) throw new Error(response.statusText);
-      libraries[name] = await response.blob();
+      libraries[path] = await response.blob();
     }
-    return [name, libraries[name]];
+    return [nameOf({ path }), libraries[path]];
   }
-  return Object.fromEntries(await Promise.all(names.map(one)));
+  return Object.fromEntries(await Promise.all(paths.map(one)));
 }

@@ -1,7 +1,8 @@
 // The welcome page, and the pages that open an invitation, a catalogue's link or a collection's link.
 
 import { call, useAction, useQuery } from "./api.js";
-import { open, updateRoute } from "./navigation.js";
+import { keepPlace, open, updateRoute } from "./navigation.js";
+import { stopPlaying } from "./recording.js";
 import { html, useRef } from "./vendor/preact.js";
 import { Busy, DefinitionList, Field, Notice } from "./widgets.js";
 import { encodingOf, t } from "./words.js";
@@ -26,7 +27,11 @@ export async function follow(text) {
     return open({ page: "library", catalogue: link });
   }
   const { link, path, start, notice } = await call("resolve", { link: text });
-  open({ page: "collection", link, file: path, start, notice });
+  if (Number.isFinite(start)) {
+    stopPlaying(); // It may be this very recording, which would keep its own place.
+    keepPlace(link, { path }, start);
+  }
+  open({ page: "collection", link, file: path, notice });
 }
 
 export function LinkForm({ label = t("link.label"), onText = follow }) {

@@ -41,8 +41,8 @@ function remember(key, route) {
 }
 
 // The page or the second at which a file was left. It is remembered like a route, and for as long.
-export const placeIn = (link, file) => routes[`${link} ${file.index}`];
-export const keepPlace = (link, file, place) => place === placeIn(link, file) || remember(`${link} ${file.index}`, place);
+export const placeIn = (link, file) => routes[`${link} ${file.path}`];
+export const keepPlace = (link, file, place) => place === placeIn(link, file) || remember(`${link} ${file.path}`, place);
 
 const newKey = () => crypto.getRandomValues(new Uint32Array(3)).join("-");
 

@@ -1,11 +1,12 @@
 // Thumbnails, and the scans that browsers cannot read: TIFF and JPEG 2000. All are decoded inside picture.html.
 
 import { fetchBytes, Fetching, fetchLibraries, useBytes } from "./fetching.js";
+import { keepPlace, placeIn } from "./navigation.js";
 import { html, useEffect, useLayoutEffect, useRef, useState } from "./vendor/preact.js";
-import { Icon } from "./widgets.js";
+import { Icon, Notice } from "./widgets.js";
 import { size, t } from "./words.js";
 
-const LIBRARIES = ["utif.js", "pako.js", "pdf.images.js", "openjpeg.wasm"];
+const LIBRARIES = ["sandboxed/tiff.js", "vendor/utif.js", "vendor/pako.js", "vendor/pdf.images.js", "vendor/openjpeg.wasm", "vendor/jbig2.wasm"];
 const MAX_SCAN_BYTES = 500_000_000; // A scan is decoded in memory. A larger one must be downloaded.
 // The most pixels on the longer side. Phones refuse a canvas that is larger than a scan's.
 const [SCAN_SIDE, THUMBNAIL_SIDE] = [4096, 240];
@@ -16,7 +17,8 @@ export const isScan = ({ path }) => /\.(tiff?|jp2|j2k|jpf|jpx)$/i.test(path);
 
 let decoder; // Resolves to the frame's window, once a picture has needed it.
 
-// Resolves to the `pixels` of one of a picture's `pages`, at most `side` wide and high.
+// Resolves to the `pixels` of one of a picture's `pages`, at most `side` wide and high. There are none if the page is
+// damaged, or `isUnsupported`.
 async function decode(bytes, side, page, signal) {
   decoder ??= new Promise((resolve) => {
     const frame = Object.assign(document.createElement("iframe"), { sandbox: "allow-scripts", src: "picture.html", hidden: true });
@@ -30,8 +32,7 @@ async function decode(bytes, side, page, signal) {
   signal.addEventListener("abort", () => port1.postMessage(null));
   const { data } = await new Promise((resolve) => (port1.onmessage = resolve));
   port1.close();
-  if (!(data?.pixels instanceof ImageData)) throw new Error(t("viewer.failed"));
-  return { pixels: data.pixels, pages: Number(data.pages), page };
+  return { pixels: data?.pixels instanceof ImageData && data.pixels, pages: Number(data?.pages), isUnsupported: Boolean(data?.isUnsupported), page };
 }
 
 function Pixels({ pixels, ...attributes }) {
@@ -42,17 +43,24 @@ function Pixels({ pixels, ...attributes }) {
 
 export const Scan = (props) => (props.file.size > MAX_SCAN_BYTES ? html`<p>${t("viewer.tooLarge")}</p>` : html`<${DecodedScan} ...${props} />`);
 
-function DecodedScan({ file, zoomed, address, failure, waiting }) {
+function DecodedScan({ link, file, zoomed, address, failure, waiting }) {
   const { bytes, received, failed } = useBytes(address(file), file.size);
-  const [page, setPage] = useState(0);
+  const [page, setPage] = useState((placeIn(link, file) || 1) - 1);
   const [shown, setShown] = useState({});
   useEffect(() => {
     const control = new AbortController();
     const fail = () => control.signal.aborted || setShown(({ pages }) => ({ pages, page }));
-    if (bytes) decode(bytes, SCAN_SIDE, page, control.signal).then(setShown, fail);
+    // A link may name a page that this edition of the file lacks.
+    const show = (decoded) => control.signal.aborted || (page > 0 && page >= decoded.pages ? setPage(Math.max(0, decoded.pages - 1)) : setShown(decoded));
+    if (bytes) decode(bytes, SCAN_SIDE, page, control.signal).then(show, fail);
     return () => control.abort();
   }, [bytes, page]);
-  const turn = (to, label) => html`<button disabled=${to < 0 || to >= shown.pages} onClick=${() => setPage(to)}>${label}</button>`;
+  useLayoutEffect(() => void (shown.pages > 1 && keepPlace(link, file, page + 1)), [page, shown.pages]);
+  function turn(to, label) {
+    const exists = to >= 0 && to < shown.pages;
+    return html`<button aria-disabled=${!exists} onClick=${() => exists && setPage(to)}>${label}</button>`;
+  }
+  const refusal = shown.isUnsupported ? html`<${Notice}>${t("viewer.unsupportedTiff")}<//>` : failure;
   const progress = bytes ? t("common.working") : t("viewer.fetched", { received: size(received ?? 0), size: size(file.size) });
   return html`
     ${shown.pages > 1 && html`
@@ -60,7 +68,7 @@ function DecodedScan({ file, zoomed, address, failure, waiting }) {
         ${turn(page - 1, t("book.previous"))} ${turn(page + 1, t("book.next"))}
         <small>${t("book.position", { number: page + 1, count: shown.pages })}</small>
       </div>`}
-    ${failed || (shown.page === page && !shown.pixels) ? failure : html`
+    ${failed || (shown.page === page && !shown.pixels) ? refusal : html`
       <div key="mount" class="mount ${zoomed ? "zoomed" : ""}" tabindex=${zoomed ? 0 : null}>
         ${shown.pixels && html`<${Pixels} pixels=${shown.pixels} role="img" aria-label=${file.path} />`}
         ${shown.page !== page && html`<${Fetching} waiting=${!bytes && waiting}>${progress}<//>`}
@@ -93,7 +101,7 @@ export function Thumbnail({ file, address, isAllowed }) {
     async function make() {
       const { signal } = (control = new AbortController());
       const made = await fetchBytes(address, 0, file.size, signal).then((bytes) => decode(bytes, THUMBNAIL_SIDE, 0, signal)).catch(() => null);
-      if (!made) return;
+      if (!made?.pixels) return;
       thumbnails.set(address, made.pixels);
       if (thumbnails.size > MAX_KEPT_THUMBNAILS) thumbnails.delete(thumbnails.keys().next().value);
       setPixels(made.pixels);

@@ -68,13 +68,13 @@ function useWatcher() {
   useLayoutEffect(() => (watchers.add(redraw), () => watchers.delete(redraw)), []);
 }
 
-export function Recording({ link, file, files, address, start, onTurn, failure, waiting }) {
+export function Recording({ link, file, files, address, onTurn, failure, waiting }) {
   const ref = useRef();
   const element = ELEMENTS[file.media];
   const isCurrent = () => playing?.link === link && playing.file.index === file.index;
   useWatcher();
   useLayoutEffect(() => {
-    if (!isCurrent() || Number.isFinite(start)) play({ link, file, files, address, route: currentRoute() });
+    if (!isCurrent()) play({ link, file, files, address, route: currentRoute() });
     ref.current.append(element);
     turnViewer = onTurn;
     tellWatchers();
@@ -99,7 +99,7 @@ export function NowPlaying() {
   useLayoutEffect(() => (ref.current.append(perch), stopPlaying), []);
   return html`
     <aside id="playing" aria-label=${t("viewer.playing")} hidden=${!playing || Boolean(turnViewer)}>
-      <button class="quiet" dir="auto" onClick=${() => open({ ...playing.route, file: playing.file.path, start: null })}>${playing && nameOf(playing.file)}</button>
+      <button class="quiet" dir="auto" onClick=${() => open({ ...playing.route, file: playing.file.path })}>${playing && nameOf(playing.file)}</button>
       <div ref=${ref}></div>
       <button onClick=${stopPlaying}>${t("viewer.stop")}</button>
     </aside>`;

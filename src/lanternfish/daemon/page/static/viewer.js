@@ -7,10 +7,9 @@
 
 import { Pdf } from "./book.js";
 import { Fetching, useBytes } from "./fetching.js";
-import { keepPlace, updateRoute } from "./navigation.js";
 import { isScan, Scan } from "./pictures.js";
 import { Recording, stopPlaying } from "./recording.js";
-import { html, useEffect, useLayoutEffect, useMemo, useRef, useState } from "./vendor/preact.js";
+import { html, useLayoutEffect, useMemo, useRef, useState } from "./vendor/preact.js";
 import { Notice } from "./widgets.js";
 import { decodeText, nameOf, size, t } from "./words.js";
 
@@ -23,8 +22,7 @@ const OLD_ENCODINGS = [
 ];
 
 // The file viewer. Previous and Next move among `files`, and `address` returns the URL of a file's content.
-// `start` is the page or the second at which to open the file, in place of where it was left.
-export function Viewer({ link, file, files, address, start, waiting, onTurn, onClose, children }) {
+export function Viewer({ link, file, files, address, waiting, onTurn, onClose, children }) {
   const [attempt, setAttempt] = useState(0);
   const [step, setStep] = useState(1);
   const [zoomed, setZoomed] = useState(false);
@@ -35,8 +33,6 @@ export function Viewer({ link, file, files, address, start, waiting, onTurn, onC
     ref.current.focus({ preventScroll: true });
     ref.current.scrollIntoView({ block: "nearest" });
   }, [file.media]);
-  if (Number.isFinite(start)) keepPlace(link, file, start);
-  useEffect(() => void (Number.isFinite(start) && updateRoute({ start: null })), [start]);
   const Stage = isScan(file) ? Scan : (VIEWERS_BY_MEDIA[file.media] ?? Unknown);
   function close() {
     if (Stage === Recording) stopPlaying();
@@ -72,7 +68,7 @@ export function Viewer({ link, file, files, address, start, waiting, onTurn, onC
       </div>
       <div id="stage" class="stack" data-media=${file.media}>
         <${Stage} key=${`${attempt} ${Stage === Photo || file.index}`} file=${file} ahead=${alike[at + step]} zoomed=${zoomed}
-          link=${link} files=${files} address=${address} start=${start} failure=${failure} waiting=${waiting} onTurn=${onTurn} onClose=${close} />
+          link=${link} files=${files} address=${address} failure=${failure} waiting=${waiting} onTurn=${onTurn} onClose=${close} />
       </div>
     </section>`;
 }
