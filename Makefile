@@ -6,7 +6,7 @@ BIN := .venv/bin
 # The tests start thousands of processes. With this set, each would compile the source anew.
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: compiled demo playground test check budget long-test slow-test tiers dist dist-test fuzz mutations coverage lint pins clean
+.PHONY: compiled demo playground test check budget long-test slow-test firefox-test tiers dist dist-test fuzz mutations coverage lint pins clean
 
 ## Download through a small network on this machine, and lose a relay on the way.
 demo: .venv/installed
@@ -46,6 +46,12 @@ slow-test: .venv/installed-dev
 	$(BIN)/pytest -q -n auto --maxprocesses 5 -m longest -k "$(SOLITARY)" --durations 5
 	$(BIN)/pytest -q -n auto --maxprocesses 15 -m longest -k "not ($(SOLITARY))" --durations 10
 	$(BIN)/pytest -q -n auto --maxprocesses 18 --dist worksteal -m "slow and not longest" --durations 10
+
+## The page's tests in Firefox. The pinned Playwright needs a newer Firefox than Debian has, so an older one comes here.
+firefox-test: .venv/installed-dev
+	test -d .venv/firefox || $(BIN)/pip install -q --disable-pip-version-check --target .venv/firefox playwright==1.62.0
+	PAGE_BROWSER=firefox PYTHONPATH=.venv/firefox $(BIN)/pytest -q -n 4 tests/cli/test_tiffs.py tests/cli/test_pdfs.py \
+		tests/cli/test_controls.py tests/cli/test_viewing.py tests/cli/test_publishing_page.py
 
 ## Builds the source archive, a wheel for every system, a compiled wheel for this one, the Windows installer and
 ## bundle, and their checksums. Needs NSIS, and MinGW to compile for Windows.

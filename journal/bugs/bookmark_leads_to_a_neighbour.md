@@ -19,16 +19,19 @@ stop. Each tab has its own token, stores it only while it is being unloaded, and
 At first a tab whose connection had ended stored no token. Firefox closes the connection before it unloads the page, so
 every reload there ended the tab. The token is now stored in either case. It expires all the same.
 
-**Still open.** A browser that reloads an old tab, or opens the address from its history, shows the page of whoever holds
-the port. That page gets no link and no live token, but it can ask for a link. A program that has stopped cannot keep its
-port, or prevent that visit. A service worker would not help, since the browser takes its updates from the same address.
+A tab whose connection breaks now also replaces itself with a notice at a `blob:` address, so reloading it asks nobody.
+
+**Still open.** The Back button, the browser's history, and a tab that was discarded or restored still lead to whoever holds the port.
+That page gets no link and no live token, but it can ask for a link. A service worker would not help, since the browser takes its updates
+from the same address. Framing the page in the bookmark's file was weighed and not built. It would not cover the address that
+`lanternfish page` prints, and every local file could then frame the page.
 
 **Test.** In `tests/cli/test_page_neighbours.py`, in Chromium:
 `test_after_a_crash_no_file_leads_to_the_neighbour_who_has_taken_the_address`,
 `test_the_bookmark_holds_no_token_and_a_handover_file_goes_once_it_is_used`,
 `test_an_address_that_no_browser_took_does_not_stay_in_the_home` and `test_no_live_token_stays_in_the_browsers_profile`.
 `test_a_reload_works_in_a_browser_that_closes_the_connection_before_it_hides_the_page` has Firefox's order of events.
-`test_reloading_an_old_tab_does_not_show_the_neighbour_who_has_taken_the_address` is an expected failure.
+`test_an_old_tab_does_not_lead_to_the_neighbour_who_has_taken_the_address` passes for a reload, and is an expected failure for Back.
 
 **Cost.** A tab that is duplicated, that the browser has discarded to save memory, or that is restored more than 30 s after
 it was closed is no longer connected, and must be opened again. The bookmark needs a home that can be written to. After an

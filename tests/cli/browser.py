@@ -1,7 +1,7 @@
-"""Drives the web page in a real Chromium.
+"""Drives the web page in a real Chromium, or under `make firefox-test` in a real Firefox.
 
-`look` checks the page's accessibility with axe-core, in both colour schemes and at a phone's width. Set
-SCREENSHOTS to a folder to save a picture of each state that is checked.
+`look` checks the page's accessibility with axe-core, and that a pointer can reach each control, in both
+colour schemes and at a phone's width. Set SCREENSHOTS to a folder to save a picture of each such state.
 """
 
 import asyncio
@@ -24,6 +24,13 @@ from playwright.sync_api import expect, sync_playwright
 TIMEOUT_MS = 90_000
 TAPE_TIME = 1200
 PHONE_WIDTH = 340
+# The controls on screen whose middle lies under something else. The bar of a recording may cover any.
+COVERED_CONTROLS = """() => [...document.querySelectorAll("button, a, input, select, textarea, summary")]
+    .filter((control) => {
+        const { x, y, width, height } = control.getBoundingClientRect();
+        const [top, ...under] = document.elementsFromPoint(x + width / 2, y + height / 2);
+        return under.includes(control) && !control.contains(top) && !top.closest("#playing");
+    }).map((control) => control.outerHTML)"""
 
 
 @contextlib.contextmanager
@@ -40,15 +47,28 @@ def chromium(*options):
 
 
 @contextlib.contextmanager
-def watched_tab():
+def browser_window(name):
+    if name == "chromium":
+        with chromium() as browser:
+            yield browser.new_context()
+        return
+    program = shutil.which("firefox-esr") or shutil.which("firefox") or pytest.skip("no Firefox on the PATH")
+    with sync_playwright() as playwright:
+        browser = playwright.firefox.launch(channel="moz-firefox", executable_path=program)
+        with contextlib.closing(browser):
+            yield browser.new_context()
+
+
+@contextlib.contextmanager
+def watched_tab(browser=None):
     """Yields a tab, and fails on any script error, dialog, policy violation or request to another site."""
     surprises = []
-    with chromium() as browser:
-        page = browser.new_context().new_page()
+    with browser_window(browser or os.environ.get("PAGE_BROWSER", "chromium")) as window:
+        page = window.new_page()
         page.set_default_timeout(TIMEOUT_MS)
         expect.set_options(TIMEOUT_MS)
         own = re.compile(r"http://127\.[\d.]+:|http://\w+\.localhost:|data:|blob:|file:")
-        page.on("pageerror", lambda error: surprises.append(error))
+        window.on("weberror", lambda uncaught: surprises.append(uncaught.error))  # In any tab.
         page.on("dialog", lambda dialog: (surprises.append(dialog.message), dialog.dismiss()))
         page.on("console", lambda line: "Content Security" in line.text and surprises.append(line.text))
         page.on("request", lambda request: own.match(request.url) or surprises.append(request.url))
@@ -120,11 +140,13 @@ def link_behind(url):
 
 def look(page, name):
     for scheme, width in ("dark", PHONE_WIDTH), ("light", PHONE_WIDTH), ("dark", 1280), ("light", 1280):
-        page.emulate_media(color_scheme=scheme)
+        if page.context.browser.browser_type.name == "chromium":
+            page.emulate_media(color_scheme=scheme)
         page.set_viewport_size({"width": width, "height": 800})
         if folder := os.environ.get("SCREENSHOTS"):
             page.screenshot(path=Path(folder, f"{name}-{scheme}-{width}.png"), full_page=True)
         assert page.evaluate("document.documentElement.scrollWidth") <= width, name
+        assert page.evaluate(COVERED_CONTROLS) == [], name
         found = Axe().run(page, options={"preload": False, "iframes": False}).response["violations"]
         serious = [one for one in found if one["impact"] in ("serious", "critical")]
         assert not [(one["id"], node["html"]) for one in serious for node in one["nodes"]], name

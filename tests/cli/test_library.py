@@ -130,7 +130,7 @@ def test_a_limit_is_called_saved_only_when_it_is_and_outlasts_a_reload(page, rea
     field.fill("60")  # The cursor stays in the field.
     expect(status).to_have_text("Your change has been saved.")
     assert stored() == 60e9
-    for refused in "-1", "1e30":  # The browser refuses the first, and the daemon the second.
+    for refused in "-1", "1e30":
         field.fill(refused)
         field.press("Tab")
         expect(page.get_by_role("alert").filter(has_text=re.compile(r"\w"))).to_have_count(1)

@@ -27,6 +27,7 @@ from tests.cli.browser import (
 )
 from tests.cli.conftest import wait_for
 from tests.cli.test_page import Visitor
+from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 pytestmark = pytest.mark.slow
@@ -94,15 +95,19 @@ def tab():
     with chromium() as browser:
         expect.set_options(TIMEOUT_MS)
         (context := browser.new_context()).set_default_timeout(TIMEOUT_MS)
+        uncaught = []
+        context.on("weberror", lambda one: uncaught.append(one.error))
         yield context.new_page()
+    assert not uncaught
 
 
 def test_a_worker_that_was_planted_at_the_port_never_sees_a_later_page(tab, reader):
     first = visit(tab, reader)
     expect(tab.get_by_role("navigation")).to_be_visible()
-    port = urlsplit(tab.url).port
+    port = urlsplit(own := origin_of(tab.url)).port
     assert first.terminate() == 0
-    for url in {origin_of(tab.url), f"http://127.0.0.1:{port}/"}:
+    tab.wait_for_url(lambda now: now.startswith("blob:"))
+    for url in {own, f"http://127.0.0.1:{port}/"}:
         with Neighbour(url):
             tab.goto(url)
             tab.evaluate(
@@ -123,13 +128,14 @@ def test_a_tab_tells_the_ports_next_holder_nothing_about_what_it_showed(tab, rea
     open_link(tab, link)
     click(tab, "Play witness.wav")
     wait_until_played(tab, 0.1)
+    url = tab.url
     daemon.kill()
-    with Neighbour(tab.url) as neighbour:
+    with Neighbour(url) as neighbour:
+        expect(tab).not_to_have_url(url)
         expect(tab.get_by_role("alert")).to_contain_text("Lanternfish is not running")
         assert tab.locator("audio").count() == 0
         tab.evaluate("dispatchEvent(new Event('focus'))")  # This would make a live tab repeat its queries.
         tab.go_back()
-        tab.go_forward()
         tab.reload()
         expect(tab.get_by_text("The neighbour's page")).to_be_visible()
         found = tab.evaluate("JSON.stringify([history.state, sessionStorage, localStorage])")
@@ -183,9 +189,7 @@ def test_what_is_pasted_or_chosen_in_a_search_reaches_neither_the_profile_nor_a_
         daemon.kill()
         # A browser refills the fields of a page to which the user goes back.
         with Neighbour(url, f"<p>The neighbour's page</p>{form}".encode()):
-            tab.goto("about:blank")
-            tab.go_back()
-            tab.reload()
+            tab.wait_for_url(lambda now: now.startswith("blob:"))
             tab.goto("about:blank")
             tab.evaluate("history.go(-2)")
             expect(tab.get_by_text("The neighbour's page")).to_be_visible(timeout=TIMEOUT_MS)
@@ -229,16 +233,24 @@ def test_a_reload_works_in_a_browser_that_closes_the_connection_before_it_hides_
     expect(tab.get_by_role("navigation")).to_be_visible()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a browser loads whatever answers at an address"
+@pytest.mark.parametrize(
+    "action",
+    ["location.reload()", pytest.param("history.back()", marks=open_bug("bookmark_leads_to_a_neighbour"))],
 )
-def test_reloading_an_old_tab_does_not_show_the_neighbour_who_has_taken_the_address(tab, reader):
+def test_an_old_tab_does_not_lead_to_the_neighbour_who_has_taken_the_address(tab, reader, action):
     daemon = visit(tab, reader)
-    tab.get_by_role("navigation").wait_for()
+    click(tab, "Settings")
+    url = tab.url
     daemon.kill()
-    with Neighbour(tab.url):
-        tab.reload()
-        assert "The neighbour's page" not in tab.content()
+    expect(tab.get_by_role("alert")).to_contain_text("Lanternfish is not running")
+    expect(tab).not_to_have_url(url)
+    with Neighbour(url) as neighbour:
+        tab.evaluate(f"setTimeout(() => {action})")
+        (witness := tab.context.new_page()).goto(f"{url}later")
+        witness.wait_for_timeout(2000)
+        if "back" in action:
+            tab.wait_for_url(url)
+        assert not [one for one in neighbour.heard if one.startswith("/ ")]
 
 
 def handed_to_browser(person):

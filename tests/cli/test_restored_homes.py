@@ -46,10 +46,12 @@ def test_a_service_in_a_restored_home_waits_and_goes_on_once_the_home_is_confirm
 @pytest.mark.slow
 def test_the_page_shows_what_a_restored_home_holds_and_confirms_it(archivist, page):
     daemon = archivist.daemon()
-    archivist.ask("share", put(archivist.folder / "voices", {"tape": b"tape"}))
+    folder = put(archivist.folder / "voices", {"tape": b"tape", "private [1].txt": b"me"})
+    archivist.ask("share", folder, "--exclude", "//private [[]1].txt")
     daemon.kill()
     restore(archivist)
     visit(page, archivist)
+    assert "voices: private [1].txt" in page.locator("#unconfirmed").inner_text()
     expect(page.locator("#unconfirmed")).to_contain_text(str(archivist.folder / "voices"))
     archivist.transfer(state="waiting")
     click(page, "Confirm and go on")

@@ -63,3 +63,24 @@ def test_only_a_download_has_a_priority_and_a_change_must_name_one(owner, reader
         owner.call("prioritise", id=get["link"], place="first")
     with pytest.raises(Refused, match="first or last"):
         reader.call("prioritise", id=reader.call("get", **get)["id"])
+
+
+def test_the_first_download_gets_most_of_a_limit_and_the_other_all_of_it_afterwards(owner, reader):
+    def rates():
+        reader.sim.run(20)
+        before = [reader.call("summary", id=id)["verified_bytes"] for id in ids]
+        reader.sim.run(seconds := 5e6 / limit)
+        after = [reader.call("summary", id=id)["verified_bytes"] for id in ids]
+        return [(now - then) / seconds / limit for then, now in zip(before, after, strict=True)]
+
+    reader.call("configure", download_limit=(limit := 250_000))
+    ids = []
+    for name in "ab":
+        put(owner.folder / name, {"tape": Random(name).randbytes(15_000_000)})
+        link = owner.do("share", path=str(owner.folder / name))["link"]
+        ids.append(reader.call("get", link=link, to=str(reader.folder / "room"))["id"])
+    reader.call("prioritise", id=ids[0], place="first")
+    first, other = rates()
+    assert first > 0.7 and first + other < 1.15
+    reader.call("pause", id=ids[0])
+    assert rates()[1] > 0.8

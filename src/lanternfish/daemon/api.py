@@ -174,6 +174,12 @@ class ShowRepairPlan(Request, tag="plan", frozen=True):
     path: str
 
 
+class StopRepairs(Request, tag="stop_repairs", frozen=True):
+    """An API request to stop waiting for sound copies of a transfer's damaged files."""
+
+    id: str
+
+
 class ShowSettings(Request, tag="settings", frozen=True):
     """An API request for the current settings."""
 
@@ -246,6 +252,7 @@ class Api:
         self.register_handler(
             lambda query: self._checks.repair_plan(absolute_path(query.path)), ShowRepairPlan
         )
+        self.register_handler(lambda query: self._checks.stop_repairs(self._find(query.id)), StopRepairs)
         self.register_handler(catalogues.subscribe, requests.SubscribeToCatalogue)
         self.register_handler(catalogues.unsubscribe, requests.UnsubscribeFromCatalogue)
         self.register_handler(setup.join_by_invitation, requests.JoinByInvitation)

@@ -46,6 +46,7 @@ log = logging.getLogger(__name__)
 # is suspended.
 MAX_SLEEP_S = 60
 FIXITY_DAMAGE_NAME = "fixity.damage"
+INTERRUPTED_REMARK = "A restart interrupted the last check. If you had confirmed a repair, confirm it again."
 STATES_WORST_FIRST = ["damaged", "failed", "unchecked", "recorded", "repaired", "intact"]
 
 
@@ -66,6 +67,9 @@ class FixityScheduler:
         self._turns: dict[
             str, str | None
         ] = {}  # The paths that have a turn, each with the disk it is reading.
+        self._repairs: set[OneShotTask] = set()  # The checks that have gone on to fetch sound copies.
+        # The paths whose requested check was ended by a restart, and so has lost any confirmation.
+        self._interrupted = {path for path, one in client.choices.schedules.items() if one.at_once}
         client.listeners.append(self._on_event)
         client.host.spawn(self._run())
 
@@ -99,6 +103,7 @@ class FixityScheduler:
         await self._host.await_blocking_job("library", commit)
         for path in request.paths:
             self._permitted.pop(path, None)
+            self._interrupted.discard(path)
             if is_single and (request.only or request.confirm or request.accept):
                 seen = self._results.get(path, {}).get("unsound") or request.seen
                 self._permitted[path] = replace(request.to_fixity_options, seen=seen)
@@ -126,14 +131,31 @@ class FixityScheduler:
     def start_check(
         self, path: str, options: FixityCheckOptions, on_repair: Callable[[], object] = no_op_callback
     ) -> OneShotTask:
+        def note_repair() -> None:
+            self._repairs = {one for one in self._repairs if one.is_running} | {one_shot}
+            self._interrupted.discard(path)
+            on_repair()
+
         one_shot = self._client.start_one_shot(
-            partial(inspect, Path(path), options, on_repair=on_repair), None
+            partial(inspect, Path(path), options, on_repair=note_repair), None
         )
         self._paths = {
             one: path for one, path in self._paths.items() if one.id in self._client.one_shot_tasks
         }
         self._paths[one_shot] = path
         return one_shot
+
+    async def stop_repairs(self, task: TransferTask) -> None:
+        """Stops waiting for sound copies of a transfer's files. The check then reports their damage."""
+        for one_shot in self._repairs_of(task.collection_paths):
+            self._client.release_one_shot(one_shot, self._host.now)
+
+    def _repairs_of(self, paths: Sequence[str]) -> list[OneShotTask]:
+        return [
+            one
+            for one, path in self._paths.items()
+            if one in self._repairs and one.is_running and path in paths
+        ]
 
     def describe_worst_result(self, task: TransferTask) -> dict[str, Any] | None:
         """Returns the worst of the latest check results for a transfer's paths.
@@ -159,7 +181,10 @@ class FixityScheduler:
         )
         running = any(one_shot.is_running and path in paths for one_shot, path in self._paths.items())
         worst = min(results, key=lambda one: (STATES_WORST_FIRST.index(one["state"]), one["time"] or ""))
+        if worst["state"] == "damaged" and worst["path"] in self._interrupted:
+            worst["message"] = f"{worst['message']}. {INTERRUPTED_REMARK}"
         return worst | {
+            "repairing": bool(self._repairs_of(paths)),
             "checking": running or any(schedule.at_once for schedule in schedules),
             "every_s": max(one.every or 0 for one in schedules) if is_covered else None,
         }

@@ -60,11 +60,13 @@ def preview_edition(library: Library, request: PublishCatalogueRequest) -> dict[
         if stated := imported.get(row["path"]):
             row["imported"] = stated.description.specified_elements()
     rows += [_blank(one.path, "removed") for one in succession.dropped if one.root and one.path not in absent]
+    last_number = choices.published_edition.number if choices.published_edition else 0
     counts = Counter(row["status"] for row in rows)
     return {
         "title": request.title or (last and last.title),
         "publisher": (last and last.publisher) if request.publisher is None else request.publisher,
         **review.questions_as_json(),
+        "kept_from": request.kept_from or (last_number, []),
         "skipped": skipped,
         "counts": {status: counts[status] for status in COLLECTION_CHANGE_STATUSES},
         "collections": sorted(

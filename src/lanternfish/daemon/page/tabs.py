@@ -5,7 +5,8 @@ program holds the port after the daemon has stopped. For the same reason the dae
 remembers where the Back button leads: `static/navigation.js` is the other half.
 
 A tab sends `{"id", "method", "params"}`, and receives `{"id", "result"}` or `{"id", "error"}`. It sends
-`{"key", "route"}` to have a route remembered. The daemon's first message is `{"token", "link", "routes"}`.
+`{"key", "route"}` to have a route remembered, and `{"draft"}` for the next edition's draft. The daemon's
+first message is `{"token", "link", "routes", "draft"}`.
 """
 
 import asyncio
@@ -39,6 +40,7 @@ class Tabs:
         self._call = call
         self._transports: list[asyncio.Transport] = []  # The oldest tab's comes first.
         self._routes: dict[str, Any] = {}
+        self._draft: Any = None
         self._calls: set[asyncio.Task[None]] = set()  # A call completes even if its tab is closed.
 
     async def serve(self, request: web.Request, admission: Admission) -> web.StreamResponse:
@@ -51,7 +53,7 @@ class Tabs:
         for oldest in self._transports[:-MAX_TABS]:
             oldest.abort()
         try:
-            await _send(socket, admission._asdict() | {"routes": self._routes})
+            await _send(socket, admission._asdict() | {"routes": self._routes, "draft": self._draft})
             async for message in socket:
                 if message.type is WSMsgType.TEXT:
                     self._receive(socket, message.data)
@@ -65,6 +67,8 @@ class Tabs:
                 self._routes.pop(key, None)
                 self._routes[key] = route
                 evict_oldest_entries(self._routes, MAX_ROUTES)
+            case {"draft": draft} if len(text) <= MAX_REQUEST_BYTES:
+                self._draft = draft
             case {"id": id, "method": str(method), "params": params}:
                 call = asyncio.create_task(self._answer(socket, id, method, params, len(text)))
                 self._calls.add(call)

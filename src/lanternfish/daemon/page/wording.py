@@ -19,7 +19,7 @@ _REWORDINGS = [
         "`lanternfish verify --every`": "“How often to check”",
         "run `lanternfish verify[^`]*`": f"choose {_CHECK}",
         "`lanternfish verify[^`]*`": _CHECK,
-        "by verifying without --accept": f"with {_CHECK}",
+        "by verifying without --accept": "with “Restore the originals”",
         "verify without --accept": f"choose {_CHECK}",
         "(?<= )--accept": _ACCEPT,
         "`lanternfish list`": "“My collections”",
@@ -37,7 +37,8 @@ _REWORDINGS = [
         "get it without --seed": "turn off seeding in Settings before you download it again",
         "use --cite-as": "choose “Describe”",
         "Give one with --title": "Fill in its title",
-        r"repeat the command with --confirm \w+": "review the files, and tick the box that confirms them",
+        r"repeat the command with --confirm [\w-]+": "review the files, and tick the box that confirms them",
+        r"ask again at a terminal, with --confirm [\w-]+": "tick the box about it under “Update…”",
         "with every --exclude .* for none": "again, and leave out what is private",
         ", with --lift-exclusions": "",
         "Add an --exclude or --without": "Choose “Leave out”",
@@ -47,6 +48,8 @@ _REWORDINGS = [
         "(?<= )--hidden": "“Include hidden and system files”",
     }.items()
 ]
+# No preview can ask this question, since it arises only once the files have been read.
+_LATE_QUESTION = re.compile(r"(?s)(?P<text>.*) If it is an edit, .* with --confirm (\w+-)*(?P<code>\w+)")
 # The fields of a reply that hold the daemon's own sentences, and those under which such fields occur.
 _SENTENCES = {"error", "cause", "notice", "message", "warnings", "trouble"}
 _PARENTS = {"result", "transfers", "collections", "waiting", "fixity"}
@@ -61,5 +64,9 @@ def for_the_page(reply: Any) -> Any:
         case list():
             return [for_the_page(one) for one in reply]
         case dict():
+            if "state" in reply and (
+                late := _LATE_QUESTION.match(reply.get("error") or reply.get("notice") or "")
+            ):
+                reply = reply | {"question": late.groupdict()}
             return reply | {key: for_the_page(reply[key]) for key in reply.keys() & (_SENTENCES | _PARENTS)}
     return reply

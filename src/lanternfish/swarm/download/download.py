@@ -149,7 +149,7 @@ class Download:
 
     def is_throttled(self, now: float) -> bool:
         """Whether the user's download rate limit is currently holding back requests."""
-        return self._throttle.available_bytes(now) <= 0
+        return self._throttle.available_bytes(now, self.gives_way(now)) <= 0
 
     def status(self, now: float) -> dict[str, Any]:
         connections = self.fetch.pool.connections if self.fetch else []
@@ -215,7 +215,7 @@ class Download:
         if self.seeding:
             fetch.pool.ignore_own_key(self.seeding.key)
         fetch.table.waits_for_disk = lambda: self._piece_writer is not None and self._piece_writer.is_behind()
-        fetch.pool.multipath.background = self.gives_way(now)
+        fetch.pool.multipath.background = fetch.table.gives_way = self.gives_way(now)
         return fetch
 
     def _open(self, manifest: Manifest) -> tuple[PieceStore, PieceSet, PieceSet]:
@@ -363,7 +363,7 @@ class Download:
         """Updates the download's rate, and reports why it is waiting whenever the reason changes."""
         self._timer.set(now + PROGRESS_CHECK_INTERVAL_S)
         if self.fetch:
-            self.fetch.pool.multipath.background = self.gives_way(now)
+            self.fetch.pool.multipath.background = self.fetch.table.gives_way = self.gives_way(now)
         chunks = self.fetch.table.received_chunks + self.fetch.table.spared_chunks if self.fetch else 0
         self._rate += ((chunks - self._chunks_seen) * CHUNK_SIZE / PROGRESS_CHECK_INTERVAL_S - self._rate) / 2
         if chunks != self._chunks_seen:

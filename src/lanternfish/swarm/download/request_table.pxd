@@ -11,6 +11,7 @@ cdef class RequestTable:
     cdef dict __dict__
     cdef public dict open
     cdef public object throttle
+    cdef public bint gives_way
     cdef public long long received_chunks
 
     @cython.locals(partial_piece=PartialPiece, asked_at=double)

@@ -45,6 +45,7 @@ class RequestTable:
     ) -> None:
         self.picker = picker
         self.throttle = throttle
+        self.gives_way = False  # Whether other downloads come first under the user's limit.
         self.only: PeerState | None = None  # If set, chunks are requested and accepted only from this peer.
         self.open: dict[int, PartialPiece] = {}  # The incomplete parcels by number, oldest first.
         self.with_unrequested_chunks: dict[int, PartialPiece] = {}
@@ -129,7 +130,7 @@ class RequestTable:
         if not asked and (partial_piece.failed_verification or self.only):
             return None
         if self.throttle.rate:
-            self.throttle.spend(CHUNK_SIZE)
+            self.throttle.spend(CHUNK_SIZE, self.gives_way)
         connection.delivered += 1
         self.received_chunks += 1
         if label:

@@ -102,7 +102,7 @@ class RequestScheduler:
         is_sparing = self.takes_turns or self.endgame_disabled or table.throttle.rate is not None
         if table.open and now > max(self.verified_at, self._hurried_at) + HURRY_S and not is_sparing:
             self._hurry_nearest_parcel(connections, now)
-        allowance = table.throttle.available_bytes(now) / CHUNK_SIZE
+        allowance = table.throttle.available_bytes(now, table.gives_way) / CHUNK_SIZE
         total_rate = sum(connection.rate for connection in connections)
         for connection in connections:
             # Half of the user's allowance is shared equally, so that no connection can be left without any.

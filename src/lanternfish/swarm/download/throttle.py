@@ -10,6 +10,9 @@ from lanternfish.host import TokenBucket
 
 # The allowance accumulates for this long, which must exceed a round trip for the limit to be reached.
 RATE_LIMIT_BURST_S = 2.5
+# Downloads that give way keep this much of the limit, so that their connections stay in use.
+GIVING_WAY_FRACTION = 0.1
+CONTESTED_FOR_S = 5.0  # They give way for this long after another download has received data.
 
 
 class DownloadRateLimiter:
@@ -18,13 +21,27 @@ class DownloadRateLimiter:
     def __init__(self) -> None:
         self.rate: float | None = None
         self._bucket = TokenBucket(math.inf)
+        self._giving_way = TokenBucket(0)
+        self._asked_at = self._contested_until = -math.inf
 
-    def available_bytes(self, now: float) -> float:
+    def available_bytes(self, now: float, gives_way: bool = False) -> float:
+        """A download that `gives_way` gets a small part of the limit, and whatever the others leave."""
         if self.rate is None:
             return math.inf
-        self._bucket.burst = self.rate * RATE_LIMIT_BURST_S
-        return self._bucket.available_tokens(self.rate, now)
+        self._asked_at, self._bucket.burst = now, self.rate * RATE_LIMIT_BURST_S
+        available = self._bucket.available_tokens(self.rate, now)
+        if not gives_way or now > self._contested_until:
+            return available
+        self._giving_way.burst = self._bucket.burst * GIVING_WAY_FRACTION
+        own = self._giving_way.available_tokens(self.rate * GIVING_WAY_FRACTION, now)
+        return max(min(own, available), available - self._bucket.burst / 2)
 
-    def spend(self, size: int) -> None:
-        if self.rate:
-            self._bucket.spend(size)
+    def spend(self, size: int, gives_way: bool = False) -> None:
+        if not self.rate:
+            return
+        self._bucket.spend(size)
+        if not gives_way:
+            self._contested_until = self._asked_at + CONTESTED_FOR_S
+        # What nobody else wanted must not become a lasting debt.
+        elif self._giving_way.available_tokens(self.rate * GIVING_WAY_FRACTION, self._asked_at) > -self.rate:
+            self._giving_way.spend(size)

@@ -1,9 +1,10 @@
 // The tab's one connection to the daemon (daemon/page/tabs.py is the other end).
 //
 // The connection is never reopened. Once the daemon has stopped, any account on this machine can take its
-// port, so the tab ends, and sends nothing more.
+// port, so the tab ends, and sends nothing more. It also leaves its address, where a reload would show that
+// account's page.
 
-import { t } from "./words.js";
+import { LANGUAGE, t } from "./words.js";
 
 // A gateway's visitor has no such connection. Each call is a request of its own, and may be tried again.
 export const IS_GATEWAY = "gateway" in document.documentElement.dataset;
@@ -12,6 +13,15 @@ const replies = new Map(); // What to do with each awaited reply, by the id of i
 let calls = 0;
 let socket;
 let ending = null; // Why the tab has ended, as a sentence.
+
+// Replaces the page with a sentence, at an address that exists only inside the browser.
+function leaveAddress(sentence) {
+  const notice = document.implementation.createHTMLDocument(t("app.name"));
+  notice.documentElement.lang = LANGUAGE;
+  notice.head.append(Object.assign(notice.createElement("meta"), { name: "color-scheme", content: "light dark" }));
+  notice.body.append(Object.assign(notice.createElement("p"), { role: "alert", textContent: sentence }));
+  location.replace(URL.createObjectURL(new Blob([notice.documentElement.outerHTML], { type: "text/html;charset=utf-8" })));
+}
 
 // Connects, and resolves to the daemon's greeting. Calls `onEnd` with a sentence when the tab ends.
 export function connect(onEnd) {
@@ -30,11 +40,14 @@ export function connect(onEnd) {
   history.replaceState(history.state, "", "/");
   socket = new WebSocket(`ws://${location.host}/tab`, ["lanternfish", ...new Set(tokens)]);
   let isAdmitted = false;
-  socket.onclose = () => {
+  let isUnloading = false; // Firefox closes the connection as a reload begins, and that reload must go ahead.
+  addEventListener("beforeunload", () => (isUnloading = true));
+  socket.onclose = ({ wasClean }) => {
     ending = t(isAdmitted ? "app.notRunning" : "app.noKey");
     replies.forEach((settle) => settle({ error: ending }));
     replies.clear();
     onEnd(ending);
+    if (!wasClean && !isUnloading) leaveAddress(ending);
   };
   return new Promise((greet) => {
     socket.onmessage = ({ data }) => {

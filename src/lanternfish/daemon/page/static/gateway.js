@@ -2,6 +2,7 @@
 
 import { useQuery } from "./api.js";
 import { Contents, Description, useLook } from "./collection.js";
+import { keepFocusNearby } from "./focus.js";
 import { LibraryPage } from "./library.js";
 import { currentRoute, open, routesOfThisTab, watchRoute } from "./navigation.js";
 import { NowPlaying } from "./recording.js";
@@ -44,5 +45,6 @@ function App({ here }) {
 const draw = () => render(html`<${App} here=${currentRoute()} />`, document.body);
 
 document.documentElement.lang = LANGUAGE;
+keepFocusNearby();
 watchRoute({ routes: routesOfThisTab() }, draw);
 draw();

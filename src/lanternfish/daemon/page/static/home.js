@@ -13,8 +13,14 @@ const describeTransfer = ({ kind, paths, seeds, disk, stopped }) =>
     stopped && t(`home.${stopped}`),
   );
 
+// A pattern for exactly one file or folder is shown as its name.
+function plainly(pattern) {
+  const escaped = /\[([[*?])\]/g;
+  return pattern.startsWith("//") && !/[[*?]/.test(pattern.replace(escaped, "")) ? pattern.slice(2).replace(escaped, "$1") : pattern;
+}
+
 const describeExclusions = ([path, patterns]) =>
-  t(patterns.length ? "home.excluded" : "home.noneExcluded", { path, patterns: patterns.join(", ") });
+  t(patterns.length ? "home.excluded" : "home.noneExcluded", { path, patterns: patterns.map(plainly).join(", ") });
 
 export function UnconfirmedHome() {
   const { result: home } = useQuery("home");

@@ -34,6 +34,13 @@ export async function follow(text) {
   open({ page: "collection", link, file: path, notice });
 }
 
+// The field has several lines, because one line would turn the breaks in a wrapped link into spaces.
+function submitOnEnter(event) {
+  if (event.key !== "Enter" || event.isComposing) return;
+  event.preventDefault();
+  event.target.form.requestSubmit();
+}
+
 export function LinkForm({ label = t("link.label"), onText = follow }) {
   const { act, busy, errorMessage } = useAction();
   const chooser = useRef();
@@ -45,7 +52,7 @@ export function LinkForm({ label = t("link.label"), onText = follow }) {
   }
   return html`
     <form class="stack" onSubmit=${act(({ target }) => onText(target.elements.link.value))}>
-      <${Field} label=${label} name="link" required />
+      <${Field} label=${label} name="link" as="textarea" rows="2" required onKeyDown=${submitOnEnter} />
       ${errorMessage} ${busy && onText === follow && html`<${Busy}>${t("common.working")}<//>`}
       <div class="actions">
         <button class="primary">${t("link.open")}</button>

@@ -3,11 +3,12 @@
 import { useQuery } from "./api.js";
 import { CollectionPage } from "./collection.js";
 import { connect } from "./connection.js";
+import { keepFocusNearby } from "./focus.js";
 import { UnconfirmedHome } from "./home.js";
 import { LibraryPage } from "./library.js";
 import { LinkPage, WelcomePage } from "./links.js";
 import { currentRoute, open, watchRoute } from "./navigation.js";
-import { PublishPage, SharePage } from "./publish.js";
+import { PublishPage, recallDraft, SharePage } from "./publish.js";
 import { NowPlaying } from "./recording.js";
 import { SettingsPage } from "./settings.js";
 import { TransfersPage } from "./transfers.js";
@@ -74,9 +75,11 @@ let ending;
 const draw = () => render(html`<${App} key=${ending} here=${currentRoute()} ending=${ending} />`, document.body);
 
 document.documentElement.lang = LANGUAGE;
+keepFocusNearby();
 const greeting = await connect((why) => {
   ending = why;
   draw();
 });
+recallDraft(greeting);
 watchRoute(greeting, draw);
 draw();

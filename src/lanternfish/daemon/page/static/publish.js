@@ -3,9 +3,10 @@
 
 import { call, useAction, useQuery } from "./api.js";
 import { OTHER_FIELDS } from "./collection.js";
+import { send } from "./connection.js";
 import { go, open, updateRoute, useRetainedState } from "./navigation.js";
 import { Status } from "./transfers.js";
-import { html, useRef, useState } from "./vendor/preact.js";
+import { html, useLayoutEffect, useRef, useState } from "./vendor/preact.js";
 import { Busy, Check, Collapsible, CopyButton, DefinitionList, Dialog, Field, FolderPicker, Notice } from "./widgets.js";
 import { decodeText, filesAndSize, foldCase, joinWithDots, size, t } from "./words.js";
 
@@ -14,7 +15,7 @@ const MAX_CSV_BYTES = 8_000_000;
 const EXPORT_LIFETIME_MS = 60_000; // The browser has this long to begin saving an export.
 const ROWS_PER_PAGE = 20;
 const STATUS_COLOURS = { new: "good", changed: "warm", removed: "bad" };
-const ANSWER_LABELS = { damage_question: "review.vouch", match_question: "review.match", question: "review.confirm" };
+const ANSWER_LABELS = { damage_question: "review.vouch", match_question: "review.match", question: "review.confirm", late_question: "review.others" };
 const PICTURE = /\.(jpe?g|png|gif|webp|tiff?|bmp)$/i;
 
 const PublishModeTabs = ({ page }) => html`
@@ -65,7 +66,8 @@ function Key({ link, fingerprint, backup, needs_backup }) {
       <//>`}`;
 }
 
-// Asks each question that a preview has, with a box of its own. An answer is valid only for that list of files.
+// Asks each question that a preview has, with a box of its own. An answer is valid only for that list of files. The
+// `late_question` comes from the last attempt, since it arises only once the files have been read.
 function useQuestions(preview) {
   const [answers, setAnswers] = useState([]);
   const asked = Object.keys(ANSWER_LABELS).filter((name) => preview?.[name]).map((name) => ({ name, ...preview[name] }));
@@ -80,16 +82,32 @@ function useQuestions(preview) {
   return { questions, confirm: given.join("-") || null, isUnanswered: given.length < asked.length };
 }
 
-// The draft of an edition exists only in this tab, so the browser asks before the tab is closed or reloaded.
-let hasDraft = false;
-addEventListener("beforeunload", (event) => hasDraft && event.preventDefault());
+// The daemon keeps the draft of an edition, so that it outlasts the tab.
+let recalled;
+export const recallDraft = (greeting) => (recalled = greeting.draft);
+
+// Returns the `draft`, its `heading`, and a function that changes them. What was last `sent` becomes the draft again if
+// the daemon has a question about it.
+function useDraft(question) {
+  const [state, setState] = useRetainedState("draft", null, recalled ?? { draft: {}, heading: {} });
+  const update = (edit) => setState((old) => {
+    const next = { ...old, ...edit(old) };
+    send({ draft: next });
+    return next;
+  });
+  useLayoutEffect(() => {
+    if (!question || !state.sent || state.sent.answered === question.code) return;
+    update(({ draft, heading, sent }) => ({ draft: { ...sent.draft, ...draft }, heading: { ...sent.heading, ...heading }, sent: null }));
+  }, [question?.code, state.sent]);
+  return { ...state, update };
+}
 
 // The editor for the catalogue's next edition. Its draft holds only the user's changes, as parameters for
 // `publish`.
 function Edition({ publication, hasEdition }) {
-  const [draft, setDraft] = useRetainedState("draft", null, {});
-  const [heading, setHeading] = useRetainedState("heading", null, {});
-  hasDraft = Object.keys({ ...draft, ...heading }).length > 0;
+  const { draft, heading, update } = useDraft(publication?.question);
+  const setDraft = (edit) => update((old) => ({ draft: edit(old.draft) }));
+  const setHeading = (heading) => update(() => ({ heading }));
   const [dialog, setDialog] = useState(null);
   const [unchecked, setUnchecked] = useState(0); // The number of changes that the daemon is still validating.
   const { act, busy: isActing, errorMessage } = useAction();
@@ -104,7 +122,7 @@ function Edition({ publication, hasEdition }) {
   const { result: preview, error, isStale } = useQuery(isBegun && "preview_edition", request(), { every: null, version: publication?.state });
   const { result: usage } = useQuery(hasEdition && "usage", {}, { every: null });
   const [words, setWords] = useState("");
-  const { questions, confirm, isUnanswered } = useQuestions(isBegun ? preview : null);
+  const { questions, confirm, isUnanswered } = useQuestions(isBegun ? { ...preview, late_question: publication?.question } : null);
 
   // Validates a change with the daemon, and adds it to the draft only if it is accepted. The user may make
   // other changes in the meantime, so each change is a function that is applied to the latest draft.
@@ -149,15 +167,16 @@ function Edition({ publication, hasEdition }) {
   }
   const terms = { title: preview?.title ?? "", publisher: preview?.publisher ?? "", public: publication?.public ?? false, ...heading };
   // The request lists exactly the paths that are on the screen, so that a subfolder created since the preview
-  // is not published unseen.
+  // is not published unseen. The daemon refuses it if another edition has been signed since the preview.
   async function publish() {
     const { descriptions, choices, lasting_names } = request();
     const naming = { title: terms.title.trim(), publisher: terms.publisher.trim() };
-    await call("publish", { ...terms, ...naming, paths: listed.map(({ path }) => path), left_out: draft.without, descriptions, choices, lasting_names, confirm, unattended: false });
-    discard();
+    await call("publish", { ...terms, ...naming, paths: listed.map(({ path }) => path), left_out: draft.without, descriptions, choices, lasting_names, confirm,
+      kept_from: preview.kept_from, unattended: false });
+    update(() => ({ draft: {}, heading: {}, sent: { draft, heading, answered: publication?.question?.code } }));
     scrollTo(0, 0);
   }
-  const discard = () => (setDraft({}), setHeading({}));
+  const discard = () => update(() => ({ draft: {}, heading: {} }));
   const close = () => setDialog(null);
   const pick = (title, onChoose, withFiles) => () =>
     setDialog(html`<${FolderPicker} title=${title} withFiles=${withFiles} onChoose=${onChoose} onClose=${close} />`);
@@ -358,21 +377,21 @@ function ReviewDialog({ collection: { path, name, status }, rules: initial, onSa
     <//>`;
 }
 
-export function SharePage({ here: { path, openly = false } }) {
+export function SharePage({ here: { path, openly = false, question } }) {
   const [picking, setPicking] = useState(false);
-  const choose = async (typed) => updateRoute({ path: (await call("preview", { path: typed })).path });
+  const choose = async (typed) => updateRoute({ question: null, path: (await call("preview", { path: typed })).path });
   return html`
     <${PublishModeTabs} page="share" />
     <h1>${t("share.title")}</h1>
     <p class="prose">${t("share.lead")}</p>
     <div class="actions"><button class=${path ? "" : "primary"} onClick=${() => setPicking(true)}>${t("share.choose")}</button></div>
-    ${path && html`<${Share} key=${path} path=${path} openly=${openly} />`}
+    ${path && html`<${Share} key=${path} path=${path} openly=${openly} question=${question} />`}
     ${picking && html`<${FolderPicker} title=${t("publish.addTitle")} withFiles onChoose=${choose} onClose=${() => setPicking(false)} />`}`;
 }
 
-function Share({ path, openly }) {
+function Share({ path, openly, question }) {
   const { form, rules, preview, isBlocked } = useReview(path);
-  const { questions, confirm, isUnanswered } = useQuestions(preview);
+  const { questions, confirm, isUnanswered } = useQuestions({ ...preview, late_question: question });
   const { act, busy, errorMessage } = useAction();
   const share = async () => open({ page: "collection", id: (await call("share", { path, ...rules, public: openly, confirm, unattended: false })).id });
   return html`

@@ -7,6 +7,7 @@ import { t } from "./words.js";
 
 const BYTES_PER_MEGABIT = 125_000;
 const TYPING_PAUSE_MS = 700;
+const MAX_LIMIT = 1_000_000; // In the unit of its field.
 const LIMITS = [
   { name: "download_limit", unit: BYTES_PER_MEGABIT, min: 0.1 },
   { name: "upload_limit", unit: BYTES_PER_MEGABIT, min: 0.1 },
@@ -38,7 +39,7 @@ export function SettingsPage({ node }) {
   const limit = ({ name, unit, min }) => html`
     <${Limit} key=${name} label=${t(`settings.${name}`)} min=${min} defaultValue=${settings[name] ? settings[name] / unit : ""}
       disabled=${isFixed(name)} hint=${isFixed(name) && t("settings.fixed")}
-      onEdit=${() => edit(name)} onSave=${(text) => act(() => save(name, text ? Math.round(text * unit) : null))()} />`;
+      onEdit=${() => edit(name)} onSave=${(number) => act(() => save(name, number && Math.round(number * unit)))()} />`;
   const option = (name) => html`
     <${Switch} label=${t(`settings.${name}`)} value=${settings[name]} disabled=${isFixed(name)}
       onChange=${(value, undo) => act(() => save(name, value).catch((error) => (undo(), Promise.reject(error))))()} />`;
@@ -79,9 +80,16 @@ export function SettingsPage({ node }) {
       <//>`}`;
 }
 
+// Reads a number with a decimal point or comma. Returns null for no text, and NaN for a comma that may set off thousands.
+function parseLimit(typed) {
+  const text = typed.normalize("NFKC").trim();
+  if (!text) return null;
+  return /^\d*[.,]?\d*$/.test(text) && !/^[1-9]\d{0,2},\d{3}$/.test(text) ? Number(text.replace(",", ".")) : NaN;
+}
+
 // A field for a limit, which is saved when typing pauses, and when the user leaves the field or the page. An
 // empty field lifts the limit, so a pause does not save that.
-function Limit({ onEdit, onSave, hint, ...attributes }) {
+function Limit({ onEdit, onSave, min, hint, ...attributes }) {
   const [complaint, setComplaint] = useState("");
   const pending = useRef(null); // The field, while it has text that has not been sent.
   const timer = useRef();
@@ -89,21 +97,23 @@ function Limit({ onEdit, onSave, hint, ...attributes }) {
     const field = pending.current;
     if (!field) return;
     pending.current = null;
-    setComplaint(field.validationMessage);
-    if (field.validity.valid) onSave(field.value);
+    const number = parseLimit(field.value);
+    const isValid = number === null || (number >= min && number <= MAX_LIMIT);
+    setComplaint(isValid ? "" : t("settings.badLimit", { min, max: String(MAX_LIMIT) }));
+    if (isValid) onSave(number);
   }
   function type({ target }) {
     pending.current = target;
     onEdit();
     clearTimeout(timer.current);
-    if (target.value) timer.current = setTimeout(send, TYPING_PAUSE_MS);
+    if (target.value.trim()) timer.current = setTimeout(send, TYPING_PAUSE_MS);
   }
   useEffect(() => {
     addEventListener("beforeunload", send);
     return () => (removeEventListener("beforeunload", send), send());
   }, []);
   return html`
-    <${Field} type="number" step="any" placeholder=${t("common.noLimit")} onInput=${type} onChange=${send} onBlur=${send}
+    <${Field} inputmode="decimal" placeholder=${t("common.noLimit")} onInput=${type} onChange=${send} onBlur=${send}
       hint=${complaint ? html`<span class="error" role="alert">${complaint}</span>` : hint} ...${attributes} />`;
 }
 

@@ -74,7 +74,8 @@ function CheckForEditions() {
   return followed.length > 0 && html`<div class="actions"><button onClick=${check}>${t(label)}</button></div>${errorMessage}`;
 }
 
-function lastCheck({ state, time, checking, part }) {
+function lastCheck({ state, time, checking, repairing, part }) {
+  if (repairing) return t("care.repairing");
   if (checking || state === "unchecked") return t(checking ? "care.checking" : "care.unchecked");
   return joinWithDots(t(`fixity.${state}`), part && t("care.part", { files: part.files, count: part.total_files }), date(time));
 }
@@ -136,7 +137,7 @@ export function Status({ transfer, children }) {
   const usual = html`
     ${isCatalogue(transfer) && link && html`<button onClick=${() => open({ page: "library", catalogue: link })}>${t("status.browse")}</button>`}
     ${kind === "publish" && html`<button onClick=${() => open({ page: "publish" })}>${t("status.update")}</button>`}
-    ${kind === "share" && html`<button onClick=${() => open({ page: "share", path, openly: transfer.public })}>${t("status.update")}</button>`}`;
+    ${kind === "share" && html`<button onClick=${() => open({ page: "share", path, openly: transfer.public, question: transfer.question })}>${t("status.update")}</button>`}`;
   return html`
     <section class="panel stack tight" aria-label=${t(`kind.${kind}`)}>
       <div class="actions">
@@ -210,6 +211,11 @@ export function FixityPanel({ transfer }) {
         [t(isCatalogue(transfer) ? "care.scarcest" : "care.copies"), state === "seeding" && html`<span id="seeders">${count}</span>`],
       ]} />
       ${fixity.message && html`<${Notice} bad=${hasFailedCheck(transfer)}><p id="fixity-note">${fixity.path}: ${fixity.message}</p><//>`}
+      ${fixity.repairing && html`
+        <div class="actions">
+          <p class="grow">${t("care.needsSharer")}</p>
+          <button onClick=${act(() => call("stop_repairs", { id }))}>${t("care.stop")}</button>
+        </div>`}
       ${fixity.state === "damaged" && !fixity.checking && html`
         <div class="actions">
           <small class="grow">${t("care.undoing")}</small>

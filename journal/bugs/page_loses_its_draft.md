@@ -1,0 +1,15 @@
+# An edition's draft was lost with its tab
+
+**Found by.** A developer of the earlier fixes, who listed it as a known issue.
+
+**How it showed.** Closing or reloading the tab lost every description that had not been published.
+
+**Cause.** Only the tab had the draft.
+
+**Fix.** The daemon keeps it in memory, like the tabs' routes, and gives it to each new tab.
+
+**Test.** `test_a_draft_outlasts_its_tab_and_a_tiff_is_suggested_as_its_cover` in `tests/cli/test_drafts_and_questions.py`.
+
+**Cost.** The draft still ends with the daemon. Of two tabs that edit at once, the later change is kept.
+
+**Failed attempts.** None.
