@@ -6,10 +6,13 @@
 
 **Cause.** The packed bytes that were sent are divided by the collection's own size.
 
-**Fix.** Open.
+**Fix.** Each chunk counts as its share of its piece's own bytes, until one downloader has been sent the whole piece
+(`swarm/upload/served_content.py`). So neither packing, padding, manifests nor repeats change the count. A collection of ten
+bytes used to count hundreds of downloads for each.
 
-**Test.** An expected failure in `tests/client/test_open_bugs.py`.
+**Test.** `test_a_packed_download_counts_as_a_whole_one` and `test_each_download_of_a_small_collection_counts_once` in
+`tests/client/test_citing.py`.
 
-**Cost.** None.
+**Cost.** One call for each batch of chunks that is queued. Earlier totals are kept as they are.
 
 **Failed attempts.** None.

@@ -6,9 +6,9 @@
 
 **Cause.** The anthology's seeding is credited to no collection.
 
-**Fix.** Open.
+**Fix.** The anthology credits each piece that it serves to the collection that the piece is.
 
-**Test.** An expected failure in `tests/client/test_open_bugs.py`.
+**Test.** `test_what_a_mirror_fetches_together_is_counted` in `tests/client/test_citing.py`.
 
 **Cost.** None.
 

@@ -60,6 +60,7 @@ class AnthologySeeder:
         else:
             self._seeding = self._start(now, pieces=1 << piece)
             self._seeding.is_reported = False
+            self._seeding.served.on_served = self._credit
 
     def close(self, now: float) -> None:
         while self._members:
@@ -79,6 +80,10 @@ class AnthologySeeder:
             # The collection's own seeding finds and reports the damage, when the mirror turns to that.
             raise OSError("the collection is damaged") from error
         return WholeCollection(member.manifest, parcels).encode()
+
+    def _credit(self, piece: int, fraction: float) -> None:
+        if member := self._members.get(piece):
+            member.served.total_bytes += fraction * member.manifest.total_bytes
 
     def _remove(self, piece: int, now: float) -> None:
         assert self._seeding

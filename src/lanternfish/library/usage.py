@@ -23,7 +23,7 @@ class UsageTotals:
             self._bytes = msgspec.msgpack.decode(saved or b"", type=dict[str, int])
 
     def add(self, key: str, size: int) -> None:
-        self._bytes[key] = self._bytes.get(key, 0) + size
+        self._bytes[key] = max(0, self._bytes.get(key, 0) + size)
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self._bytes)

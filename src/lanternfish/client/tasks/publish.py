@@ -85,26 +85,26 @@ class PublishTask(SeedingTask):
     async def _count_usage(self) -> None:
         """Adds what the collections' seeds send to the saved totals, until the task is stopped."""
 
-        def sent_bytes() -> dict[Seeding, int]:
+        def served_bytes() -> dict[Seeding, int]:
             listed = {one.root: one.key for one in self._edition.listings} if self._edition else {}
             for seed in self._seeds():
                 if seed.seeding and seed.offer.root in listed:
-                    keys.setdefault(seed.seeding, listed[seed.offer.root])
-            return {seeding: seeding.status(host.now)["sent_bytes"] for seeding in keys}
+                    credited.setdefault(seed.seeding, listed[seed.offer.root])
+            return {seeding: round(seeding.served.total_bytes) for seeding in credited}
 
-        host, keys = self.host, dict[Seeding, str]()
-        counted = sent_bytes()
+        host, credited = self.host, dict[Seeding, str]()
+        counted = served_bytes()
         while True:
             try:
                 await host.sleep(USAGE_COUNT_INTERVAL_S)
             finally:
-                before, counted = counted, sent_bytes()
-                if used := [one for one in counted if counted[one] > before.get(one, 0)]:
+                before, counted = counted, served_bytes()
+                if used := [one for one in counted if counted[one] != before.get(one, 0)]:
                     totals = UsageTotals(host.load_saved_value(SAVED_USAGE_KEY))
                     for seeding in used:
-                        totals.add(keys[seeding], counted[seeding] - before.get(seeding, 0))
+                        totals.add(credited[seeding], counted[seeding] - before.get(seeding, 0))
                     host.save_value(SAVED_USAGE_KEY, totals.encode())
-            keys = {seeding: key for seeding, key in keys.items() if not seeding.closed}
+            credited = {seeding: key for seeding, key in credited.items() if not seeding.closed}
 
     async def _look_up_newest_pointer(self, uri: CatalogueUri) -> SignedEditionPointer | None:
         host, heard = self.host, list[SignedEditionPointer]()

@@ -1,8 +1,8 @@
 """The seeder's end of one connection: serves requested chunks, and announces changes in its pieces."""
 
 import math
-from collections import deque
-from collections.abc import Callable
+from collections import Counter, deque
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any
 
@@ -12,6 +12,7 @@ from lanternfish.swarm import bits, messages
 from lanternfish.swarm.messages import PARITY_PARCEL_OFFSET, DownloaderHello, DownloaderMessage, SeederMessage
 from lanternfish.swarm.packed_parcel import LabelledChunks
 from lanternfish.swarm.upload.piece_reader import PieceReader
+from lanternfish.swarm.upload.served_content import ServedContent
 from lanternfish.transport import Sender
 from lanternfish.wire import Malformed, Reader, parity
 from lanternfish.wire.sizes import CHUNK_SIZE
@@ -60,6 +61,7 @@ class UploadConnection:
         on_introduction: Callable[[bytes, float], None],
         on_queue: Callable[["UploadConnection", float], None],
         on_close: Callable[["UploadConnection", float], None],
+        served: ServedContent,
         uplink_wait_s: Callable[[float], float],
     ) -> None:
         hello = DownloaderHello.decode(established.hello)
@@ -77,6 +79,7 @@ class UploadConnection:
         self._on_queue = on_queue
         self._wait_message: bytes | None = None
         self._on_close = on_close
+        self._count = partial(served.count_chunks, hello.token)
         # The bitset of requested chunks that are not yet queued for sending, by parcel, oldest request first.
         self._wanted: dict[int, int] = {}
         self._plain_only: dict[int, None] = {}  # The parcels whose latest request forbids packing.
@@ -189,6 +192,8 @@ class UploadConnection:
     def close(self, now: float) -> None:
         if not self._closed:
             self._closed = True
+            self._discount(self._ready)
+            self._ready.clear()
             self._purge_timer.close()
             self._sender.close()
             self.circuit.close(now)
@@ -260,6 +265,7 @@ class UploadConnection:
             chunks = cancelled.get(int.from_bytes(message[1:4]), 0)
             return message[0] in _CHUNK_MESSAGES and bool(chunks >> message[4] & 1)
 
+        self._discount(filter(unwanted, self._ready))
         self._ready = deque(message for message in self._ready if not unwanted(message))
         self._sender.cancel_messages(unwanted)
         if self._hurried:
@@ -273,7 +279,15 @@ class UploadConnection:
         for number, chunks in [*queued, *self._wanted.items()]:
             wanted[number] = wanted.get(number, 0) | chunks
         self._wanted = {number: chunks for number, chunks in wanted.items() if chunks}
+        self._discount(self._ready)
         self._ready, self._hurried = deque(), []
+
+    def _discount(self, unsent: Iterable[bytes]) -> None:
+        """Takes back the count of chunks that were queued, and will not be sent after all."""
+        # A packed chunk's label begins with the number of chunks in its packing.
+        groups = Counter((one[1:4], one[5] if one[0] == SeederMessage.PACKED else 0) for one in unsent)
+        for (number, packed_chunks), chunks in groups.items():
+            self._count(int.from_bytes(number), -chunks, packed_chunks)
 
     def _remove_request(self, number: int, chunks: int) -> None:
         if left := self._wanted.get(number, 0) & ~chunks:
@@ -321,6 +335,7 @@ class UploadConnection:
         if self._seeds:
             self._piece_reader.taken |= 1 << number % PARITY_PARCEL_OFFSET
             self._knows_taken |= 1 << number % PARITY_PARCEL_OFFSET
+        queued = len(self._ready)
         if not isinstance(parcel, LabelledChunks):
             self._ready.extend(messages.encode_chunk_messages(number, parcel, chunks))
         elif chunks:
@@ -329,6 +344,7 @@ class UploadConnection:
             # The request lies wholly beyond the packing's end. The label alone tells the downloader so.
             [empty] = messages.encode_chunk_messages(number, parcel, wanted & -wanted, SeederMessage.PACKED)
             self._ready.append(empty + parcel.label)
+        self._count(number, len(self._ready) - queued, parcel[0] if isinstance(parcel, LabelledChunks) else 0)
 
     def _poll(self, now: float) -> bytes | None:
         payload = self._sender.next_payload(now)

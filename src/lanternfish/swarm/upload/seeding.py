@@ -18,6 +18,7 @@ from lanternfish.swarm import messages
 from lanternfish.swarm.messages import DownloaderHello
 from lanternfish.swarm.upload.connection import UploadConnection
 from lanternfish.swarm.upload.piece_reader import ParcelCache, PieceReader
+from lanternfish.swarm.upload.served_content import ServedContent
 from lanternfish.swarm.upload.waiting_line import WaitingLine
 from lanternfish.swarm.wait import WaitReason
 from lanternfish.wire import Malformed
@@ -228,6 +229,7 @@ class Seeding:
     ) -> None:
         self.source = source
         self.manifest = source.manifest
+        self.served = ServedContent(source.manifest)
         self.has_lost_files = False  # Set by an owner that has noticed so before any reader did.
         self.is_reported = True  # Cleared for a seeding that is no collection of the user's.
         self.on_closed: Callable[[float], object] = no_op_callback
@@ -364,6 +366,7 @@ class Seeding:
                 self._seeder.line.on_asked, self.manifest.uri, messages.chunk_count(self.manifest.total_bytes)
             ),
             on_close=self._on_close,
+            served=self.served,
             uplink_wait_s=self._seeder.uplink_wait_s,
         )
         if all(other.token != connection.token for other in self._connections):
@@ -385,6 +388,7 @@ class Seeding:
         self._seeder.remove(connection)
         if not self._connections:
             self._piece_reader.taken = 0
+            self.served.forget_downloaders()
 
     def _damaged(self, piece: int, now: float) -> None:
         self._damaged_pieces += 1
