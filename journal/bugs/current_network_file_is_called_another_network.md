@@ -6,9 +6,11 @@
 
 **Cause.** The file is compared only with the one that the home first saved.
 
-**Fix.** Open.
+**Fix.** A file or an invitation is of the home's network if it matches any set of directories in the chain that the home's
+signed list has verified. A home that has been off through both changes cannot know that yet, and has to run once without the
+file.
 
-**Test.** The project has none yet. The review's scene of this name shows it.
+**Test.** `test_a_home_knows_its_networks_file_after_any_number_of_changes` in `tests/runtime/test_network_file.py`.
 
 **Cost.** None.
 

@@ -6,9 +6,10 @@
 
 **Cause.** Relays without a common protocol are dropped from the list without a trace.
 
-**Fix.** Open.
+**Fix.** The list remembers the relays that it leaves out. `doctor`, and every wait that they cause, says how many there are
+and who has to upgrade.
 
-**Test.** The project has none yet. The review's scene of this name shows it.
+**Test.** `test_a_reader_who_can_use_no_relay_is_told_who_has_to_upgrade` in `tests/upgrade/test_mixed_network.py`.
 
 **Cost.** None.
 

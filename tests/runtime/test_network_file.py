@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from lab.rigs.directory import NETWORK, consensus_of, fake_relay
+from lab.rigs.directory import NETWORK, consensus_of, fake_relay, network_of
 from lanternfish.archive.invitation import Invitation
 from lanternfish.cli.options import CommonOptions
 from lanternfish.cli.process import NodeProcess
@@ -42,9 +42,11 @@ def test_a_file_with_one_directory_replaced_names_the_same_network_and_replaces_
     assert network_for_user(home, network([1, 2, 4])) == network([1, 2, 3])
 
 
-def save_list(home):
+def save_list(home, consensus=None):
     state = home.open_saved_state("user")
-    state.queue_for_saving({SAVED_CONSENSUS_KEY: consensus_of([fake_relay(0)]).encode_document()})
+    state.queue_for_saving(
+        {SAVED_CONSENSUS_KEY: (consensus or consensus_of([fake_relay(0)])).encode_document()}
+    )
     assert state.save()
 
 
@@ -154,3 +156,17 @@ def test_a_home_without_a_list_does_not_silently_ignore_a_named_file(home, capsy
     with contextlib.suppress(Refused):
         used = CommonOptions.network_if_configured.func(common)
         assert used == moved or capsys.readouterr().err or caplog.text
+
+
+def test_a_home_knows_its_networks_file_after_any_number_of_changes(tmp_path):
+    remember_network(home := Home(tmp_path), NETWORK)
+    second, third, fourth = map(network_of, ("abd", "abde", "adef"))
+    held = consensus_of([], successor=second)
+    held = consensus_of([], held.serial + 600, by="abd", network=second, successor=third, after=held)
+    held = consensus_of([], held.serial + 600, by="ade", network=third, successor=fourth, after=held)
+    save_list(home, held)
+    for named in second, third, fourth:
+        assert network_for_user(home, named) == NETWORK
+        assert join_by_invitation(Library(home), Invitation.create("Driftwood", named, {})) == NETWORK
+    with pytest.raises(Refused, match="another network"):
+        network_for_user(home, network_of("axy"))

@@ -9,6 +9,7 @@ from lab.internet import MBIT, Weather
 from lab.rigs.directory import directory_client, key_of, listing
 from lab.world import Original, World
 from lanternfish.cli import federation
+from lanternfish.cli.doctor import check_relay_counts
 from lanternfish.directory import versions
 from lanternfish.directory.authority.votes import Vote
 from lanternfish.directory.consensus import SignatureSubject
@@ -107,6 +108,20 @@ def test_no_circuit_goes_through_a_relay_with_no_protocol_in_common():
     records = directory_client(reader.machine).consensus.records
     assert all(any(record.startswith(key_of(relay)) for record in records) for relay in strangers)
     assert [relay.node.circuit_table._admitted for relay in strangers] == [0] * 4
+
+
+@pytest.mark.parametrize(
+    ("version", "advice"), [(2, "operators have yet to upgrade"), (4, "upgrade Lanternfish")]
+)
+def test_a_reader_who_can_use_no_relay_is_told_who_has_to_upgrade(version, advice):
+    world = World(1)
+    for relay in world.relays:
+        upgrade_relay(relay, ProtocolVersionRange(version, version))
+    world.sim.run(60)
+    reader = world.downloader(TALK)
+    world.sim.run(30)
+    assert advice in causes(reader.machine)
+    assert advice in check_relay_counts(directory_client(reader.machine).current).advice
 
 
 def test_a_seeder_with_no_protocol_in_common_is_passed_over_and_the_reader_is_told(monkeypatch):

@@ -21,7 +21,7 @@ from lanternfish.cli.options import SECONDS_PARAM_TYPE, CommonOptions, common
 from lanternfish.cli.output import print_json, print_notice, print_result
 from lanternfish.cli.process import NodeProcess, error_for_early_stop
 from lanternfish.compiled import COMPILED
-from lanternfish.directory import RelayList, Side
+from lanternfish.directory import RelayList
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.host import no_op_callback
 from lanternfish.link.probe import PathMtuProbe
@@ -36,7 +36,6 @@ LOW_DISK_SPACE_BYTES = 1_000_000_000
 SMALL_UDP_BUFFER_BYTES = 1_000_000
 COARSE_TIMER_S = 0.008
 TIMER_TRIALS = 5
-MIN_RELAYS_FOR_PUBLIC_SEEDERS = 3
 MIN_RELAYS_FOR_HIDDEN_SEEDERS = 8
 
 # The clock is reported as wrong if the newest relay list seems to be from further in the future, or further
@@ -347,7 +346,9 @@ def check_clock_skew(list_age: float) -> DiagnosticResult:
 def check_relay_counts(relays: RelayList) -> DiagnosticResult:
     count = len(relays.relays)
     advice = "The network needs more volunteers, on both sides."
-    if count < MIN_RELAYS_FOR_PUBLIC_SEEDERS or {relay.side for relay in relays.relays} != set(Side):
+    if relays.incompatibility_message:
+        advice = f"There would be more, but {relays.incompatibility_message}."
+    if not relays.can_reach_seeders:
         return DiagnosticResult(
             "relay list", "problem", f"{count} relays cannot make a circuit to a seeder", advice
         )

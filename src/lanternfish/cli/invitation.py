@@ -17,9 +17,8 @@ from lanternfish.cli.options import (
 )
 from lanternfish.cli.output import print_json, print_notice
 from lanternfish.daemon.remote import DaemonClient
-from lanternfish.directory import is_same_network
 from lanternfish.runtime import Refused
-from lanternfish.runtime.network_file import load_network_file
+from lanternfish.runtime.network_file import is_network_of_home, load_network_file
 
 if TYPE_CHECKING:
     from lanternfish.archive.invitation import Invitation
@@ -54,13 +53,13 @@ def join(
 
     invitation = joining.open_invitation(read_link_argument(source))
     named = common.named_network if common.network_file else None
-    if named and not is_same_network(named, invitation.network):
+    if named and not is_network_of_home(common.home, named, invitation.network):
         raise Refused(
             "This invitation is to another network than the one named with --network. Leave out"
             " --network to join the invitation's network."
         )
     own = None if leave_network else load_network_file(common.home)
-    if own and not is_same_network(own, invitation.network):
+    if own and not is_network_of_home(common.home, own, invitation.network):
         raise Refused(joining.OTHER_NETWORK_MESSAGE)
     _present(invitation)
     if own and own != invitation.network:

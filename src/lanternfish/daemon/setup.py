@@ -109,6 +109,8 @@ class SetupService:
     def _describe(self, invitation: Invitation) -> dict[str, Any]:
         current, followed = self._client.network, self._client.choices.catalogues
         is_same = current and is_same_network(current, invitation.network)
+        if self._client.is_connected and not is_same:
+            is_same = self._client.user_node.directory_client.consensus.is_of_network(invitation.network)
         return {
             "name": invitation.name,
             "fingerprint": invitation.fingerprint,

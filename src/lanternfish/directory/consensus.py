@@ -15,7 +15,7 @@ from enum import IntEnum
 from functools import cached_property
 
 from lanternfish.crypto import SIGNATURE_SIZE
-from lanternfish.directory.network import Network
+from lanternfish.directory.network import Network, is_same_network
 from lanternfish.directory.records import (
     EncodedRelayRecords,
     apply_records_diff,
@@ -251,6 +251,11 @@ class Consensus:
     def next_signers(self) -> Network:
         """The authorities that must sign the next consensus."""
         return self.header.successor or self.header.network
+
+    def is_of_network(self, named: Network) -> bool:
+        """Whether a network file names any of the sets of authorities that have led to this consensus."""
+        sets = [*(signed.header.network for signed in self.handovers), self.next_signers]
+        return any(is_same_network(one, named) for one in sets)
 
     def build_successor(
         self, signed: SignedHeader, records: EncodedRelayRecords, handovers: tuple[SignedHeader, ...] = ()

@@ -2,7 +2,7 @@
 
 import hashlib
 from bisect import bisect_left
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from enum import Enum
 from functools import cached_property
@@ -23,6 +23,7 @@ SUBNET_EXTENSION_TYPE = 128
 # The hash ring needs this many relays, for one collection's replicas and their reserves. If there are fewer
 # stable relays, unstable relays make up the number.
 MIN_RING_RELAYS = 8
+MIN_RELAYS_FOR_PUBLIC_SEEDERS = 3
 
 
 class Side(Enum):
@@ -123,7 +124,10 @@ class RelayList:
         shared_random: SharedRandom = NO_SHARED_RANDOM,
         went_back: bool = False,
         counter: int = 0,
+        incompatible: Sequence[Relay] = (),
     ) -> None:
+        """`incompatible` are listed too, but share no version of the protocol with this release."""
+        self._incompatible = incompatible
         self.serial = serial
         self.counter = counter
         self.went_back = went_back  # Whether an earlier consensus bore a later date, under wrong clocks.
@@ -135,6 +139,24 @@ class RelayList:
         self._outbound_by_id = {relay.id: relay for relay in self.outbound}
         # A cache of the sorted hash rings, by the shared random value that orders each.
         self._rings: dict[bytes, list[tuple[bytes, Relay]]] = {}
+
+    @property
+    def can_reach_seeders(self) -> bool:
+        has_both_sides = all(any(relay.side is side for relay in self.relays) for side in Side)
+        return has_both_sides and len(self.relays) >= MIN_RELAYS_FOR_PUBLIC_SEEDERS
+
+    @cached_property
+    def incompatibility_message(self) -> str | None:
+        """Says how many listed relays this release cannot use, and who has to upgrade."""
+        if not self._incompatible:
+            return None
+        are_older = any(
+            one.protocols.newest < SUPPORTED_PROTOCOL_VERSIONS.oldest for one in self._incompatible
+        )
+        advice = "their operators have yet to upgrade" if are_older else "upgrade Lanternfish to use them"
+        return (
+            f"this release shares no protocol with {len(self._incompatible)} of the listed relays: {advice}"
+        )
 
     def get_reachable(self, id: bytes) -> Relay | None:
         """Returns the relay with the given id, unless it is unknown or outbound-only."""

@@ -12,14 +12,14 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from lanternfish.archive.invitation import INVITATION_PREFIX, Invitation
-from lanternfish.directory import Network, is_same_network
+from lanternfish.directory import Network
 from lanternfish.library.library import Library, add_subscription
 from lanternfish.library.records import SINGLE_ROW_KEY
 from lanternfish.library.validation import errors_as_refusals, format_as_sentence
 from lanternfish.manifest.share_uri import MAX_LINK_TEXT_CHARACTERS, mentions_scheme
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import NETWORK_FILE_NAME
-from lanternfish.runtime.network_file import load_network_file, remembered_network
+from lanternfish.runtime.network_file import is_network_of_home, load_network_file, remembered_network
 from lanternfish.system.text import decode_leniently
 
 OTHER_NETWORK_MESSAGE = (
@@ -58,7 +58,7 @@ def join_by_invitation(
         with errors_as_refusals(), library.database.transaction() as draft:
             current = remembered_network(home) if leave else load_network_file(home)
             if not leave:
-                if any(own and not is_same_network(own, network) for own in (current, running_on)):
+                if any(own and not is_network_of_home(home, own, network) for own in (current, running_on)):
                     raise Refused(OTHER_NETWORK_MESSAGE)
                 network = current or running_on or network
             for uri in invitation.catalogues:

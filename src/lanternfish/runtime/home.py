@@ -158,10 +158,14 @@ class Home:
 
     def time_of_saved_list(self, network: Network) -> int:
         """Returns the Unix time of the user's list of relays, or 0 unless this network has signed it."""
+        return self.saved_list(network).serial
+
+    def saved_list(self, network: Network) -> Consensus:
+        """Returns the user's list of relays, or an empty one unless this network has signed it."""
         document = SavedState(self.path / "user.db").read_value(SAVED_CONSENSUS_KEY) or b""
         with contextlib.suppress(Malformed):
-            return Consensus.empty(network).parse_and_verify_next(document).serial
-        return 0
+            return Consensus.empty(network).parse_and_verify_next(document)
+        return Consensus.empty(network)
 
     def load_or_create_secret(self, role: str) -> bytes:
         """Returns the secret key for a role, which is generated on first use and never replaced."""

@@ -42,6 +42,11 @@ def adds_addresses(home: Home, own: Network, named: Network) -> bool:
     return not home.time_of_saved_list(own)
 
 
+def is_network_of_home(home: Home, own: Network, named: Network) -> bool:
+    """Whether `named` is the network of the home's own file, before or after any change of directories."""
+    return is_same_network(own, named) or home.saved_list(own).is_of_network(named)
+
+
 def network_for_user(home: Home, named: Network) -> Network:
     """Returns the network that a user of this home runs on. Raises Refused if `named` is a different one.
 
@@ -49,7 +54,7 @@ def network_for_user(home: Home, named: Network) -> Network:
     """
     if not (own := remembered_network(home)):
         return named
-    if not is_same_network(own, named):
+    if not is_network_of_home(home, own, named):
         raise Refused(
             "This home is on another network than the one that was named. Use another home for that one,"
             " with --home, or move this one with `lanternfish join --leave-network INVITATION`."

@@ -204,8 +204,9 @@ class DirectoryClient:
         For a user, the list omits relays that share no protocol version with this release, and those
         that have changed sides.
         """
-        relays = list(self._relays.values())
+        relays, incompatible = list(self._relays.values()), list[Relay]()
         if self._is_user:
+            incompatible = [r for r in relays if not r.protocols.overlaps(SUPPORTED_PROTOCOL_VERSIONS)]
             relays = (
                 []
                 if self.upgrade_advice.mandatory_upgrade_message
@@ -214,7 +215,7 @@ class DirectoryClient:
             relays = self._seen_sides.without_changed_sides(relays)
         header = self.consensus.header
         went_back = FURTHEST_SERIAL_EXTENSION_TYPE in header.extensions
-        return RelayList(header.serial, relays, header.shared_random, went_back, header.counter)
+        return RelayList(header.serial, relays, header.shared_random, went_back, header.counter, incompatible)
 
     def _publish(self, now: float) -> None:
         self._host.save_value(SAVED_CONSENSUS_KEY, self.consensus.encode_document())

@@ -89,9 +89,11 @@ class Connectivity:
         """A message for the user that says why no consensus is available or usable, or None."""
         if self._held.current and self.is_ipv4_silent:
             return IPV4_SILENT_MESSAGE
-        if self._held.current:
-            advice = self._held.consensus.header.advice
-            return NO_RELAY_ANSWERS_MESSAGE if self.is_offline else advice.mandatory_upgrade_message
+        if listed := self._held.current:
+            obstacle = self._held.consensus.header.advice.mandatory_upgrade_message
+            if listed.incompatibility_message and not (obstacle or listed.can_reach_seeders):
+                obstacle = listed.incompatibility_message
+            return NO_RELAY_ANSWERS_MESSAGE if self.is_offline else obstacle
         if self.is_kept_waiting and self.silent_rounds and not self.busy_rounds:
             return (
                 "a directory can be reached, but gives out no list yet: after a restart, it waits until a"
