@@ -6,9 +6,10 @@
 
 **Cause.** It judges by the stored pointer, and the newer one could not be stored.
 
-**Fix.** Open.
+**Fix.** A subscriber is behind if it has heard of any newer pointer, stored or not. The update fails with the disk's error,
+and `newest_edition` is that pointer's.
 
-**Test.** An expected failure in `tests/client/test_open_bugs.py`.
+**Test.** `test_an_update_that_cannot_store_the_newest_edition_fails` in `tests/client/test_citing.py`.
 
 **Cost.** None.
 

@@ -6,10 +6,21 @@
 
 **Cause.** A name in a link has no length, end mark or checksum.
 
-**Fix.** Open.
+**Fix.** A new lasting link's letters hold a checksum of its name, path and page (`manifest/link_tails.py`). It is mended
+wherever it is broken, also by the space that a browser's field makes of a line break, and refused wherever it is cut. Names
+without a checksum are read in every way that their line breaks allow. The catalogue chooses among the readings of a name.
+Two that are both listed, two readings of a path, and two different links in one text are refused. `get -` no longer drops
+the lines that arrive with a first line that is a whole link.
 
-**Test.** An expected failure in `tests/client/test_open_bugs.py`.
+A link without a checksum that is cut exactly where a shorter name ends is that name's link, letter for letter, so nothing
+can refuse it.
 
-**Cost.** None.
+**Test.** `test_a_lasting_link_is_refused_wherever_it_is_cut` and the four after it in `tests/manifest/test_citation.py`;
+`test_the_catalogue_shows_where_a_link_without_a_checksum_ends` in `tests/client/test_citing.py`.
 
-**Failed attempts.** None.
+**Cost.** A lasting link is six letters longer, and 0.2.0 refuses the new ones. A name cannot be changed by hand. In prose,
+an unchecked path that ends a line is refused if the next line begins with a word.
+
+**Failed attempts.** None was built. A checksum at the end would be cut off with the name, and leave a valid link of 0.2.0.
+One over the name alone would let a cut path lead to a folder. Refusing every old link whose name begins another would end
+the citations of `box1` beside `box10`.

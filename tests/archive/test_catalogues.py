@@ -389,7 +389,7 @@ def test_a_slow_mirror_waits_for_long_manifests(world, monkeypatch, thin):
         mirror.machine.node.set_rate_limits(None, rate / 4)
     world.sim.run_until(lambda: mirror.machine.reported("mirrored"), 900)
     assert all(map(mirror.has, boxes))
-    assert len(mirror.machine.reported("manifest")) == 1 + len(boxes)
+    assert len(mirror.machine.reported("manifest")) == len(boxes)
 
 
 @pytest.mark.parametrize("content", [b"not JSON", b" " * 100_000 + listing(MAPS).encode()], ids=len)

@@ -2,12 +2,15 @@
 
 import csv
 import io
+import json
+from pathlib import Path
 
 import pytest
 from playwright.sync_api import expect
 
 from lanternfish.api import Lanternfish, Refused
 from lanternfish.manifest import Manifest
+from lanternfish.manifest.citation import Citation
 from tests.cli.browser import button, click, open_link, page, visit  # noqa: F401
 from tests.store.rig import contents, put, rot
 
@@ -23,9 +26,10 @@ def test_a_program_publishes_and_another_searches_chooses_and_follows_a_correcti
 ):
     voices, maps = put(archivist.folder / "voices", VOICES), put(archivist.folder / "maps", {"a": b"a"})
     with Lanternfish(archivist.home, network_file) as owner, Lanternfish(reader.home, network_file) as node:
-        about = {voices: {"title": "Harbour voices", "subject": ["Docks"]}}
+        about = {voices: {"title": "Harbour voices", "subject": ["Docks"], "date": "1894"}}
         node.subscribe(catalogue := owner.publish(voices, title="Harbour", descriptions=about))
         [first] = node.search("harb", subject="Docks")
+        assert node.search(creator=None, decade=1890) == [first] and not node.search(decade=1900)
         assert (first.title, first.files, first.catalogue) == ("Harbour voices", 3, catalogue)
         assert dict(node.files(first.link)) == {name: len(content) for name, content in VOICES.items()}
         assert contents(node.get(first.link, reader.folder / "a", only=["*.txt"])) == {
@@ -90,7 +94,7 @@ def test_the_page_cites_a_file_follows_that_link_and_tells_of_a_replaced_edition
     button(page, "Copy lasting link").last.click()
     expect(button(page, "Copied")).to_be_visible()
     cited = page.evaluate("navigator.clipboard.readText()")
-    assert cited == f"{first['lasting_link']}/side%20a/notes.txt"
+    assert Citation.find(cited) == Citation.find(f"{first['lasting_link']}/side%20a/notes.txt")
 
     put(voices, {"side a/notes.txt": b"right!"})
     archivist.ask("catalogue", "publish", "--keep")
@@ -143,3 +147,20 @@ def test_verify_checks_every_path_before_it_waits_for_a_repair(archivist, reader
     checking.wait_for("checked", lambda entry: entry["intact"])
     assert [entry["intact"] for entry in checking.said("checked")] == [False, True]
     assert checking.process.poll() is None
+
+
+def test_getting_a_lasting_link_reports_only_its_collection_as_saved(reader, archivist):
+    archivist.daemon()
+    archivist.ask(
+        "catalogue", "publish", put(archivist.folder / "maps", {"quay": b"A map"}), "--title=Harbour"
+    )
+    done = reader.run("get", archivist.ask("catalogue", "browse")["lasting_link"], "--to", "room", "--json")
+    events = map(json.loads, done.stdout.splitlines())
+    assert [Path(one["path"]).name for one in events if one["event"] == "saved"] == ["maps"]
+
+
+def test_a_piped_link_that_is_broken_just_before_its_path_still_names_one_file(reader, archivist):
+    archivist.daemon()
+    link = archivist.ask("share", put(archivist.folder / "voices", VOICES))["link"]
+    listed = reader.run("files", "-", "--json", stdin=f"{link}\n/index\n").stdout.splitlines()
+    assert [one["path"] for one in map(json.loads, listed) if one["event"] == "file"] == ["index"]

@@ -1,28 +1,13 @@
 """Open bugs that the real commands show. Once one is fixed, its test joins those of its command."""
 
-import json
-from pathlib import Path
-
 import pytest
 
 from tests.cli.test_without_udp import firewall, link, proxy  # noqa: F401
 from tests.open_bugs import open_bug
-from tests.store.rig import put
 
 # ruff: noqa: F811
 
 pytestmark = pytest.mark.slow
-
-
-@open_bug("lasting_link_reports_a_false_saved")
-def test_getting_a_lasting_link_reports_only_its_collection_as_saved(reader, archivist):
-    archivist.daemon()
-    archivist.ask(
-        "catalogue", "publish", put(archivist.folder / "maps", {"quay": b"A map"}), "--title=Harbour"
-    )
-    done = reader.run("get", archivist.ask("catalogue", "browse")["lasting_link"], "--to", "room", "--json")
-    events = map(json.loads, done.stdout.splitlines())
-    assert [Path(one["path"]).name for one in events if one["event"] == "saved"] == ["maps"]
 
 
 @open_bug("seeder_is_told_nothing_is_seeded_after_udp_returns")

@@ -1,16 +1,21 @@
 """Lasting links, older editions on mirrors, and the totals that an archivist sees."""
 
+import shutil
 from random import Random
 
 import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
+from lanternfish.client.tasks.announcing import POINTER_LOOKUP_GRACE_S
 from lanternfish.client.tasks.citations import resolve_link
 from lanternfish.library.lineage import last_published_catalogue
+from lanternfish.library.usage import SAVED_USAGE_KEY, UsageTotals
 from lanternfish.manifest.citation import Citation
 from lanternfish.runtime import Refused
 from tests.client.test_newer_editions import publish
 from tests.client.test_reconciling import served
+from tests.daemon.test_reading_room import publish as publish_papers
+from tests.manifest.test_citation import as_printed_by_0_2
 from tests.store.rig import put
 
 
@@ -26,7 +31,7 @@ def test_a_lasting_link_follows_corrections_and_outlasts_its_publisher(owner, re
     exact = reader.call("resolve", link=old)
     assert (exact["link"], exact["newer_link"]) == (old, found["link"])
     with pytest.raises(Refused, match="lists no collection named 'Maps'"):
-        reader.call("resolve", link=cited.replace("Manuals", "Maps"))
+        reader.call("resolve", link=reader.call("cite", link=old, **place | {"name": "Maps"}))
 
     owner.do("publish", keep=True, title="Never fetched")
     owner.kill()
@@ -99,20 +104,14 @@ def test_an_exclusion_takes_effect_even_if_the_edition_to_end_is_mistaken(owner,
 
 
 def test_what_is_served_is_counted_coarsely_across_editions_and_restarts(world, owner, reader):
-    sent = 0
     for edition in range(2):
         link = publish(owner, reader, {"tape": Random(edition).randbytes(300_000)})
         reader.do("get", link=link, to=str(reader.folder / str(edition)))
         world.sim.run(2)
-        [task] = owner.client.transfers.values()
-        sent += task.activity_status(world.sim.now)["sent_bytes"]
     world.sim.run(65)
     owner.start()
     [used] = owner.call("usage").values()
-    assert sent >= 600_000 and used == {
-        "served_bytes": float(f"{sent:.2g}"),
-        "downloads": round(sent / 300_000),
-    }
+    assert used == {"served_bytes": 600_000, "downloads": 2}
     assert owner.call("export").endswith(f",300000,{used['served_bytes']},{used['downloads']}\r\n")
 
 
@@ -138,3 +137,112 @@ def test_a_lasting_link_takes_a_mirrors_edition_if_nobody_serves_the_newest(worl
     for follower in reader, SimulatedDaemon(world, tmp_path / "newcomer"):
         found = follower.run(resolve_link(follower.client, Citation.find(cited), None), 200)
         assert found.link == corrected != old
+
+
+def downloads_counted(owner):
+    owner.sim.run(75)
+    totals = UsageTotals(owner.client.host.load_saved_value(SAVED_USAGE_KEY))
+    return [one["downloads"] for one in totals.describe_all(owner.client.choices).values()]
+
+
+def test_a_packed_download_counts_as_a_whole_one(owner, reader):
+    put(owner.folder / "papers", {"census": b"Harbour Street, docker\n" * 100_000})
+    reader.do("get", link=publish_papers(owner)[1], to=str(reader.folder))
+    assert downloads_counted(owner) == [1]
+
+
+def test_what_a_mirror_fetches_together_is_counted(owner, reader):
+    boxes = [str(put(owner.folder / f"box{n}", {"letter": Random(n).randbytes(20_000)})) for n in range(32)]
+    catalogue = owner.do("publish", paths=boxes, title="Harbour", public=True)["link"]
+    reader.do("mirror", link=catalogue, to=str(reader.folder / "mirror"), public=True)
+    assert downloads_counted(owner) == [1] * 32
+
+
+def test_a_lasting_link_that_is_broken_in_its_name_leads_to_no_other_collection(owner):
+    paths = [str(put(owner.folder / name, {"index": name.encode()})) for name in ("maps", "maps-1890")]
+    done = owner.do("publish", paths=paths, title="Harbour")
+    link = {one["name"]: one["link"] for one in owner.call("search")["collections"]}["maps-1890"]
+    cited = owner.call("cite", link=link, catalogue=done["link"], name="maps-1890")
+    assert owner.call("resolve", link=cited.replace("/maps", "/maps\n"))["link"] == link
+
+
+def test_a_former_publisher_is_told_that_its_held_edition_was_used(owner):
+    catalogue, link = publish_papers(owner)
+    owner.call("remove", id=owner.client.choices.publications()[0])
+    assert owner.call("resolve", link=owner.call("cite", link=link, catalogue=catalogue, name="papers"))[
+        "notice"
+    ]
+
+
+def test_an_update_that_cannot_store_the_newest_edition_fails(owner, reader):
+    reader.stream("update_catalogues", links=[catalogue := publish_papers(owner)[0]])
+    publish_papers(owner, "letters")
+    reader.full = True
+    with pytest.raises(Refused):
+        reader.stream("update_catalogues", links=[catalogue], patience=20)
+    assert [one for one in reader.events if one["event"] == "outdated" and one["newest_edition"]]
+
+
+@pytest.mark.parametrize("size", [10, 5000, 100_000])
+def test_each_download_of_a_small_collection_counts_once(world, owner, tmp_path, size):
+    folder = put(owner.folder / "notes", {"note": Random(1).randbytes(size)})
+    owner.do("publish", paths=[str(folder)], title="Harbour")
+    for reader in (SimulatedDaemon(world, tmp_path / name) for name in "abc"):
+        reader.do("get", link=owner.client.choices.published_edition.listings[0].link, to=str(reader.folder))
+    assert downloads_counted(owner) == [3]
+
+
+def test_the_catalogue_shows_where_a_link_without_a_checksum_ends(owner):
+    paths = [
+        str(put(owner.folder / name, {"index": name.encode()})) for name in ("box1", "box10", "Odd scans")
+    ]
+    catalogue = owner.do("publish", paths=paths, title="Harbour")["link"]
+    links = {one["name"]: one["link"] for one in owner.call("search")["collections"]}
+    cited = owner.call("cite", link=links["box1"], catalogue=catalogue, name="box1")
+    head = as_printed_by_0_2(Citation.find(cited)).removesuffix("box1")
+    meanings = {
+        "box1": "box1",
+        "box1\nYours, Ben": "box1",
+        "box10 has it": "box10",
+        "Odd%20sc ans": "Odd scans",
+    }
+    for tail, name in meanings.items():
+        assert owner.call("resolve", link=head + tail)["link"] == links[name]
+    for tail in "box1\n0", "box1 0", "box1/in\ndex has it":
+        with pytest.raises(Refused, match="not clear where this link ends"):
+            owner.call("resolve", link=f"See {head}{tail}")
+
+
+@pytest.mark.parametrize(
+    "place", [{"name": "a\ud800"}, {"path": "a/\udcff"}, {"name": "a/b"}, {"path": "../a"}]
+)
+def test_no_link_is_made_that_could_not_be_read_back(owner, place):
+    catalogue, link = publish_papers(owner)
+    with pytest.raises(Refused, match="No link can name"):
+        owner.call("cite", link=link, catalogue=catalogue, **{"name": "papers"} | place)
+
+
+def test_fetching_a_catalogue_reports_no_download(owner, reader):
+    catalogue, link = publish_papers(owner)
+    reader.call("resolve", link=owner.call("cite", link=link, catalogue=catalogue, name="papers"))
+    assert {"progress", "saved"}.isdisjoint(one["event"] for one in reader.events)
+
+
+def test_a_former_public_publisher_finds_the_edition_of_its_new_computer(world, owner, tmp_path):
+    catalogue, link = publish_papers(owner, public=True)
+    owner.call("remove", id=owner.client.choices.publications()[0])
+    successor = SimulatedDaemon(world, tmp_path / "successor")
+    successor.home.mkdir(exist_ok=True)
+    shutil.copy(owner.home / "catalogue.key", successor.home)
+    with pytest.raises(Refused, match="newer"):
+        publish_papers(successor, "letters", public=True)
+    _, newer = publish_papers(successor, "letters", public=True, all_new_files=True)
+    found = owner.call("resolve", link=owner.call("cite", link=link, catalogue=catalogue, name="letters"))
+    assert (found["link"], found["notice"]) == (newer, None)
+
+
+def test_a_short_patience_does_not_cut_the_wait_for_slower_ring_relays(owner, reader):
+    reader.stream("update_catalogues", links=[catalogue := publish_papers(owner)[0]])
+    began = reader.sim.now
+    reader.stream("update_catalogues", links=[catalogue], patience=3)
+    assert reader.sim.now - began >= POINTER_LOOKUP_GRACE_S

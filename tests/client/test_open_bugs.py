@@ -1,65 +1,12 @@
 """Open bugs that simulated daemons show. Once one is fixed, its test joins those of its module."""
 
-from random import Random
-
-import pytest
-
 from lanternfish.client.download_queue import DownloadQueue
 from lanternfish.daemon.page.gateway import _LOCAL_HOST
-from lanternfish.library.usage import SAVED_USAGE_KEY, UsageTotals
 from lanternfish.runtime import Refused
 from tests.daemon.test_player import read
 from tests.daemon.test_reading_room import FILES, follow, listed, publish
 from tests.open_bugs import open_bug
 from tests.store.rig import put
-
-
-def downloads_counted(owner):
-    owner.sim.run(75)
-    totals = UsageTotals(owner.client.host.load_saved_value(SAVED_USAGE_KEY))
-    return [one["downloads"] for one in totals.describe_all(owner.client.choices).values()]
-
-
-@open_bug("usage_misses_packed_downloads")
-def test_a_packed_download_counts_as_a_whole_one(owner, reader):
-    put(owner.folder / "papers", {"census": b"Harbour Street, docker\n" * 100_000})
-    reader.do("get", link=publish(owner)[1], to=str(reader.folder))
-    assert downloads_counted(owner) == [1]
-
-
-@open_bug("usage_misses_what_mirrors_fetch")
-def test_what_a_mirror_fetches_together_is_counted(owner, reader):
-    boxes = [str(put(owner.folder / f"box{n}", {"letter": Random(n).randbytes(20_000)})) for n in range(32)]
-    catalogue = owner.do("publish", paths=boxes, title="Harbour", public=True)["link"]
-    reader.do("mirror", link=catalogue, to=str(reader.folder / "mirror"), public=True)
-    assert all(downloads_counted(owner))
-
-
-@open_bug("wrapped_lasting_link_gets_another_collection")
-def test_a_lasting_link_that_is_broken_in_its_name_leads_to_no_other_collection(owner):
-    paths = [str(put(owner.folder / name, {"index": name.encode()})) for name in ("maps", "maps-1890")]
-    done = owner.do("publish", paths=paths, title="Harbour")
-    link = {one["name"]: one["link"] for one in owner.call("search")["collections"]}["maps-1890"]
-    cited = owner.call("cite", link=link, catalogue=done["link"], name="maps-1890")
-    assert owner.call("resolve", link=cited.replace("/maps", "/maps\n"))["link"] == link
-
-
-@open_bug("old_computer_resolves_a_lasting_link_to_the_old_edition")
-def test_a_former_publisher_is_told_that_its_held_edition_was_used(owner):
-    catalogue, link = publish(owner)
-    owner.call("remove", id=owner.client.choices.publications()[0])
-    assert owner.call("resolve", link=owner.call("cite", link=link, catalogue=catalogue, name="papers"))[
-        "notice"
-    ]
-
-
-@open_bug("update_on_a_full_disk_calls_old_edition_newest", pytest.fail.Exception)
-def test_an_update_that_cannot_store_the_newest_edition_fails(owner, reader):
-    reader.stream("update_catalogues", links=[catalogue := publish(owner)[0]])
-    publish(owner, "letters")
-    reader.full = True
-    with pytest.raises(Refused):
-        reader.stream("update_catalogues", links=[catalogue], patience=20)
 
 
 @open_bug("gateway_hangs_after_a_correction")

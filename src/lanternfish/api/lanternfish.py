@@ -252,10 +252,10 @@ class Lanternfish:
         """Fetches the newest edition of every followed catalogue, including an invitation's."""
         self._update([*self._client.library.database.read_snapshot().catalogues], only_followed=True)
 
-    def search(self, words: str = "", **filters: str) -> list[CollectionInfo]:
+    def search(self, words: str = "", **filters: str | int | None) -> list[CollectionInfo]:
         """Searches the followed catalogues on this machine, best match first.
 
-        The filters are `creator`, `subject`, `language`, `rights` and `decade`.
+        The filters are `creator`, `subject`, `language`, `rights` and `decade`. None sets no filter.
         """
         from lanternfish.api.searching import search_catalogues
 
@@ -276,7 +276,8 @@ class Lanternfish:
                     warnings.warn(f"Some catalogues are not searched. {error}", stacklevel=2)
         if not has_any():
             self._update(awaited())
-        return search_catalogues(database, words, filters)
+        stated = {name: str(value) for name, value in filters.items() if value is not None}
+        return search_catalogues(database, words or "", stated)
 
     def publish(
         self,

@@ -139,7 +139,7 @@ class SearchIndex:
         conditions: list[tuple[str, tuple[str | bytes, ...]]] = [
             (
                 "+rowid IN (SELECT row FROM facets WHERE name = ? AND folded = ?)",
-                (name, _folded(_plain(value))),
+                (name, _folded(_plain(f"{value}s" if name == "decade" and value.isdigit() else value))),
             )
             for name, value in (filters or {}).items()
         ]

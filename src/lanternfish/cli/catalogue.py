@@ -207,18 +207,18 @@ def fetch_newest_editions(
     outdated: list[Event] = []
 
     def show(event: Event, now: float) -> None:
-        """Reports outdated catalogues and network delays, and hides the editions' download events."""
         if event["event"] == "outdated":
             outdated.append(event)
-        elif event["event"] == "waiting" and "link" not in event:
+        else:
             print_event(event, now)
 
     request = UpdateCatalogues([*map(str, links)], patience, only_followed)
     try:
         done = run_one_shot_request(common, "catalogue", request, limits, show)
     finally:
+        unrecorded = {event["link"]: event.get("newest_edition") for event in outdated}
         for known in filter(None, map(_subscriptions(common).get, links)):
-            _show_heading(common, known)
+            _show_heading(common, known, unrecorded.get(str(known.uri)))
         for event in outdated:
             print_event(event, 0)
     if not done:
@@ -258,7 +258,8 @@ def _chosen(common: CommonOptions, which: str | None) -> list["Subscription"]:
     raise Refused(f"No catalogue of yours matches {which!r}. See them with `lanternfish catalogue list`.")
 
 
-def _show_heading(common: CommonOptions, subscription: "Subscription") -> None:
+def _show_heading(common: CommonOptions, subscription: "Subscription", unrecorded: int | None = None) -> None:
+    """`unrecorded` is the date of a newer edition than the home has been able to record."""
     link, document = subscription.uri, subscription.catalogue
     if common.json:
         print_json(
@@ -270,7 +271,7 @@ def _show_heading(common: CommonOptions, subscription: "Subscription") -> None:
                 "publisher": document and document.publisher,
                 "collections": document and len(document.collections),
                 "edition": subscription.version and _time(subscription.version),
-                "newest_edition": _time(subscription.newest.version),
+                "newest_edition": unrecorded or _time(subscription.newest.version),
                 "news": subscription.news and subscription.news.counts_by_kind(),
             }
         )
@@ -289,8 +290,8 @@ def _show_heading(common: CommonOptions, subscription: "Subscription") -> None:
         news := [f"{n:,} {what}" for what, n in subscription.news.counts_by_kind().items() if n]
     ):
         print_result(f"  Since the edition that you had before: {', '.join(news)}")
-    if not subscription.has_newest_edition:
-        newest = describe_time(_time(subscription.newest.version))
+    if unrecorded or not subscription.has_newest_edition:
+        newest = describe_time(unrecorded or _time(subscription.newest.version))
         print_result(f"  There is a newer edition, of {newest}, that has not arrived")
     print_result(f"  {link}")
 

@@ -7,13 +7,14 @@ A setting is an option that can also be given in the environment or in the home'
 import contextlib
 import functools
 import glob
+import io
 import os
 import sys
 import tomllib
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, cast
 
 import click
 from click.core import ParameterSource
@@ -66,9 +67,12 @@ def read_link_argument(argument: str) -> str:
     from lanternfish.manifest.share_uri import MAX_LINK_TEXT_CHARACTERS, is_whole_uri
 
     # A person, or a program that keeps its pipe open, is not kept waiting after a line that is just a link.
-    content = sys.stdin.buffer.readline(MAX_LINK_TEXT_CHARACTERS)
-    if not (sys.stdin.isatty() or is_whole_uri(decode_leniently(content))):
-        content += sys.stdin.buffer.read(4 * MAX_LINK_TEXT_CHARACTERS)
+    # The lines that came with that one are read too, since the link may go on in them.
+    stdin, content = cast(io.BufferedIOBase, sys.stdin.buffer), b""
+    while b"\n" not in content and (more := stdin.read1(MAX_LINK_TEXT_CHARACTERS - len(content))):
+        content += more
+    if not (sys.stdin.isatty() or is_whole_uri(decode_leniently(content).partition("\n")[0])):
+        content += stdin.read(4 * MAX_LINK_TEXT_CHARACTERS)
     return decode_leniently(content).strip()
 
 

@@ -113,7 +113,7 @@ def get(
     if only and link.path:
         raise click.UsageError("This link names a file or folder already, so it takes no --only.")
     request = DownloadRequest(
-        str(Citation(_exact_link(common, link, limits), link.path)),
+        str(Citation(*_resolve(common, link, limits))),
         os.path.abspath(to),
         only=[*only],
         seed=seed,
@@ -131,8 +131,8 @@ def get(
         perform_transfers(common, "get", [request], limits, show)
 
 
-def _exact_link(common: CommonOptions, cited: "Citation", limits: "Limits") -> "ShareUri":
-    """Returns the edition for which a link stands, and says if a followed catalogue has replaced it."""
+def _resolve(common: CommonOptions, cited: "Citation", limits: "Limits") -> "tuple[ShareUri, str | None]":
+    """Returns the edition and the path for which a link stands, and says if it has been replaced."""
     from lanternfish.library.database import Database
     from lanternfish.library.requests import LookUpCollection
     from lanternfish.library.subscriptions import SubscriptionTable, describe_replacement
@@ -146,7 +146,7 @@ def _exact_link(common: CommonOptions, cited: "Citation", limits: "Limits") -> "
                 print_event(
                     {"event": "replaced", "link": str(uri), "newer_link": newer.link, "message": message}, 0
                 )
-        return uri
+        return uri, cited.path
 
     def show(event: Event, now: float) -> None:
         print_event(event, now)
@@ -155,9 +155,10 @@ def _exact_link(common: CommonOptions, cited: "Citation", limits: "Limits") -> "
             if event.get("notice"):
                 print_notice(event["notice"])
 
-    if not run_one_shot_request(common, "catalogue", LookUpCollection(str(cited)), limits, show):
+    request = LookUpCollection(cited.unclear_text or str(cited))
+    if not run_one_shot_request(common, "catalogue", request, limits, show):
         raise Refused("Stopped before the catalogue arrived. Run the same command again.")
-    return ShareUri.parse(found[-1]["link"])
+    return ShareUri.parse(found[-1]["link"]), found[-1].get("path")
 
 
 @click.command()
@@ -219,6 +220,7 @@ def files(common: CommonOptions, link: "Citation", limits: "Limits") -> None:
     from lanternfish.manifest.names import is_within, shown
 
     print_event, absent = print_event_json if common.json else EventPrinter(), list[str]()
+    uri, within = _resolve(common, link, limits)
 
     def show(event: Event, now: float) -> None:
         if event["event"] != "listed":
@@ -227,10 +229,10 @@ def files(common: CommonOptions, link: "Citation", limits: "Limits") -> None:
         listed = [
             (index, *one)
             for index, one in enumerate(event["files"])
-            if not link.path or is_within(one[0], link.path)
+            if not within or is_within(one[0], within)
         ]
         if not listed:
-            absent.append(f"{event['name']} has no file or folder {shown(link.path)}.")
+            absent.append(f"{event['name']} has no file or folder {shown(within)}.")
             return
         for index, path, size in listed:
             if common.json:
@@ -240,9 +242,7 @@ def files(common: CommonOptions, link: "Citation", limits: "Limits") -> None:
         if not common.json:
             print_notice(f"{format_size(sum(size for *_, size in listed)):>9}  in all, in {event['name']}")
 
-    if not run_one_shot_request(
-        common, "files", ListFiles(str(_exact_link(common, link, limits))), limits, show
-    ):
+    if not run_one_shot_request(common, "files", ListFiles(str(uri)), limits, show):
         raise error_for_early_stop("Stopped before the list of files arrived. Run the same command again.")
     if absent:
         raise Refused(absent[0])
@@ -264,7 +264,7 @@ def ping(common: CommonOptions, link: "Citation", interval: float) -> None:
         has_answered |= event["event"] == "pong"
         print_event(event, now)
 
-    uri = _exact_link(common, link, Limits())
+    uri, _ = _resolve(common, link, Limits())
     # Always ping from this process. In the daemon, the probes would queue behind its transfers, which would
     # distort the measurement.
     run_on_in_process_node(common, "ping", Limits(), show, one_shot=partial(one_shots.ping, uri, interval))

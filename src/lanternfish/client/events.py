@@ -151,10 +151,11 @@ class EditionPublished(_Event, tag="published", frozen=True):
 
 
 class OutdatedEditionOffered(_Event, tag="outdated", frozen=True):
-    """The network offered only an older edition of a catalogue than the one already known."""
+    """The network offered only an older edition than the known one, or a newer one could not be recorded."""
 
     link: str
     message: str
+    newest_edition: int | None = None  # The date of that newer one.
 
 
 class MirrorFollowsNewEdition(_Event, tag="edition", frozen=True):

@@ -46,6 +46,7 @@ from lanternfish.library.validation import (
     with_absolute_log_path,
 )
 from lanternfish.manifest.citation import Citation, ListedCollection
+from lanternfish.manifest.names import invalid_name_reason, shown
 from lanternfish.manifest.share_uri import SHARE_URI_SCHEME
 from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.traffic_meter import TrafficMeter
@@ -537,6 +538,9 @@ def decode_request(kind: type[Request], params: dict[str, Any]) -> Any:
 
 async def _cite(query: CiteLink) -> str:
     collection = parse_citation(query.link).collection
+    for name in filter(None, [query.name, *(query.path or "").split("/")]):
+        if fault := invalid_name_reason(name):
+            raise Refused(f"No link can name '{shown(name)}', since it {fault}.")
     if query.catalogue and query.name:
         collection = ListedCollection(
             CatalogueUri.parse(normalise_catalogue_link(query.catalogue)).key, query.name

@@ -23,8 +23,9 @@ MAX_MANIFEST_BYTES = 16 << 20
 # The most characters in a message or file in which a link is looked for.
 MAX_LINK_TEXT_CHARACTERS = 16 << 10
 
+MISTYPED_LINK_MESSAGE = "this link is cut short or mistyped; copy the whole of it again"
+SEVERAL_LINKS_MESSAGE = "this has several different links; give one at a time"
 _WRONG_KIND = "this is not a link of the right kind; give one that starts with '{}'"
-_MISTYPED = "this link is cut short or mistyped; copy the whole of it again"
 _DEBRIS = re.compile("[^a-z0-9:]+")  # What wrapping, quoting and hyphenation may put into a link.
 _BASE32 = re.compile("[a-z2-7]+")
 _AS_DIGITS = str.maketrans("abcdefghijklmnopqrstuvwxyz234567", "0123456789abcdefghijklmnopqrstuv")
@@ -88,22 +89,29 @@ def find_uri(text: str, scheme: str, size_of: Callable[[str], int]) -> str:
     The URI may be wrapped, quoted and surrounded by prose, because its length is known and its checksum shows
     whether it is whole. `size_of` gives the size of the body, from the letters that follow the scheme.
     """
-    if len(text) > MAX_LINK_TEXT_CHARACTERS:
-        raise ValueError("this is too long to be a link; give only the link")
+    found = find_uri_bodies(text, scheme, size_of)
     if re.fullmatch(rf"{re.escape(scheme)}\w+\?\S+", text.strip().lower()):
         raise ValueError("a link takes no parameters; give it without the '?' and what follows")
-    _, *candidates = _letters(text).split(_letters(scheme))
-    found = set()
-    for letters in candidates:
-        with contextlib.suppress(ValueError):
-            size = size_of(letters)
-            parse_uri_body(uri := scheme + letters[: ((size + URI_CHECKSUM_SIZE) * 8 + 4) // 5], scheme, size)
-            found.add(uri)
     if len(found) > 1:
-        raise ValueError("this has several different links; give one at a time")
+        raise ValueError(SEVERAL_LINKS_MESSAGE)
     if not found:
-        raise ValueError(_MISTYPED if candidates else _WRONG_KIND.format(scheme))
-    return found.pop()
+        raise ValueError(
+            MISTYPED_LINK_MESSAGE if mentions_scheme(text, scheme) else _WRONG_KIND.format(scheme)
+        )
+    return format_uri(scheme, found.pop())
+
+
+def find_uri_bodies(text: str, scheme: str, size_of: int | Callable[[str], int]) -> set[bytes]:
+    """Returns the body of each whole URI of a scheme in a text."""
+    if len(text) > MAX_LINK_TEXT_CHARACTERS:
+        raise ValueError("this is too long to be a link; give only the link")
+    found = set()
+    for letters in _letters(text).split(_letters(scheme))[1:]:
+        with contextlib.suppress(ValueError):
+            size = size_of if isinstance(size_of, int) else size_of(letters)
+            uri = scheme + letters[: ((size + URI_CHECKSUM_SIZE) * 8 + 4) // 5]
+            found.add(parse_uri_body(uri, scheme, size))
+    return found
 
 
 def _letters(text: str) -> str:
@@ -126,7 +134,7 @@ def parse_uri_body(text: str, scheme: str, size: int) -> bytes:
         decoded = number.to_bytes(size + URI_CHECKSUM_SIZE)
         if not padding and decoded[size:] == _checksum(scheme, decoded[:size]):
             return decoded[:size]
-    raise ValueError(_MISTYPED)
+    raise ValueError(MISTYPED_LINK_MESSAGE)
 
 
 def _checksum(scheme: str, body: bytes) -> bytes:

@@ -1,7 +1,7 @@
 """Finds the exact link for which a cited link stands now."""
 
 import contextlib
-import unicodedata
+import math
 from functools import partial
 
 from lanternfish.archive.pointer import CatalogueUri, format_version_date
@@ -11,8 +11,9 @@ from lanternfish.client.task import OneShotTask, TaskContext
 from lanternfish.client.tasks.one_shots import run_to_end
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, update_catalogues
 from lanternfish.library.subscriptions import SubscriptionTable, holding_whole_editions
-from lanternfish.manifest import shown
-from lanternfish.manifest.citation import Citation, ListedCollection
+from lanternfish.library.validation import format_as_sentence
+from lanternfish.manifest.citation import UNCLEAR_END_MESSAGE, Citation, ListedCollection
+from lanternfish.manifest.names import composed, shown
 from lanternfish.runtime.errors import Refused
 
 # After this long without word of a catalogue, the edition that is held already is used.
@@ -42,34 +43,56 @@ async def look_up_collection(cited: Citation, patience: float | None, one_shot: 
         followed = database.read_snapshot().catalogues.get(str(uri))
         return followed.version if followed and followed.document else None
 
-    held, own = await job(held_version), database.choices.published_edition
-    # A lookup of the home's own catalogue could identify its publisher.
-    if not (own and own.link == str(uri)):
+    own, held = database.choices.published_edition, await job(held_version)
+    if own and own.link == str(uri) and _is_announcing_own_edition(one_shot.client):
+        pass  # The publication itself watches for a newer edition.
+    elif own and own.link == str(uri) and not own.public:
+        if held:
+            notice = (
+                "The catalogue is not looked up, since that could identify this home as its publisher, so"
+                f" {_describe_held(held)} To look all the same, run `lanternfish catalogue update`."
+            )
+    else:
         try:
-            patience = HELD_EDITION_PATIENCE_S if held else patience
+            if held:
+                patience = min(HELD_EDITION_PATIENCE_S, math.inf if patience is None else patience)
             await update_catalogues([str(uri)], patience, one_shot, purpose="cite")
         except Refused:
             if not (held := await job(held_version)):
                 raise
-            notice = (
-                f"The catalogue could not be brought up to date, so its edition of"
-                f" {format_version_date(held)} is used. There may be a newer one."
-            )
-    link = await job(partial(_link_listed_as, SubscriptionTable(database), uri, listed.name))
+            notice = f"The catalogue could not be brought up to date, so {_describe_held(held)}"
+    meant, link = await job(partial(_find_listed, SubscriptionTable(database), uri, cited.readings()))
     note_citation(database, link, uri)
-    one_shot.emit_event(LinkResolved(link, cited.path, cited.start, notice=notice))
+    one_shot.emit_event(LinkResolved(link, meant.path, meant.start, notice=notice))
 
 
-def _link_listed_as(table: SubscriptionTable, uri: CatalogueUri, name: str) -> str:
-    composed = partial(unicodedata.normalize, "NFC")
+def _is_announcing_own_edition(client: TaskContext) -> bool:
+    tasks = map(client.transfers.get, client.library.database.choices.publications())
+    return any(task and task.is_running and task.goal_reached for task in tasks)
+
+
+def _describe_held(version: int) -> str:
+    return f"its edition of {format_version_date(version)} is used. There may be a newer one."
+
+
+def _find_listed(
+    table: SubscriptionTable, uri: CatalogueUri, readings: list[Citation]
+) -> tuple[Citation, str]:
+    """Returns the one reading of a link that the catalogue lists, and the exact link that it lists for it."""
+    by_name: dict[str, list[Citation]] = {}
+    for reading in readings:
+        assert isinstance(reading.collection, ListedCollection)
+        by_name.setdefault(composed(reading.collection.name), []).append(reading)
     with holding_whole_editions():
         known = table.get(uri)
         items = known.catalogue.collections if known and known.catalogue else ()
-        links = {item.link for item in items if composed(item.lasting_name) == composed(name)}
-    if len(links) != 1:
-        fault = "several collections" if links else "no collection"
+        found = {(one, item.link) for item in items for one in by_name.get(composed(item.lasting_name), ())}
+    if len({reading for reading, _ in found}) > 1:
+        raise Refused(format_as_sentence(UNCLEAR_END_MESSAGE))
+    if len(found) != 1:
+        fault, name = "several collections" if found else "no collection", next(iter(by_name))
         advice = (
-            "Choose one in it" if links else "It may have been renamed or withdrawn, so search the catalogue"
+            "Choose one in it" if found else "It may have been renamed or withdrawn, so search the catalogue"
         )
         raise Refused(f"The catalogue {uri.fingerprint} lists {fault} named '{shown(name)}'. {advice}.")
-    return links.pop()
+    return found.pop()

@@ -128,8 +128,10 @@ class CatalogueSubscriber:
     @property
     def is_behind(self) -> bool:
         """Whether the stored edition is not known to be the newest."""
-        has_heard = self.newest_on_ring and self._whole_answer_at < math.inf
-        return not (has_heard and self.subscription and self.subscription.has_newest_edition)
+        known, heard = self.subscription, self.newest_on_ring
+        if not (known and heard) or self._whole_answer_at == math.inf:
+            return True
+        return not known.has_newest_edition or heard.version > known.newest.version
 
     def is_receiving(self, within_s: float, now: float) -> bool:
         """Whether some of an edition has arrived lately, or a whole one is being stored."""
@@ -359,6 +361,8 @@ class CatalogueSubscriber:
                     public=self._public,
                     background=self._seed,  # Only a mirror seeds editions, and nobody waits for its updates.
                 ) as fetching:
+                    # An update ends with its own verdict, whereas a mirror has to report failures as it goes.
+                    fetching.download.reports_only = ("waiting", "failed") if self._seed else ("waiting",)
                     self._fetching[pointer.version] = fetching
                     try:
                         path = await fetching.wait_until_saved(max_bytes=MAX_CATALOGUE_BYTES)
@@ -484,6 +488,7 @@ async def update_catalogues(
             while any(
                 host.now < deadline + FALLBACK_GRACE_S * (purpose == "cite" and one.has_fallback_to_try)
                 or one.is_receiving(patience, host.now)
+                or not one.is_behind  # Success must wait for the slower ring relays, whatever the patience.
                 for one in subscribers
                 if not one.has_finished_updating(host.now)
             ):
@@ -505,6 +510,12 @@ async def update_catalogues(
     failures = []
     for subscriber in subscribers:
         known, newest_on_ring = subscriber.subscription, subscriber.newest_on_ring
+        if known and newest_on_ring and newest_on_ring.version > known.newest.version:
+            version = newest_on_ring.version
+            message = f"The edition of {format_version_date(version)} is on offer, but could not be recorded."
+            one_shot.emit_event(
+                OutdatedEditionOffered(str(known.uri), message, unix_time_of_version(version))
+            )
         if subscriber.refusal or subscriber.is_behind:
             failures.append(f"{subscriber.uri.fingerprint}: {subscriber.refusal or subscriber.wait_reason}")
         elif known and newest_on_ring and newest_on_ring.version < known.newest.version:

@@ -57,6 +57,9 @@ class Download:
         self.background = background  # Whether nobody is waiting for it. The owner may change this.
         # Extra fields for every event, which distinguish two downloads of the same collection on one node.
         self.labels: dict[str, str] = {}
+        self.reports_only: tuple[str, ...] | None = (
+            None  # For a download that is no collection of the user's.
+        )
         self.manifest: Manifest | None = None
         self.store: PieceStore | None = None
         self.seeding: Seeding | None = None
@@ -401,6 +404,7 @@ class Download:
         self._waiting = waiting
 
     def _report(self, event: str, **fields: object) -> None:
-        self._host.report(event, link=str(self.uri), **fields, **self.labels)
+        if self.reports_only is None or event in self.reports_only:
+            self._host.report(event, link=str(self.uri), **fields, **self.labels)
         if self.news_timer:
             self.news_timer.set(0)
