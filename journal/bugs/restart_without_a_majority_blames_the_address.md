@@ -9,7 +9,7 @@ restarted, and said that its address was not a public one and that its operator 
 It passed on the one remaining directory's refusal of the placeholder as the reason for its wait.
 
 **Fix.** While fewer than a majority answer, the relay gives that as the reason, and not a refusal of its address. It still does not know
-its address until a majority is back, so `status` says `listed: false` meanwhile.
+its address until a majority is back, so meanwhile `status` takes `listed` from its key in the list, at any address. It used to say `false`.
 
 **Test.** `test_a_relay_that_too_few_directories_can_tell_its_address_blames_the_directories` in `tests/directory/test_outbound.py`.
 

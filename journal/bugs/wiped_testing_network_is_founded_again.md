@@ -35,3 +35,6 @@ A fourth attempt made the relays knock sooner, and look at their timers every ha
 time without it. Knocking after 1.25 probe intervals left one of the twelve. Knocking after one interval left none, but four healthy relays
 then knocked 135 times in about two minutes, where they had never knocked. The knock only races the first list, so any lost datagram can bring the
 bug back. It was not kept.
+
+**Open.** `test_wiped_authorities_sign_no_empty_list_however_late_the_relays_knock` is the strict expected failure. Founding only on a flag
+would leave a network that has really lost everything without lists until its operators act, and was not built.

@@ -26,6 +26,7 @@ def user_of_a_restored_network():
         server.kill()
         server.memory = backup
         server.restart()
+    federation.c.kill()  # With every authority, the counter would catch up at once.
     sim.run(4 * HOUR)
     held = directory_client(user).consensus
     assert held.serial > abandoned.serial and held.header.counter < abandoned.header.counter

@@ -22,6 +22,7 @@ from lanternfish.host import SAVED_CONSENSUS_KEY
 from lanternfish.runtime import Home
 from lanternfish.wire import NO_EXTENSIONS
 from tests.directory.test_attackers import serve
+from tests.open_bugs import open_bug
 
 
 def sizes_of_next_lists(machine):
@@ -179,6 +180,7 @@ def test_a_user_follows_a_network_whose_authorities_and_relays_were_all_restored
         server.kill()
         server.memory = backup
         server.restart()
+    federation.c.kill()  # With every authority, the counter would catch up at once.
     sim.run(4 * HOUR)
     assert directory_client(federation.a).consensus.header.counter < abandoned.header.counter
     assert client.status(sim.now)["age_s"] < HOUR
@@ -303,7 +305,6 @@ def test_restored_authorities_do_not_serve_on_the_word_of_the_nodes_that_answer_
     assert directory_client(user).current.serial >= newest
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the others might have gone for good")
 def test_a_restored_authority_does_not_serve_on_the_word_of_a_restored_relay():
     federation = Federation().settled()
     restore_all_authorities_and_one_relay(federation)
@@ -314,6 +315,65 @@ def test_a_restored_authority_does_not_serve_on_the_word_of_a_restored_relay():
     user = federation.user()
     federation.sim.run(60)
     assert not directory_client(user).current
+
+
+@pytest.mark.parametrize(
+    "relays", [2, pytest.param(3, marks=open_bug("damaged_colleague_confirms_a_restored_directory"))]
+)
+def test_a_restored_majority_waits_for_a_relay_that_was_not_restored_with_it(relays):
+    federation = Federation(relays=6).settled()
+    restored = federation.a, federation.b, *federation.relays[:relays]
+    backups = [dict(machine.memory) for machine in restored]
+    federation.periods(5)
+    newest = directory_client(federation.relays[-1]).consensus.serial
+    for machine in federation.c, *federation.relays[relays:]:
+        machine.kill()
+    restore(restored, backups)
+    user = federation.user()
+    federation.sim.run(60)
+    assert not directory_client(user).current
+    for relay in federation.relays[relays:]:
+        relay.restart()
+    federation.sim.run_until(lambda: directory_client(user).current, 150)
+    assert directory_client(user).current.serial >= newest
+
+
+def restore(machines, backups):
+    for machine, backup in zip(machines, backups, strict=True):
+        machine.kill()
+        machine.memory = backup
+        machine.restart()
+
+
+@pytest.mark.parametrize(
+    "disk",
+    ["old", "empty", pytest.param("old, and c is down", marks=open_bug("users_stay_on_an_abandoned_list"))],
+)
+def test_a_user_takes_the_first_lists_of_a_wholly_restored_network(disk):
+    federation = Federation().settled()
+    servers = [federation.a, federation.b, federation.c, *federation.relays]
+    backups = [
+        {key: value for key, value in server.memory.items() if disk != "empty" or key == "identity"}
+        for server in servers
+    ]
+    user = federation.user()
+    federation.periods(60)
+    abandoned = directory_client(user).consensus.serial
+    restore(servers, backups)
+    if "down" in disk:
+        federation.c.kill()
+    federation.periods(15)
+    assert directory_client(user).consensus.serial > abandoned
+
+
+@open_bug("wiped_testing_network_is_founded_again")
+def test_wiped_authorities_sign_no_empty_list_however_late_the_relays_knock():
+    federation = Federation().settled()
+    for relay in federation.relays:
+        relay.pause()
+    restore([federation.a, federation.b, federation.c], [{}, {}, {}])
+    federation.sim.run(40)
+    assert not directory_client(federation.a).current
 
 
 def test_a_relay_behind_nat_does_not_make_restored_authorities_serve_or_vote():

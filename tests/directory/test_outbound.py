@@ -215,6 +215,7 @@ def test_a_relay_that_too_few_directories_can_tell_its_address_blames_the_direct
     relay.restart()
     federation.sim.run(MINUTE)
     assert "too few directories" in relay.reported("waiting")[-1]["cause"]
+    assert relay.node.status(federation.sim.now)["registration"]["listed"]
 
 
 def test_one_authority_cannot_move_a_relay_or_make_it_outbound_only():

@@ -41,6 +41,8 @@ ABANDONED_AFTER_S = 3 * 3600
 # The header's extensions: its counter, the digest of the handovers before it, and the highest serial of any
 # earlier consensus, which is present only while that serial lies in the future.
 COUNTER_EXTENSION_TYPE, HANDOVERS_EXTENSION_TYPE, FURTHEST_SERIAL_EXTENSION_TYPE = 1, 2, 3
+# An empty extension, by which a vote says that the relays have no later consensus than the one it builds on.
+VOUCHED_FOR_EXTENSION_TYPE = 4
 
 
 class SignatureSubject(IntEnum):

@@ -18,6 +18,7 @@ from lanternfish.directory.consensus import SignedHeader, read_signed_headers
 from lanternfish.directory.keys import SAVED_SINCE_KEYGEN_KEY
 from lanternfish.directory.messages import NO_DOCUMENT_ID, ConsensusPart, ConsensusRequest, MessageType
 from lanternfish.directory.network import AuthorityInfo
+from lanternfish.directory.relays import MIN_RELAYS_FOR_PUBLIC_SEEDERS
 from lanternfish.host import Host, evict_oldest_entries
 from lanternfish.link import Link, Links
 from lanternfish.wire import Reader
@@ -81,6 +82,7 @@ class CatchUp:
         self._confirmed_at: dict[bytes, float] = {}
         self._empty_colleagues: set[bytes] = set()  # Those that had no list at all when they said so.
         self._relay_confirmed_at = -math.inf
+        self._relays_answered_at: dict[bytes, float] = {}  # The last few relays that gave any answer, by key.
         self._relays_asked_since = math.inf
         # The digest of our consensus when a source last claimed to have a newer one, and the time of the
         # first such claim. A claim that is never made good delays voting only once, and only for a while.
@@ -149,7 +151,18 @@ class CatchUp:
         if now < self._relays_asked_since + RELAY_ANSWER_WAIT_RETRIES * self._periods.retry:
             return False
         # If every listed relay has gone, only the word of all the authorities can replace theirs.
-        return now - self._relay_confirmed_at <= self._lifetime or self._all_confirm(now)
+        return self.is_vouched_for_by_relays(now) or self._all_confirm(now)
+
+    def is_vouched_for_by_relays(self, now: float) -> bool:
+        """Whether enough relays to make a circuit have answered, and none has shown a newer consensus.
+
+        Fewer may have been restored together with this authority, and are of no use to a newcomer anyway.
+        """
+        listed = self._directory_client.current
+        needed = min(MIN_RELAYS_FOR_PUBLIC_SEEDERS, len(listed.relays) if listed else 0) or 1
+        answers = sum(now - at <= self._lifetime for at in self._relays_answered_at.values())
+        is_confirmed = now - self._relay_confirmed_at <= self._lifetime
+        return is_confirmed and answers >= needed and not self._is_doubted(now)
 
     def _serve_if_caught_up(self, now: float) -> None:
         client = self._directory_client
@@ -188,6 +201,10 @@ class CatchUp:
         if now - self._answered_at > self._lifetime:
             self._start_again(now)
         self._answered_at = now
+        if source not in self._colleagues():
+            self._relays_answered_at.pop(source[1], None)
+            self._relays_answered_at[source[1]] = now
+            evict_oldest_entries(self._relays_answered_at, MIN_RELAYS_FOR_PUBLIC_SEEDERS)
         if part.count:
             self._doubted_digest = self._directory_client.consensus.header.digest
             self._doubted_since = min(self._doubted_since, now)

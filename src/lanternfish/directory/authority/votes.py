@@ -16,10 +16,12 @@ from statistics import median_low
 from typing import TypeVar
 
 from lanternfish.directory.consensus import (
+    COUNTER_EXTENSION_TYPE,
     DIGEST_SIZE,
     MAX_HEADER_EXTENSIONS_SIZE,
     NO_RANDOM_COMMITMENT,
     RANDOM_COMMITMENT_SIZE,
+    VOUCHED_FOR_EXTENSION_TYPE,
     Consensus,
     ConsensusHeader,
     encode_successor_network,
@@ -151,6 +153,11 @@ def merge_votes(
         network,
         MAX_HEADER_EXTENSIONS_SIZE,
     )
+    if all(seat in votes and VOUCHED_FOR_EXTENSION_TYPE in votes[seat].extensions for seat in seats):
+        # The counter then catches up with the date, and so passes that of any list which every node has lost.
+        counter = max(base.header.counter + 1, serial).to_bytes(8)
+        if extensions.get(COUNTER_EXTENSION_TYPE) == (base.header.counter + 1).to_bytes(8):
+            extensions |= {COUNTER_EXTENSION_TYPE: counter}
     founded = min(base.header.founded, serial) or (serial if records else 0)
     shared_random = _next_shared_random(base, votes, serial)
     header = ConsensusHeader(

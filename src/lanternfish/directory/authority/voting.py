@@ -29,6 +29,7 @@ from lanternfish.directory.consensus import (
     DIGEST_SIZE,
     HANDOVERS_EXTENSION_TYPE,
     RANDOM_COMMITMENT_SIZE,
+    VOUCHED_FOR_EXTENSION_TYPE,
     Consensus,
     ConsensusHeader,
     SignatureSubject,
@@ -217,6 +218,8 @@ class Voting:
         commitment = hash_commitment(self._randomness(voting_round.serial))
         records = limit_vote_changes(base.records, opinion, voting_round.serial)
         extensions = self._extensions() | succession_extensions(base, voting_round.serial)
+        if base.records and self._catch_up.is_vouched_for_by_relays(now):
+            extensions |= {VOUCHED_FOR_EXTENSION_TYPE: b""}
         # A handover can be held up by one authority, so an ordinary consensus is made between attempts.
         successor = None if base.header == self._handover_tried_on else self._successor()
         body = Vote(records, reveal, commitment, successor, self._advice, extensions).encode(base)

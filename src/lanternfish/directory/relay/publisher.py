@@ -14,7 +14,7 @@ from statistics import mode
 from typing import Any
 
 from lanternfish.crypto import SIGNATURE_SIZE, PrivateKey
-from lanternfish.directory.addresses import provider_subnet
+from lanternfish.directory.addresses import is_public_address, provider_subnet
 from lanternfish.directory.calls import ReachabilityCallFilter, reachability_call_secret
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.enrolment import (
@@ -201,7 +201,15 @@ class RelayPublisher:
         # Somebody else's traffic shows that the authorities are down, rather than this relay's line.
         since = self._silence_began_before(now)
         is_cut_off = self._heard_at < since and not self._links.has_heard_anybody_since(since)
-        listed = None if is_cut_off else self._listing()
+        # Only a majority of the authorities can tell a relay its public address.
+        rulings, network = (
+            [one.ruling for one in self._all_contacts() if one.ruling],
+            self._directory_client.network,
+        )
+        is_untold = len(rulings) < network.majority_size and (
+            self._relay.address[0] == PLACEHOLDER_OWN_IP or not is_public_address(self._relay.address)
+        )
+        listed = None if is_cut_off else self._listing(at_any_address=is_untold)
         return {
             "listed": listed is not None,
             "outbound_only": listed is not None and listed.outbound_only,
@@ -257,11 +265,13 @@ class RelayPublisher:
         address = self._relay.address
         return any(contact.calls.admit_call(datagram, address, now) for contact in self._contacts.values())
 
-    def _listing(self) -> Relay | None:
+    def _listing(self, *, at_any_address: bool = False) -> Relay | None:
         listed = self._directory_client.current and self._directory_client.current.get_reachable_or_outbound(
             self._relay.id
         )
-        if not listed or listed.address not in (self._relay.address, self._outbound_address):
+        if not listed or not (
+            at_any_address or listed.address in (self._relay.address, self._outbound_address)
+        ):
             return None
         # If a majority report the relay unreachable, it is treated as unlisted. Probes are what announce a
         # newer consensus, so an unreachable relay's own copy may be an hour old.
