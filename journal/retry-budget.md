@@ -71,4 +71,4 @@ come. A sender that has waited long for a few cells believes them.
 - The last tenth of such a run leaves relays half idle, because a connection at two cells a second takes long to learn
   that it may go faster.
 - A seeder whose guards refuse it cannot say so. Its downloaders hear only silence, and are told that no seeder has
-  answered.
+  answered, and that it may be offline or have busy relays.

@@ -68,3 +68,23 @@ earlier releases still count slots.
 simulator, 20 collections then showed 1 seeder each instead of 4, but the count took 24 s instead of 3 s. At that rate, 10,000
 collections would cost each subscriber nearly three hours of lookups for a count that lasts one hour, so it was undone. Keeping a
 seeder's ring slots across reboots was the first design, and let [clones hide each other](twin_home_hides_the_seeder.md).
+
+## A seeder that had stopped counted for hours
+
+**Found by.** The independent review of a58953ad, from this entry.
+
+**Cause.** A large archive's descriptors last up to four hours. A small seeder's last 90 s, so the first tests passed without
+any fix.
+
+**Fix.** A descriptor counts only if one of its introduction points still has a circuit to the seeder, which ends within 90 s
+of a crash (`client/tasks/seeder_counts.py`). The probe is an introduction of random bytes, so no connection is made. A
+seeder that notices a lost file also stops announcing a whole copy.
+
+**Test.** `test_another_seeder_counts_once_and_only_while_it_offers_everything` in `tests/client/test_counting_copies.py`.
+
+**Cost.** One circuit and 2 s for each set of introduction circuits in a count, and 12 s for a dead one. A seeder has at most
+eight sets.
+
+**Open.** A seeder that removes one collection keeps the circuits that it shares with others
+(`test_a_seeder_of_many_collections_does_not_count_for_one_that_it_has_removed`). Only a connection could tell, or a last
+announcement at each removal. Neither was built.

@@ -11,8 +11,7 @@ already said.
 
 **Fix.** `mirrored` needs an answer from the ring, which may be empty, four more seconds for the other ring relays, and the
 newest edition that the mirror has heard of, unless that is not a catalogue, or nothing of it has arrived for 30 s.
-The message then says that there is a newer edition. The earlier edition is served meanwhile. A
-running mirror still hears of a new edition only at its next poll, so compare the event's `edition` with the publisher's.
+The message then says that there is a newer edition. The earlier edition is served meanwhile.
 
 **Test.** `test_a_mirror_does_not_say_mirrored_of_an_edition_that_has_been_replaced` and
 `test_a_mirror_says_so_if_it_makes_do_with_an_earlier_edition`.
@@ -22,3 +21,6 @@ if nobody seeds the newest edition. The mirror reports `waiting` meanwhile.
 
 **Failed attempts.** At first `mirrored` waited for the newest edition without limit. `tests/promises/test_everyday.py` then failed:
 a mirror that comes back after the publisher has gone for good must still say that it serves what it has.
+
+A second lookup for a repeated `catalogue mirror` was built, and removed. Each request restarts the mirror, and so asks the ring already
+(`test_a_running_mirror_asks_the_ring_before_it_says_mirrored_again`).

@@ -381,6 +381,22 @@ def test_a_mirror_does_not_say_mirrored_of_an_edition_that_has_been_replaced(
     assert [*reader.folder.glob("mirror/*/maps/coast")]
 
 
+def test_a_running_mirror_asks_the_ring_before_it_says_mirrored_again(owner, reader, voices, monkeypatch):
+    # In a congested network, a lookup leaves the ring between its visits.
+    monkeypatch.setattr(
+        DescriptorLookup, "_should_save_traffic", lambda self, now: not self.wants_more_seeders
+    )
+    request = {
+        "link": owner.do("publish", paths=[voices], title="Voices")["link"],
+        "to": str(reader.folder / "m"),
+    }
+    reader.do("mirror", **request)
+    monkeypatch.setattr("lanternfish.rendezvous.client.lookup.CONGESTED_LOOKUP_PAUSE_S", 300)
+    reader.sim.run(60)
+    published = owner.follow(owner.call("publish", keep=True, title="Renamed")["id"])[-1]
+    assert reader.follow(reader.call("mirror", **request)["id"])[-1]["edition"] == published["edition"]
+
+
 def test_a_restarted_mirror_says_mirrored_although_the_ring_has_no_pointer(owner, reader, voices):
     link = owner.do("publish", paths=[voices], title="Voices")["link"]
     id = reader.do("mirror", link=link, to=str(reader.folder / "mirror"))["id"]

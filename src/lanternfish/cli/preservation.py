@@ -121,7 +121,7 @@ def verify(
         )
     options = FixityCheckOptions(
         repair=repair,
-        only=only,
+        only=_with_typed_paths(only, paths),
         confirm=confirm,
         accept=accept,
         patience=patience,
@@ -359,6 +359,17 @@ def _lines(entry: dict[str, Any]) -> list[str]:
     return lines
 
 
+def _with_typed_paths(only: tuple[str, ...], paths: Sequence[str | Path]) -> tuple[str, ...]:
+    """Adds the name within its collection of each file that was given by its path."""
+    places = [Path(os.path.abspath(path)) for path in paths]
+    typed = (Path(os.path.abspath(pattern)) for pattern in only)
+    names = [
+        path.relative_to(place).as_posix() for path in typed for place in places if place in path.parents
+    ]
+    # With several collections, such a name would also choose the others' namesakes.
+    return tuple(dict.fromkeys([*only, *names])) if len(places) == 1 else only
+
+
 def _plan_lines(plan: dict[str, Any], path: str, only: Sequence[str], home: Path) -> list[str]:
     """Lists every file that the plan's code would restore, since a person is to confirm each of them."""
     from lanternfish import system
@@ -373,6 +384,8 @@ def _plan_lines(plan: dict[str, Any], path: str, only: Sequence[str], home: Path
         lines.append(
             " To restore a file that is left, name it with --only. To keep your changes, use --accept."
         )
+    if only and others and not plan["code"]:
+        lines.append(" --only matches none of these files. Give their names as they are listed here.")
     if plan["code"]:
         is_named = click.get_current_context().get_parameter_source("home") is ParameterSource.COMMANDLINE
         words = [path, *["--home", str(home)] * is_named]

@@ -137,7 +137,7 @@ class Seed:
             while True:
                 health = await host.await_blocking_job(self.check_queue, check_files)
                 self.intact_bytes, file_warning = health
-                seeding.has_lost_files = file_warning is not None
+                seeding.note_lost_files(file_warning is not None)
                 if file_warning != self.file_warning:
                     self.file_warning = file_warning
                     seeding.recheck_damaged_pieces(host.now)

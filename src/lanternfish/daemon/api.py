@@ -46,7 +46,7 @@ from lanternfish.library.validation import (
     with_absolute_log_path,
 )
 from lanternfish.manifest.citation import Citation, ListedCollection
-from lanternfish.manifest.names import invalid_name_reason, shown
+from lanternfish.manifest.names import composed, invalid_name_reason, shown
 from lanternfish.manifest.share_uri import SHARE_URI_SCHEME
 from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.traffic_meter import TrafficMeter
@@ -348,7 +348,12 @@ class Api:
         transfers = self._client.transfers
         if which in transfers:
             return transfers[which]
-        found = [task for task in transfers.values() if which in (task.link, task.resume_data.name)]
+        name = composed(which.rstrip("/\\"))  # A shell completes a folder's name with a slash.
+        found = [
+            task
+            for task in transfers.values()
+            if name and name in (task.link, composed(task.resume_data.name or ""))
+        ]
         if len(found) > 1:
             raise Refused(
                 "Several collections have that name. Give the id of the one that you mean, which `list`"

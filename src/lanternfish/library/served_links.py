@@ -99,6 +99,8 @@ def share_health(shared_path: SharedPath, *, public: bool = False) -> ShareHealt
         f"Readers cannot finish {manifest.name}: {'; '.join(_clauses(manifest, changes))}. To keep its link,"
         f" put the originals back, or fetch them from others with `{verify}`."
     )
+    if changes.unreadable:
+        notice += " Check the disk first: a file is served again as soon as it can be read."
     if is_edited:
         flag = " --public" if public else ""
         notice += (
@@ -112,6 +114,7 @@ def share_health(shared_path: SharedPath, *, public: bool = False) -> ShareHealt
 
 def _clauses(manifest: Manifest, changes: ChangedFiles) -> Iterator[str]:
     kinds = {"changed": changes.edited, "gone": changes.missing, "been damaged": changes.damaged}
+    kinds["given read errors"] = changes.unreadable
     for what, files in kinds.items():
         if files:
             names = some_names([manifest.files[f].path for f in files])

@@ -185,7 +185,7 @@ class PieceStore:
                 parcel = self._read(piece, self._serving_reader)
         if not isinstance(parcel, bytes):
             require_disk_present(self._disk, self._staging)
-            raise DamagedPiecesError([piece])
+            raise DamagedPiecesError([piece], is_read_error=parcel is not None)
         return parcel
 
     def _read(self, piece: int, reader: RetryingReader | None = None) -> bytes | Path | None:

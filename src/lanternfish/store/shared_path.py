@@ -53,10 +53,11 @@ class ChangedFiles:
     edited: tuple[int, ...] = ()
     # Files whose content changed although their size and modification time did not.
     damaged: tuple[int, ...] = ()
+    unreadable: tuple[int, ...] = ()
 
     @property
     def file_indexes(self) -> tuple[int, ...]:
-        return self.missing + self.edited + self.damaged
+        return self.missing + self.edited + self.damaged + self.unreadable
 
 
 class SharedPath:
@@ -84,8 +85,8 @@ class SharedPath:
         # has the modification times at which files were found not to match.
         self._dates = array("q", (hashes[self._key(file)].modified for file in self.manifest.files))
         self._edited: dict[int, int] = {}
-        # For each piece whose last read failed verification, the files that are damaged.
-        self._failing: dict[int, list[int]] = {}
+        # For each piece whose last read failed, its bad files, and whether each gave an I/O error.
+        self._failing: dict[int, dict[int, bool]] = {}
 
     @classmethod
     def open(
@@ -161,12 +162,14 @@ class SharedPath:
         first = self.manifest.file_spans(piece)[0]
         file = self.manifest.files[first.file]
         proof = self._trees[file.root].proof(first.offset // PIECE_SIZE) if file.size > PIECE_SIZE else b""
-        parcel = read_piece_with_proof(self._disk, self.manifest, piece, proof, self._path_of)
+        unreadable: set[Path] = set()
+        parcel = read_piece_with_proof(self._disk, self.manifest, piece, proof, self._path_of, unreadable)
         if parcel is None:
             self._require_disk()
             files = [span.file for span in self.manifest.file_spans(piece)]
-            self._failing[piece] = files if len(files) == 1 else [f for f in files if not self._is_intact(f)]
-            raise DamagedPiecesError([piece])
+            files = files if len(files) == 1 else [f for f in files if not self._is_intact(f)]
+            self._failing[piece] = {file: self._path_of(file) in unreadable for file in files}
+            raise DamagedPiecesError([piece], is_read_error=bool(unreadable))
         self._failing.pop(piece, None)
         return parcel
 
@@ -207,8 +210,16 @@ class SharedPath:
                 damaged.add(index)
             else:
                 edited.append(index)
-        damaged.update(file for files in self._failing.copy().values() for file in files)
-        return ChangedFiles(tuple(missing), tuple(edited), tuple(sorted(damaged.difference(missing, edited))))
+        unreadable: set[int] = set()
+        for files in self._failing.copy().values():
+            for index, is_read_error in files.items():
+                (unreadable if is_read_error else damaged).add(index)
+        return ChangedFiles(
+            tuple(missing),
+            tuple(edited),
+            tuple(sorted(damaged.difference(missing, edited))),
+            tuple(sorted(unreadable.difference(missing, edited, damaged))),
+        )
 
     def _is_unedited(self, file: int, date: int) -> bool:
         if date not in (self._dates[file], self._edited.get(file)):

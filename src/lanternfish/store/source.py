@@ -37,7 +37,8 @@ class StoreError(Exception):
 class DamagedPiecesError(Exception):
     """Raised when pieces on disk no longer match the manifest's hashes."""
 
-    def __init__(self, pieces: Iterable[int]) -> None:
+    def __init__(self, pieces: Iterable[int], *, is_read_error: bool = False) -> None:
+        self.is_read_error = is_read_error  # Whether the disk gave an error, instead of wrong bytes.
         self.pieces = sorted(pieces)
         super().__init__(f"damaged pieces: {len(self.pieces)}")
 
@@ -56,24 +57,33 @@ class PieceSource(Protocol):
 
 
 def read_piece_with_proof(
-    disk: Disk | RetryingReader, manifest: Manifest, piece: int, proof: bytes, path_of: Callable[[int], Path]
+    disk: Disk | RetryingReader,
+    manifest: Manifest,
+    piece: int,
+    proof: bytes,
+    path_of: Callable[[int], Path],
+    unreadable: set[Path] | None = None,
 ) -> bytes | None:
     """Reads a piece from its files, and returns it with its proof, or None if it fails verification."""
     contents = []
     for file, offset, size in manifest.file_spans(piece):
         # Asking for a byte past the end detects a file that has grown.
         past_end = offset + size == manifest.files[file].size
-        contents.append(read_or_empty_if_damaged(disk, path_of(file), offset, size + past_end))
+        contents.append(read_or_empty_if_damaged(disk, path_of(file), offset, size + past_end, unreadable))
     return build_verified_parcel(manifest, piece, proof, contents)
 
 
-def read_or_empty_if_damaged(disk: Disk | RetryingReader, path: Path, offset: int, size: int) -> bytes:
-    """Reads from a file, and returns empty bytes if the file is missing or has a bad sector."""
+def read_or_empty_if_damaged(
+    disk: Disk | RetryingReader, path: Path, offset: int, size: int, unreadable: set[Path] | None = None
+) -> bytes:
+    """Returns no bytes if the file is missing, or gives an I/O error, which adds it to `unreadable`."""
     try:
         return _read(disk, path, offset, size)
     except OSError as error:
         if error.errno not in FILE_DAMAGE_ERRORS:
             raise
+        if error.errno == errno.EIO and unreadable is not None:
+            unreadable.add(path)
         return b""
 
 

@@ -43,6 +43,7 @@ from lanternfish.store import (
     downloads_saved_in_folder,
     staging_folder_name,
 )
+from lanternfish.store.saved import LocalCollection
 
 MAX_CONCURRENT_MIRROR_DOWNLOADS = 3
 # The most tasks that wait for their first slot. Further collections wait without a task, since one takes
@@ -54,6 +55,7 @@ MIRROR_REVIEW_INTERVAL_S = 5.0
 # A starting mirror may have missed a withdrawal, so it first looks for a newer edition, for up to this long.
 CATCHING_UP_PATIENCE_S = 60.0
 COPY_PRESENCE_CHECK_INTERVAL_S = 30.0  # The interval between checks that each saved copy is still on disk.
+MAX_FILES_PER_PRESENCE_CHECK = 15_000  # Among all copies. With more, each file is looked for in its turn.
 # A mirrored catalogue's title is truncated to this length, because its publisher is not trusted.
 MAX_TITLE_CHARS = 200
 
@@ -399,17 +401,29 @@ class CatalogueMirror:
                 # A failure wastes only disk space, and the next start tries again.
                 record = partial(self._record_copy, uri, path, is_latest=uri not in self._earlier)
                 host.run(self._deduplication_queue, record, no_op_callback, no_op_callback)
+                copy, looked_at = (
+                    LocalCollection(path, download.manifest, range(len(download.manifest.files))),
+                    0,
+                )
                 while not await fetching.news.wait_until(
                     lambda: download.closed or not download.saved, COPY_PRESENCE_CHECK_INTERVAL_S
                 ):
-                    if not await host.await_blocking_job(self.job_queue, partial(self._disk.stat, path)):
-                        return False  # The copy has been deleted, or its disk has gone.
+                    count = min(len(copy.files), 1 + MAX_FILES_PER_PRESENCE_CHECK // max(1, len(self.saved)))
+                    files = range(looked_at, looked_at := looked_at + count)
+                    if not await host.await_blocking_job(
+                        self.job_queue, partial(self._has_files, copy, files)
+                    ):
+                        return False  # Some of the copy has been deleted, or its disk has gone.
                 del self.saved[uri], self.stores[uri]
                 self._unchecked.add(uri)
                 await fetching.news.wait_until(lambda: download.closed or download.saved or is_incomplete())
                 self._unchecked.discard(uri)
                 await fetching.news.wait_until(lambda: download.closed or download.saved)
             return download.closed
+
+    def _has_files(self, copy: LocalCollection, files: range) -> bool:
+        """Looks for some of a copy's files, whose numbers wrap around. This blocks."""
+        return all(self._disk.stat(copy.path_of(file % len(copy.files))) for file in files)
 
     def _record_copy(self, uri: ShareUri, path: Path, *, is_latest: bool) -> None:
         """Notes a saved copy, after hard-linking the files that its edition has not changed. This blocks."""

@@ -3,28 +3,23 @@
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from pathlib import Path
-from statistics import median_high
 from typing import TypeVar
 
 from lanternfish.client.events import FileListReceived
 from lanternfish.client.task import OneShotTask, TaskContext, close_on_exit
 from lanternfish.client.tasks.fetching import AwaitableDownload
 from lanternfish.directory import Side
-from lanternfish.host import ConditionVariable, no_op_callback
+from lanternfish.host import no_op_callback
 from lanternfish.library.validation import normalise_share_link
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.node.user import UserNode
-from lanternfish.rendezvous.client import SeederLookup, SwarmSizeQuery
-from lanternfish.rendezvous.descriptors import SeederDescriptor
+from lanternfish.rendezvous.client import SwarmSizeQuery
 from lanternfish.rendezvous.messages import TopicTally
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import DownloadDestination
 from lanternfish.store.destination import NoDestination
 from lanternfish.swarm.download import OnDemandFetcher, disk_job_queue_name
 from lanternfish.swarm.wait import WaitReason
-
-# A count of complete seeders reads descriptors for at most this long. Any that it has not seen do not count.
-DESCRIPTOR_COUNT_PATIENCE_S = 10.0
 
 OneShotCoroutineFunction = Callable[[OneShotTask], Awaitable[object]]
 ResultT = TypeVar("ResultT")
@@ -86,52 +81,6 @@ async def query_tallies(
     return await host.await_callback(
         lambda done: SwarmSizeQuery(host, circuits, user.directory_client, uris, host.now, done)
     )
-
-
-async def count_seeders(
-    links: Sequence[str], counts: dict[str, int], complete: dict[str, int] | None, one_shot: OneShotTask
-) -> None:
-    """Stores each collection's number of seeders in `counts`, unless no ring relay answered for it.
-
-    For collections that this node seeds, `complete` gets the number of seeders that have every piece.
-    """
-    assert one_shot.side
-    user, side = one_shot.client.user_node, one_shot.side
-    for uri, tallies in (await query_tallies(user, side, [*map(ShareUri.parse, links)])).items():
-        if tallies:
-            counts[str(uri)] = seeders = median_high(tally.seeders for tally in tallies)
-            if (
-                complete is not None
-                and (whole := await _count_complete(user, side, uri, seeders)) is not None
-            ):
-                complete[str(uri)] = whole
-
-
-async def _count_complete(user: UserNode, side: Side, uri: ShareUri, seeders: int) -> int | None:
-    """Returns how many seeders say that they have every piece, or None if no ring relay answers.
-
-    Only their descriptors say so, and the ring relays cannot read those. This home's descriptors are left
-    out, since one may be from before a restart, and its copies are counted directly. Another home
-    counts once, however many descriptors its restarts have left.
-    """
-    if seeders <= min(1, user.count_whole_copies(uri)):
-        return user.count_whole_copies(uri)
-    host, news, latest = user.host, ConditionVariable(user.host), dict[bytes, SeederDescriptor]()
-
-    def found(descriptor: SeederDescriptor, now: float) -> None:
-        latest[descriptor.key] = descriptor
-        news.notify()
-
-    def has_read_everybody() -> bool:
-        # Partial copies have no tags, and one may have left several descriptors, so none ends the wait.
-        return len({one.owner_tag for one in latest.values() if one.complete}) >= seeders
-
-    lookup = SeederLookup(host, user.circuit_manager(side), user.directory_client, uri, host.now, found)
-    lookup.counts_as_download = False
-    with close_on_exit(host, lookup):
-        await news.wait_until(has_read_everybody, DESCRIPTOR_COUNT_PATIENCE_S)
-    owners = {one.owner_tag for one in latest.values() if user.is_whole_copy_of_another_home(one)}
-    return user.count_whole_copies(uri) + len(owners) if lookup.answered else None
 
 
 class OnDemandPieceFetcher:

@@ -40,6 +40,7 @@ class Introducer:
 
     def __init__(self, host: Host, circuits: CircuitManager, descriptor: SeederDescriptor) -> None:
         self.reached_intro_point = False
+        self.is_seeder_listening = False  # Whether an introduction point still has a circuit to the seeder.
         self._host = host
         self._circuits = circuits
         # The introduction or bundle to deliver. It does not change after the first send.
@@ -159,6 +160,7 @@ class Introducer:
         except Malformed:
             self._host.drops["malformed delivery report"] += 1
             delivery, price = IntroduceStatus.NO_INTRO_CIRCUIT, None
+        self.is_seeder_listening |= price is not None
         if price is None:
             self._give_up_on(intro_circuit, now)
         elif delivery == IntroduceStatus.ACCEPTED and price.score <= bid:

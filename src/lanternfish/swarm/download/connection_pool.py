@@ -168,6 +168,7 @@ class ConnectionPool:
                     "meeting", own_guards.download_wait_reason, MAX_BACKOFF_WITHOUT_CONNECTIONS_S
                 )
             cause = f"none of {len(self.dialler.queue.peers)} known seeders has answered yet"
+            cause += ": they may be offline, or their own relays may be busy"
             return WaitReason("meeting", cause, MAX_BACKOFF_WITHOUT_CONNECTIONS_S)
         cause = "no seeder that we can reach is sending the missing pieces"
         return WaitReason("transfer", cause, self.dialler.lookup.poll_interval_s)

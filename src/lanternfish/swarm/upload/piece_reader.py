@@ -75,6 +75,7 @@ class PieceReader:
         self._retry = host.timer(self._offer_unreadable)
         self.recovered = 0  # The number of pieces that were found damaged and later passed verification.
         self._damaged = 0
+        self._read_errors = 0  # Those of the damaged parcels that gave an I/O error, and so may be intact.
         # The bitset of damaged parcels that the current round of rechecking has not read yet.
         self._unchecked = 0
         self._rechecking = False
@@ -82,6 +83,10 @@ class PieceReader:
         self._sample_timer = host.timer(self._recheck_one)
         self._scrubbed = False
         self._closed = False
+
+    @property
+    def has_wrong_pieces(self) -> bool:
+        return bool(self._damaged & ~self._read_errors)
 
     def add_held_pieces(self, pieces: int) -> None:
         self.held |= pieces << self.parts
@@ -181,6 +186,7 @@ class PieceReader:
             self.held &= ~(1 << number)
             if isinstance(error, DamagedPiecesError):
                 self._damaged |= 1 << number
+                self._read_errors = self._read_errors & ~(1 << number) | error.is_read_error << number
                 self._recheck_timer.set_no_later_than(now + UNREADABLE_PIECE_RETRY_S)
                 self._on_damage(number - self.parts, now)
                 self._start_scrub(now)

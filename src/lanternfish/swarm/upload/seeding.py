@@ -230,7 +230,7 @@ class Seeding:
         self.source = source
         self.manifest = source.manifest
         self.served = ServedContent(source.manifest)
-        self.has_lost_files = False  # Set by an owner that has noticed so before any reader did.
+        self.has_lost_files = False
         self.is_reported = True  # Cleared for a seeding that is no collection of the user's.
         self.on_closed: Callable[[float], object] = no_op_callback
         self.findable = (
@@ -274,13 +274,19 @@ class Seeding:
     def add_held_pieces(self, pieces: int, now: float) -> None:
         self._piece_reader.add_held_pieces(pieces)
         if self.is_complete:
-            self._offer.set_complete(True, now)
+            self._offer.set_complete(not self.has_lost_files, now)
             if not self.closed:
                 self._watch_timer.set_no_later_than(now + ANNOUNCE_CHECK_INTERVAL_S)
 
     def remove_held_pieces(self, pieces: int) -> None:
         self._piece_reader.remove_held_pieces(pieces)
-        self._offer.set_complete(self.is_complete, self._host.now)
+        self._offer.set_complete(self.is_complete and not self.has_lost_files, self._host.now)
+
+    def note_lost_files(self, has_lost_files: bool) -> None:
+        """Lets an owner that has noticed a loss before any reader did end the claim to a whole copy."""
+        if has_lost_files != self.has_lost_files:
+            self.has_lost_files = has_lost_files
+            self._offer.set_complete(self.is_complete and not has_lost_files, self._host.now)
 
     def recheck_damaged_pieces(self, now: float) -> None:
         self._piece_reader.recheck_damaged_pieces(now)
@@ -398,8 +404,13 @@ class Seeding:
 
     def _report_damage(self, now: float) -> None:
         if pieces := self._damaged_pieces - self._piece_reader.recovered:
+            fault = "are damaged on disk, and are not offered until they are repaired"
+            if not self._piece_reader.has_wrong_pieces:
+                fault = (
+                    "cannot be read, and are not offered until they can. Check the disk and its connection"
+                )
             message = (
-                f"{pieces} of {self.manifest.piece_count} pieces of {self.manifest.name} are damaged on disk,"
-                " and are not offered until they are repaired. `lanternfish verify` names the files."
+                f"{pieces} of {self.manifest.piece_count} pieces of {self.manifest.name} {fault}."
+                " `lanternfish verify` names the files."
             )
             self._report("damaged", pieces=pieces, message=message)
