@@ -1,6 +1,7 @@
 """A home never meets a public seeder at a relay through which it seeds, in one command or in several."""
 
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
@@ -163,8 +164,7 @@ def test_a_download_never_meets_at_a_former_guard(scene_with, tmp_path, seed_rel
     assert not scene.next_to_both()
 
 
-def test_a_download_avoids_the_stand_ins_that_returning_guards_have_pushed_out_of_the_sample(scene_with):
-    scene = scene_with(12)
+def end_a_share_that_used_stand_ins(scene):
     sharer = scene.share()
     scene.world.settle()
     paths = sharer.machine.node.circuit_manager(Side.SEED).paths
@@ -182,6 +182,27 @@ def test_a_download_avoids_the_stand_ins_that_returning_guards_have_pushed_out_o
     sharer.machine.host.other_commands.close()
     for pair in [pair for pair in scene.sent if pair[0] is scene.archive]:
         del scene.sent[pair]  # Its upkeep over those minutes would pass for a rendezvous.
+
+
+def test_a_program_that_was_running_meanwhile_avoids_another_commands_stand_ins(scene_with):
+    scene = scene_with(12)
+    reader = scene.command(scene.world.seeder())
+    (node := reader.machine.node).keep_circuits_ready(True, scene.sim.now)
+    scene.sim.run(5)
+    node.keep_circuits_ready(False, scene.sim.now)
+    end_a_share_that_used_stand_ins(scene)
+    scene.sim.run_until(lambda: len(node.directory_client.current.relays) == len(scene.world.relays), 300)
+    guards, now, sharer = node.circuit_manager(Side.DOWNLOAD).seed_guards, scene.sim.now, scene.commands[-1]
+    used = [one for one in node.directory_client.current.relays if scene.sent[sharer, one.address]]
+    stand_in = next(
+        one for one in used if one.side is Side.SEED and one not in guards.paths.sampled_guards(now)
+    )
+    guards.claim_rendezvous_point(SimpleNamespace(path=[stand_in]), MAPS.uri, now)
+    assert guards.is_barred(stand_in)
+
+
+def test_a_download_avoids_the_stand_ins_that_returning_guards_have_pushed_out_of_the_sample(scene_with):
+    end_a_share_that_used_stand_ins(scene := scene_with(12))
     reader = scene.get()
     scene.sim.run_until(lambda: reader.saved_at, 120)
     assert not scene.next_to_both()

@@ -93,7 +93,7 @@ class GuardSample:
         return self._used.ids if self._used else []
 
     def reload_use(self, guard: Relay) -> None:
-        if self._unused and self._used and guard.id in self and guard.id not in self.used_ids:
+        if self._unused and self._used and guard.id not in self.used_ids:
             self._unused.reload()
             self._used.reload()
 
