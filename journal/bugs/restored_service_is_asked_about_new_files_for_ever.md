@@ -6,9 +6,10 @@
 
 **Cause.** Without its record, the home cannot know that no later exclusion was lost, and such a pattern could match any new file.
 
-**Fix.** Open. The question is kept, because leaking such a file would be worse.
+**Fix.** The doubt is kept apart from the mark that something has been excluded, and `home confirm --up-to-date` ends it. Without
+that word the question stays: only the owner can know that the copy is the latest, and leaking such a file would be worse.
 
-**Test.** The project has none yet.
+**Test.** `test_a_copy_asks_about_new_files_until_it_is_said_to_be_up_to_date` in `tests/library/test_rollback.py`.
 
 **Cost.** None.
 

@@ -6,13 +6,11 @@
 
 **Cause.** Only what shares had given out was withdrawn from the whole home.
 
-**Fix.** Partly open. An exclusion from a copy that the daemon is seeding or mirroring now withdraws that content. Nothing records
-that a removed download, or a command without the daemon, once seeded it. Such content is kept only from downloads, mirrors and
-gateways.
+**Fix.** An exclusion from any download or mirror's copy withdraws that content from the whole home, whether or not it is known to
+have been seeded.
 
-**Test.** `test_no_share_seeds_what_a_download_gave_out_and_its_owner_then_excluded` in `tests/library/test_gate.py`, whose second
-case is an expected failure.
+**Test.** `test_no_share_seeds_what_a_download_gave_out_and_its_owner_then_excluded` in `tests/library/test_gate.py`.
 
-**Cost.** None.
+**Cost.** Another share with the same file stops until its owner confirms it, even if the download never seeded.
 
-**Failed attempts.** None.
+**Failed attempts.** Withdrawing only what the daemon was seeding missed removed downloads, and commands without a daemon.

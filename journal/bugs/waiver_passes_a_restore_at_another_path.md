@@ -7,12 +7,13 @@ first shared later.
 
 **Cause.** The restore's hold is on the backup's paths, and only a request that has one of them loses the waiver.
 
-**Fix.** Open.
+**Fix.** The home notes when it was restored. A path that has never been answered for is held like the backup's own, if any of its
+files is older than that.
 
-**Test.** The strict expected failure is `test_the_waiver_does_not_pass_a_restore_without_a_record_at_another_path` in
-`tests/library/test_rollback.py`.
+**Test.** `test_the_waiver_does_not_pass_a_restore_without_a_record_at_another_path` in `tests/library/test_rollback.py`.
 
-**Cost.** None.
+**Cost.** A service in such a home is asked once about each new folder of old files, until `home confirm --up-to-date`. A folder
+whose files have all been copied without their dates passes for new, as it does in any home.
 
-**Failed attempts.** None was built. Refusing the waiver for every unknown folder while any path is held would never end, since a
-moved folder's old path stays held. A fix could note the restore's date, and ask about any folder that is older.
+**Failed attempts.** Refusing the waiver for every unknown folder while any path is held would never end, since a moved folder's
+old path stays held.

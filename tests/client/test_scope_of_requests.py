@@ -129,9 +129,7 @@ def test_a_spreadsheets_cover_may_be_typed_in_any_spelling_but_must_be_shared(ow
     "words",
     [
         "only the newer edition has is withdrawn",
-        pytest.param(
-            "/letters", marks=pytest.mark.xfail(strict=True, reason="Unrestricted paths are not merged.")
-        ),
+        "/letters",
     ],
 )
 def test_a_restored_home_names_the_later_collection_that_keep_would_drop(owner, voices, maps, words):
@@ -141,6 +139,24 @@ def test_a_restored_home_names_the_later_collection_that_keep_would_drop(owner, 
     text, code = question(owner, "publish", keep=True, public=True)
     owner.do("publish", keep=True, public=True, confirm=code)
     assert words in text and words in owner.call("summary", id="Harbour")["notice"]
+
+
+def test_a_restored_home_gives_no_later_collections_lasting_link_to_another(owner, voices, maps):
+    def cited():
+        return {one["lasting_name"]: one["link"] for one in owner.call("search")["collections"]}
+
+    backup = back_up(owner)
+    early, late = (
+        str(put(owner.folder / year / "photos", {"a": year.encode()})) for year in ("1910", "1920")
+    )
+    for path in late, early:
+        owner.do("publish", keep=True, paths=[path], public=True)
+    owner.do("publish", keep=True, public=True, lasting_names={maps: "charts"})
+    before = cited()
+    restore(owner, backup)
+    again = {"keep": True, "paths": [early, late], "public": True}
+    owner.do("publish", **again, confirm=question(owner, "publish", **again)[1])
+    assert cited() == before and before.keys() >= {"photos", "2~photos", "charts"}
 
 
 def test_a_copied_home_does_not_claim_that_its_cover_was_excluded(owner, voices):

@@ -95,13 +95,7 @@ def test_a_file_that_is_excluded_from_a_mirrors_copy_stays_excluded_in_the_next_
     assert served(reader) == {"minutes.txt", "quay"}
 
 
-@pytest.mark.parametrize(
-    "then",
-    [
-        "still seeding",
-        pytest.param("removed", marks=open_bug("share_seeds_what_a_download_gave_out_and_excluded")),
-    ],
-)
+@pytest.mark.parametrize("then", ["still seeding", "removed"])
 def test_no_share_seeds_what_a_download_gave_out_and_its_owner_then_excluded(world, owner, reader, then):
     id = reader.do("get", link=publish(owner)[1], to=str(reader.folder / "copies"), seed=True)["id"]
     reader.do(

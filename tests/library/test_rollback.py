@@ -4,6 +4,7 @@ import contextlib
 import errno
 import os
 import shutil
+import time
 from pathlib import Path
 from unittest import mock
 
@@ -150,16 +151,33 @@ def test_a_snapshot_that_is_tried_in_another_folder_leaves_the_live_record_alone
     assert not is_confirmed(home) and after_confirming(home) == (False, ["a"])
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bugs/waiver_passes_a_restore_at_another_path.md",
-)
+def answer_question(folder, home, **terms):
+    with pytest.raises(Refused, match=r"restored.*may be private") as refusal:
+        offer(folder, home, **terms)
+    offer(folder, home, confirm=str(refusal.value).split()[-1].rstrip("."), **terms)
+
+
 def test_the_waiver_does_not_pass_a_restore_without_a_record_at_another_path(home, folder, backup):
     exclude(home, folder, "a")
     confirm_home(Library(Home(backup)))
-    with pytest.raises(Refused, match="may be private"):
-        offer(folder.rename(folder.with_name("moved")), backup, all_new_files=True)
+    answer_question(moved := folder.rename(folder.with_name("moved")), backup, all_new_files=True)
+    offer(put(moved, {"d": b"d"}), backup, all_new_files=True)
+
+
+def test_the_waiver_passes_a_folder_that_was_made_after_the_restore(folder, backup):
+    confirm_home(Library(Home(backup)))
+    os.utime((new := put(folder.with_name("new"), {"d": b"d"})) / "d", (time.time() + 1,) * 2)
+    offer(new, backup, all_new_files=True)
+    assert Library(Home(backup)).database.read_snapshot().issued_links_of_path(str(new))
+
+
+@pytest.mark.parametrize("is_said", ["at once", "later", "never"])
+def test_a_copy_asks_about_new_files_until_it_is_said_to_be_up_to_date(folder, backup, is_said):
+    confirm_home(Library(Home(backup)), up_to_date=is_said == "at once")
+    answer_question(folder, backup)
+    confirm_home(Library(Home(backup)), up_to_date=is_said == "later")
+    with pytest.raises(Refused, match="may be private") if is_said == "never" else contextlib.nullcontext():
+        offer(put(folder, {"d": b"d"}), backup)
 
 
 def test_a_home_that_moves_with_the_folder_above_it_is_not_held(home):

@@ -354,10 +354,12 @@ class Lanternfish:
         """Returns what the home holds, and whether it is a copy that has yet to be confirmed."""
         return describe_home(self._client.library)
 
-    def confirm_home(self) -> HomeSummary:
+    def confirm_home(self, *, up_to_date: bool = False) -> HomeSummary:
         """Lets a copied or restored home go on. Until then, it contacts nobody, and refuses to work."""
         return self._bridge.run(
-            self._client.run_library_transaction(lambda: confirm_home(self._client.library))
+            self._client.run_library_transaction(
+                lambda: confirm_home(self._client.library, up_to_date=up_to_date)
+            )
         )
 
     def _require_confirmed_home(self) -> None:

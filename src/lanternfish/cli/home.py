@@ -31,8 +31,9 @@ def show(common: CommonOptions) -> None:
 
 @home.command()
 @click.option("--yes", is_flag=True, help="Do not ask, even at a terminal.")
+@click.option("--up-to-date", is_flag=True, help="It lacks no later exclusion, so need not doubt new files.")
 @common
-def confirm(common: CommonOptions, yes: bool) -> None:
+def confirm(common: CommonOptions, yes: bool, up_to_date: bool) -> None:
     """Let a copied or restored home go on with what it holds."""
     summary = _ask(common, confirm=False)
     if not (common.json or summary["confirmed"]):
@@ -41,22 +42,23 @@ def confirm(common: CommonOptions, yes: bool) -> None:
             yes or summary["has_left_network"] or click.confirm("Go on?", err=True)
         ):
             raise Refused("The home has not been confirmed.")
-    confirmed = _ask(common, confirm=True)
+    confirmed = _ask(common, confirm=True, up_to_date=up_to_date)
     if common.json:
         print_json(confirmed)
     else:
         print_notice("This home needs no confirmation." if summary["confirmed"] else "Confirmed.")
 
 
-def _ask(common: CommonOptions, *, confirm: bool) -> dict[str, Any]:
+def _ask(common: CommonOptions, *, confirm: bool, up_to_date: bool = False) -> dict[str, Any]:
     from lanternfish.library.library import Library
     from lanternfish.library.restores import confirm_home, describe_home
 
     if (daemon := DaemonClient(common.home)).get_network_file_text() is not None:
-        return dict(daemon.change("confirm_home") if confirm else daemon.call("home"))
+        return dict(daemon.change("confirm_home", up_to_date=up_to_date) if confirm else daemon.call("home"))
     if not common.home.path.is_dir():
         raise Refused(f"There is no home at {common.home.path}. Name it with --home.")
-    return (confirm_home if confirm else describe_home)(Library(common.home)).to_json()
+    library = Library(common.home)
+    return (confirm_home(library, up_to_date=up_to_date) if confirm else describe_home(library)).to_json()
 
 
 def _present(summary: dict[str, Any]) -> None:

@@ -192,6 +192,8 @@ class DescribeHome(Request, tag="home", frozen=True):
 class ConfirmHome(Request, tag="confirm_home", frozen=True):
     """An API request to let a copied or restored home go on."""
 
+    up_to_date: bool = False
+
 
 STREAMING_REQUESTS = (
     FollowTransfer,
@@ -261,7 +263,7 @@ class Api:
         self.register_handler(lambda query: setup.describe_invitation(query.text), ReadInvitation)
         self.register_handler(lambda _: setup.describe_settings(), ShowSettings)
         self.register_handler(lambda _: setup.describe_home(), DescribeHome)
-        self.register_handler(lambda _: setup.confirm_home(), ConfirmHome)
+        self.register_handler(lambda request: setup.confirm_home(request.up_to_date), ConfirmHome)
         self.register_handler(self._list, ListTransfers)
         self.register_handler(lambda query: self._summary(self._find(query.id)), SummariseTransfer)
         self.register_handler(self._show, ShowTransfer)

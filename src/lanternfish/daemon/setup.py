@@ -54,9 +54,9 @@ class SetupService:
         describe = partial(restores.describe_home, self._client.library)
         return (await self._client.run_library_transaction(describe)).to_json()
 
-    async def confirm_home(self) -> dict[str, Any]:
+    async def confirm_home(self, up_to_date: bool) -> dict[str, Any]:
         summary = await self._client.run_library_transaction(
-            partial(restores.confirm_home, self._client.library)
+            partial(restores.confirm_home, self._client.library, up_to_date=up_to_date)
         )
         self._catalogues.start_updates([])
         return summary.to_json()

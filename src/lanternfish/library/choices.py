@@ -5,6 +5,7 @@ may leave the home.
 """
 
 import os
+from collections import Counter
 from collections.abc import Collection
 from dataclasses import dataclass, field, fields
 from functools import cached_property
@@ -156,6 +157,29 @@ class LibrarySnapshot:
     @cached_property
     def _listed_roots(self) -> frozenset[str]:
         return frozenset(one.root for edition in self.editions.values() for one in edition.listings)
+
+    def retired_collections(self) -> tuple[PublishedCollection, ...]:
+        """The collections that only earlier editions listed. Up to format 4, only their paths knew."""
+        if not (edition := self.published_edition):
+            return ()
+        if edition.retired is not None:
+            return edition.retired
+        current = {hashed_record_key(one.root) for one in edition.listings}
+        moved = {link for key in current & self.paths.keys() for link in self.paths[key].past_links}
+        issuers = Counter(link for path in self.paths.values() for link in path.past_links)
+        found = []
+        for key, path in self.paths.items():
+            link = next((one.link for one in path.links if one.listed), "")
+            if (
+                path.root
+                and (link or path.typed)
+                and key not in current
+                and hashed_record_key(link) not in moved
+            ):
+                # If the collection has also been elsewhere, its description may have been retracted there.
+                typed = path.typed if issuers[hashed_record_key(link)] < 2 else None
+                found.append(PublishedCollection(path.root, path.root, link, typed))
+        return tuple(found)
 
     def overlaps_edition(self, root: str) -> bool:
         """Whether a path is, contains or lies inside a collection of the last edition."""

@@ -6,7 +6,7 @@ copy is deleted, or a later edition is saved elsewhere.
 
 import contextlib
 import dataclasses
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -15,7 +15,6 @@ from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.contents import ContentId, content_id, read_content, size_of
 from lanternfish.library.path_table import components
 from lanternfish.library.records import CopiedFile, hashed_record_key
-from lanternfish.library.requests import DownloadRequest, MirrorCatalogueRequest
 from lanternfish.store import (
     LOCAL_DISK,
     FileSelectionRules,
@@ -46,18 +45,10 @@ def find_excluded_copied_files(
     return found
 
 
-def contents_given_out(choices: LibrarySnapshot, root: str, files: Iterable[CopiedFile]) -> set[ContentId]:
-    """Returns the content of those newly excluded files that a download or a mirror is seeding."""
-    requests = [transfer.request for transfer in choices.transfers.values() if transfer.visibility()]
-    links = {one.link for one in requests if isinstance(one, DownloadRequest)}
-    folders = [Path(one.to) for one in requests if isinstance(one, MirrorCatalogueRequest)]
-    known = {*path.copied} if (path := choices.paths.get(hashed_record_key(root))) else set()
-    return {
-        file.content
-        for file in files
-        if file.content and file not in known
-        if file.link in links or any(map(Path(root, file.name).is_relative_to, folders))
-    }
+def newly_excluded_contents(choices: LibrarySnapshot, root: str, files: set[CopiedFile]) -> set[ContentId]:
+    """These count as having been given out, since nothing records whether a copy was ever seeded."""
+    known = path.copied if (path := choices.paths.get(hashed_record_key(root))) else ()
+    return {file.content for file in files.difference(known) if file.content}
 
 
 def record_copied_files(draft: LibrarySnapshot, found: Mapping[str, set[CopiedFile]]) -> None:

@@ -202,7 +202,7 @@ class SharedPathRecord(StoredRecord, frozen=True):
     has_early_link: bool = False
     # The new target of a redirected symbolic link, once the exclusions have been copied to that target.
     moved_to: str | None = None
-    # The metadata last entered for this path. Only formats up to 4 set this. See `succession.retired_in`.
+    # The metadata last entered for this path. Only formats up to 4 set this. See `retired_collections`.
     typed: CollectionDescription | None = None
     # The exclusions that were committed ahead of their request's review. See `first_withdrawal.py`.
     unreviewed: tuple[str, ...] = ()
@@ -373,6 +373,8 @@ class Settings(StoredRecord, frozen=True):
     unsigned_publication: tuple[int, PublishCatalogueRequest] | None = None
     # The last edition's real paths and allowed links that requests have taken back. See `taken_back.py`.
     taken_back: dict[str, Literal["firmly", "unless named"]] = {}
+    # When the home was restored without a record, in nanoseconds, until its owner says that it lacks nothing.
+    restored_at: int = 0
 
     def federation_name_for_network(self, network_digest: bytes) -> str | None:
         return self.invited_by[1] if self.invited_by and self.invited_by[0] == network_digest else None

@@ -2,10 +2,13 @@
 
 from typing import Any, NamedTuple
 
+from msgspec.structs import replace
+
 from lanternfish.directory import Network
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.home_kind import kind_of_home
 from lanternfish.library.library import Library
+from lanternfish.library.records import SINGLE_ROW_KEY
 from lanternfish.library.requests import (
     DownloadRequest,
     MirrorCatalogueRequest,
@@ -91,11 +94,15 @@ def _name_of(network: Network, choices: LibrarySnapshot) -> str:
     return choices.current_settings.federation_name_for_network(network.digest) or addresses
 
 
-def confirm_home(library: Library) -> HomeSummary:
-    """Lets a copied or restored home go on. It does nothing in any other."""
+def confirm_home(library: Library, *, up_to_date: bool = False) -> HomeSummary:
+    """Lets a copied or restored home go on. With `up_to_date`, its owner says that it lacks no exclusion."""
     database = library.database
-    if not describe_home(library).confirmed:
-        with errors_as_refusals(), library.using_reserve(), database.transaction():
+    is_confirmed = describe_home(library).confirmed
+    ends_doubt = up_to_date and database.choices.current_settings.restored_at
+    if ends_doubt or not is_confirmed:
+        with errors_as_refusals(), library.using_reserve(), database.transaction() as draft:
+            if ends_doubt:
+                draft.settings[SINGLE_ROW_KEY] = replace(draft.current_settings, restored_at=0)
             if database.guard.standing == "adrift":
                 raise Refused(LEFT_NETWORK_MESSAGE)
             database.restamp("confirmed")

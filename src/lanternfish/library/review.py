@@ -28,8 +28,8 @@ from lanternfish.library import lineage, withdrawals
 from lanternfish.library.choices import COPIED_HOME_REASON, LibrarySnapshot
 from lanternfish.library.contents import ContentId, content_of_hashed, read_content, size_of
 from lanternfish.library.copied_files import (
-    contents_given_out,
     find_excluded_copied_files,
+    newly_excluded_contents,
     record_copied_files,
 )
 from lanternfish.library.damage import Survey, survey_files
@@ -167,7 +167,8 @@ class SharingReview(NamedTuple):
                     draft.paths[key] = replace(draft.paths[key], needed_consent=True)
                 elif not self.is_strict and path.needed_consent is None:
                     draft.paths[key] = replace(draft.paths[key], needed_consent=False)
-            for root, one in found.items() if self.has_excluded and not request.all_new_files else ():
+            is_agreed = (self.has_excluded or self.is_strict) and not request.all_new_files
+            for root, one in found.items() if is_agreed else ():
                 key = hashed_record_key(root)
                 draft.paths[key] = replace(draft.paths[key], agreed=one.digest)
 
@@ -198,25 +199,22 @@ def review_files_to_share(
         root: find_excluded_copied_files(draft, root, one.selection) for root, one in selections.items()
     }
     for root, files in copied_files.items():
-        if files and (given_out := contents_given_out(before, root, files)):
-            withdrawn.setdefault(root, set()).update(given_out)
+        if files and (contents := newly_excluded_contents(before, root, files)):
+            withdrawn.setdefault(root, set()).update(contents)
     requests = [draft.transfers[id].request for id in {*transfers.values()}]
     publication = next((one for one in requests if isinstance(one, PublishCatalogueRequest)), None)
     newer = lineage.find_newer_edition(database, before)
     doubted = {*filter(before.may_lack_exclusions, selections)}
     is_strict = before.has_excluded or database.were_exclusions_lost or bool(newer or doubted)
     copied = {path.root for path in before.restricted_paths().values() if path.copy_hold}
-    is_strict = is_strict or bool(copied)
     # Only an answer to this very restore's question ends its hold, since a service repeats its flags.
-    restores = {
-        before.paths[hashed_record_key(root)].held_by_restore for root in selections if root in copied
-    }
-    restore = "".join(sorted(restores))
+    restore = "".join(sorted({_unanswered_restore(before, root, one) for root, one in selections.items()}))
     # A file that is excluded after it has gone may be back under another name.
     is_strict = is_strict or any(
         withdrawals.excludes_only_what_has_gone(database, before, draft, root) for root in selections
     )
     has_excluded = is_strict or draft.has_excluded or bool(publication and publication.left_out)
+    is_strict = is_strict or bool(copied or before.current_settings.restored_at)
     if only_excluding:
         return SharingReview(selections, {}, withdrawn, copied_files, has_excluded)
     listings = _listings_by_root(before, [draft.transfers[id] for id in {*transfers.values()}])
@@ -225,7 +223,7 @@ def review_files_to_share(
     warning += (
         f"{lineage.describe_unlisted_later_folders(before, selections)} " if newer and publication else ""
     )
-    warning += "" if copied.isdisjoint(selections) else f"{COPIED_HOME_REASON.capitalize()}. "
+    warning += f"{COPIED_HOME_REASON.capitalize()}. " if restore or copied & selections.keys() else ""
     comparer = _Comparer(draft, before.withdrawn_contents.union(*withdrawn.values()), warning)
 
     def previous_document(root: str) -> str | None:
@@ -306,6 +304,19 @@ def review_files_to_share(
         succession=succession,
         match_question=match,
     )
+
+
+def _unanswered_restore(choices: LibrarySnapshot, root: str, selected: FilesSelectedFromPath) -> str:
+    """Names the restore that may have lost a path's exclusions, until the path's files have been confirmed.
+
+    A path that the backup does not know may have been shared later, if a file is older than the restore.
+    """
+    path = choices.paths.get(hashed_record_key(root), SharedPathRecord())
+    restored_at = choices.current_settings.restored_at
+    if path.held_by_restore or path.needed_consent is not None or not restored_at:
+        return path.held_by_restore
+    is_older = any(stat.modified < restored_at for stat in selected.selection.files.values())
+    return str(restored_at) if is_older else ""
 
 
 def _listings_by_root(

@@ -20,6 +20,7 @@ import contextlib
 import json
 import os
 import re
+import time
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
@@ -39,8 +40,11 @@ from lanternfish.library.contents import split_ids
 from lanternfish.library.exclusion_rules import combine_rules_strictly
 from lanternfish.library.home_kind import kind_of_home
 from lanternfish.library.records import (
+    SINGLE_ROW_KEY,
     CopiedFile,
     ExclusionOverride,
+    PublishedCollection,
+    PublishedEdition,
     SharedPathRecord,
     StoredRecord,
     Transfer,
@@ -99,6 +103,8 @@ class Record(msgspec.Struct, frozen=True):
     followed: frozenset[str] | None = None  # Hashes of the subscribed catalogues' links, unless not known.
     fetched: frozenset[str] | None = None  # Likewise, of the downloads that are not paused.
     listed: frozenset[str] | None = None  # The keys of that edition's paths, if this home signed it.
+    # Every collection that the home has listed, with only its place and the names in its lasting links.
+    cited: tuple[PublishedCollection, ...] = ()
 
 
 def record_of(home: Home, choices: LibrarySnapshot, *, is_adrift: bool = False) -> Record:
@@ -120,6 +126,7 @@ def record_of(home: Home, choices: LibrarySnapshot, *, is_adrift: bool = False) 
         followed=frozenset(
             hashed_record_key(link) for link, one in choices.catalogues.items() if not one.is_only_cited
         ),
+        cited=choices.derived.of(choices.editions, _cited_collections).get(SINGLE_ROW_KEY, ()),
     )
 
 
@@ -139,13 +146,34 @@ def take_on_restrictions(choices: LibrarySnapshot, records: Iterable[Record], *,
         taken_back.record(choices, sorted(record.taken_back))
         link, pointer = record.edition or ("", b"")
         own = choices.published_edition
-        if own and own.link == link and record.listed and _version(pointer) > _version(own.pointer):
-            roots = (one.root for one in own.listings)
-            taken_back.record(choices, [one for one in roots if hashed_record_key(one) not in record.listed])
+        if own and own.link == link and _version(pointer) > _version(own.pointer):
+            _take_on_later_edition(choices, own, record, doubted=doubted)
         followed = choices.catalogues.get(link) if own else None
         # The home then treats itself as it would once it had heard of that edition from the network.
         if followed and _version(pointer) > _version(followed.newest):
             choices.catalogues[link] = replace(followed, newest=pointer)
+
+
+def _take_on_later_edition(
+    choices: LibrarySnapshot, own: PublishedEdition, record: Record, *, doubted: bool
+) -> None:
+    """What that edition has dropped stays dropped, and each name stays with the collection that had it."""
+    if record.listed:
+        roots = (one.root for one in own.listings)
+        taken_back.record(choices, [one for one in roots if hashed_record_key(one) not in record.listed])
+    for one in record.cited:
+        if (key := hashed_record_key(one.root)) in (record.listed or ()) and key not in choices.paths:
+            choices.paths[key] = SharedPathRecord(one.root, doubted=doubted)
+    later = {one.key: one for one in record.cited}
+
+    def with_later_names(one: PublishedCollection) -> PublishedCollection:
+        names = *later.pop(one.key, one).lasting_names, *one.lasting_names
+        return replace(one, names=tuple(dict.fromkeys(names)))
+
+    listings, retired = (
+        tuple(map(with_later_names, each)) for each in (own.listings, choices.retired_collections())
+    )
+    choices.editions[SINGLE_ROW_KEY] = replace(own, listings=listings, retired=(*retired, *later.values()))
 
 
 def pause_what_has_ended(choices: LibrarySnapshot, records: Iterable[Record]) -> None:
@@ -165,6 +193,7 @@ def pause_what_has_ended(choices: LibrarySnapshot, records: Iterable[Record]) ->
 def hold_all_seeding(choices: LibrarySnapshot) -> None:
     """Stops all that might have a file which was excluded later, in a copy for which no record vouches."""
     restore = os.urandom(8).hex()
+    choices.settings[SINGLE_ROW_KEY] = replace(choices.current_settings, restored_at=time.time_ns())
     for key, path in [*choices.paths.items()]:
         choices.paths[key] = replace(path, copy_hold="found", held_by_restore=restore, agreed=None)
     for id, transfer in choices.transfers.items():
@@ -421,6 +450,13 @@ def _subject(request: TransferRequest) -> str:
         case _:
             what = [request.link, request.to]
     return hashed_record_key(ascii((type(request).__name__, seeder_visibility_of(request), what)))
+
+
+def _cited_collections(edition: PublishedEdition) -> tuple[PublishedCollection, ...]:
+    return tuple(
+        PublishedCollection(one.path, one.root, "", id=one.id, names=one.names)
+        for one in (*(edition.retired or ()), *edition.listings)
+    )
 
 
 def _restrictions_of(path: SharedPathRecord) -> Restrictions:

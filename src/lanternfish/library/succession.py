@@ -58,28 +58,9 @@ def recall_succession(database: Database, choices: LibrarySnapshot, keys: Mappin
             )
             for one in (last.collections if last else ())
         )
-    retired = retired_in(choices)
+    retired = choices.retired_collections()
     known = {one.key: one for one in (*retired, *listed)}
     return Succession(listed, retired, {path: known[key] for path, key in keys.items() if key in known})
-
-
-def retired_in(choices: LibrarySnapshot) -> tuple[PublishedCollection, ...]:
-    """Returns the collections that only earlier editions listed. Up to format 4, only their paths knew."""
-    if not (edition := choices.published_edition):
-        return ()
-    if edition.retired is not None:
-        return edition.retired
-    current = {hashed_record_key(one.root) for one in edition.listings}
-    moved = {link for key in current & choices.paths.keys() for link in choices.paths[key].past_links}
-    issuers = Counter(link for path in choices.paths.values() for link in path.past_links)
-    found = []
-    for key, path in choices.paths.items():
-        link = next((one.link for one in path.links if one.listed), "")
-        if path.root and (link or path.typed) and key not in current and hashed_record_key(link) not in moved:
-            # If the collection has also been elsewhere, its description may have been retracted there.
-            typed = path.typed if issuers[hashed_record_key(link)] < 2 else None
-            found.append(PublishedCollection(path.root, path.root, link, typed))
-    return tuple(found)
 
 
 def match_folders(

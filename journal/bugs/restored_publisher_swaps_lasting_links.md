@@ -1,0 +1,18 @@
+# After a restore, two collections' lasting links changed places
+
+**Found by.** An independent tester of the core.
+
+**How it showed.** Two folders named `photos` were first published after the backup. Once the restored home had published them
+again, a cited link saved the other one, with status 0.
+
+**Cause.** Only the home's own last edition said who had which name.
+
+**Fix.** The record beside the home has each listed collection's place and names. A restored home takes them on, and counts the
+collections that it does not know as retired ones, which are matched by their paths. Without the record, it knows only the
+backup's names, as the guide says.
+
+**Test.** `test_a_restored_home_gives_no_later_collections_lasting_link_to_another` in `tests/client/test_scope_of_requests.py`.
+
+**Cost.** The record has one more entry for each collection.
+
+**Failed attempts.** None.
