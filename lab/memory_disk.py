@@ -129,6 +129,9 @@ class MemoryDisk:
         # for every file.
         return 0, self._get(path).modified
 
+    def inode_generation(self, path: Path) -> int:
+        return 0
+
     def list_folder(self, folder: Path) -> list[str]:
         return sorted(self._get(folder).children)
 

@@ -10,6 +10,7 @@
 
 **Test.** `test_every_promise_is_tried_and_holds_in_everyday_use` in `tests/promises/test_everyday.py`, unchanged.
 
-**Cost.** An edit that keeps a file's size and date is missed if it reuses the inode of another of the download's files.
+**Cost.** An edit that keeps a file's size and date [was missed](verify_undoes_a_batch_of_edits_that_kept_their_dates.md) if it reused
+the inode of another of the download's files.
 
 **Failed attempts.** None.

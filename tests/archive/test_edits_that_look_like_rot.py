@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from lanternfish import system
 from lanternfish.store import StoreError
 from tests.archive.plans import plan_of
 from tests.archive.test_every_disk_operation import TWO, get, verify
@@ -58,6 +59,20 @@ def test_an_edit_of_a_download_is_not_undone_unasked(library, maps, change):
     assert verify(library, maps, only=only, confirm=(plan_of(library, maps, only)["code"],))
     rot(maps / "edition")
     assert verify(library, maps) and contents(maps) == TWO.files
+
+
+def test_an_edit_that_has_the_inode_number_of_a_replaced_file_is_not_undone(library, tmp_path, monkeypatch):
+    generations = {}
+    monkeypatch.setattr(system, "inode_generation", lambda path: generations.get(path.lstat().st_ino, 1))
+    get(tmp_path / "room", TWO)
+    maps = tmp_path / "room/maps"
+    os.link(maps / "kept", reused := tmp_path / "freed")
+    saved_as_a_new_file(maps / "kept")
+    generations[reused.stat().st_ino] = 2
+    rot(shutil.copy2(maps / "edition", reused))
+    reused.replace(maps / "edition")
+    edited = contents(maps)
+    assert not verify(library, maps) and contents(maps) == edited
 
 
 def test_rot_is_repaired_in_a_download_that_was_copied_whole_and_a_later_edit_is_not(library, maps, tmp_path):

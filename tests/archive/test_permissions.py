@@ -81,6 +81,20 @@ def test_roots_repair_leaves_a_file_to_its_owner(tmp_path, command):
 
 
 @pytest.mark.parametrize("command", ["verify", "get"])
+def test_root_leaves_nothing_of_its_own_in_a_services_home_or_downloads(tmp_path, command):
+    if os.getuid():
+        pytest.skip("only root may give a file away")
+    get(room := tmp_path / "room", ONE)
+    (home := tmp_path / "home").mkdir()
+    for path in tmp_path.rglob("*"):
+        os.chown(path, 1234, 5678)
+    rot(room / "maps/kept")
+    assert get(room, ONE) if command == "get" else verify(Library(Home(home)), room / "maps")
+    with Home(home).lock_role("daemon"):
+        assert [path for path in tmp_path.rglob("*") if not path.stat().st_uid] == []
+
+
+@pytest.mark.parametrize("command", ["verify", "get"])
 def test_a_replaced_file_is_closed_to_other_accounts(tmp_path, command):
     get(room := tmp_path / "room", ONE)
     rot(room / "maps/kept")

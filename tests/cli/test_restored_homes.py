@@ -6,11 +6,12 @@ import os
 import socket
 import stat
 import sys
+import time
 
 import pytest
 from playwright.sync_api import expect
 
-from lanternfish.runtime import ControlServer, Home, Refused
+from lanternfish.runtime import ControlServer, Home, Refused, control_socket
 from tests.cli.browser import click, page, visit  # noqa: F401
 from tests.cli.conftest import TIMEOUT
 from tests.client.restoring import copy_of, put_back
@@ -82,3 +83,13 @@ def test_stop_finds_a_daemon_whose_socket_a_backup_has_replaced(reader):
         os.mknod(path, stat.S_IFSOCK | 0o600)
     assert reader.ask("stop") == {"stopped": True}
     assert daemon.process.wait(TIMEOUT) == 0
+
+
+@pytest.mark.skipif(sys.platform == "win32", reason="renames a folder that is in use")
+def test_the_daemon_of_a_home_that_was_set_aside_stays_out_of_a_new_one(tmp_path, monkeypatch):
+    monkeypatch.setattr(control_socket, "SOCKET_CHECK_INTERVAL_S", 0.01)
+    with contextlib.closing(ControlServer(home := Home(tmp_path / "home"), "daemon", lambda *_: None)):
+        old = Home(home.path.rename(tmp_path / "old"))
+        home.ensure_folder("run")
+        time.sleep(0.3)
+        assert [*map(control_socket.is_daemon_listening, (old, home))] == [True, False]

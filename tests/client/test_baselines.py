@@ -217,3 +217,19 @@ def test_a_persons_edit_under_an_earlier_release_counts_although_it_came_with_an
         [(key, path)] = draft.paths.items()
         draft.paths[key] = replace(path, amendments=None, links=(replace(path.links[0], by_person=True),))
     assert not shelf.unsound()
+
+
+@pytest.mark.parametrize("was_checked", [False, True])
+@pytest.mark.parametrize("person", [False, True])
+def test_a_published_collection_takes_its_record_along_when_it_moves(owner, person, was_checked):
+    def unsound(path):
+        entry = FixityCheck(owner.client.library, path, FixityCheckOptions()).verify_and_log()
+        return sorted(entry["damaged"] + entry["missing"])
+
+    old = put(owner.folder / "old/tapes", {name: name.encode() * 9 for name in "abcdefgh"})
+    owner.do("publish", paths=[str(old)], title="Harbour")
+    assert not (was_checked and unsound(old))
+    (new := put(old.parent.rename(owner.folder / "new") / "tapes", {"a": b"a"})).joinpath("b").unlink()
+    owner.do("publish", paths=[str(new)], unattended=not person)
+    notice = owner.call("summary", id="Harbour")["notice"] or ""
+    assert ("a (edited), b (removed)" in notice, unsound(new)) == (person, [] if person else ["a", "b"])

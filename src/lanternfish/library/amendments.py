@@ -55,11 +55,13 @@ def propose(
     download: LocalCollection | None,
     replaced: HashesByPath | None,
     confirmed: Iterable[str],
+    origin: SharedPathRecord | None,
 ) -> Proposal:
     """Compares a scanned path with its baseline.
 
     `replaced` has the files of the edition or link that a person is replacing, and is None for a script.
     `confirmed` names the files in doubt that their owner has called edits, in answer to that question.
+    A path that has no baseline yet begins with that of the `origin` from which its collection has moved.
     """
     amendments, now = load_amendments(database, path), files_of(found.manifest)
     downloaded = files_of(download.manifest, download.files) if download else {}
@@ -67,7 +69,11 @@ def propose(
     if download:
         amendments = [one.without_downloaded_files() for one in amendments]
     linked = amended(downloaded, outstanding(amendments, None)) | downloaded
-    expected = _checked_files(database, found.path, amendments, download) or linked
+    expected, inherited = _checked_files(database, found.path, amendments, download) or linked, {}
+    if origin and origin.root and not expected:
+        history = load_amendments(database, origin)
+        checked = _checked_files(database, Path(origin.root), history, None)
+        expected = inherited = checked or amended({}, outstanding(history, None))
     differing = {name for name in expected if now.get(name) != expected[name]}
     omitted = {name for name in differing - now.keys() if name and rules.omits_path(tuple(name.split("/")))}
     differing -= {name for name in omitted if _may_exist(found.path, name)}
@@ -78,6 +84,7 @@ def propose(
     accepted = sorted(meant - downloaded.keys())[:MAX_CHANGES_NAMED]
     known = (entered.keys() & expected.keys()).difference(accepted)
     added = {name: downloaded.get(name, one) for name, one in now.items() if name not in known}
+    added |= {name: inherited[name] for name in sorted(inherited.keys() - accepted)}
     remarks, title = [], found.manifest.name
     if accepted:
         names = (f"{shown(name or title)} ({'edited' if name in now else 'removed'})" for name in accepted)

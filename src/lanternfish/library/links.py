@@ -38,7 +38,14 @@ from lanternfish.library.link_documents import (
 from lanternfish.library.path_rules import rules_including_pending
 from lanternfish.library.path_table import components
 from lanternfish.library.questions import damage_question
-from lanternfish.library.records import IssuedLink, LastScan, SharedPathRecord, Transfer, hashed_record_key
+from lanternfish.library.records import (
+    IssuedLink,
+    LastScan,
+    PublishedCollection,
+    SharedPathRecord,
+    Transfer,
+    hashed_record_key,
+)
 from lanternfish.library.requests import (
     DownloadRequest,
     MirrorCatalogueRequest,
@@ -229,10 +236,12 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
     reviewed = len(transfer.approvals.get(root, b"")) // FILE_METADATA_HASH_BYTES - len(vouched)
     is_attended = not transfer.request.unattended and reviewed == len(manifest.files)
     is_attended = is_attended and library.deserted_rounds.get(id) != transfer.round
-    replaced = _files_replaced_by(library, choices, transfer, root) if is_attended else None
+    origin = _collection_continued_by(choices, transfer, path)
+    replaced = _files_replaced_by(library, choices, transfer, root, origin) if is_attended else None
     record = choices.paths.get(hashed_record_key(root), SharedPathRecord())
+    former = choices.paths.get(hashed_record_key(origin.root)) if origin else None
     amendment, changes, is_open = amendments.propose(
-        library.database, record, shared_path, rules, download, replaced, vouched
+        library.database, record, shared_path, rules, download, replaced, vouched, former
     )
     notice, damage = " ".join(remarks + warning + changes) or None, KnownDamage(shared_path)
     # Whether an earlier link is whole may depend on hidden files, whose state the listing lacks.
@@ -255,13 +264,27 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
     )
 
 
+def _collection_continued_by(
+    choices: LibrarySnapshot, transfer: Transfer, path: str
+) -> PublishedCollection | None:
+    """Returns the published collection that has moved to a path which has had no link."""
+    key, edition = (transfer.predecessors or {}).get(path), choices.published_edition
+    if not (key and edition) or choices.issued_links_of_path(transfer.roots[path]):
+        return None
+    return next((one for one in (*edition.listings, *(edition.retired or ())) if one.key == key), None)
+
+
 def _files_replaced_by(
-    library: Library, choices: LibrarySnapshot, transfer: Transfer, root: str
+    library: Library,
+    choices: LibrarySnapshot,
+    transfer: Transfer,
+    root: str,
+    origin: PublishedCollection | None,
 ) -> HashesByPath:
     """Returns a path's files in the edition that a publication replaces, or else in its latest link."""
     edition = None if isinstance(transfer.request, ShareRequest) else choices.published_edition
-    for listing in edition.listings if edition else ():
-        if listing.root == root and (document := choices.document_of_listing(listing)):
+    for listing in [origin] if origin else edition.listings if edition else ():
+        if (origin or listing.root == root) and (document := choices.document_of_listing(listing)):
             return library.database.file_hashes_of_link(document)
     return hashes_of_latest_link(library.database, choices, root)
 

@@ -6,6 +6,7 @@ sockets are in the home's `run` folder, and file permissions are the only access
 
 import contextlib
 import json
+import os
 import sys
 import threading
 import time
@@ -61,6 +62,7 @@ class ControlServer:
         self._streams = threading.Semaphore(MAX_EVENT_STREAMS)
         self._closed = False
         self._path = home.ensure_folder("run") / f"{name}.sock"
+        self._folder = self._path.parent.stat()
         self._replacing = threading.Lock()
         try:
             self._listen()
@@ -94,11 +96,15 @@ class ControlServer:
             undo.pop_all()
 
     def _stay_reachable(self, home: Home) -> None:
-        """Listens anew if the socket's file has been replaced, as by a backup copied over the home."""
+        """Listens anew if the socket's file has been replaced, as by a backup copied over the home.
+
+        A new folder at the same path belongs to another home, whose lock this daemon does not hold.
+        """
         while not self._closed:
             time.sleep(SOCKET_CHECK_INTERVAL_S)
             with contextlib.suppress(OSError):
-                if _identity(self._path) != self._identity and not is_daemon_listening(home):
+                is_own = os.path.samestat(self._path.parent.stat(), self._folder)
+                if is_own and _identity(self._path) != self._identity and not is_daemon_listening(home):
                     with self._replacing:
                         if not self._closed:
                             unreachable = self._listener

@@ -130,6 +130,7 @@ class Home:
         try:
             system.make_owner_only_folder(self.path)
             system.make_owner_only_folder(self.path / name)
+            system.give_to_owner_of(self.path, self.path / name)
         except OSError as error:
             raise Refused(
                 f"Cannot use the home folder: {describe_os_error(error)}. Name another with --home."

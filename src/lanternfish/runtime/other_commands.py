@@ -83,6 +83,7 @@ class OtherCommandsInHome(OtherCommands):
         draft = self._path.with_name(f".draft-{os.urandom(8).hex()}")
         try:
             system.create_owner_only_file(draft)
+            system.give_to_owner_of(draft.parent, draft)
             with contextlib.suppress(OSError):  # A full disk may have room only for an empty file.
                 draft.write_bytes(os.urandom(CLAIMS_SECRET_BYTES))
             with contextlib.suppress(FileExistsError):

@@ -320,6 +320,7 @@ class SavedState:
         try:
             # The file is readable only by its owner, because it lists the user's guards.
             system.create_owner_only_file(draft)
+            system.give_to_owner_of(draft.parent, draft)
             with contextlib.closing(system.open_sqlite_database(draft)) as database, database:
                 database.execute("PRAGMA journal_mode = OFF")
                 database.execute(f"CREATE TABLE {_TABLE}")

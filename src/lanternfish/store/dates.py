@@ -145,6 +145,7 @@ class ModificationTimes:
         with contextlib.suppress(OSError):
             if self._disk.stat(place := self._place(root, file)) == entry:
                 inode, changed = self._disk.inode_and_ctime(place)
+                inode ^= self._disk.inode_generation(place) << 31  # ext4 reuses a number at once.
                 return inode % (1 << 63) if changed % _FAT_TIME_STEP_NS else 0
         return 0
 

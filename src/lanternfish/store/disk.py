@@ -55,6 +55,9 @@ class Disk(Protocol):
         Unlike the mtime, programs cannot set these.
         """
 
+    def inode_generation(self, path: Path) -> int:
+        """Returns 32 bits that tell apart the files which have had one inode number in turn, or else 0."""
+
     def list_folder(self, folder: Path) -> list[str]:
         """Returns the names of a folder's entries, sorted."""
 
@@ -158,6 +161,9 @@ class LocalDisk:
     def inode_and_ctime(self, path: Path) -> tuple[int, int]:
         return _identity(path, os.lstat(system.to_long_path_form(path)))
 
+    def inode_generation(self, path: Path) -> int:
+        return system.inode_generation(path)
+
     def list_folder(self, folder: Path) -> list[str]:
         return sorted(os.listdir(system.to_long_path_form(folder)))
 
@@ -192,6 +198,7 @@ class LocalDisk:
 
     def make_folder(self, path: Path) -> None:
         system.to_long_path_form(path).mkdir(exist_ok=True)
+        system.give_to_owner_of(path.parent, path)
 
     def rename(self, old: Path, new: Path) -> None:
         system.rename_without_replacing(old, new)

@@ -89,6 +89,7 @@ def has_hidden_flag(found: os.stat_result) -> bool:
 def ensure_owner_only_file(path: Path) -> None:
     with contextlib.suppress(FileExistsError):
         create_owner_only_file(path)
+        give_to_owner_of(path.parent, path)
 
 
 def folder_instance_id(folder: Path) -> bytes:

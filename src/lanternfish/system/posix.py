@@ -135,6 +135,7 @@ def write_file_at_offset(path: Path, offset: int, content: bytes | memoryview, l
     A write that ends at `length` also truncates the file there.
     """
     with _opened(path, os.O_WRONLY | os.O_CREAT) as file:
+        give_to_owner_of(path.parent, path)
         written = 0
         while written < len(content):
             written += os.pwrite(file, content[written:], offset + written)
@@ -232,6 +233,7 @@ def lock_file(path: Path) -> Callable[[], None]:
     """
     with contextlib.ExitStack() as held:
         file = held.enter_context(open(path, "ab"))
+        give_to_owner_of(path.parent, path)
         try:
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except OSError as error:
@@ -383,11 +385,16 @@ def create_owner_only_file(path: Path) -> None:
 
 
 def give_to_owner_of(folder: Path, path: Path) -> None:
-    """If this process is root's, gives a file that it has just created to the account that owns a folder."""
+    """If this process is root's, gives a new and empty file or folder to the account that owns a folder.
+
+    So a command that is run with `sudo` leaves nothing that a service could not use.
+    """
     if os.geteuid() == 0 and (owner := folder.stat()).st_uid:
-        # Some disks have no owners. And that account may have put another file there meanwhile.
+        # Some disks have no owners. And that account may have put something else there meanwhile.
         with contextlib.suppress(OSError), _opened(path, os.O_RDONLY) as file:
-            if (found := os.fstat(file)).st_nlink == 1 and not found.st_size and stat.S_ISREG(found.st_mode):
+            found = os.fstat(file)
+            is_new_file = stat.S_ISREG(found.st_mode) and found.st_nlink == 1 and not found.st_size
+            if not found.st_uid and (is_new_file or (stat.S_ISDIR(found.st_mode) and not os.listdir(file))):
                 os.fchown(file, owner.st_uid, owner.st_gid)
 
 
