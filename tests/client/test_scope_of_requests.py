@@ -1,16 +1,19 @@
 """A request changes only what it names, and a refused one keeps its restrictions and nothing else."""
 
 import shutil
+import time
 from pathlib import Path
 
 import pytest
 from click.testing import CliRunner
 
 from lanternfish.cli.catalogue import catalogue
+from lanternfish.library import keys
 from lanternfish.library.first_withdrawal import withdraw_before_reading
 from lanternfish.library.library import Library
 from lanternfish.library.publication import interpret_publication
 from lanternfish.library.requests import PublishCatalogueRequest
+from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.runtime import Home, Refused
 from tests.archive.test_descriptions import picture
 from tests.cli.publishers import signed
@@ -157,6 +160,22 @@ def test_a_restored_home_gives_no_later_collections_lasting_link_to_another(owne
     again = {"keep": True, "paths": [early, late], "public": True}
     owner.do("publish", **again, confirm=question(owner, "publish", **again)[1])
     assert cited() == before and before.keys() >= {"photos", "2~photos", "charts"}
+
+
+def test_a_home_restored_from_before_its_first_edition_begins_no_other_catalogue(owner, voices, tmp_path):
+    owner.do("share", path=voices)
+    backup = back_up(owner)
+    link = owner.do("publish", paths=[voices], title="Harbour")["link"]
+    key = Path(shutil.copy(owner.home / "catalogue.key", tmp_path / "master.key"))
+    for _ in range(2):
+        restore(owner, backup)
+        with pytest.raises(Refused, match="lost its catalogue's key"):
+            owner.do("publish", paths=[voices], title="Harbour")
+    library = owner.client.library
+    assert (
+        str(keys.rotate_working_key(library.home, key, SubscriptionTable(library.database), time.time()))
+        == link
+    )
 
 
 def test_a_copied_home_does_not_claim_that_its_cover_was_excluded(owner, voices):

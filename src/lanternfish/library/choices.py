@@ -145,6 +145,13 @@ class LibrarySnapshot:
         return self.editions.get(SINGLE_ROW_KEY)
 
     @property
+    def own_catalogue(self) -> str | None:
+        """The link of the catalogue that this home is known to have published."""
+        return (
+            self.published_edition.link if self.published_edition else self.current_settings.later_catalogue
+        )
+
+    @property
     def outdating_version(self) -> int:
         """The version of a known edition that is newer than the last that this home signed, or else 0."""
         edition = self.published_edition

@@ -18,7 +18,7 @@ from lanternfish.archive.pointer import CatalogueUri, key_generation_of_version
 from lanternfish.archive.signer import ENCODED_SIGNER_BYTES, CatalogueSigner
 from lanternfish.crypto import derive_key
 from lanternfish.library.database import Database
-from lanternfish.library.records import SINGLE_ROW_KEY, PublishedEdition
+from lanternfish.library.records import SINGLE_ROW_KEY
 from lanternfish.library.requests import BackUpCatalogueKey
 from lanternfish.library.rollback import RECORD_NAME, network_of
 from lanternfish.library.subscriptions import SubscriptionTable
@@ -69,9 +69,9 @@ def load_or_create_signer(home: Home) -> CatalogueSigner:
     )
 
 
-def require_key_of_edition(home: Home, edition: PublishedEdition | None) -> None:
+def require_key_of_edition(home: Home, link: str | None) -> None:
     """Refuses to publish with a missing or damaged key, which would silently start a new catalogue."""
-    if edition and not (has_catalogue_key(home) and str(load_or_create_signer(home).uri) == edition.link):
+    if link and not (has_catalogue_key(home) and str(load_or_create_signer(home).uri) == link):
         raise Refused(
             f"This home has lost its catalogue's key, or has a different one. Move any"
             f" {CATALOGUE_KEY_NAME}.key or {WORKING_KEY_FILE} out of {home.path}, and give your backup to"
@@ -121,7 +121,7 @@ def describe_catalogue_key(database: Database) -> dict[str, Any] | None:
     if not has_catalogue_key(home := database.home):
         return None
     choices = database.read_snapshot()
-    require_key_of_edition(home, choices.published_edition)
+    require_key_of_edition(home, choices.own_catalogue)
     uri, backup = load_or_create_signer(home).uri, choices.current_settings.key_backup
     backup = backup if backup and Path(backup).name == _backup_name(uri) else None
     needs_backup = not backup and (home.path / f"{CATALOGUE_KEY_NAME}.key").exists()
@@ -146,7 +146,7 @@ def back_up_master_key(database: Database, request: BackUpCatalogueKey) -> dict[
         raise Refused(f"This home has no key to back up. The catalogue's key {why}.")
     if not folder.is_dir() or folder.is_relative_to(home.path.resolve()):
         raise Refused("Choose a folder outside Lanternfish's own, ideally on a disk that you can lock away.")
-    require_key_of_edition(home, database.read_snapshot().published_edition)
+    require_key_of_edition(home, database.read_snapshot().own_catalogue)
     secret = home.load_or_create_secret(CATALOGUE_KEY_NAME)
     backup = folder / _backup_name(CatalogueUri.from_secret_key(secret))
     with errors_as_refusals(), database.transaction() as draft:
@@ -206,12 +206,12 @@ def rotate_working_key(
             raise Refused(f"{path} does not exist, and this home has no master key to move there.")
         if {"*", "?"} & {*path.name}:  # The shell passes on a wildcard that matches nothing.
             raise Refused(f"No file matches {path}. See that its disk is connected.")
-        require_key_of_edition(home, choices.published_edition)
+        require_key_of_edition(home, choices.own_catalogue)
         _erase_drafts(home, at_home)
         home.write_file_atomically(MOVING_KEY_FILE, json.dumps(str(real.parent)))
         _write_new_key_file(path, home.load_or_create_secret(CATALOGUE_KEY_NAME))
     master_key = _read_master_key(path)
-    links = [current and str(current.uri), choices.published_edition and choices.published_edition.link]
+    links = [current and str(current.uri), choices.own_catalogue]
     if not master_key or {*filter(None, links)} - {str(CatalogueUri.from_secret_key(master_key))}:
         raise Refused(f"{path} is not the master key of this home's catalogue. Name the file that is.")
     # With neither a fingerprint nor an earlier key to compare it with, only a subscription can vouch for it.

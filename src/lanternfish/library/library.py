@@ -476,7 +476,7 @@ class Library:
         request = publication.interpret_publication(self.database, request)
         if not request.paths:
             raise Refused("A catalogue must list something. Give the path of a file or folder.")
-        keys.require_key_of_edition(self.home, self.database.choices.published_edition)
+        keys.require_key_of_edition(self.home, self.database.choices.own_catalogue)
         if not request.title:
             lineage.require_previous_edition(self.database)
         for path in request.descriptions:

@@ -375,6 +375,7 @@ class Settings(StoredRecord, frozen=True):
     taken_back: dict[str, Literal["firmly", "unless named"]] = {}
     # When the home was restored without a record, in nanoseconds, until its owner says that it lacks nothing.
     restored_at: int = 0
+    later_catalogue: str | None = None  # The link that a restored home first published after its backup.
 
     def federation_name_for_network(self, network_digest: bytes) -> str | None:
         return self.invited_by[1] if self.invited_by and self.invited_by[0] == network_digest else None

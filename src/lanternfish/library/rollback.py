@@ -115,7 +115,7 @@ def record_of(home: Home, choices: LibrarySnapshot, *, is_adrift: bool = False) 
         dict(choices.derived.of(choices.paths, _restrictions_of)),
         frozenset[str]().union(*choices.derived.of(choices.transfers, _subjects_unless_paused).values()),
         choices.has_excluded,
-        (own.link, newest or own.pointer) if own else None,
+        (link, (newest or own.pointer) if own else b"") if (link := choices.own_catalogue) else None,
         kind_of_home(home) == "hidden",
         "" if is_adrift else network.to_toml() if network else None,
         taken_back=frozenset(choices.current_settings.taken_back),
@@ -146,6 +146,8 @@ def take_on_restrictions(choices: LibrarySnapshot, records: Iterable[Record], *,
         taken_back.record(choices, sorted(record.taken_back))
         link, pointer = record.edition or ("", b"")
         own = choices.published_edition
+        if link and not own and record.seeded is not None:
+            choices.settings[SINGLE_ROW_KEY] = replace(choices.current_settings, later_catalogue=link)
         if own and own.link == link and _version(pointer) > _version(own.pointer):
             _take_on_later_edition(choices, own, record, doubted=doubted)
         followed = choices.catalogues.get(link) if own else None

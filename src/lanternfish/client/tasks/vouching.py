@@ -17,7 +17,7 @@ def vouching_for_seeds(client: SeedingContext, edition: PublishedEdition) -> Ite
     """Answers mirrors until the context exits. If the key cannot be read, they just keep their copies."""
 
     def load() -> CatalogueSigner:
-        keys.require_key_of_edition(client.library.home, edition)
+        keys.require_key_of_edition(client.library.home, edition.link)
         return keys.load_or_create_signer(client.library.home)
 
     def loaded(signer: CatalogueSigner, now: float) -> None:
