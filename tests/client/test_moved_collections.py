@@ -270,3 +270,23 @@ def test_an_identical_copy_does_not_strip_its_originals_entry(owner, top):
     backup = shutil.copytree(top, owner.folder / "backup")
     for _ in range(2):
         assert publish(owner, backup, keep=True) == licences and entries(owner)["box-1"].earlier
+
+
+@pytest.mark.parametrize("pattern", ["//tapes/names.csv", "tapes/*.csv"])
+@pytest.mark.parametrize("place", ["tapes", "box-1/1950s/tapes", "box-3/recordings"])
+def test_an_exclusion_by_path_follows_its_subfolder_to_another_depth(owner, top, pattern, place):
+    tapes = {f"tapes/{number}.flac": b"tape" * number for number in range(1, 5)}
+    put(top / "voices", tapes | {"tapes/names.csv": b"private"})
+    owner.call("exclude", path=str(top / "voices"), exclude=[pattern])
+    publish(owner, top, all_new_files=True)
+    os.renames(top / "voices/tapes", top / place)
+    publish(owner, top, all_new_files=True)
+    assert {name.rpartition("/")[2] for name in settle(owner)} & {"1.flac", "names.csv"} == {"1.flac"}
+
+
+def test_a_move_in_two_steps_keeps_the_lasting_links_and_licences(owner, top):
+    licences = publish(owner, top, lasting_names={str(top / "box-1"): "harbour-voices"})
+    new = shutil.copytree(top, owner.folder / "new disk")
+    assert publish(owner, new, keep=True) == licences
+    for _ in range(2):
+        assert publish(owner, new, all_new_files=True) == licences

@@ -112,6 +112,19 @@ def draft_edition(
         history = links_listed_for(choices, origin.root) if origin else []
         return bool(entries[path].typed.specified_elements()), len(history)
 
+    def claim_to_name(path: str) -> tuple[bool, bool, int]:
+        """They have one link, and so one lasting name: a stated one, or else the one that was cited."""
+        entry = describer.last_entry(path)
+        return (
+            path in request.lasting_names,
+            bool(entry and entry.lasting_name == names[path]),
+            -len(names[path]),
+        )
+
+    name_of_link = {
+        str(readings[path].shared_path.manifest.uri): names[path]
+        for path in sorted(readings, key=claim_to_name)
+    }
     for path in sorted(readings, key=standing):
         reading = readings[path]
         listing, before = succession.predecessors.get(path), describer.last_entry(path)
@@ -136,8 +149,7 @@ def draft_edition(
                 old for old in before.earlier or () if old.link in foreign and old not in earlier
             )
         lapsed += sorted(inherited - {old.link for old in earlier})
-        # Identical folders have one link, and so one entry.
-        name = min(names[path], items[item.link].lasting_name, key=len) if item.link in items else names[path]
+        name = name_of_link[item.link]
         cited_as = msgspec.UNSET if name in (item.name, Path(path).name) else name
         items[item.link] = replace(item, earlier=earlier or msgspec.UNSET, cited_as=cited_as)
     if asked - {old.link for item in items.values() for old in item.earlier or ()}:

@@ -244,6 +244,7 @@ class Library:
     ) -> "SharingReview":
         """Works out which files these requests would share if committed together, without committing them."""
         # Imported here, so that downloads, which need no review, start faster.
+        from lanternfish.library.likeness import Folder
         from lanternfish.library.review import review_files_to_share
         from lanternfish.library.succession import rules_that_follow
 
@@ -266,7 +267,12 @@ class Library:
             )._replace(following=following)
 
         review = review_with({})
-        following = rules_that_follow(before, review.succession, roots) if review.succession.listed else {}
+        if not review.succession.listed:
+            return review
+        folders = {
+            path: Folder(root, review.selections[root].selection.files, {}) for path, root in roots.items()
+        }
+        following = rules_that_follow(self.database, before, review.succession, folders)
         return review_with(following) if following else review
 
     def snapshot_with_daemon_transfers(self) -> LibrarySnapshot:

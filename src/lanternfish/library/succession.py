@@ -19,14 +19,14 @@ from msgspec.structs import replace
 from lanternfish.archive.catalogue import MAX_ALLOWED_EDITIONS
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
-from lanternfish.library.likeness import Folder, Likeness, find_likenesses, has_any_of
+from lanternfish.library.likeness import Folder, Likeness, find_likenesses, find_shifts, has_any_of
 from lanternfish.library.lineage import last_published_catalogue
 from lanternfish.library.records import IssuedLink, PublishedCollection, SharedPathRecord, hashed_record_key
 from lanternfish.manifest import shown
 from lanternfish.store import KEEP_STORED_RULES, FileSelectionRules
 from lanternfish.store.exclusions import interpret_without_reading
 from lanternfish.store.hashes import HashesByPath
-from lanternfish.store.selection import ROOT_ANCHORED_PATTERN_PREFIX
+from lanternfish.store.selection import ROOT_ANCHORED_PATTERN_PREFIX, PathComponents
 
 
 class Succession(NamedTuple):
@@ -36,7 +36,7 @@ class Succession(NamedTuple):
     retired: tuple[PublishedCollection, ...] = ()
     predecessors: Mapping[str, PublishedCollection] = {}
     doubts: tuple[str, ...] = ()  # A sentence for each guess.
-    # The collections that have left their place, and from which a new one has some of its files.
+    # The collections that have left their place, and from which another has some of its files.
     sources: Mapping[str, list[PublishedCollection]] = {}
 
     @property
@@ -81,6 +81,7 @@ def match_folders(
     matcher.match_by_path(known.listed, is_retired=False)
     matcher.match_by_name(known.listed)
     matcher.match_by_path(known.retired[::-1], is_retired=True)
+    matcher.hand_entries_to_twins(known.listed)
     sources = matcher.find_sources()
     # A takedown is remembered by path, and would miss a collection that has since taken another's place.
     doubts, places = matcher.describe_doubts(), {one.path for one in known.listed}
@@ -195,18 +196,34 @@ class _Matcher:
             if counts[one.name] == 1 and self.settle(one, by_name[one.name]):
                 self._require_a_common_file(one, by_name[one.name])
 
+    def hand_entries_to_twins(self, listed: Collection[PublishedCollection]) -> None:
+        """Identical folders had one entry. If the folder that gave it has left, a bare copy continues it."""
+        bare = {
+            one.link: path
+            for path, one in self.matches.items()
+            if not (one.typed and one.typed.specified_elements())
+        }
+        left = [one for one in listed if one.key not in self._taken and one.link in bare]
+        last = last_published_catalogue(self._database) if left else None
+        cited = {(item.link, item.lasting_name) for item in last.collections} if last else set()
+        for one in left:
+            if (one.link, one.lasting_names[0]) in cited:
+                self._taken.remove(self.matches.pop(bare[one.link]).key)
+                self.settle(one, bare[one.link])
+
     def find_sources(self) -> dict[str, list[PublishedCollection]]:
         """Also doubts each part of a described collection that has been split, if no part continues it."""
         sources: dict[str, list[PublishedCollection]] = {}
         for path, one in self._traces:
             if (
-                path not in self.matches
+                self.matches.get(path) is not one
                 and self.matches.get(self.place_of(one) or "") is not one
                 and (self.place_of(one) or not os.path.exists(one.root))
             ):
                 sources.setdefault(path, []).append(one)
-        parts = Counter(one.key for found in sources.values() for one in found)
-        for path, found in sources.items():
+        new = {path: found for path, found in sources.items() if path not in self.matches}
+        parts = Counter(one.key for found in new.values() for one in found)
+        for path, found in new.items():
             for one in found:
                 is_split = parts[one.key] > 1 and one.key not in self._taken
                 if is_split and one.typed and one.typed.specified_elements():
@@ -241,7 +258,7 @@ class _Matcher:
 
 
 def rules_that_follow(
-    choices: LibrarySnapshot, succession: Succession, roots: Mapping[str, str]
+    database: Database, choices: LibrarySnapshot, succession: Succession, folders: Mapping[str, Folder]
 ) -> dict[str, FileSelectionRules]:
     """Returns the restrictions to add, by real path, where a path holds another collection than it did.
 
@@ -252,11 +269,16 @@ def rules_that_follow(
         return choices.paths.get(hashed_record_key(root), SharedPathRecord()).rules or KEEP_STORED_RULES
 
     added, occupied = {}, {one.root for one in succession.listed}
-    for path, root in roots.items():
+    for path, (root, files, _) in folders.items():
         before = succession.predecessors.get(path)
         has_moved = before and before.root not in ("", root) and before.path != path
-        origins = [before] if before and has_moved else succession.sources.get(path, [])
-        patterns = {one for origin in origins for one in _patterns_leaving(choices, origin.root, root)}
+        origins = succession.sources.get(path, []) + ([before] if before and has_moved else [])
+        patterns = set[str]()
+        for origin in origins:
+            patterns |= (leaving := {*_patterns_leaving(choices, origin.root, root)})
+            if leaving and (document := choices.document_of_listing(origin)):
+                for old, new in find_shifts(database.file_hashes_of_link(document), files):
+                    patterns.update(one for pattern in leaving for one in _shifted(pattern, old, new))
         patterns -= choices.own_exclusion_patterns(root)
         is_strangers = has_moved and not stored(before.root).hidden if before else root in occupied
         hidden = False if is_strangers and stored(root).hidden else None
@@ -270,8 +292,7 @@ def _patterns_leaving(choices: LibrarySnapshot, origin: str, root: str) -> Itera
     yield from choices.own_exclusion_patterns(origin)
     for other in choices.related_paths(origin):
         for pattern in choices.own_exclusion_patterns(other):
-            rest = pattern.removeprefix("./").strip("/")
-            is_name = "/" not in rest and not pattern.startswith(ROOT_ANCHORED_PATTERN_PREFIX)
+            rest, is_name = _split_pattern(pattern)
             if PurePath(other).is_relative_to(origin):
                 inner = glob.escape(PurePath(other).relative_to(origin).as_posix())
                 yield f"{ROOT_ANCHORED_PATTERN_PREFIX}{inner}/{'**/' * is_name}{rest}"
@@ -280,6 +301,23 @@ def _patterns_leaving(choices: LibrarySnapshot, origin: str, root: str) -> Itera
                 yield from interpret_without_reading([Path(origin)], whole, None, is_named=False)
             elif not PurePath(root).is_relative_to(other):
                 yield pattern
+
+
+def _shifted(pattern: str, old: PathComponents, new: PathComponents) -> Iterator[str]:
+    """Yields what an exclusion by path becomes once the subfolder `old` is at `new`. The top is ()."""
+    (rest, is_name), top = _split_pattern(pattern), Path(os.path.abspath(os.sep))
+    for one in (
+        ()
+        if is_name
+        else interpret_without_reading([top.joinpath(*old)], str(top / rest), None, is_named=False)
+    ):
+        yield ROOT_ANCHORED_PATTERN_PREFIX + "/".join((*map(glob.escape, new), _split_pattern(one)[0]))
+
+
+def _split_pattern(pattern: str) -> tuple[str, bool]:
+    """Returns a pattern without its outer slashes, and whether it matches a name at any depth."""
+    rest = pattern.removeprefix("./").strip("/")
+    return rest, "/" not in rest and not pattern.startswith(ROOT_ANCHORED_PATTERN_PREFIX)
 
 
 def move_listed_links(
