@@ -74,6 +74,8 @@ class Scene(RuleBasedStateMachine):
     The model knows only what the person knows: which files they made, and which requests were confirmed.
     """
 
+    relays = 4
+
     def __init__(self) -> None:
         super().__init__()
         # Hypothesis replays runs, so keys, ids and paths must be the same each time. Syncing memory is free.
@@ -83,7 +85,7 @@ class Scene(RuleBasedStateMachine):
         self._cleanup = contextlib.ExitStack()
         self._cleanup.callback(shutil.rmtree, self.root)
         self._cleanup.enter_context(patch("os.urandom", Random(1).randbytes))
-        self.world = World(1, Weather(rtt=(0.002, 0.004)), relays=4, authorities=1)
+        self.world = World(1, Weather(rtt=(0.002, 0.004)), relays=self.relays, authorities=1)
         self.sim = self.world.sim
         self.files = Files()
         self.owner = SimulatedDaemon(self.world, self.root / "owner")

@@ -19,6 +19,7 @@ from lanternfish.client.tasks.claiming import DestinationClaimer
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.library import library, path_rules, stated_rules
 from lanternfish.library.database import Database
+from lanternfish.library.gate import CopiedCollection, Edition, Gate
 from lanternfish.library.library import Library
 from lanternfish.library.records import hashed_record_key
 from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest
@@ -467,3 +468,22 @@ def partial_copy_is_shown_as_saved():
         patch.object(pieces, "partial_copy_size", lambda *_: None),
         patch("lanternfish.client.tasks.stored_download.partial_copy_size", lambda *_: None),
     ]
+
+
+@bug("visiting", "visitors get {'papers'}", call.mirror(), call.exclude_from_the_mirrors_copy("papers"))
+def gateway_overlooks_mirrors_copies():
+    """A file that is excluded from a mirror's copy goes on reaching visitors."""
+    return [_gate_that_lets_visitors_have(CopiedCollection)]
+
+
+@bug("visiting", "a collection is leaked", call.open_a_lasting_link("papers"))
+def gateway_offers_every_catalogue():
+    """A catalogue that was merely cited is offered to visitors."""
+    return [_gate_that_lets_visitors_have(Edition)]
+
+
+def _gate_that_lets_visitors_have(kind):
+    def why_withheld(real, gate, item, audience="peers"):
+        return None if audience == "visitors" and isinstance(item, kind) else real(gate, item, audience)
+
+    return around(Gate, "why_withheld", why_withheld)

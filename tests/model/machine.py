@@ -13,6 +13,7 @@ from tests.model.reading import Reading
 from tests.model.restoring import Restoring
 from tests.model.sampling import Sampling
 from tests.model.sharing import Sharing
+from tests.model.visiting import Visiting
 
 STEPS_IN_A_RUN = 50
 
@@ -35,6 +36,7 @@ SCENES = {
         Restoring,
         Sampling,
         Checking,
+        Visiting,
     )
 }
 
