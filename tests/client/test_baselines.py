@@ -14,7 +14,7 @@ from lanternfish.library.requests import FixityCheckOptions, RemoveTransfer, Sha
 from lanternfish.runtime import Home
 from tests.client.test_reconciling import voices  # noqa: F401
 from tests.client.test_saved_downloads import checked, folder, get, later_edition  # noqa: F401
-from tests.store.rig import link, put
+from tests.store.rig import link, linux_only, put
 
 # ruff: noqa: F811
 
@@ -233,3 +233,23 @@ def test_a_published_collection_takes_its_record_along_when_it_moves(owner, pers
     owner.do("publish", paths=[str(new)], unattended=not person)
     notice = owner.call("summary", id="Harbour")["notice"] or ""
     assert ("a (edited), b (removed)" in notice, unsound(new)) == (person, [] if person else ["a", "b"])
+
+
+@linux_only
+def test_a_folder_keeps_its_record_and_exclusions_when_its_symbolic_link_leads_to_a_new_disk(tmp_path):
+    shelf = Shelf(tmp_path)
+    shelf.library = Library(shelf.library.home)
+    os.renames(shelf.path, tmp_path / "old/voices")
+    (holdings := tmp_path / "holdings").symlink_to("old")
+    shelf.path = holdings / "voices"
+    shelf.share(exclude=("notes",))
+    assert not shelf.unsound()
+    shelf.share({"photo": b"photo"})
+    holdings.unlink()
+    holdings.symlink_to((tmp_path / "old").rename(tmp_path / "new"))
+    (shelf.path / "photo").unlink()
+    shelf.library = Library(shelf.library.home)  # A command's transfers end with it.
+    assert shelf.unsound() == ["photo"]
+    shelf.share()
+    assert shelf.library.database.choices.own_exclusion_patterns(str(shelf.path.resolve())) == {"notes"}
+    assert shelf.unsound() == ["photo"]

@@ -188,6 +188,15 @@ class LibrarySnapshot:
                 found.append(PublishedCollection(path.root, path.root, link, typed))
         return tuple(found)
 
+    def roots_by_alias(self) -> dict[str, str]:
+        """Returns the real path to which each path through a symbolic link led when it was last named."""
+        roots = {one.path: one.root for edition in self.editions.values() for one in edition.listings}
+        for transfer in self.derived.select(self.transfers, Transfer.has_redirected_path).values():
+            roots |= transfer.roots  # Up to format 4, only these and the listings knew.
+        for path in self.derived.select(self.paths, SharedPathRecord.has_aliases).values():
+            roots |= dict.fromkeys(path.aliases, path.root or "")
+        return roots
+
     def overlaps_edition(self, root: str) -> bool:
         """Whether a path is, contains or lies inside a collection of the last edition."""
         return root in self._listed_roots or not self._listed_roots.isdisjoint(self.related_paths(root))

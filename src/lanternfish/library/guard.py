@@ -122,7 +122,7 @@ class CopyGuard:
         if has_successor and not records:
             draft.mark_as_having_excluded()
         if not (is_vouched_for or may_be_upgrade) and (draft.paths or has_successor):
-            rollback.hold_all_seeding(draft)
+            rollback.hold_all_seeding(home, draft)
         if any(one.is_hidden and (one.seeded is not None or not kind_of_home(home)) for one in records):
             record_kind_of_home(home, "hidden")
             home.delete_file("seeds-public")

@@ -22,7 +22,7 @@ from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
 from lanternfish.library.earlier_editions import edition_replaced_by, with_earlier_edition
 from lanternfish.library.known_files import KnownFiles
-from lanternfish.library.moves import follow_moves, locate_inner_paths
+from lanternfish.library.moves import follow_moves, locate_inner_paths, note_aliases
 from lanternfish.library.path_rules import (
     add_exclusions,
     propose_rules_of,
@@ -532,6 +532,7 @@ class Library:
             draft.transfers[id], round = asked_again(id, draft.transfers[id], new, progress, staged)
         if new.roots:
             propose_rules_of(self.database, draft, id, new)
+            note_aliases(draft, new.roots)
         return id, round
 
     def _remove(self, draft: LibrarySnapshot, id: str, places: Collection[str]) -> None:

@@ -6,9 +6,10 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
 from lanternfish.library.exclusion_rules import combine_rules_strictly
-from lanternfish.library.records import SharedPathRecord, Transfer, hashed_record_key
+from lanternfish.library.records import SharedPathRecord, hashed_record_key
 from lanternfish.store import LOCAL_DISK
 
 
@@ -19,19 +20,16 @@ def follow_moves(database: Database, roots: Mapping[str, str]) -> None:
     paths above, at or inside these are examined, and those to which one of them used to lead.
     """
     choices = database.read_snapshot()
-    listings = choices.published_edition.listings if choices.published_edition else ()
-    earlier = [(one.path, one.root) for one in listings]
-    linked = choices.derived.select(choices.transfers, Transfer.has_redirected_path)
-    earlier += [pair for transfer in linked.values() for pair in transfer.roots.items()]
-    named = {*roots, *(root for path, root in earlier if path in roots)}
+    aliases = choices.roots_by_alias()
+    targets = {aliases[path]: root for path, root in roots.items() if aliases.get(path, root) != root}
     redirected = [path for path, root in roots.items() if path != root]
-    for old in sorted(named.union(*map(choices.related_paths, redirected))):
+    for old in sorted({*roots, *targets}.union(*map(choices.related_paths, redirected))):
         if not ((path := choices.paths.get(key := hashed_record_key(old))) and path.root and path.rules):
             continue
-        place = roots.get(path.root) or str(LOCAL_DISK.resolve(Path(path.root)))
+        place = targets.get(old) or roots.get(old) or str(LOCAL_DISK.resolve(Path(old)))
         if place not in (path.root, path.moved_to):
             with database.transaction() as draft:
-                new = draft.paths.get(hashed_record_key(place), replace(path, waived=()))
+                new = draft.paths.get(hashed_record_key(place), replace(path, waived=(), aliases=()))
                 rules = new.rules and combine_rules_strictly(
                     new.with_root_path(place).rules or new.rules, path.rules
                 )
@@ -39,6 +37,18 @@ def follow_moves(database: Database, roots: Mapping[str, str]) -> None:
                     new, root=place, rules=rules, proposal=None, moved_to=None
                 )
                 draft.paths[key] = replace(draft.paths[key], moved_to=place)
+
+
+def note_aliases(draft: LibrarySnapshot, roots: Mapping[str, str]) -> None:
+    """Remembers where a request's symbolic links lead. Call this in the transaction that stores it."""
+    known = draft.roots_by_alias()
+    for alias, root in roots.items():
+        for place in {root, known.get(alias, root)}:
+            if path := draft.paths.get(key := hashed_record_key(place)):
+                others = {*path.aliases} - {alias}
+                aliases = tuple(sorted(others | {alias} if place == root != alias else others))
+                if aliases != path.aliases:
+                    draft.paths[key] = replace(path, aliases=aliases)
 
 
 def locate_inner_paths(database: Database, roots: Collection[str]) -> None:

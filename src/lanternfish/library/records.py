@@ -216,6 +216,10 @@ class SharedPathRecord(StoredRecord, frozen=True):
     held_by_restore: str = ""  # A random name for the restore, if no record vouched for it, until an answer.
     # What was listed for its collection before that moved here. These may be allowed, but are never served.
     brought_links: tuple[IssuedLink, ...] = ()
+    aliases: tuple[str, ...] = ()  # The paths through symbolic links that led here when they were last named.
+
+    def has_aliases(self) -> bool:
+        return bool(self.aliases)
 
     def listed_links(self) -> list[IssuedLink]:
         return [*{one.link: one for one in (*self.links, *self.brought_links) if one.listed}.values()]

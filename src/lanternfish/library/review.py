@@ -315,7 +315,7 @@ def _unanswered_restore(choices: LibrarySnapshot, root: str, selected: FilesSele
     restored_at = choices.current_settings.restored_at
     if path.held_by_restore or path.needed_consent is not None or not restored_at:
         return path.held_by_restore
-    is_older = any(stat.modified < restored_at for stat in selected.selection.files.values())
+    is_older = any(stat.modified <= restored_at for stat in selected.selection.files.values())
     return str(restored_at) if is_older else ""
 
 

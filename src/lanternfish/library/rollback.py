@@ -20,7 +20,6 @@ import contextlib
 import json
 import os
 import re
-import time
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
@@ -192,10 +191,12 @@ def pause_what_has_ended(choices: LibrarySnapshot, records: Iterable[Record]) ->
                 choices.catalogues[link] = replace(one, is_only_cited=True)  # A gateway does not offer it.
 
 
-def hold_all_seeding(choices: LibrarySnapshot) -> None:
+def hold_all_seeding(home: Home, choices: LibrarySnapshot) -> None:
     """Stops all that might have a file which was excluded later, in a copy for which no record vouches."""
     restore = os.urandom(8).hex()
-    choices.settings[SINGLE_ROW_KEY] = replace(choices.current_settings, restored_at=time.time_ns())
+    os.utime(home.path)  # This date is compared with those of files, so it comes from the same clock.
+    now = home.path.stat().st_mtime_ns
+    choices.settings[SINGLE_ROW_KEY] = replace(choices.current_settings, restored_at=now)
     for key, path in [*choices.paths.items()]:
         choices.paths[key] = replace(path, copy_hold="found", held_by_restore=restore, agreed=None)
     for id, transfer in choices.transfers.items():

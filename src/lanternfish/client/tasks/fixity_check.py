@@ -146,7 +146,8 @@ class FixityCheck:
         self._rules = rules
         saved, known = self._saved_download(), self._library.database.choices.paths
         # A folder that was moved, and replaced by a symbolic link, keeps its record until it is shared again.
-        records = (known.get(hashed_record_key(name)) for name in reversed(names_of(path)))
+        former = self._library.database.choices.roots_by_alias().get(str(path), path)
+        records = (known.get(hashed_record_key(name)) for name in (*reversed(names_of(path)), former))
         record = next(filter(None, records), SharedPathRecord())
         amendments, issued = load_amendments(self._library.database, record), record.links
         # A link says nothing about the present files if a download or a removed share has come since.

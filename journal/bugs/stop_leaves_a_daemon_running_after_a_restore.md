@@ -1,0 +1,17 @@
+# `stop` misses a daemon whose home was deleted and restored under it
+
+**Found by.** An independent tester of the operator's tools.
+
+**How it showed.** A second daemon could start, and the first ran on.
+
+**Cause.** The daemon's socket and lock went with the deleted folder.
+
+**Fix.** Open. The daemon serves nothing, but must be ended by its process id.
+
+**Test.** `test_a_daemon_whose_home_is_deleted_and_restored_can_be_stopped` in `tests/cli/test_restored_homes.py`, an expected
+failure.
+
+**Cost.** None.
+
+**Failed attempts.** Listening anew in whichever folder is at the path [took over a new
+home](old_daemon_takes_over_a_new_home.md). Left to try: a daemon ends once its lock's folder has gone.
