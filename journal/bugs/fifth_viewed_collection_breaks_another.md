@@ -10,6 +10,7 @@
 
 **Test.** `test_viewing_more_collections_cuts_off_no_read`.
 
-**Cost.** More than four collections take turns, and connect anew for each turn. Four requests for collections that nobody seeds can keep a fifth waiting.
+**Cost.** More than four collections take turns, and connect anew for each turn. It also led to [another
+bug](unseeded_collections_hold_every_viewers_place.md).
 
 **Failed attempts.** At first only reads of pieces were protected. They then closed the viewers of `look` calls, which failed instead.

@@ -7,9 +7,11 @@
 **Cause.** One write is timed, which ends only when megabytes have drained. Its timeout then closes the connection without
 aborting it.
 
-**Fix.** Open.
+**Fix.** No write is timed. The kernel may hold only 16 KiB that is unsent, so the rest stays where it can be seen. A connection
+whose backlog has not changed for two minutes is reset, whether or not its request has ended.
 
-**Test.** The project has none yet. The review's scene of this name shows it.
+**Test.** `test_a_slow_visitor_is_kept` and `test_a_stalled_visitors_connection_is_reset` in
+`tests/daemon/test_gateway_server.py`.
 
 **Cost.** None.
 

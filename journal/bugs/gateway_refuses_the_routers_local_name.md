@@ -6,9 +6,10 @@
 
 **Cause.** The pattern of local names lacks `.lan`, `.home` and `.localdomain`.
 
-**Fix.** Open.
+**Fix.** It has those, and `.intranet`, `.private` and `.corp`, with or without a final dot. Errors outside the API are plain
+text. A name under a public domain, such as `fritz.box`, still needs `--name`.
 
-**Test.** An expected failure in `tests/client/test_open_bugs.py`.
+**Test.** `test_local_names_and_the_operators_are_answered_and_no_others` in `tests/daemon/test_gateway_server.py`.
 
 **Cost.** None.
 

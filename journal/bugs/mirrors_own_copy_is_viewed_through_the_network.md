@@ -6,12 +6,13 @@
 
 **Cause.** The page looked for a collection only among the shares and downloads. A mirror's link is its catalogue's.
 
-**Fix.** It also reads the complete copies that a mirror is seeding. A piece that such a copy has lost is fetched from the network, as before.
+**Fix.** It also reads the complete copies that a mirror is seeding, and opens those of a mirror that is paused or stopped by
+the monthly limit. A piece that a copy lacks is fetched from the network, as is a copy that a running mirror has not yet
+completed or reopened. A stopped mirror's disk that does not answer for 3 s is passed over.
 
-Open: a mirror that is paused or stopped by the monthly limit, or that has not yet completed or reopened the copy, has no store to read from. No fix was attempted, for lack of time.
-One would have to open the copy without letting the hung disk of a paused mirror hold up the viewing of other collections.
-
-**Test.** `test_a_mirrors_own_copy_is_read_from_its_disk`. Its paused case is a strict expected failure.
+**Test.** `test_a_mirrors_own_copy_is_read_from_its_disk`,
+`test_a_mirrors_copy_is_read_at_the_monthly_limit_and_the_mirror_goes_on_afterwards` and
+`test_the_hung_disk_of_a_paused_mirror_holds_up_no_other_collection` in `tests/daemon/test_player.py`.
 
 **Cost.** None.
 

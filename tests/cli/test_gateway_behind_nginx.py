@@ -42,9 +42,10 @@ def proxy(tmp_path):
             time.sleep(0.1)
         pytest.fail("nginx did not start")
 
-    def request(method, path, body=None):
+    def request(method, path, body=None, **headers):
         connection = HTTPConnection(address, timeout=200)
-        connection.request(method, path, body, {"Content-Type": "application/json", "Connection": "close"})
+        headers |= {"Content-Type": "application/json", "Connection": "close"}
+        connection.request(method, path, body, headers)
         return connection.getresponse()
 
     [address], started = free_addresses(1), []
@@ -63,6 +64,8 @@ def test_nginx_outlasts_a_seeders_pause_and_logs_no_visit_when_the_gateway_dies(
     request = proxy(url)
     link = json.load(request("POST", "/api/search", "{}"))["result"]["collections"][0]["link"]
     assert json.load(request("POST", "/api/files", json.dumps({"id": link})))["result"]
+    # A response begins only once its first piece is here.
+    assert request("GET", f"/content/{link}/0", Range="bytes=0-0").read() == files["a.bin"][:1]
 
     archivist.seeder.process.send_signal(signal.SIGSTOP)
     try:

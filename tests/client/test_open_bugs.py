@@ -1,35 +1,20 @@
 """Open bugs that simulated daemons show. Once one is fixed, its test joins those of its module."""
 
 from lanternfish.client.download_queue import DownloadQueue
-from lanternfish.daemon.page.gateway import _LOCAL_HOST
 from lanternfish.runtime import Refused
 from tests.daemon.test_player import read
-from tests.daemon.test_reading_room import FILES, follow, listed, publish
+from tests.daemon.test_reading_room import FILES, publish
 from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 
-@open_bug("gateway_hangs_after_a_correction")
-def test_a_gateway_follows_a_correction_within_two_minutes(owner, reader):
-    room = follow(reader, publish(owner)[0])
-    reader.sim.run(30)
-    put(owner.folder / "papers", {"minutes.txt": b"Not carried"})
-    corrected = owner.call("show", id=owner.do("publish", keep=True)["id"])["collections"][0]["link"]
-    reader.sim.run(120)
-    assert listed(reader, room) == [corrected]
-
-
 @open_bug("gateway_never_serves_what_was_once_shared", Refused)
 def test_a_collection_that_was_once_passed_on_can_be_read(owner, reader):
+    """The copy did not come from the network, so the home cannot tell that it is not the hidden publisher."""
     _, link = publish(owner)
     reader.call("pause", id=reader.do("share", path=str(put(reader.folder / "papers", FILES)))["id"])
     reader.start()
     assert read(reader, link, 0) == FILES["members.txt"]
-
-
-@open_bug("gateway_refuses_the_routers_local_name")
-def test_a_routers_name_for_a_machine_is_a_local_one():
-    assert _LOCAL_HOST.fullmatch("box.lan")
 
 
 @open_bug("background_download_never_gets_a_turn")

@@ -12,13 +12,14 @@ from aiohttp.test_utils import make_mocked_request
 
 from lab.rigs.daemon import SimulatedDaemon
 from lab.world import World
+from lanternfish.client.events import WaitingEvent
 from lanternfish.daemon.page.playback import (
     MAX_READ_AHEAD_PIECES,
     MIN_READ_AHEAD_PIECES,
     MediaRequestHandler,
     PlayerPace,
 )
-from lanternfish.daemon.player import MAX_ON_DEMAND_FETCHERS, ON_DEMAND_FETCHER_IDLE_TIMEOUT_S
+from lanternfish.daemon.viewers import FIRST_TURN_S, MAX_ON_DEMAND_FETCHERS, ON_DEMAND_FETCHER_IDLE_TIMEOUT_S
 from lanternfish.manifest import PIECE_SIZE, ShareUri
 from lanternfish.runtime import Refused
 from tests.store.rig import put
@@ -288,13 +289,7 @@ def test_readers_who_jump_about_get_the_right_bytes_while_relays_and_the_seeder_
     assert [(reader.client.choices, sorted(reader.folder.iterdir())) for reader in readers] == before
 
 
-@pytest.mark.parametrize(
-    "is_paused",
-    [
-        False,
-        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="Only a running mirror is asked.")),
-    ],
-)
+@pytest.mark.parametrize("is_paused", [False, True])
 def test_a_mirrors_own_copy_is_read_from_its_disk(owner, reader, link, is_paused):
     catalogue = owner.do("publish", paths=[str(owner.folder / "voices")], title="Harbour")["link"]
     id = reader.do("mirror", link=catalogue, to=str(reader.folder / "mirror"))["id"]
@@ -316,10 +311,80 @@ def test_a_download_that_waits_for_its_folder_does_not_keep_its_collection_from_
     assert read(reader, link, 1) == FILES["b.pdf"]
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/viewed_files_need_the_network_again.md")
 def test_a_viewed_file_is_shown_again_without_its_seeder_after_other_collections(owner, reader, link):
     read(reader, link, 2)
     for number in range(MAX_ON_DEMAND_FETCHERS):
         read(reader, owner.do("share", path=str(put(owner.folder / str(number), {"a": b"a"})))["link"], 0)
     owner.kill()
     assert read(reader, link, 2) == FILES["c.wav"]
+
+
+def test_lists_of_files_are_kept_within_their_share_of_the_memory(owner, reader):
+    reader.api.player.make_room(PIECE_SIZE, 1)
+    boxes = [put(owner.folder / name, {f"{n}.txt": b"%d" % n for n in range(150)}) for name in "abc"]
+    links = [owner.do("share", path=str(box))["link"] for box in boxes]
+    for link in links:
+        read(reader, link, 0)
+    assert [bool(reader.api.player.manifest_if_known(link)) for link in links] == [False, False, True]
+
+
+@pytest.mark.parametrize("dead", [MAX_ON_DEMAND_FETCHERS, 3 * MAX_ON_DEMAND_FETCHERS])
+def test_collections_that_nobody_seeds_keep_no_other_from_being_viewed(reader, link, dead):
+    async def insist(link):
+        while True:
+            await reader.api.player.describe_link(link, 30)
+
+    for number in range(dead):
+        reader.client.host.spawn(insist(str(ShareUri(bytes([number]) * 32, 100))))
+    reader.call("list")
+    reader.sim.run(FIRST_TURN_S * (dead // MAX_ON_DEMAND_FETCHERS - 1) + 1)
+    assert read(reader, link, 2) == FILES["c.wav"]
+    assert len(reader.client.one_shot_tasks) <= MAX_ON_DEMAND_FETCHERS
+
+
+def test_a_read_that_has_lost_its_place_ends_when_its_seeder_returns(owner, reader, link):
+    player, endings = reader.api.player, []
+    player.make_room(128 * PIECE_SIZE, 1)
+    manifest = reader.run(player.fetch_manifest(link))
+    owner.kill()
+    reading = player.fetch_piece(link, manifest, 2, [manifest.piece_count - 1])
+    reader.client.host.spawn(reading, lambda _, error: endings.append(error))
+    assert reader.call("look", link=str(ShareUri(bytes(32), 100)), patience=2 * FIRST_TURN_S)["waiting"]
+    owner.start()
+    reader.sim.run_until(lambda: endings, 60)
+    assert endings == [None]
+
+
+def test_a_mirrors_copy_is_read_at_the_monthly_limit_and_the_mirror_goes_on_afterwards(owner, reader, link):
+    catalogue = owner.do("publish", paths=[str(owner.folder / "voices")], title="Harbour")["link"]
+    id = reader.do("mirror", link=catalogue, to=str(reader.folder / "mirror"))["id"]
+    reader.start()
+    reader.client.set_network_suspended(WaitingEvent("limit", "the limit is reached", None), reader.sim.now)
+    assert read(reader, link, 2) == FILES["c.wav"]
+    reader.client.set_network_suspended(None, reader.sim.now)
+    assert reader.follow(id, 30)[-1]["event"] == "mirrored"
+
+
+def test_the_hung_disk_of_a_paused_mirror_holds_up_no_other_collection(owner, reader, link, monkeypatch):
+    maps = owner.do("publish", paths=[str(put(owner.folder / "maps", {"a": b"a"}))], title="Harbour")["link"]
+    reader.call("pause", id=reader.do("mirror", link=maps, to=str(reader.folder / "mirror"))["id"])
+    host, hung = reader.client.host, []
+    run = host.run
+    monkeypatch.setattr(
+        host, "run", lambda queue, *job: hung.append(job) if queue.startswith("mirror") else run(queue, *job)
+    )
+    assert read(reader, link, 2) == FILES["c.wav"]
+    assert len(hung) == 1
+
+
+def test_two_viewers_of_one_download_do_not_cancel_each_others_urgent_pieces(owner, reader):
+    film = put(owner.folder / "film", {"a.mp4": os.urandom(64 * PIECE_SIZE)})
+    link, player, urgent = owner.do("share", path=str(film))["link"], reader.api.player, []
+    id = reader.call("get", link=link, to=str(reader.folder))["id"]
+    manifest = reader.run(player.fetch_manifest(link))
+    owner.kill()
+    reader.client.transfers[id].download.prioritise_pieces = lambda pieces, now: urgent.append(pieces)
+    for start in 40, 60:
+        reader.client.host.spawn(player.fetch_piece(link, manifest, 0, [start, start + 1]))
+    reader.run(reader.client.host.sleep(1))
+    assert {*urgent[-1][:2]} == {40, 60} and len(urgent[-1]) == 4

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import shutil
 from concurrent.futures import Future
 from random import Random
@@ -11,6 +12,7 @@ import pytest
 from aiohttp.test_utils import make_mocked_request
 
 from lab.rigs.daemon import SimulatedDaemon
+from lanternfish.client.events import WaitingEvent
 from lanternfish.daemon import catalogues, reading_room
 from lanternfish.daemon.page import gateway
 from lanternfish.daemon.reading_room import NotOffered, ReadingRoom
@@ -265,3 +267,90 @@ def test_an_exclusion_from_a_listed_download_needs_no_record_of_its_files(owner,
     reader.start()
     reader.sim.run(15)
     assert_not_offered(reader, ReadingRoom(reader.api, reader.client), link)
+
+
+def correct(owner):
+    put(owner.folder / "papers", {"minutes.txt": b"Not carried at %d" % owner.sim.now})
+    return owner.call("show", id=owner.do("publish", keep=True)["id"])["collections"][0]["link"]
+
+
+@pytest.mark.parametrize("before", ["nothing", "a cut", "the monthly limit"])
+def test_a_gateway_follows_a_correction_within_a_minute(owner, reader, before):
+    room = follow(reader, publish(owner)[0])
+    reader.sim.run(30)
+    if before == "a cut":
+        reader.machine.cut()
+    elif before == "the monthly limit":
+        reader.client.set_network_suspended(WaitingEvent("limit", "it is reached", None), reader.sim.now)
+    reader.sim.run(100)
+    corrected = correct(owner)
+    reader.machine.heal()
+    reader.client.set_network_suspended(None, reader.sim.now)
+    reader.sim.run(60)
+    assert listed(reader, room) == [corrected]
+
+
+def test_catalogues_beyond_the_limit_are_watched_in_turn(world, owner, reader, tmp_path, monkeypatch):
+    monkeypatch.setattr("lanternfish.daemon.edition_watch.MAX_WATCHED_CATALOGUES", 1)
+    other = SimulatedDaemon(world, tmp_path / "other")
+    reader.stream("update_catalogues", links=[publish(other)[0]])
+    room = follow(reader, publish(owner)[0])
+    world.sim.run(30)
+    assert len(reader.client.one_shot_tasks) - len(reader.api.catalogues._updates) == 1
+    links = {correct(other), correct(owner)}
+    world.sim.run(60)
+    assert {*listed(reader, room)} == links
+
+
+def test_a_wait_for_a_piece_ends_when_a_correction_ends_its_link(owner, reader):
+    put(owner.folder / "papers", {"scan": Random(0).randbytes(3 * PIECE_SIZE)})
+    catalogue, link = publish(owner)
+    room = follow(reader, catalogue)
+    manifest = reader.run(room.fetch_manifest(link))
+    reader.sim.run(30)
+    correct(owner)
+    with pytest.raises(NotOffered):
+        reader.run(room.fetch_piece(manifest, 2, [2], math.inf), 60)
+
+
+def test_a_wait_for_a_silent_seeder_is_bounded_and_makes_no_catalogue_be_looked_up(
+    owner, reader, monkeypatch
+):
+    put(owner.folder / "papers", {"scan": Random(0).randbytes(3 * PIECE_SIZE)})
+    catalogue, link = publish(owner)
+    room, lookups = follow(reader, catalogue), []
+    manifest = reader.run(room.fetch_manifest(link))
+    reader.sim.run(30)
+    owner.kill()
+    monkeypatch.setattr(
+        "lanternfish.client.tasks.announcing.DescriptorLookup", lambda *one: lookups.append(one)
+    )
+    with pytest.raises(Refused, match="is arriving"):
+        reader.run(room.fetch_piece(manifest, 2, [2], 30), 35)
+    assert not lookups
+
+
+@pytest.mark.parametrize("copy", ["downloaded", "public"])
+def test_a_collection_that_the_home_once_passed_on_is_served(owner, reader, copy):
+    catalogue, link = publish(owner)
+    follow(reader, catalogue)
+    if copy == "downloaded":
+        reader.call("remove", id=reader.do("get", link=link, to=str(reader.folder))["id"])
+    else:
+        put(reader.folder / "papers", FILES)
+    shared = reader.do("share", path=str(reader.folder / "papers"), public=copy == "public")
+    assert shared["link"] == link
+    reader.call("pause", id=shared["id"])
+    reader.start()
+    room = ReadingRoom(reader.api, reader.client)
+    manifest = reader.run(room.fetch_manifest(link))
+    assert FILES["minutes.txt"] in reader.run(room.fetch_piece(manifest, 1, [0], 30))
+
+
+def test_a_hidden_share_that_has_stopped_looks_like_any_that_nobody_seeds(owner, reader):
+    catalogue, link = publish(owner)
+    room = follow(reader, catalogue)
+    reader.call("pause", id=reader.do("share", path=str(put(reader.folder / "papers", FILES)))["id"])
+    looked = reader.run(room.answer("look", {"link": link}))
+    assert (looked["name"], looked["waiting"]) == (None, {"stage": "lookup"})
+    assert not reader.client.viewed_pieces.awaited

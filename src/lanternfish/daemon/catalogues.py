@@ -184,6 +184,9 @@ class CatalogueService:
                 "Too many catalogues are being looked for. Unsubscribe from those that were not found."
             )
 
+    def is_updating(self, link: str) -> bool:
+        return link in (updates := self._unfinished_updates()) and not updates[link].error
+
     def start_updates(self, links: Sequence[str]) -> None:
         """Starts updating these catalogues, and any subscribed catalogue that has never been fetched."""
         awaited = [link for link, followed in self._client.choices.catalogues.items() if followed.awaited]

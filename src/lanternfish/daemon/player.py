@@ -7,6 +7,7 @@ Otherwise a `OnDemandPieceFetcher` fetches it, and keeps it only in memory.
 import contextlib
 from collections.abc import Callable, Iterator
 from functools import partial
+from itertools import zip_longest
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +16,8 @@ from lanternfish.client.task import TransferTask
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.client.tasks.mirror import MirrorTask
 from lanternfish.client.tasks.one_shots import OnDemandPieceFetcher
+from lanternfish.daemon.stopped_mirrors import StoppedMirrors
+from lanternfish.daemon.viewers import POLL_INTERVAL_S, Viewers
 from lanternfish.host import PathQueue
 from lanternfish.manifest import PIECE_SIZE, Manifest, ShareUri, verify_piece
 from lanternfish.runtime.errors import Refused
@@ -28,12 +31,12 @@ from lanternfish.store import (
 )
 from lanternfish.swarm.download import wait_for_disk_jobs
 
-POLL_INTERVAL_S = 0.1
-# A viewer keeps its connections to seeders for this many seconds after its last read.
-ON_DEMAND_FETCHER_IDLE_TIMEOUT_S = 60
-# The most collections previewed at once. Each viewer holds circuits open, so the least recently read is
-# closed. While all are in use, a request for another collection waits. As many manifests are cached.
-MAX_ON_DEMAND_FETCHERS = 4
+PATIENCE_S = 30  # For a list of files, and for one attempt to fetch a piece.
+SHARED_LEAD_PIECES = 16  # How far a download fetches ahead for each of several readers.
+# Beside the viewed pieces, the lists of files may take this share of as much memory again. Beyond that, the
+# least recently used are dropped, but one is kept for each collection that can be viewed at once.
+MANIFEST_CACHE_FRACTION = 0.25
+MANIFEST_MEMORY_FACTOR, MANIFEST_OVERHEAD_BYTES = 8, 2000  # What a parsed one takes, by its encoded size.
 
 NO_MANIFEST_MESSAGE = "The collection's list of files has not arrived yet. Try again shortly."
 
@@ -46,14 +49,11 @@ class PlaybackPieceReader:
         self._client = client
         self._host = client.host
         self._link_of = link_of
-        self._max_viewers = MAX_ON_DEMAND_FETCHERS
-        self._viewers: dict[
-            str, OnDemandPieceFetcher
-        ] = {}  # The open viewers by link, least recently read first.
-        self._read_at: dict[str, float] = {}  # When each viewer was last used, by link.
-        self._in_use: list[OnDemandPieceFetcher] = []  # The viewer of each request in progress.
-        self._manifests: dict[str, Manifest] = {}  # The manifests fetched for previews by link, oldest first.
-        self._timer = client.host.timer(self._close_viewers)
+        self._viewers = Viewers(client)
+        self._stopped_mirrors = StoppedMirrors(client)
+        self._manifests: dict[str, Manifest] = {}  # By link, least recently used first.
+        self._manifest_bytes = 0
+        self._awaited: list[tuple[ShareUri, list[int]]] = []  # The pieces of each read in progress.
 
     @property
     def cache_pieces(self) -> int:
@@ -63,7 +63,7 @@ class PlaybackPieceReader:
     def make_room(self, cache_bytes: int, collections: int) -> None:
         """Sets the size of the cache, and how many collections are read at once, for a gateway's visitors."""
         self._client.viewed_pieces.capacity = cache_bytes // PIECE_SIZE
-        self._max_viewers = collections
+        self._viewers.places = collections
 
     def downloads_of_link(self, link: str) -> list[DownloadTask]:
         return [task for task in self.transfers_of_link(link) if isinstance(task, DownloadTask)]
@@ -74,7 +74,7 @@ class PlaybackPieceReader:
 
     async def describe_link(self, link: str, patience: float) -> dict[str, Any]:
         manifest = await self._find_manifest(link, patience)
-        wait = self._viewers[link].wait_reason if link in self._viewers else None
+        wait = self._viewers.wait_reason(link)
         return {
             "link": link,
             "name": manifest and manifest.name,
@@ -86,23 +86,29 @@ class PlaybackPieceReader:
         }
 
     async def fetch_manifest(self, id: str) -> Manifest:
-        if (link := self._link_of(id)) and (
-            manifest := await self._find_manifest(link, ON_DEMAND_FETCHER_IDLE_TIMEOUT_S / 2)
-        ):
+        if (link := self._link_of(id)) and (manifest := await self._find_manifest(link, PATIENCE_S)):
             return manifest
         raise Refused(NO_MANIFEST_MESSAGE)
 
     async def fetch_piece(self, id: str, manifest: Manifest, file: int, coming: list[int]) -> bytes:
         """Waits for the first piece in `coming`, verifies it and returns it. The rest are read ahead."""
-        while self._link_of(id) == str(manifest.uri):
-            if (parcel := await self._read(manifest, file, coming)) is not None:
-                if await self._host.await_blocking_job(
-                    "playback", partial(verify_piece, manifest, coming[0], parcel)
-                ):
-                    raise DamagedPiecesError(coming[:1])
-                return parcel
-            await self._host.sleep(POLL_INTERVAL_S)
+        self._awaited.append(awaited := (manifest.uri, coming))
+        try:
+            while self._link_of(id) == str(manifest.uri):
+                if (parcel := await self._read(manifest, file, coming)) is not None:
+                    check = partial(verify_piece, manifest, coming[0], parcel)
+                    if await self._host.await_blocking_job("playback", check):
+                        raise DamagedPiecesError(coming[:1])
+                    return parcel
+                await self._host.sleep(POLL_INTERVAL_S)
+        finally:
+            self._awaited.remove(awaited)
         raise Refused("The collection has changed while it was being read. Open the file again.")
+
+    def progress_of(self, link: str) -> object:
+        """Returns a value that changes whenever some of the collection arrives."""
+        stored = [len(task.contents.stored_pieces()) for task in self.downloads_of_link(link)]
+        return self._viewers.heard_at(link), stored
 
     def manifest_if_known(self, link: str) -> Manifest | None:
         if shared_path := self._client.seeds.served_files(link):
@@ -124,18 +130,27 @@ class PlaybackPieceReader:
                 task.contents.load_manifest_and_pieces(self._host.now)
                 await wait_for_disk_jobs(self._host, ShareUri.parse(link))
         is_coming = any(task.contents.is_at_work for task in self.downloads_of_link(link))
-        if self.manifest_if_known(link) or self._is_own(link) or is_coming:
+        if manifest := self._manifests.get(link):
+            return self._remember(link, manifest)
+        if not self.manifest_if_known(link):
+            for copy in await self._stopped_mirrors.copies_of(link):
+                return self._remember(link, copy.pieces.manifest)
+        if self.manifest_if_known(link) or not self._may_look_up(link) or is_coming:
             return await self._client.news.wait_until(partial(self.manifest_if_known, link), patience)
-        deadline = self._host.now + patience
-        while not self._has_room_for(link):
-            if self._host.now >= deadline:
-                return None
-            await self._host.sleep(POLL_INTERVAL_S)
-        with contextlib.suppress(TimeoutError), self._viewing(link, None) as viewer:
-            self._manifests[link] = await viewer.fetch_manifest(max(0, deadline - self._host.now))
-            if len(self._manifests) > self._max_viewers:
-                del self._manifests[next(iter(self._manifests))]
-        return self._manifests.get(link)
+        manifest = await self._viewers.ask(link, None, OnDemandPieceFetcher.fetch_manifest, patience)
+        return manifest and self._remember(link, manifest)
+
+    def _remember(self, link: str, manifest: Manifest) -> Manifest:
+        def size(one: Manifest) -> int:
+            return one.uri.manifest_size * MANIFEST_MEMORY_FACTOR + MANIFEST_OVERHEAD_BYTES
+
+        if not self._manifests.pop(link, None):
+            self._manifest_bytes += size(manifest)
+        self._manifests[link] = manifest
+        budget = self.cache_pieces * PIECE_SIZE * MANIFEST_CACHE_FRACTION
+        while self._manifest_bytes > budget and len(self._manifests) > self._viewers.places:
+            self._manifest_bytes -= size(self._manifests.pop(next(iter(self._manifests))))
+        return manifest
 
     async def _read(self, manifest: Manifest, file: int, coming: list[int]) -> bytes | None:
         link = str(manifest.uri)
@@ -148,10 +163,16 @@ class PlaybackPieceReader:
             with contextlib.suppress(DamagedPiecesError, StoreError, OSError):
                 read = partial(store.read_piece, coming[0])
                 return await self._host.await_job_unless_silent(queue, read)
+        for copy in await self._stopped_mirrors.copies_of(link):
+            with contextlib.suppress(DamagedPiecesError, StoreError, OSError):
+                read = partial(copy.pieces.read_piece, coming[0])
+                return await self._host.await_job_unless_silent(copy.queue, read)
         for task in self.downloads_of_link(link):
             if task.contents.can_supply_piece(file, coming[0]):
                 try:
-                    return await task.contents.read_piece_for_playback(coming)
+                    return await task.contents.read_piece_for_playback(
+                        self._with_others(manifest.uri, coming)
+                    )
                 except (DamagedPiecesError, StoreError, OSError) as error:
                     # A piece of a deleted file is fetched like any other, but damage is not covered up.
                     look = partial(_lacks_a_file, task.path, manifest, coming[0])
@@ -159,21 +180,35 @@ class PlaybackPieceReader:
                         PathQueue("playback", task.path), look
                     ):
                         raise
-        if self._is_own(link):
+        if not self._may_look_up(link):
             return None
         viewed = [self._client.viewed_pieces.get(manifest.uri, piece) for piece in coming]
         if None not in viewed:  # No seeder need be sought, or told that the collection is being read again.
             return viewed[0]
-        if self._has_room_for(link):
-            with contextlib.suppress(TimeoutError), self._viewing(link, manifest) as viewer:
-                return await viewer.fetch_piece(coming, ON_DEMAND_FETCHER_IDLE_TIMEOUT_S / 2)
-        return None
+        return await self._viewers.ask(
+            link, manifest, lambda viewer, patience: viewer.fetch_piece(coming, patience), PATIENCE_S
+        )
+
+    def _with_others(self, uri: ShareUri, coming: list[int]) -> list[int]:
+        """A download has one list of urgent pieces, so that must have the next few of every reader."""
+        others = [pieces for its, pieces in self._awaited if its == uri and pieces != coming]
+        shares = (pieces[: SHARED_LEAD_PIECES if others else None] for pieces in (coming, *others))
+        return [*dict.fromkeys(piece for turn in zip_longest(*shares) for piece in turn if piece is not None)]
+
+    def _may_look_up(self, link: str) -> bool:
+        """Whether the network may be asked for a collection. That could identify its hidden publisher.
+
+        A home has nothing to hide about a link that it gave out publicly, or that it first downloaded.
+        """
+        if self._client.seeds.roots_of(link):  # It is about to be served from here.
+            return False
+        issued = [
+            one for path in self._client.choices.paths.values() for one in path.links if one.link == link
+        ]
+        return all(one.public or one.download == link for one in issued) if issued else not self._is_own(link)
 
     def _is_own(self, link: str) -> bool:
-        """Whether this node shares the collection.
-
-        Such a collection is never looked up on the network, because the lookup could identify its publisher.
-        """
+        """Whether this home shares or publishes the collection, or has done so."""
         choices = self._client.choices
         return (
             any(
@@ -183,43 +218,6 @@ class PlaybackPieceReader:
             or any(issued.link == link for path in choices.paths.values() for issued in path.links)
             or any(not isinstance(task, DownloadTask) for task in self.transfers_of_link(link))
         )
-
-    def _idle_links(self) -> list[str]:
-        return [link for link, viewer in self._viewers.items() if viewer not in self._in_use]
-
-    def _has_room_for(self, link: str) -> bool:
-        return link in self._viewers or len(self._viewers) < self._max_viewers or bool(self._idle_links())
-
-    @contextlib.contextmanager
-    def _viewing(self, link: str, manifest: Manifest | None) -> Iterator[OnDemandPieceFetcher]:
-        """Yields the viewer for a link. A viewer that fails is closed, so the next request gets a new one."""
-        viewer = self._viewers.pop(link, None) or OnDemandPieceFetcher(self._client, link, manifest)
-        if len(self._viewers) >= self._max_viewers:
-            self._close_viewer(self._idle_links()[0], self._host.now)
-        self._viewers[link] = viewer
-        self._read_at[link] = self._host.now
-        self._close_viewers(self._host.now)
-        self._in_use.append(viewer)
-        try:
-            yield viewer
-        except Refused:
-            if self._viewers.get(link) is viewer:
-                self._close_viewer(link, self._host.now)
-            raise
-        finally:
-            self._in_use.remove(viewer)
-
-    def _close_viewers(self, now: float) -> None:
-        """Closes idle viewers, and sets the timer for the next viewer to expire."""
-        for link in list(self._viewers):
-            if (expiry := self._read_at[link] + ON_DEMAND_FETCHER_IDLE_TIMEOUT_S) > now:
-                self._timer.set(expiry)
-                return
-            self._close_viewer(link, now)
-
-    def _close_viewer(self, link: str, now: float) -> None:
-        del self._read_at[link]
-        self._viewers.pop(link).close(now)
 
 
 def _lacks_a_file(folder: str, manifest: Manifest, piece: int) -> bool:

@@ -15,13 +15,17 @@ from msgspec.structs import replace
 from lanternfish.client.client import Client
 from lanternfish.daemon.api import Api, InspectLink, ListTransferFiles, decode_request
 from lanternfish.daemon.catalogues import SearchCatalogues, Shelves
+from lanternfish.daemon.edition_watch import EditionWatch
 from lanternfish.daemon.views import TransferSnapshot, list_files
+from lanternfish.host import TaskGroup
 from lanternfish.host.bounds import evict_oldest_entries
 from lanternfish.library.gate import CopiedCollection, Edition
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.runtime.errors import Refused
 
-UPDATE_INTERVAL_S = 3600  # The catalogues are checked for new editions this often.
+# The catalogues are looked up afresh this often, in case the relays that are being watched withhold news.
+UPDATE_INTERVAL_S = 3600
+WAIT_REVIEW_INTERVAL_S = 1
 MAX_REMEMBERED_LINKS = 1000  # An older link is looked up in the catalogues again.
 _CATALOGUE_FIELDS = "link", "signer", "title", "publisher", "edition", "newest_edition", "news", "updating"
 _COLLECTION_FIELDS = "link", "name", "file_count", "total_bytes"
@@ -48,6 +52,8 @@ class ReadingRoom:
         client.has_visitors = True
         client.library.database.guard.note_visitors()
         self._host.spawn(self._keep_up_to_date())
+        watch = EditionWatch(client, api.catalogues, lambda: self._without_own(self._open_to_visitors()))
+        self._host.spawn(watch.run())
 
     async def answer(self, method: str, params: Any) -> Any:
         match method:
@@ -58,10 +64,12 @@ class ReadingRoom:
             case "search":
                 return await self._search(replace(_decode(SearchCatalogues, params), scarce_first=False))
             case "look":
-                await self._require_offered(link := _decode(InspectLink, params).link)
+                await self.require_offered(link := _decode(InspectLink, params).link)
                 looked = await self.player.describe_link(link, InspectLink(link).patience)
-                await self._require_offered(link, self.player.manifest_if_known(link))
-                waiting = looked["waiting"] and _only(["stage"], looked["waiting"])
+                await self.require_offered(link, self.player.manifest_if_known(link))
+                # A link that is never looked up, because it is the operator's own, must not stand out.
+                wait = looked["waiting"] or (None if looked["name"] else {"stage": "lookup"})
+                waiting = wait and _only(["stage"], wait)
                 return _only(_COLLECTION_FIELDS, looked) | {"waiting": waiting}
             case "files":
                 query = _decode(ListTransferFiles, params)
@@ -69,19 +77,41 @@ class ReadingRoom:
                 contents = TransferSnapshot(manifest := await self.fetch_manifest(query.id), frozenset(), ())
                 listing = partial(list_files, contents, None, query.search, query.offset, query.limit)
                 files = await self._host.await_blocking_job("visitors", listing)
-                await self._require_offered(query.id, manifest)
+                await self.require_offered(query.id, manifest)
                 return files
         raise NotOffered
 
     async def fetch_manifest(self, link: str) -> Manifest:
         """Refuses a collection that is not listed, or that holds a file which the operator has excluded."""
-        await self._require_offered(link)
+        await self.require_offered(link)
         manifest = await self.player.fetch_manifest(link)
-        await self._require_offered(link, manifest)
+        await self.require_offered(link, manifest)
         return manifest
+
+    async def fetch_piece(self, manifest: Manifest, file: int, coming: list[int], patience: float) -> bytes:
+        """Waits while the collection is offered, unless nothing of it arrives for `patience` seconds."""
+
+        async def end_a_vain_wait() -> None:
+            progress, since = self.player.progress_of(link), self._host.now
+            while self._host.now < since + patience:
+                await self._host.sleep(WAIT_REVIEW_INTERVAL_S)
+                await self.require_offered(link, manifest)
+                if progress != (latest := self.player.progress_of(link)):
+                    progress, since = latest, self._host.now
+            raise Refused("Nothing of the collection is arriving.")
+
+        link = str(manifest.uri)
+        with TaskGroup(self._host) as group:
+            group.spawn("watching", end_a_vain_wait())
+            parcel = await self.player.fetch_piece(link, manifest, file, coming)
+        await self.require_offered(link, manifest)
+        return parcel
 
     def offered_catalogues(self) -> frozenset[str]:
         self._client.catch_up_with_library()
+        return self._open_to_visitors()
+
+    def _open_to_visitors(self) -> frozenset[str]:
         editions = (Edition(link, one.version or 0) for link, one in self._client.choices.catalogues.items())
         return frozenset(one.link for one in editions if not self._client.gate.why_withheld(one, "visitors"))
 
@@ -94,7 +124,7 @@ class ReadingRoom:
             if shelves == offered():
                 return found
 
-    async def _require_offered(self, link: str, manifest: Manifest | None = None) -> None:
+    async def require_offered(self, link: str, manifest: Manifest | None = None) -> None:
         while link not in (listed := self._listed_links()):
             try:
                 asked = SearchCatalogues(link=str(ShareUri.parse(link)), limit=0)
@@ -116,10 +146,12 @@ class ReadingRoom:
 
     async def _keep_up_to_date(self) -> None:
         while True:
-            choices = self._client.choices
-            own = choices.published_edition and choices.published_edition.link
-            self._catalogues.start_updates([link for link in choices.catalogues if link != own])
+            self._catalogues.start_updates(self._without_own(self._client.choices.catalogues))
             await self._host.sleep(UPDATE_INTERVAL_S)
+
+    def _without_own(self, catalogues: Iterable[str]) -> list[str]:
+        own = self._client.choices.published_edition
+        return [link for link in catalogues if not own or link != own.link]
 
 
 def _decode(kind: Any, params: Any) -> Any:

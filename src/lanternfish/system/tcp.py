@@ -35,8 +35,6 @@ class TcpUsage(NamedTuple):
 def tune_for_cells(sock: socket.socket) -> None:
     sock.setblocking(False)
     options: list[tuple[int, int | bytes]] = [(socket.TCP_NODELAY, True)]
-    if hasattr(socket, "TCP_NOTSENT_LOWAT"):
-        options.append((socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES))
     if hasattr(socket, "TCP_MAXSEG"):
         options.append((socket.TCP_MAXSEG, MAX_SEGMENT_BYTES))
     if sys.platform == "linux":
@@ -44,6 +42,13 @@ def tune_for_cells(sock: socket.socket) -> None:
     for option, value in options:
         with contextlib.suppress(OSError):
             sock.setsockopt(socket.IPPROTO_TCP, option, value)
+    limit_unsent_bytes(sock)
+
+
+def limit_unsent_bytes(sock: socket.socket) -> None:
+    if hasattr(socket, "TCP_NOTSENT_LOWAT"):
+        with contextlib.suppress(OSError):
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
     if measure_usage(sock) is None:
         with contextlib.suppress(OSError):
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, UNMEASURED_SEND_BUFFER_BYTES)
@@ -92,10 +97,14 @@ def is_connected(sock: socket.socket) -> bool:
 
 def abort(sock: socket.socket) -> None:
     """Closes a connection so that the kernel keeps nothing of it, not even what the peer has yet to read."""
+    reset_on_close(sock)
+    sock.close()
+
+
+def reset_on_close(sock: socket.socket) -> None:
     with contextlib.suppress(OSError):
         linger = struct.pack("HH" if sys.platform == "win32" else "ii", True, 0)
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
-    sock.close()
 
 
 @contextlib.contextmanager

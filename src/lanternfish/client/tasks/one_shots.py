@@ -101,14 +101,18 @@ class OnDemandPieceFetcher:
         """The reason that no data is arriving, or None if nothing is known to be wrong."""
         return self._pieces.wait_reason(self._client.host.now) if self._pieces else None
 
+    @property
+    def received_chunks(self) -> int:
+        return self._pieces.received_chunks if self._pieces else 0
+
     async def while_data_arrives(self, attempt: Callable[[], Awaitable[ResultT]]) -> ResultT:
         """Repeats an attempt that has timed out, unless nothing at all arrived during it."""
         while True:
-            received = self._pieces.received_chunks if self._pieces else 0
+            received = self.received_chunks
             try:
                 return await attempt()
             except TimeoutError:
-                if not self._pieces or self._pieces.received_chunks == received:
+                if self.received_chunks == received:
                     raise
 
     async def fetch_manifest(self, patience: float) -> Manifest:

@@ -45,15 +45,18 @@ class ConnectionLimiter:
             except OSError:
                 await asyncio.sleep(ACCEPT_RETRY_AFTER_S)
                 continue
-            # A connection that is closing still counts, because it keeps its file descriptor while its peer
-            # does not read.
-            self._is_kept = {one: is_kept for one, is_kept in self._is_kept.items() if _is_open(one)}
-            self._is_kept[transport] = False
-            if len(self._is_kept) > self._limit:
-                del self._is_kept[victim := self.choose_victim(self._is_kept)]
-                assert isinstance(victim, asyncio.Transport)
-                victim.abort()
+            self.admit(transport)
+
+    def admit(self, transport: asyncio.Transport) -> None:
+        # A connection that is closing still counts, because it keeps its file descriptor while its peer
+        # does not read.
+        self._is_kept = {one: is_kept for one, is_kept in self._is_kept.items() if is_open(one)}
+        self._is_kept[transport] = False
+        if len(self._is_kept) > self._limit:
+            del self._is_kept[victim := self.choose_victim(self._is_kept)]
+            assert isinstance(victim, asyncio.Transport)
+            victim.abort()
 
 
-def _is_open(transport: asyncio.BaseTransport) -> bool:
+def is_open(transport: asyncio.BaseTransport) -> bool:
     return bool(transport.get_extra_info("socket").fileno() >= 0)

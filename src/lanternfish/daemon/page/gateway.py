@@ -7,6 +7,7 @@
 """
 
 import asyncio
+import math
 import re
 import socket
 import threading
@@ -17,8 +18,9 @@ import msgspec
 from aiohttp import web
 
 from lanternfish.daemon.page import site
-from lanternfish.daemon.page.playback import MediaRequestHandler
+from lanternfish.daemon.page.playback import READ_ERRORS, MediaRequestHandler
 from lanternfish.daemon.page.visitors import MAX_REQUESTS_AT_ONCE, IpAddress, VisitorConnections, Visitors
+from lanternfish.daemon.player import PATIENCE_S
 from lanternfish.daemon.reading_room import NotOffered, ReadingRoom
 from lanternfish.directory.addresses import format_address, is_ipv6
 from lanternfish.runtime.bridge import ThreadBridge
@@ -27,12 +29,11 @@ from lanternfish.wire import Address
 
 MAX_CONNECTIONS = 640  # Enough for 100 browsers, and well below the usual limit of 1,024 open files.
 MAX_QUERY_BYTES = 4096
-# A request ends if its visitor has taken nothing for this long. Browsers can resume a download.
-STALLED_AFTER_S = 120
 UNAVAILABLE = "This reading room cannot fetch that just now. Try again later, or tell whoever runs it."
 
 # No web site can have one of these as its host: an address, a name without a dot, or one kept for local use.
-_LOCAL_HOST = re.compile(r"[\d.]+|\[[\da-f:.]+\]|[\w-]+|[\w.-]+\.(local|localhost|internal|home\.arpa)")
+_LOCAL_DOMAINS = r"local|localhost|localdomain|internal|intranet|private|corp|lan|home|home\.arpa"
+_LOCAL_HOST = re.compile(rf"[\d.]+|\[[\da-f:.]+\]|[\w-]+|[\w.-]+\.({_LOCAL_DOMAINS})\.?")
 
 ResultT = TypeVar("ResultT")
 
@@ -62,19 +63,19 @@ class GatewayServer:
     async def _run(self, listener: socket.socket) -> None:
         routes = [
             web.post("/api/{method}", self._api),
-            web.get(r"/content/{link}/{file:\d{1,9}}", self._content, allow_head=False),
+            web.get(r"/content/{link}/{file:\d{1,9}}", self._content),
         ]
         await site.serve("gateway.html", routes, self._guard, MAX_QUERY_BYTES, self._connections, [listener])
 
     async def _guard(self, request: web.Request, handler: site.HttpHandler) -> web.StreamResponse:
         host = re.sub(r":\d+$", "", request.headers.get("Host", "").lower())
         if not (host in self._names or _LOCAL_HOST.fullmatch(host)):
-            return site.error(
-                403, "This gateway does not answer to that name. Its operator can add a --name."
+            return _error(
+                request, 403, "This gateway does not answer to that name. Its operator can add a --name."
             )
         visitor, transport = self._visitors.of(request), request.transport
         if visitor.requests >= MAX_REQUESTS_AT_ONCE:
-            return site.error(429, "You have asked for too much at once. Wait for some of it to arrive.")
+            return _error(request, 429, "You have asked for too much at once. Wait for some of it to arrive.")
         visitor.requests += 1
         self._connections.keep(transport)
         try:
@@ -84,14 +85,12 @@ class GatewayServer:
                 await visitor.wait_to_receive(response.content_length or 0)
                 # The body stays in memory until it has been taken, so until then the request counts.
                 await response.prepare(request)
-                await asyncio.wait_for(response.write_eof(), STALLED_AFTER_S)
+                await response.write_eof()
             return response
         except NotOffered as refusal:
-            return site.error(404, str(refusal))
-        except (Refused, OSError) as error:
-            if transport and isinstance(error, TimeoutError | ConnectionError):
-                transport.abort()
-            return site.error(503, UNAVAILABLE)
+            return _error(request, 404, str(refusal))
+        except READ_ERRORS:
+            return _error(request, 503, UNAVAILABLE)
         finally:
             visitor.requests -= 1
             self._connections.keep(transport, False)
@@ -114,24 +113,38 @@ class GatewayServer:
         async def send(response: web.StreamResponse, content: memoryview) -> None:
             await self._visitors.of(request).wait_to_receive(len(content))
             # A response can last for hours, and must end once its collection is no longer offered.
-            await self._on_node(self._room.fetch_manifest(link))
-            await asyncio.wait_for(response.write(content), STALLED_AFTER_S)
+            await self._on_node(self._room.require_offered(link, manifest))
+            await response.write(content)
+
+        async def fetch(coming: list[int], has_begun: bool) -> bytes:
+            patience = math.inf if has_begun else PATIENCE_S
+            return await self._on_node(self._room.fetch_piece(manifest, file, coming, patience))
 
         link, file = request.match_info["link"], int(request.match_info["file"])
         manifest = await self._on_node(self._room.fetch_manifest(link))
         if file >= len(manifest.files):
             raise NotOffered
         # An address always leads to the same bytes, so any tag lets a browser resume saving them.
-        return await self._playback.respond(request, link, manifest, file, send, tag='"1"')
+        return await self._playback.respond(request, link, manifest, file, send, tag='"1"', fetch=fetch)
 
     async def _on_node(self, coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
         return await asyncio.wrap_future(self._bridge.submit(coroutine))
 
 
+def _error(request: web.Request, status: int, message: str) -> web.Response:
+    """The page reads the API's errors. Any other may be shown to a person as it is."""
+    if request.path.startswith("/api/"):
+        return site.error(status, message)
+    return web.Response(status=status, text=message)
+
+
 def _listen(address: Address) -> socket.socket:
     try:
         family = socket.AF_INET6 if is_ipv6(address) else socket.AF_INET
-        return socket.create_server(address, family=family, backlog=MAX_CONNECTIONS)
+        is_for_both = address[0] == "::" and socket.has_dualstack_ipv6()
+        return socket.create_server(
+            address, family=family, backlog=MAX_CONNECTIONS, dualstack_ipv6=is_for_both
+        )
     except OSError as error:
         raise Refused(
             f"Cannot listen at {format_address(address)}: {describe_os_error(error)}. Change --listen."

@@ -6,6 +6,7 @@ If a piece is missing, the response waits, and that piece and the following ones
 
 import asyncio
 import contextlib
+import re
 import time
 from collections.abc import Awaitable, Callable, Iterator
 from urllib.parse import quote
@@ -38,6 +39,8 @@ PIECES_PER_PLAYER_RESPONSE = 2
 # and does not share the web page's origin.
 SANDBOX_CONTENT_SECURITY_POLICY = "sandbox; default-src 'none'; frame-ancestors 'none'"
 
+READ_ERRORS = Refused, DamagedPiecesError, StoreError, OSError
+
 
 class MediaRequestHandler:
     """Answers HTTP requests for the content of a collection's files."""
@@ -59,8 +62,19 @@ class MediaRequestHandler:
         file: int,
         send: Callable[[web.StreamResponse, memoryview], Awaitable[None]] = web.StreamResponse.write,
         tag: str | None = None,
+        fetch: Callable[[list[int], bool], Awaitable[bytes]] | None = None,
     ) -> web.StreamResponse:
-        """Answers with a file, each part of which goes through `send`. `tag` is the response's ETag."""
+        """Answers with a file, each part of which goes through `send`. `tag` is the response's ETag.
+
+        `fetch` stands in for the player, and is told whether the status has been sent. The status then waits
+        for the first piece, so that the caller can still answer a failure with an error.
+        """
+
+        async def from_player(coming: list[int], has_begun: bool) -> bytes:
+            await response.prepare(request)
+            reading = self._player.fetch_piece(id, manifest, file, coming)
+            return await asyncio.wrap_future(self._bridge.submit(reading))
+
         if file >= len(manifest.files):
             raise Refused("There is no file with that index. Choose from what `files` lists.")
         path, size, _ = manifest.files[file]
@@ -69,7 +83,9 @@ class MediaRequestHandler:
         if is_played:
             stop = min(stop, (start // PIECE_SIZE + PIECES_PER_PLAYER_RESPONSE) * PIECE_SIZE)
         kind = mime_type_of_file(path[-1])
-        disposition = "inline" if kind else "attachment"
+        # Browsers take the encoded name. Programs such as curl know only the plain one.
+        plain_name = re.sub(r'["\\;\x00-\x1f\x7f]', "_", path[-1])
+        disposition = f'{"inline" if kind else "attachment"}; filename="{plain_name}"'
         response = web.StreamResponse(
             headers={
                 "Accept-Ranges": "bytes",
@@ -84,10 +100,11 @@ class MediaRequestHandler:
         if part:
             response.set_status(206)
             response.headers["Content-Range"] = f"bytes {start}-{stop - 1}/{size}"
-        await response.prepare(request)
+        if request.method == "HEAD":
+            stop = 0
         pieces, end = manifest.pieces_of_file(file), (stop + PIECE_SIZE - 1) // PIECE_SIZE
         growth = READ_AHEAD_GROWTH.get(media_kind_of_file(path[-1]) or "")
-        with contextlib.suppress(Refused, DamagedPiecesError, StoreError, OSError), self._counted():
+        with _cut_short_on_failure(request, response), self._counted():
             for at in range(start // PIECE_SIZE, end):
                 piece = pieces[at]
                 # All responses share the cache, so together they read ahead by at most half of it.
@@ -98,17 +115,11 @@ class MediaRequestHandler:
                 if growth and at == 0 and pieces[-1] not in coming:
                     # Many formats keep an index at their end, which the player needs before it starts.
                     coming.insert(2, pieces[-1])
-                parcel = await asyncio.wrap_future(
-                    self._bridge.submit(self._player.fetch_piece(id, manifest, file, coming))
-                )
+                parcel = await (fetch or from_player)(coming, response.prepared)
+                await response.prepare(request)
                 for span, content in manifest.unpack_parcel(piece, parcel):
                     if span.file == file:
                         await send(response, content[max(0, start - span.offset) : stop - span.offset])
-            return response
-        # The success status has already been sent, so closing the connection is the only way left to signal
-        # that the file is incomplete.
-        if request.transport:
-            request.transport.close()
         return response
 
     @contextlib.contextmanager
@@ -137,6 +148,18 @@ class PlayerPace:
         )
         evict_oldest_entries(self._runs, MAX_REMEMBERED_RUNS)
         return MIN_READ_AHEAD_PIECES + min(len(recent), int(length * growth))
+
+
+@contextlib.contextmanager
+def _cut_short_on_failure(request: web.Request, response: web.StreamResponse) -> Iterator[None]:
+    """Once the status has been sent, only closing the connection can signal that the file is incomplete."""
+    try:
+        yield
+    except READ_ERRORS:
+        if not response.prepared:
+            raise
+        if request.transport:
+            request.transport.close()
 
 
 def _requested_part(request: web.Request, size: int, tag: str | None) -> tuple[int, int] | None:

@@ -74,8 +74,8 @@ class WebPageServer:
 
         routes = [
             web.post("/api/{method}", self._api),
-            web.get(r"/content/{id}/{ticket}/{file:\d{1,9}}", self._content, allow_head=False),
-            web.get(r"/content/{code}/{file:\d{1,9}}", self._viewed_content, allow_head=False),
+            web.get(r"/content/{id}/{ticket}/{file:\d{1,9}}", self._content),
+            web.get(r"/content/{code}/{file:\d{1,9}}", self._viewed_content),
             web.get("/tab", self._tab, allow_head=False),
             web.get("/bookmark/{code}/{nonce:[0-9-]{1,48}}", self._bookmark, allow_head=False),
             web.get("/proof/{nonce:[0-9a-f]{16}}", self._proof, allow_head=False),
