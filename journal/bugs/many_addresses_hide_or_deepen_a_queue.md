@@ -47,9 +47,7 @@ the same figures as before.
 
 [The line estimator](../access-line.md) replaced that rule. The mildest reports now set the first cut, the median counts only
 once the queue has stood, and loss is ignored while the queue falls. Two relays of three then no longer deepen a cut where no users
-contradict them. Two cases are open, although their tests pass on the seed that they use. On seeds 0 to 9 at 31185487, the liars
-deepened the cut three times where the line had slowed to a fifth, at worst to 1.4 of 4 Mbit/s. If they denied the queue for a few seconds
-before they claimed the loss, they did so six times, at worst to 5.5 of 12.
+contradict them. Two further cases had [another cause](a_cut_rests_on_one_early_reading.md).
 
 While fewer than three relays report often, a few addresses can hide a real queue for seconds at a
 time, or for good if there are only two. They can then also deepen a cut or hide a full downlink. And a party that runs over three quarters of the reporting relays can invent a queue, while one that
@@ -62,7 +60,7 @@ A rule can only choose which lie is the dearer.
 **Test.** In `tests/link/test_false_reports.py`: `test_a_liar_with_many_addresses_cannot_hide_a_queue`,
 `test_a_liar_that_runs_listed_relays_cannot_outvote_three_honest_ones`, each with an expected failure,
 `test_two_relays_of_three_cannot_deepen_a_real_cut`,
-`test_two_relays_of_three_cannot_deepen_a_cut_by_first_denying_the_queue`, which now passes on its seed although no change aimed at it,
+`test_two_relays_of_three_cannot_deepen_a_cut_by_first_denying_the_queue`,
 `test_one_relay_of_three_with_many_addresses_cannot_keep_the_cuts_too_shallow`,
 `test_five_relays_that_seldom_report_do_not_silence_the_users`,
 `test_a_liar_with_many_addresses_cannot_deepen_a_real_cut` and

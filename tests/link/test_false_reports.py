@@ -132,9 +132,9 @@ def test_a_relay_that_falls_idle_during_a_drain_does_not_stay_at_half_its_rate()
     assert uplink.rate > 6 * MBIT
 
 
-def busy_relay_with_strangers(strangers, relays=6):
+def busy_relay_with_strangers(strangers, relays=6, seed=1):
     """Returns a busy relay that has other relays as neighbours, and its own ends of some strangers' links."""
-    rig = LinkTestbed(**LOSSY)
+    rig = LinkTestbed(seed, **LOSSY)
     relay = rig.relay(20, up=20 * MBIT)
     for other in neighbours(rig, relay, relays):
         rig.bulk(relay, other)
@@ -308,17 +308,15 @@ def test_users_that_report_a_queue_in_the_name_of_relays_that_do_not_cannot_cras
 
 
 @pytest.mark.parametrize(
-    ("lie", "users", "mbit"),
+    ("lie", "users", "mbit", "seed"),
     [
-        ("loss", 12, 18),
-        ("depth", 12, 18),
-        ("loss", 12, 8),
-        ("loss", 0, 18),
-        ("loss", 12, 4),
+        pytest.param(*case, seed, marks=[pytest.mark.slow] * (seed != 1))
+        for case in [("loss", 12, 18), ("depth", 12, 18), ("loss", 12, 8), ("loss", 0, 18), ("loss", 12, 4)]
+        for seed in range(10)
     ],
 )
-def test_two_relays_of_three_cannot_deepen_a_real_cut(lie, users, mbit):
-    rig, relay, _ = busy_relay_with_strangers(users, relays=3)
+def test_two_relays_of_three_cannot_deepen_a_real_cut(lie, users, mbit, seed):
+    rig, relay, _ = busy_relay_with_strangers(users, relays=3, seed=seed)
     for link in list(relay.node.links._outgoing.values())[:2]:
         if lie == "loss":
             link._losses = SimpleNamespace(
@@ -366,8 +364,10 @@ def test_a_link_that_a_relay_opened_loses_its_vote_with_its_listing_unless_it_le
     assert not to_relay.reporter[1] and to_directory.reporter[1]
 
 
-def test_two_relays_of_three_cannot_deepen_a_cut_by_first_denying_the_queue():
-    rig, relay, _ = busy_relay_with_strangers(12, relays=3)
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(10))
+def test_two_relays_of_three_cannot_deepen_a_cut_by_first_denying_the_queue(seed):
+    rig, relay, _ = busy_relay_with_strangers(12, relays=3, seed=seed)
     lie_at = rig.now + 3.5
     for link in list(relay.node.links._outgoing.values())[:2]:
         link._losses = SimpleNamespace(delivery_fraction=1.0, inward=0, update_inbound_loss=lambda *_: None)

@@ -66,6 +66,9 @@ RATE_TOLERANCE = 0.04  # Two rates agree if they differ by less than this fracti
 # A climb gains this fraction a second, or half of it if the node yields. After CREEP_S, or half as long again
 # at a relay, its slope doubles every STEEPENING_S, up to that of a search: twice the rate in two lags.
 CREEP_PER_S, CREEP_S, STEEPENING_S = 0.015, 3.0, 0.8
+# A rate that rests on reported loss can be too low by this factor. Until a relay has passed that, its slope
+# doubles only so many times, or it would meet the real capacity too fast to turn back.
+ROUGH_LEVEL_FACTOR, MAX_WARY_DOUBLINGS = 1.35, 2
 HASTE = 3  # A climb that hurries begins with its slope doubled so many times.
 FAR_FRACTION = 0.7  # It also hurries from below this part of the line's peak.
 # The line has dipped if it delivers less than this part of what it has just carried. Each measurement lowers
@@ -192,6 +195,7 @@ class LineEstimator:
         self._is_downlink = rate == math.inf
         self.peak = 0.0 if self._is_downlink else rate  # The whole line's rate, when it has not dipped.
         self._measured = 0.0  # The level of the last deep drain.
+        self._wary_below = 0.0  # The line's capacity may lie anywhere below this rate.
         self.cuts = 0
         self.lag_s = 2 * MIN_LAG_S
         self._state: _Drain | _Contest | None = None
@@ -331,6 +335,8 @@ class LineEstimator:
 
     def _climb(self, limited: bool, seconds: float) -> None:
         self._climbed_s += seconds
+        if self.rate < self._wary_below:
+            self._climbed_s = min(self._climbed_s, CREEP_S + MAX_WARY_DOUBLINGS * STEEPENING_S)
         self._carried = max(self._carried, min(self._goodput, self._mean_goodput))
         self._most_carried = max(self._most_carried, self._carried)
         doublings = max(0, self._climbed_s - CREEP_S) / max(STEEPENING_S, self.lag_s)
@@ -411,8 +417,13 @@ class LineEstimator:
             least = most
         elif passes_on or not moves:  # The buffer is full, and some of its loss is not reported yet.
             self._level = least if self._last.loss > COARSE_LOSS else self._level
+            if self._is_relay and self._is_lossy and self._has_been_full_for(LOSS_LAG_S, now):
+                self._level = max(self._level, self._last.delivered * (1 - self._last.loss))
             least, most = 0, least
         self._level += (max(least, min(self._level, most)) - self._level) * seconds / SMOOTHING_S
+
+    def _has_been_full_for(self, seconds: float, now: float) -> bool:
+        return min(self._delays_since(now - seconds)) > self._last.queue_s - MIN_QUEUE_DELAY_S
 
     def _end_drain(self, drain: _Drain, now: float) -> None:
         """Believes the level and creeps up from it, unless the queue was another's or the line has dipped."""
@@ -439,6 +450,10 @@ class LineEstimator:
         self._carried, self._climbed_s = 0.0, -CREEP_S / 2 if self._is_relay else 0.0
         if not is_believed or (self.rate < FAR_FRACTION * self.peak and not self._is_relay):
             self._climbed_s = CREEP_S + HASTE * max(STEEPENING_S, self.lag_s)
+        is_rough = is_believed and drain.overflowed and self._is_relay
+        self._wary_below = ROUGH_LEVEL_FACTOR * level if is_rough else 0.0
+        if is_rough:
+            self._climbed_s = CREEP_S
         if drain.is_deep:
             self._measured = level
         if drain.deepest_s > MIN_QUEUE_DELAY_S:
