@@ -6,10 +6,48 @@ answer by sending at 60%, which [came too late](bugs/bursts_fill_a_relays_downli
 little](bugs/an_arriving_crowd_outruns_the_downlink_limit.md), [lengthened the gaps](bugs/long_gaps_on_symmetric_lines.md) and [could be
 provoked](bugs/one_flood_slows_a_relay_for_minutes.md). Gentler gains had failed too, so the congestion controller is unchanged.
 
-**The experiment** is backpressure. The relay tells each neighbour a rate, and the excess waits in that neighbour's fair queue.
-**It is not merged.** [Its latest version](#the-latest-version) holds every scene, but [gives attackers two new
-powers](#why-it-is-not-merged), and has never run on real processes. Its code and tests are in `lab/experiments/grants.patch`, which
-applies to 7eca0ee3.
+**The fix** is backpressure. The relay tells each neighbour a rate, and the excess waits in that neighbour's fair queue.
+The sections from [Results](#results) on record the earlier versions.
+
+## As merged
+
+All the scenes of `tests/promises/test_provoked_crowds.py` hold.
+
+### The two attacks
+
+- **Ignored grants.** The relay counts each circuit only up to the common rate, and weighs a user by its busy circuits, so idle ones
+  dilute nothing. The floor of an equal share stays, because a slow circuit can exceed the rate by two cells unnoticed.
+- **Endless tightness.** Every five seconds, a tight relay that is within its budget lets one backlogged neighbour send nine cells more.
+  If they arrive faster than the supposed capacity, that rises by 2%. Twelve cells queued for 25 ms at 5 Mbit/s. Choosing among links
+  evenly made a circuit 8% faster if it was alone on its link, so links are now drawn by what they send.
+
+Both are tested in `tests/link/test_ignored_grants.py`. Closing them first broke the arriving crowd, here on seeds 1 to 10:
+
+| version | worst two, ms |
+|---|---|
+| datagrams other than DATA count for at most a quarter of the budget | 53, 46 |
+| and bursts are asked for only within the budget | 156, 43 |
+| and 40% of headroom while circuits open, which was not kept | 66, 44 |
+| they count for up to 60%, because the crowd's handshakes really took that much | 61, 58 |
+| and slow circuits' waits vary by a fifth | 44, 37 |
+
+The last step came from a trace: at a common rate of 1.2 cells a second, the circuits fell into step, and arrivals swung between 164 and 305.
+
+### What grants tell an attacker
+
+A peer switches a download from a hidden seeder on and off, and sends a burst to each of about 45 candidates among 200 relays
+(`python -m tests.attackers.side_channels grants --relays 200`, and `timed_bursts`). The download also loads three middles, so the table counts the guards
+among the first six, of 15 in five runs. Chance gives two.
+
+| the attacker | 60 cells each | 300 cells each |
+|---|---|---|
+| reads the grants of the first version | **13** | 13 |
+| reads the merged grants | 3 | 10 |
+| reads no grant, and times its cells | 6 | 14 |
+
+The patch gave every user its part of the budget, and so told the other load exactly. Now a neighbour hears nothing until it sends a quarter of its limit, and a
+user's grant ignores the other load until half of the uplink's rate arrives. A grant then shows no more than [timing
+does](bugs/timed_bursts_find_a_busy_guard.md), in this scene. Guards that the download saturates were not tried.
 
 ## Results
 
@@ -59,7 +97,7 @@ Spacing had seemed to do most of the work in one scene, and it needs no new cell
 | an arriving crowd, 5/5 | 149, 120, 561 | 296, 324, 518 | 34, 31, 31 |
 
 Spacing alone halves two scenes, and meets the bound of 50 ms in none of the twelve runs. Grants meet it in all, so the work that remains
-is [closing their two attacks](#why-it-is-not-merged), and checking that the common rate does not help to find a guard.
+is [closing their two attacks](#why-it-was-not-merged-at-first), and checking that the common rate does not help to find a guard.
 
 ### What it costs
 
@@ -78,7 +116,7 @@ or 60 MB in `sprint`, which magnifies the cost of a start.
 
 The budget's relayed bytes and circuits were at most 1% worse. With so few seeds, none of these changes is known to be real.
 
-## Why it is not merged
+## Why it was not merged at first
 
 Five listed relays send to a busy relay with an uplink of 5 Mbit/s. The figure is the Mbit/s of their cells that it can forward. The patch has
 these scenes in its `test_ignored_grants.py`, whose three cases all pass without grants. With them, those of the last two rows fail.
@@ -144,6 +182,7 @@ tight state a minute after the last queue let the crowd fill the line again, and
 
 ## What remains
 
+- Nodes of 0.2.0 drop GRANT cells, and the limit of 60% is gone, so their downloads fill a symmetric relay's downlink.
 - When a user's link started at 1.6 Mbit/s, several fast seeders that started together at a slow symmetric relay still filled its
   downlink, for about two seconds. At 5 Mbit/s with eight seeders that added about 500 ms. The test of an arriving crowd begins after it.
 - Other relays are limited only once the downlink has been seen full, so a middle relay is open to the first round trips of a download.

@@ -9,6 +9,7 @@ import pytest
 
 from lanternfish.directory import Side
 from tests.attackers.side_channels import (
+    grants,
     load_reports,
     long_links,
     loss_rates,
@@ -22,10 +23,12 @@ from tests.attackers.side_channels import (
     slow_handshakes,
     stray_answers,
     stray_cells,
+    timed_bursts,
     warm_links,
 )
 from tests.attackers.side_channels.both_addresses import shares
 from tests.attackers.side_channels.rig import Setting
+from tests.open_bugs import open_bug
 
 SEEDS = 1, 2, 3
 PROCESSES = 3
@@ -101,6 +104,23 @@ def test_an_attack_on_a_mesh_finds_no_guard_of_a_seeder_with_lanes(attack, secon
     """The test above gives these attacks a mesh of middles. This one gives them the real seeder."""
     monkeypatch.setattr(attack, "mesh", nullcontext)
     assert attack.attack(Setting(1, 3000, seconds)).hits == 0
+
+
+@pytest.mark.slow
+def test_grants_show_a_guards_load_only_without_the_fix():
+    def suspects(fixed: bool) -> int:
+        """The download loads three middles too, so the guards can only be among the first six."""
+        runs = [grants.attack(Setting(seed, 200, 0, fixed=fixed)) for seed in SEEDS]
+        return sum(rank <= 6 for run in runs for rank in run.ranks)
+
+    assert suspects(fixed=True) < 4 <= suspects(fixed=False)  # Of nine guards. Chance gives 1.2.
+
+
+@pytest.mark.slow
+@open_bug("timed_bursts_find_a_busy_guard")
+def test_a_timed_burst_finds_no_guard(monkeypatch):
+    monkeypatch.setattr(timed_bursts, "BURST_CELLS", 300)
+    assert sum(timed_bursts.attack(Setting(seed, 200, 0)).hits for seed in SEEDS) < 3
 
 
 @pytest.mark.parametrize("seeding", [True, False], ids=["seeder", "reader"])

@@ -233,7 +233,7 @@ class Prober(SimulatedUser):
         now: float,
         keep: bool = False,
         on_busy: Callable[[], object] = no_op_callback,
-    ) -> None:
+    ) -> Circuit:
         """`done` gets the seconds that the build took, or infinity if it failed."""
 
         def opened(_reply: bytes, then: float) -> None:
@@ -260,6 +260,7 @@ class Prober(SimulatedUser):
             failed,
             low_retry=self.low_retry,
         )
+        return circuit
 
     def dial(self, relays: Sequence[Relay]) -> None:
         """Opens links to these relays, slowly enough that no HELLO overflows the queue of handshakes."""
