@@ -498,7 +498,10 @@ def test_a_preview_says_that_an_exclusion_has_stopped_a_collection_until_the_nex
     assert owner.call("preview_edition", keep=True)["collections"][0]["withdrawn"] == 0
 
 
-@pytest.mark.parametrize(("date", "decades"), [("1939-45", ["1930s", "1940s"]), ("1905-12", ["1900s"])])
+@pytest.mark.parametrize(
+    ("date", "decades"),
+    [("1939-45", ["1930s", "1940s"]), ("1905-12", ["1900s"]), ("1 March 1905 - 31 March 1905", ["1900s"])],
+)
 def test_filters_ignore_accents_and_know_short_ranges_of_years(owner, date, decades):
     publish(owner, paths=[owner.maps], descriptions={owner.maps: {"creator": "José Núñez", "date": date}})
     found = owner.call("search", filters={"creator": "Jose Nunez"})

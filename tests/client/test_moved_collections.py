@@ -290,3 +290,22 @@ def test_a_move_in_two_steps_keeps_the_lasting_links_and_licences(owner, top):
     assert publish(owner, new, keep=True) == licences
     for _ in range(2):
         assert publish(owner, new, all_new_files=True) == licences
+
+
+def test_a_part_that_is_split_off_gets_the_exclusions_of_the_folder_that_stays(owner, top):
+    put(top, {"box-1/names.csv": b"private"})
+    owner.call("exclude", path=str(top / "box-1"), exclude=["*.csv"])
+    for name in "3.wav", "names.csv":
+        os.renames(top / "box-1" / name, top / "box-3" / name)
+    publish(owner, top, all_new_files=True)
+    assert settle(owner) == {*INTERVIEWS, *MAPS}
+
+
+@pytest.mark.parametrize("has_moved", [False, True])
+def test_a_takedown_or_a_move_can_be_asked_for_again(owner, top, has_moved):
+    new = [str((top / "box-1").rename(owner.folder / "box-1"))] if has_moved else []
+    for _ in range(2):
+        owner.do("publish", keep=True, paths=new, without=[str(top / "box-1")], public=True)
+        assert len(entries(owner)) == 1 + has_moved
+    with pytest.raises(Refused, match="cannot be left out"):
+        owner.do("publish", keep=True, without=[str(top / ("box-1" if has_moved else "box-l"))], public=True)

@@ -9,6 +9,7 @@ import lanternfish
 from lanternfish.daemon.reading_room import NotOffered, ReadingRoom
 from lanternfish.library.gate import Gate
 from lanternfish.runtime import Refused
+from tests.archive.test_descriptions import picture
 from tests.client.conftest import owner as owner
 from tests.client.conftest import reader as reader
 from tests.client.conftest import world as world
@@ -114,3 +115,24 @@ def test_an_exclusion_from_a_listed_download_can_be_lifted(owner, reader):
     reader.do("share", path=(copy := str(reader.folder / "copies/papers")), exclude=["members.txt"])
     confirm(reader, "share", path=copy, lift_exclusions=True)
     assert not reader.client.choices.own_exclusion_patterns(copy)
+
+
+def test_a_cover_that_is_withdrawn_through_another_share_stops_the_edition(owner):
+    photograph = {"cover.png": picture()}
+    owner.do("publish", paths=[str(put(owner.folder / "voices", FILES | photograph))], title="T", public=True)
+    press = str(put(owner.folder / "press", {"notes": b"notes"} | photograph))
+    owner.do("share", path=press, public=True)
+    assert (room := ReadingRoom(owner.api, owner.client)).offered_catalogues()
+    owner.do("share", path=press, public=True, exclude=["cover.png"])
+    assert not room.offered_catalogues()
+
+
+def test_an_exclusion_that_is_lifted_after_a_move_is_lifted_for_visitors_too(owner):
+    publish(owner, public=True)
+    publish(owner, public=True, exclude=["members.txt"])
+    (owner.folder / "disk").mkdir()
+    terms = {"paths": [str((owner.folder / "papers").rename(owner.folder / "disk/papers"))], "public": True}
+    confirm(owner, "publish", **terms)
+    confirm(owner, "publish", **terms, lift_exclusions=True)
+    [link] = listed(owner, room := ReadingRoom(owner.api, owner.client))
+    assert len(owner.run(room.fetch_manifest(link)).files) == 2

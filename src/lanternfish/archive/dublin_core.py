@@ -23,8 +23,10 @@ _ALIASES = {
     "source-organization": "publisher",
 }
 _YEAR = re.compile(r"(?<![0-9])([12][0-9]{2})[0-9](?![0-9])")
-# A range such as 1939-45. An end of up to 12 would be a month.
-_SHORT_RANGE = re.compile(r"(?<![0-9])([12][0-9])([0-9]{2}) ?[-/\u2013] ?(1[3-9]|[2-9][0-9])(?![-/0-9])")
+# A range such as 1939-45. An end of up to 12 would be a month, and one before another year a day.
+_SHORT_RANGE = re.compile(
+    r"(?<![0-9])([12][0-9])([0-9]{2}) ?[-/\u2013] ?(1[3-9]|[2-9][0-9])(?![-/0-9]|.*[0-9]{4})"
+)
 
 
 class DublinCore(msgspec.Struct, frozen=True, omit_defaults=True):

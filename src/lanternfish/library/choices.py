@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Collection
 from dataclasses import dataclass, field, fields
 from functools import cached_property
-from itertools import chain, compress
+from itertools import chain, compress, zip_longest
 from operator import attrgetter
 from typing import Any, NamedTuple, Self
 
@@ -392,11 +392,15 @@ class LibrarySnapshot:
         """Why the last edition is not served, if its covers or metadata may be from an excluded file."""
         for listing in self.published_edition.listings if self.published_edition else ():
             path = self.paths.get(hashed_record_key(listing.root))
-            for name in listing.quoted:
+            for name, content in zip_longest(listing.quoted, listing.quoted_contents):
                 if not (path and path.rules) or path.doubted or path.copy_hold:
                     return self.why_not_served(listing.root, listing.link)
                 rules = self.effective_rules(listing.root, FileSelectionRules(exclude=path.rules.exclude))
-                if rules.barred_by or rules.excludes(tuple(name.split("/"))):
+                if (
+                    rules.barred_by
+                    or rules.excludes(tuple(name.split("/")))
+                    or content in self.withdrawn_contents
+                ):
                     return f"it quotes {shown(os.path.join(listing.root, name))}, which you have excluded"
         return None
 

@@ -23,6 +23,7 @@ from lanternfish.archive.covers import (
 from lanternfish.archive.pointer import SignedEditionPointer
 from lanternfish.archive.publisher import InMemoryEditionSource, sign_edition
 from lanternfish.library import issued_links, links, taken_back
+from lanternfish.library.contents import ContentId, content_id
 from lanternfish.library.cover_files import describe_unfit_cover
 from lanternfish.library.descriptions import CollectionMetadata, MetadataResolver
 from lanternfish.library.gate import Gate, OwnCollection
@@ -230,6 +231,7 @@ def commit_published_edition(
                         if hashed_record_key(one)
                         not in draft.paths[hashed_record_key(reading.root)].past_links
                     ),
+                    quoted_contents=_contents_of(reading.shared_path, entry.quoted),
                     id=before.key if before else hashed_record_key(f"{pointer.version} {reading.root}"),
                     names=tuple(
                         dict.fromkeys(
@@ -258,6 +260,13 @@ def commit_published_edition(
         allowed = (one.link for one in catalogue.allowed_editions())
         taken_back.note_signed(draft, [*allowed, *(one.root for one in listings)])
         subscriptions.store_if_newer_in_transaction(draft, pointer, catalogue)
+
+
+def _contents_of(files: SharedPath, names: tuple[str, ...]) -> tuple[ContentId, ...]:
+    found = (
+        {"/".join(one.path): content_id(one.size, one.root) for one in files.manifest.files} if names else {}
+    )
+    return tuple(found[name] for name in names)
 
 
 def _succession_of(

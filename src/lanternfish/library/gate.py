@@ -132,7 +132,11 @@ class Gate:
         for path in self._choices.paths.values():
             for link in path.past_links:
                 roots.setdefault(link, []).extend(filter(None, [path.root]))
-        return roots
+        # A listed collection has brought along the exclusions of its former places, and may have lifted them.
+        listed: dict[str, list[str]] = {}
+        for one in edition.listings if (edition := self._choices.published_edition) else ():
+            listed.setdefault(hashed_record_key(one.link), []).append(one.root)
+        return roots | listed
 
 
 def _file_with_content(manifest: Manifest, contents: Collection[ContentId]) -> str | None:

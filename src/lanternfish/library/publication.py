@@ -79,7 +79,12 @@ def interpret_publication(
     for path in *kept, *named:
         by_root.setdefault(_root_of(path), path)
     known = {*by_root, *map(_root_of, still_out)}
-    by_root = {root: by_root[root] for root in _without(request.without, by_root, known)}
+    # A command that is started again names what it has already taken down, or moved to one of its paths.
+    gone = {Path(one.root) for one in choices.retired_collections()} if request.without else set()
+    for root in map(_root_of, request.without) if named else ():
+        if any(one.listed for one in choices.issued_links_of_path(str(root))):
+            gone.add(root)
+    by_root = {root: by_root[root] for root in _without(request.without, by_root, known | gone)}
 
     def listed_as(path: str) -> str:
         if (root := _root_of(path)) not in by_root:

@@ -277,6 +277,7 @@ class PublishedCollection(StoredRecord, frozen=True):
     id: str | None = None  # See `key`. Earlier releases knew a collection only by its path.
     names: tuple[str, ...] = ()  # See `lasting_names`.
     foreign_links: tuple[str, ...] = ()  # The allowed editions that another computer issued.
+    quoted_contents: tuple[bytes, ...] = ()  # The content id of each of the `quoted` files, if it is known.
 
     @property
     def key(self) -> str:

@@ -36,7 +36,7 @@ class Succession(NamedTuple):
     retired: tuple[PublishedCollection, ...] = ()
     predecessors: Mapping[str, PublishedCollection] = {}
     doubts: tuple[str, ...] = ()  # A sentence for each guess.
-    # The collections that have left their place, and from which another has some of its files.
+    # The other collections from which each path has some of its files.
     sources: Mapping[str, list[PublishedCollection]] = {}
 
     @property
@@ -215,19 +215,17 @@ class _Matcher:
         """Also doubts each part of a described collection that has been split, if no part continues it."""
         sources: dict[str, list[PublishedCollection]] = {}
         for path, one in self._traces:
-            if (
-                self.matches.get(path) is not one
-                and self.matches.get(self.place_of(one) or "") is not one
-                and (self.place_of(one) or not os.path.exists(one.root))
-            ):
+            if self.matches.get(path) is not one:
                 sources.setdefault(path, []).append(one)
-        new = {path: found for path, found in sources.items() if path not in self.matches}
-        parts = Counter(one.key for found in new.values() for one in found)
-        for path, found in new.items():
-            for one in found:
-                is_split = parts[one.key] > 1 and one.key not in self._taken
-                if is_split and one.typed and one.typed.specified_elements():
-                    self._rivals.setdefault(path, one)
+        parts = [
+            (path, one)
+            for path, one in self._traces
+            if self._is_free(one.key, path) and (self.place_of(one) or not os.path.exists(one.root))
+        ]
+        counts = Counter(one.key for _, one in parts)
+        for path, one in parts:
+            if counts[one.key] > 1 and one.typed and one.typed.specified_elements():
+                self._rivals.setdefault(path, one)
         return sources
 
     def describe_doubts(self) -> tuple[str, ...]:
