@@ -309,3 +309,11 @@ def test_a_takedown_or_a_move_can_be_asked_for_again(owner, top, has_moved):
         assert len(entries(owner)) == 1 + has_moved
     with pytest.raises(Refused, match="cannot be left out"):
         owner.do("publish", keep=True, without=[str(top / ("box-1" if has_moved else "box-l"))], public=True)
+
+
+def test_one_common_name_does_not_revive_a_collection_that_was_taken_down(owner, top):
+    shutil.rmtree(top / "box-1")
+    publish(owner, top)
+    put(top / "box-1", {"1.wav": b"a ship's bell", "ship.tif": b"a ship"})
+    with pytest.raises(Refused, match="its files are different"):
+        publish(owner, top, all_new_files=True)

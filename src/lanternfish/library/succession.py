@@ -181,9 +181,9 @@ class _Matcher:
     def match_by_path(self, collections: Collection[PublishedCollection], *, is_retired: bool) -> None:
         for one in collections:
             if (path := self.place_of(one)) and self.settle(one, path) and is_retired:
-                # It may have been taken down in order to correct every file, so their names are enough.
+                # It may have been taken down in order to correct every file, so all their names are enough.
                 names = self._files_of(one).keys()
-                if names and names.isdisjoint(map("/".join, self._folders[path].files)):
+                if names and names != {*map("/".join, self._folders[path].files)}:
                     self._unproven.add(path)
 
     def match_by_name(self, listed: Collection[PublishedCollection]) -> None:
