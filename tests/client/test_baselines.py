@@ -14,7 +14,7 @@ from lanternfish.library.requests import FixityCheckOptions, RemoveTransfer, Sha
 from lanternfish.runtime import Home
 from tests.client.test_reconciling import voices  # noqa: F401
 from tests.client.test_saved_downloads import checked, folder, get, later_edition  # noqa: F401
-from tests.store.rig import link, linux_only, put
+from tests.store.rig import link, linux_only, put, rot
 
 # ruff: noqa: F811
 
@@ -253,3 +253,15 @@ def test_a_folder_keeps_its_record_and_exclusions_when_its_symbolic_link_leads_t
     shelf.share()
     assert shelf.library.database.choices.own_exclusion_patterns(str(shelf.path.resolve())) == {"notes"}
     assert shelf.unsound() == ["photo"]
+
+
+def test_a_mirrors_earlier_edition_is_repaired_from_the_current_link(owner, reader):
+    for notes in b"teh harbour", b"the old harbour":
+        put(voices := owner.folder / "voices", {"tape": b"tape", "notes": notes})
+        catalogue = owner.do("publish", paths=[str(voices)], title="Harbour")["link"]
+        id = reader.do("mirror", link=catalogue, to=str(mirror := reader.folder / "mirror"))["id"]
+        reader.call("remove", id=id)
+    [earlier] = (one.parent for one in mirror.glob("*/voices/notes") if one.read_bytes() != notes)
+    rot(earlier / "tape")
+    reader.stream("inspect", path=str(earlier), patience=30)
+    assert (earlier / "tape").read_bytes() == b"tape"

@@ -37,6 +37,7 @@ from lanternfish.store import (
     EntryKind,
     LocalCollection,
     StoreError,
+    download_saved_at_path,
     join_manifest_path,
     staging_folder_name,
     walk_folder_tree,
@@ -76,6 +77,15 @@ def mirrored_copy_folder(uri: ShareUri, folder: Path) -> Path:
     The folder is named after the link, because different editions of a collection have the same name.
     """
     return folder / staging_folder_name(uri)[:12]
+
+
+def other_mirrored_editions(copy: LocalCollection) -> list[Manifest]:
+    """Returns what a mirror keeps under the same name as one of its copies, the latest first."""
+    if (own := copy.path.parent) != mirrored_copy_folder(copy.manifest.uri, own.parent):
+        return []
+    places = (one / copy.path.name for one in own.parent.iterdir() if one != own and one.is_dir())
+    found = filter(None, map(download_saved_at_path, filter(Path.exists, places)))
+    return [one.manifest for one in sorted(found, key=lambda one: -one.path.parent.stat().st_mtime_ns)]
 
 
 def was_deleted_by_mirror(disk: Disk, path: Path) -> bool:

@@ -11,6 +11,7 @@ from typing import Any
 from lanternfish.archive.bags import require_valid_bags
 from lanternfish.archive.baseline import baseline_version
 from lanternfish.archive.consent import RepairConsent, withdraw_consent_to_repair
+from lanternfish.archive.copies import other_mirrored_editions
 from lanternfish.archive.downloads import as_spelled_on_disk, download_reached_by, names_of, record_folder_of
 from lanternfish.archive.fixity import (
     check_fixity,
@@ -326,7 +327,8 @@ class FixityCheck:
         holding = self.holding
         # Prefer the link from which the files were downloaded, because it has more seeders.
         links = [holding] if holding.downloaded else [saved] if saved else []
-        for manifest in filter(None, [shared, *earlier_manifests(self._library, holding.path)]):
+        mirrored = other_mirrored_editions(saved) if saved else []
+        for manifest in filter(None, [shared, *earlier_manifests(self._library, holding.path), *mirrored]):
             if all(manifest.uri != link.manifest.uri for link in links):
                 links.append(LocalCollection(holding.path, manifest, range(len(manifest.files))))
         own = [link for link in links if _with_only(link, wanted).files]
