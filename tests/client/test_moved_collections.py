@@ -276,7 +276,8 @@ def test_an_identical_copy_does_not_strip_its_originals_entry(owner, top):
 @pytest.mark.parametrize("place", ["tapes", "box-1/1950s/tapes", "box-3/recordings"])
 def test_an_exclusion_by_path_follows_its_subfolder_to_another_depth(owner, top, pattern, place):
     tapes = {f"tapes/{number}.flac": b"tape" * number for number in range(1, 5)}
-    put(top / "voices", tapes | {"tapes/names.csv": b"private"})
+    namesakes = {name.replace("tapes", "discs"): content.upper() for name, content in tapes.items()}
+    put(top / "voices", tapes | namesakes | {"tapes/names.csv": b"private"})
     owner.call("exclude", path=str(top / "voices"), exclude=[pattern])
     publish(owner, top, all_new_files=True)
     os.renames(top / "voices/tapes", top / place)

@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping
+from itertools import product
 from pathlib import Path
 from typing import NamedTuple
 
@@ -90,14 +91,14 @@ def has_any_of(hashes: HashesByPath, folder: Folder) -> bool:
 def find_shifts(
     hashes: HashesByPath, files: Mapping[PathComponents, FileStat]
 ) -> set[tuple[PathComponents, PathComponents]]:
-    """Returns the old and the new place of each subfolder that has moved, as far as its files show."""
+    """Returns the old and the new place of each subfolder that may have moved, as far as its files show."""
     places = defaultdict[tuple[str, int], tuple[list[PathComponents], ...]](lambda: ([], []))
     for name, file in hashes.items():
         places[_stamp(name, file)[:2]][0].append(tuple(name.split("/")))
     for parts, stat in files.items():
         places[_stamp("/".join(parts), stat)[:2]][1].append(parts)
     shifts = set()
-    for [old], [new] in (pair for pair in places.values() if len(pair[0]) == len(pair[1]) == 1):
+    for old, new in (one for pair in places.values() if min(map(len, pair)) == 1 for one in product(*pair)):
         while old and old[-1:] == new[-1:]:
             old, new = old[:-1], new[:-1]
         shifts.add((old, new))
