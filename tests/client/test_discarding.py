@@ -51,9 +51,6 @@ def test_an_update_that_cannot_set_last_copies_aside_says_where_they_are(owner, 
     assert notice.endswith(f"kept in {tape.parent}")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Only the home records that a request has ended."
-)
 def test_a_download_that_was_saved_on_a_full_home_does_not_bring_a_deleted_file_back(
     world, owner, reader, room
 ):
@@ -68,4 +65,22 @@ def test_a_download_that_was_saved_on_a_full_home_does_not_bring_a_deleted_file_
     reader.start()
     world.sim.run(30)
     assert contents(room / "Manuals") == {"b": b"b"}
-    assert [one["state"] for one in reader.call("list")["transfers"]] == ["saved"]
+    [listed] = reader.call("list")["transfers"]
+    assert listed["state"] == "saved"
+    reader.do("get", link=listed["link"], to=str(room))
+    assert contents(room / "Manuals") == {"a": b"a", "b": b"b"}
+
+
+def test_such_a_download_brings_the_file_back_if_it_is_repeated_straight_after_the_restart(
+    world, owner, reader, room
+):
+    reader.call("get", link=(link := share(owner, "Manuals", {"a": b"a", "b": b"b"})), to=str(room))
+    reader.full = True
+    world.sim.run_until((room / "Manuals").exists)
+    world.sim.run(5)
+    (room / "Manuals/a").unlink()
+    reader.kill()
+    reader.full = False
+    reader.start()
+    reader.do("get", link=link, to=str(room))
+    assert contents(room / "Manuals") == {"a": b"a", "b": b"b"}

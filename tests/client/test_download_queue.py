@@ -29,3 +29,16 @@ def test_a_download_that_is_put_first_runs_at_once_and_still_makes_way_if_it_sta
     assert turns.update_and_list_waiting(MANY, 1) == set(MANY[-3:-1])
     for now in QUEUE_STALL_TIMEOUT_S + 2, QUEUE_STALL_TIMEOUT_S + 3:
         assert turns.update_and_list_waiting(MANY, now) == set(MANY[-2:])
+
+
+def test_a_background_download_gets_a_turn_among_stalled_ones_while_others_come_and_go():
+    waiting, turns = set(), 0
+    queue = DownloadQueue(
+        lambda one, now: one != "background" and one not in waiting,
+        precedence=lambda one: (one == "background",),
+    )
+    for now in range(600):
+        newcomers = [f"new at {now}"] * (now % 45 == 0)
+        waiting = queue.update_and_list_waiting([*range(70), "background", *newcomers], now)
+        turns += "background" not in waiting
+    assert turns

@@ -1,6 +1,5 @@
 """Open bugs that simulated daemons show. Once one is fixed, its test joins those of its module."""
 
-from lanternfish.client.download_queue import DownloadQueue
 from lanternfish.runtime import Refused
 from tests.daemon.test_player import read
 from tests.daemon.test_reading_room import FILES, publish
@@ -15,20 +14,6 @@ def test_a_collection_that_was_once_passed_on_can_be_read(owner, reader):
     reader.call("pause", id=reader.do("share", path=str(put(reader.folder / "papers", FILES)))["id"])
     reader.start()
     assert read(reader, link, 0) == FILES["members.txt"]
-
-
-@open_bug("background_download_never_gets_a_turn")
-def test_a_background_download_gets_a_turn_among_stalled_ones_while_others_come_and_go():
-    waiting, turns = set(), 0
-    queue = DownloadQueue(
-        lambda one, now: one != "background" and one not in waiting,
-        precedence=lambda one: (one == "background",),
-    )
-    for now in range(600):
-        newcomers = [f"new at {now}"] * (now % 45 == 0)
-        waiting = queue.update_and_list_waiting([*range(70), "background", *newcomers], now)
-        turns += "background" not in waiting
-    assert turns
 
 
 @open_bug("publisher_without_udp_waits_in_silence")

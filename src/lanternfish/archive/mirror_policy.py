@@ -65,8 +65,11 @@ class DownloadTimeSlice:
         """
         if verified_bytes >= self._verified_bytes + MIN_DOWNLOAD_BYTES_PER_S * DOWNLOAD_TIME_SLICE_S:
             self._verified_bytes = verified_bytes
-            self._ends_at = now + DOWNLOAD_TIME_SLICE_S
+            self.renew(now)
         return now > self._ends_at
+
+    def renew(self, now: float) -> None:
+        self._ends_at = now + DOWNLOAD_TIME_SLICE_S
 
 
 @dataclass(slots=True)

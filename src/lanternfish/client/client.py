@@ -25,6 +25,7 @@ from lanternfish.client.events import Event, TaskFailed, WaitingEvent, event_fro
 from lanternfish.client.newer_editions import NewerEditionWatcher
 from lanternfish.client.seeds import SeedManager
 from lanternfish.client.sides import SideChooser
+from lanternfish.client.silent_disks import report_silent_disks
 from lanternfish.client.submissions import store_change, store_requests
 from lanternfish.client.task import DISK_RETRY_S, OneShotTask, Task, TransferTask
 from lanternfish.client.tasks.download import DownloadTask
@@ -153,7 +154,7 @@ class Client:
         for task in self._unread:
             task.read_progress_from_ledger()
         host.spawn(self._watch_other_commands())
-        host.spawn(self._report_silent_disks())
+        host.spawn(report_silent_disks(self))
         host.spawn(self.newer_editions.run())
 
     def connect_to_network(self, network: Network, now: float) -> None:
@@ -582,12 +583,6 @@ class Client:
         elif self.library.has_unsaved_resume_data:
             self._progress_due_at = now + len(self.transfers) // 100 * PROGRESS_DELAY_PER_100_TRANSFERS_S
             self.host.run("library", self.library.save_resume_data, no_op_callback, no_op_callback)
-
-    async def _report_silent_disks(self) -> None:
-        while True:
-            await self.host.watchdog.news.wait()
-            for task in *self.transfers.values(), *self.one_shot_tasks.values():
-                task.report_silent_disk()
 
     async def _watch_other_commands(self) -> None:
         while not self._closed:

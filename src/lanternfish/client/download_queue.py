@@ -4,6 +4,7 @@ Each active download keeps about a dozen circuits alive even before it has fetch
 downloads, that overhead alone fills a slow uplink, and none of them finishes (journal/checking-promises.md).
 """
 
+import heapq
 from collections.abc import Callable
 from typing import Generic, TypeVar
 
@@ -41,9 +42,11 @@ class DownloadQueue(Generic[DownloadT]):
         queue = {each: since for each, since in self._queue.items() if each in asking}
         queue |= {each: now for each in asking if each not in queue}
         before, self._sorted_by = self._sorted_by, {each: self._precedence(each) for each in queue}
-        # Sorting every time would bring stalled downloads straight back to the front.
-        if self._sorted_by.items() - before.items():
-            queue = {each: queue[each] for each in sorted(queue, key=self._precedence)}
+        # Only newcomers and those whose precedence has changed are placed. Sorting the others too would bring
+        # the stalled ones straight back to the front.
+        moved = {each: None for each in queue if before.get(each) != self._sorted_by[each]}
+        stayed, key = (each for each in queue if each not in moved), self._sorted_by.__getitem__
+        queue = {each: queue[each] for each in heapq.merge(stayed, sorted(moved, key=key), key=key)}
         for each in list(queue):
             if len(queue) <= self._max_active or not self._is_stuck(each, now):
                 queue[each] = now

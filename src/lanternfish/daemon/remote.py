@@ -1,10 +1,13 @@
 """The client through which a command calls the daemon's API over its control socket."""
 
 import contextlib
+import itertools
+import sys
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, wait
+from functools import partial
 from typing import TYPE_CHECKING, Any
 
 from lanternfish.runtime import Home, Refused, call_api_method
@@ -23,6 +26,8 @@ RECONNECT_DELAY_S = 0.4
 ANSWER_TIMEOUT_S = 30 * 24 * 3600
 # While a call is unanswered, the daemon is asked this often whether it still answers at all.
 LIVENESS_CHECK_INTERVAL_S = 1.0
+# At one check in this many, it is also asked whether a disk hangs, which would explain the wait.
+CHECKS_PER_QUESTION_ABOUT_DISKS = 10
 NO_DAEMON_ERRORS = (FileNotFoundError, NotADirectoryError, ConnectionError)
 
 
@@ -55,7 +60,12 @@ class DaemonClient:
 
         Slow work, such as indexing catalogues for a search, is then not taken for a daemon that is stuck.
         """
+        with self._refusing_if_silent():
+            return self._wait_for_answer(method, params, partial(call_api_method, self._path, "network"))
 
+    def _wait_for_answer(
+        self, method: str, params: dict[str, Any], check_liveness: Callable[[], object]
+    ) -> Any:
         def ask() -> None:
             try:
                 answer.set_result(call_api_method(self._path, method, params, ANSWER_TIMEOUT_S))
@@ -63,15 +73,25 @@ class DaemonClient:
                 answer.set_exception(error)
 
         answer: Future[Any] = Future()
-        with self._refusing_if_silent():
-            threading.Thread(target=ask, daemon=True).start()
-            while not wait([answer], LIVENESS_CHECK_INTERVAL_S).done:
-                try:
-                    call_api_method(self._path, "network")
-                except (OSError, Refused):
-                    if not answer.done():
-                        raise
-            return answer.result()
+        threading.Thread(target=ask, daemon=True).start()
+        told: set[str] = set()
+        checks = itertools.count(1)
+        while not wait([answer], LIVENESS_CHECK_INTERVAL_S).done:
+            try:
+                check_liveness()
+            except (OSError, Refused):
+                if not answer.done():
+                    raise
+            if not next(checks) % CHECKS_PER_QUESTION_ABOUT_DISKS:
+                self._tell_of_hung_disks(told)
+        return answer.result()
+
+    def _tell_of_hung_disks(self, told: set[str]) -> None:
+        with contextlib.suppress(OSError, Refused):
+            for cause in call_api_method(self._path, "list", {"limit": 1}).get("hung_disks", ()):
+                if cause not in told:
+                    told.add(cause)
+                    print(f"Still waiting for the daemon. It says that {cause}.", file=sys.stderr, flush=True)
 
     @contextlib.contextmanager
     def _refusing_if_silent(self) -> Iterator[None]:
@@ -90,7 +110,7 @@ class DaemonClient:
             call_api_method(self._path, "network")
         unknown = "so the request may take effect all the same. See `lanternfish list`."
         try:
-            return call_api_method(self._path, method, params, ANSWER_TIMEOUT_S)
+            return self._wait_for_answer(method, params, lambda: None)
         except KeyboardInterrupt:
             raise Interrupted(f"Stopped waiting, while the daemon carries on, {unknown}") from None
         except (*NO_DAEMON_ERRORS, TimeoutError):

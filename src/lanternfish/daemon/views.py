@@ -16,6 +16,7 @@ from lanternfish.client.events import Event, NodeNotice, event_to_json
 from lanternfish.client.task import TransferTask
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.client.tasks.publish import PublishTask
+from lanternfish.host import PathQueue
 from lanternfish.library.requests import DownloadRequest, MirrorCatalogueRequest
 from lanternfish.library.rounds import union_of_files
 from lanternfish.manifest import PIECE_SIZE, Manifest
@@ -23,6 +24,7 @@ from lanternfish.manifest.names import composed
 from lanternfish.runtime.traffic_meter import TrafficMeter
 from lanternfish.store import LOCAL_DISK, LocalCollection, PieceSet, join_manifest_path
 from lanternfish.store.saved import DownloadRecord
+from lanternfish.swarm.wait import silent_disk_reason
 
 # The seconds of rate history that are kept for each transfer's chart.
 RATE_HISTORY_S = 120
@@ -131,6 +133,13 @@ class TransferStatusViews:
             if directory_client and directory_client.is_offline
             else None,
             "warnings": [*filter(None, [*self._warnings, client.library.database.warning])],
+            "hung_disks": sorted(
+                {
+                    silent_disk_reason(one).cause
+                    for one in client.host.watchdog.silent
+                    if isinstance(one, PathQueue)
+                }
+            ),
             "relays": len(relays.relays) if relays else None,
             "transport": client.user_node.tcp_fallback.transport if client.is_connected else None,
             "download_rate": self._down.mean_bytes_per_s(3),

@@ -8,10 +8,12 @@
     DIR/.lanternfish/ID/draft          the unfinished download, which becomes DIR/NAME
     DIR/.lanternfish/ID/nameless/N     unselected file N, if the disk refused a name in its piece
     DIR/.lanternfish/ID/saved          which files have reached their final paths
+    DIR/.lanternfish/ID/answered       the last request that was saved, in case its home cannot record that
     DIR/.lanternfish/ID/dates          their dates and inodes, which distinguish corruption from an edit
     DIR/.lanternfish/ID/leaving-N      exists while damaged file N is being moved back to staging
     DIR/.lanternfish/ID/mending        exists until the files that were moved back are saved again
-    DIR/.lanternfish/ID/spares/N-AT    a fetched part of saved file N, which cannot be read at offset AT
+    DIR/.lanternfish/ID/spares/N-AT    a fetched part of file N, which could not be read at offset AT
+    DIR/.lanternfish/ID/renewed-N      a copy that is about to replace unreadable draft N
     DIR/.lanternfish/ID/updating-N     exists while this download is replacing an earlier edition
     DIR/.lanternfish/ID/succeeds-OTHER this download takes over from an unfinished one (see `unfinished`)
     DIR/.lanternfish/ID/lineage        a hash of the editions that were saved as DIR/NAME before this one

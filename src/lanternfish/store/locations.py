@@ -35,6 +35,8 @@ from lanternfish.store.source import (
 _LEAVING_MARKER_PREFIX = "leaving-"
 # This marker exists from when a damaged file leaves the folder until the download is saved again.
 _MENDING_MARKER = "mending"
+# The prefix of a verified copy that is about to take the place of a draft with a bad sector.
+_RENEWED_DRAFT_PREFIX = "renewed-"
 _NAMELESS_FOLDER = "nameless"
 _SPARES_FOLDER = "spares"
 _SHORT_NAME = re.compile(r"(?=.{2,12}\Z)[!-}]+~[!-}]+")  # What Windows may give a long name as its alias.
@@ -76,7 +78,7 @@ class FileLocations:
             return None if error.errno in UNREADABLE_ERRORS else b""
 
     def write_spare(self, span: FileSpan, content: bytes | memoryview) -> None:
-        """Durably keeps a span of a saved file that cannot be read."""
+        """Durably keeps a span of a file that cannot be read."""
         self._disk.make_folder(self._spares_folder)
         delete_working_files(self._disk, self._spare_path(span))
         self._disk.write(self._spare_path(span), 0, content, span.size)
@@ -94,7 +96,7 @@ class FileLocations:
 
     def files_with_spares(self) -> list[int]:
         numbers = filter(str.isdecimal, (name.partition("-")[0] for name in self._spare_names()))
-        return sorted(self.at_final_path.intersection(map(int, numbers)))
+        return sorted({*map(int, numbers)})
 
     def _spare_names(self) -> list[str]:
         return self._disk.list_folder(self._spares_folder) if self._disk.stat(self._spares_folder) else []
@@ -278,6 +280,23 @@ class FileLocations:
         _, size, root = self._manifest.files[file]
         return self._leave(file, lambda copy: matches_merkle_root(self._disk, copy, size, root))
 
+    def renew_draft(self, file: int) -> bool:
+        """Replaces a complete draft with a copy, made with its spares, if that copy matches its root."""
+        _, size, root = self._manifest.files[file]
+        self._copy(file, size, copy := self.draft.with_name(f"{_RENEWED_DRAFT_PREFIX}{file}"), [copy.parent])
+        if is_sound := matches_merkle_root(self._disk, copy, size, root):
+            delete_working_files(self._disk, self.path_of(file))
+        self.recover_interrupted_moves()
+        return is_sound
+
+    def _settle_renewed_draft(self, copy: Path, file: int) -> None:
+        draft = self.path_under_root(self.draft, file)
+        if self._disk.stat(draft) or not self._disk.stat(draft.parent):
+            delete_working_files(self._disk, copy)
+        else:
+            self._disk.rename(copy, draft)
+            self.sync([draft.parent, copy.parent])
+
     def _leave(self, file: int, is_good_enough: Callable[[Path], bool]) -> bool:
         disk, original = self._disk, self.path_under_root(self.final, file)
         self.recover_interrupted_moves()
@@ -288,8 +307,12 @@ class FileLocations:
                 disk.write(path, 0, b"", 0)
                 disk.sync(path)
             disk.sync(marker.parent)
-            self._copy_to_draft(file, min(found.size, self._manifest.files[file].size))
-            if not is_good_enough(self.path_under_root(self.draft, file)):
+            copy, folders = (
+                self.path_under_root(self.draft, file),
+                self.create_parent_folders(self.draft, [file]),
+            )
+            self._copy(file, min(found.size, self._manifest.files[file].size), copy, folders)
+            if not is_good_enough(copy):
                 self.recover_interrupted_moves()
                 return False
             aside = self.path_under_root(self._replaced_folders(file)[-1], file)
@@ -299,12 +322,15 @@ class FileLocations:
         return True
 
     def recover_interrupted_moves(self) -> None:
-        """Recovers from a crash during `return_to_staging`.
+        """Recovers from a crash during `return_to_staging` or `renew_draft`.
 
         If the file is still at its final path, the move is rolled back. Otherwise the move is made durable.
         """
         disk, staging = self._disk, self.draft.parent
         for name in disk.list_folder(staging):
+            renewed = re.fullmatch(f"{_RENEWED_DRAFT_PREFIX}([0-9]+)", name)
+            if renewed and int(renewed[1]) < len(self._manifest.files):
+                self._settle_renewed_draft(staging / name, int(renewed[1]))
             if not (marker := re.fullmatch(f"{_LEAVING_MARKER_PREFIX}([0-9]+)", name)):
                 continue
             if (file := int(marker[1])) < len(self._manifest.files):
@@ -331,13 +357,8 @@ class FileLocations:
             delete_working_files(self._disk, self.draft.with_name(_MENDING_MARKER))
             self._disk.sync(self.draft.parent)
 
-    def _copy_to_draft(self, file: int, size: int) -> None:
-        disk, original, copy = (
-            self._disk,
-            self.path_under_root(self.final, file),
-            self.path_under_root(self.draft, file),
-        )
-        folders = self.create_parent_folders(self.draft, [file])
+    def _copy(self, file: int, size: int, copy: Path, folders: Iterable[Path]) -> None:
+        disk, original = self._disk, self.path_of(file)
         try:
             for at in range(0, size or 1, PIECE_SIZE):
                 span = FileSpan(file, at, min(PIECE_SIZE, size - at))

@@ -237,10 +237,7 @@ class PieceStore:
         replacing = [piece for piece in pieces if piece in self.unreadable]
         for piece in replacing:
             for span, content in self.manifest.unpack_parcel(piece, parcels[piece]):
-                if span.file in drafts:
-                    locations.reader.forget_failures(drafts[span.file])
-                else:
-                    locations.write_spare(span, content)
+                locations.write_spare(span, content)  # Even a rewritten draft may stay unreadable.
         self._synced_drafts.update(large)
         self._remember_stats(large)
         self._ledger.add({piece: parcels[piece][: self.manifest.proof_size(piece)] for piece in pieces})
@@ -468,7 +465,7 @@ class PieceStore:
             self._small_files_in_audit = {}
             if missing := wanted - self._held:
                 raise DamagedPiecesError(missing)
-            for file in locations.files_with_spares():
+            for file in filter(entries.__contains__, locations.files_with_spares()):
                 entries[file] = self._replace_if_unreadable(file) or entries.get(file)
             # Empty files belong to no piece, so they have not been created yet.
             if empty := [f for f in self._files if not files[f].size and f not in locations.at_final_path]:
@@ -482,18 +479,20 @@ class PieceStore:
         return self.path
 
     def _replace_if_unreadable(self, file: int) -> FileStat | None:
-        """Swaps a saved file that still cannot be read for a verified copy, and returns the copy's entry."""
+        """Swaps a file that still cannot be read for a verified copy, and returns the copy's entry."""
         locations, (_, size, root) = self._locations, self.manifest.files[file]
         if matches_merkle_root(self._disk, path := locations.path_of(file), size, root):
             return None
-        self._refuse_if_superseded()
-        self._refuse_if_edited([file])
+        if is_saved := file in locations.at_final_path:
+            self._refuse_if_superseded()
+            self._refuse_if_edited([file])
         self._mark_for_audit(file)  # If the copy is wrong, the next attempt finds out why.
-        if not locations.replace_with_verified_copy(file):
+        if not (locations.replace_with_verified_copy if is_saved else locations.renew_draft)(file):
             raise OSError(errno.EIO, f"{shown(path)} could not be copied whole", str(path))
         entry = self._last_stat[file] = self._disk.stat(locations.path_of(file))
-        ModificationTimes(self._disk, self._staging, self.manifest).record({file: entry})
-        self._place.save_files(self.manifest, locations, [file])
+        if is_saved:
+            ModificationTimes(self._disk, self._staging, self.manifest).record({file: entry})
+            self._place.save_files(self.manifest, locations, [file])
         self._unaudited.difference_update(self.manifest.pieces_of_file(file))
         return entry
 

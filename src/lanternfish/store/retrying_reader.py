@@ -41,10 +41,6 @@ class RetryingReader:
             self._failures.pop(path, None)
         return content
 
-    def forget_failures(self, path: Path) -> None:
-        """Starts the count again, for a file whose unreadable part has been rewritten."""
-        self._failures.pop(path, None)
-
     def _disk_is_readable(self) -> bool:
         try:
             if self._reference_file:

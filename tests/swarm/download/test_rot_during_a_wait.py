@@ -181,3 +181,30 @@ def test_a_download_that_waits_for_a_bad_sector_does_not_keep_reading_the_rest(m
     assert not reads
     is_bad = False
     world.sim.run_until(lambda: reader.check() or reader.saved_at, 120)
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+@pytest.mark.parametrize("sizes", [[1_000_000], [900, 800]])
+def test_a_draft_whose_sector_stays_bad_is_copied_and_saved(monkeypatch, sizes, is_interrupted):
+    def read(path, offset, *rest):
+        if "draft" in path.parts and not worn:
+            worn.append(disk._get(path))
+        if not offset and disk.stat(path) and any(disk._get(path) is file for file in worn):
+            raise OSError(errno.EIO, "Input/output error")
+        return real_read(path, offset, *rest)
+
+    def rename(old, new):
+        if old.name.startswith("renewed") and interruptions:
+            raise interruptions.pop()
+        real_rename(old, new)
+
+    world, tapes, worn = World(1), Original.make("tapes", sizes), []
+    interruptions = [OSError(errno.EIO, "Input/output error")] * is_interrupted
+    world.seeder(tapes)
+    world.settle()
+    disk = (reader := world.downloader(tapes)).disk
+    real_read, real_rename = disk.read, disk.rename
+    monkeypatch.setattr(disk, "read", read)
+    monkeypatch.setattr(disk, "rename", rename)
+    world.sim.run_until(lambda: reader.check() or reader.saved_at, 120)
+    assert len(reader.machine.reported("repairing")) == 1 and not interruptions

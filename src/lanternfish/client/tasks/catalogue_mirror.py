@@ -337,6 +337,8 @@ class CatalogueMirror:
         def must_yield_slot() -> bool:
             if is_incomplete():
                 self._unchecked.discard(uri)
+            if fetching.download.is_reading_own_files:  # That would begin again in its next turn.
+                turn.renew(host.now)
             too_slow = turn.has_expired(fetching.download.verified_bytes, host.now)
             return slots.has_waiters and (too_slow or fetching.idle_s() > MIRROR_STALL_TIMEOUT_S)
 

@@ -18,9 +18,12 @@ from lanternfish.client.tasks.premises import SupersededError, is_superseded, re
 from lanternfish.client.tasks.saved_copy import Deletions, SavedCopy, SavedCopyWatcher
 from lanternfish.client.tasks.stored_download import (
     discard_stored_data,
+    has_answered_request,
     match_patterns,
+    note_answered_request,
     stored_progress,
     unmatched_pattern_message,
+    unrecorded_save,
 )
 from lanternfish.host import SilentDiskError, no_op_callback
 from lanternfish.library import rounds
@@ -80,11 +83,15 @@ class DownloadTask(TransferTask):
                 raise SupersededError
             if was_saved:
                 self.client.library.known_files.note_listed_download(str(self._uri), self.staging)
+            is_answered = is_open and has_answered_request(self.staging, self.id, transfer.round)
+            if is_answered and (save := unrecorded_save(self.request, transfer.round)):
+                return save
             # A saved part may have grown since the home was written, but a whole collection cannot have.
             return None if was_saved and not part else stored_progress(self.request, was_saved=was_saved)
 
         self.check_saved_files(self.host.now)
         transfer, was_saved, part = self.transfer, bool(self.success_event), self.resume_data.part
+        is_open = not rounds.result_so_far(transfer, self.resume_data)
         try:
             figures = await self.host.await_blocking_job(self._queue, read)
         except SupersededError:
@@ -92,6 +99,11 @@ class DownloadTask(TransferTask):
         else:
             if figures and self.client.transfers.get(self.id) is self:
                 self.update_resume_data(**figures)
+                if (
+                    "saved" in figures
+                ):  # The task has begun the request again, and would restore deleted files.
+                    self.stop(self.host.now)
+                    self.client.reconcile_tasks(self.host.now)
 
     async def _remove_as_superseded(self, transfer: Transfer) -> None:
         with contextlib.suppress(OSError, Refused):  # In a full home, it stays listed as having failed.
@@ -249,7 +261,7 @@ class DownloadTask(TransferTask):
             )
         for task in superseded:  # Each must first have released its folder.
             await self.host.await_blocking_job(task._queue, no_op_callback)
-        conclude = partial(self._conclude, destination, download.store)
+        conclude = partial(self._conclude, destination, download.store, self.transfer.round)
         for kept in await self.host.await_blocking_job(self._queue, conclude):
             self._report_kept_draft(kept)
         if download.saved:
@@ -257,9 +269,11 @@ class DownloadTask(TransferTask):
             self._note_result(RequestResult(saved=path, part=download.store.part))
         self.client.schedule_reconcile()
 
-    def _conclude(self, destination: DownloadDestination, store: PieceStore) -> list[KeptDraft]:
+    def _conclude(self, destination: DownloadDestination, store: PieceStore, round: int) -> list[KeptDraft]:
         """Returns the folders that keep the files of unfinished earlier editions. It runs as a job."""
         self.client.library.known_files.note_listed_download(str(self._uri), self.staging)
+        if self.client.library.database.for_daemon:
+            note_answered_request(self.staging, self.id, round)
         return destination.discard_drafts_taken_over(store)
 
     def _report_kept_draft(self, kept: KeptDraft) -> None:

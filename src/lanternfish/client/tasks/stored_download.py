@@ -5,7 +5,7 @@ from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import Any
 
-from lanternfish.library.requests import DownloadRequest
+from lanternfish.library.requests import DownloadRequest, RequestResult
 from lanternfish.library.validation import LITERAL_NAME_PREFIX, errors_as_refusals, has_staging_folder
 from lanternfish.manifest import Manifest, ShareUri, shown
 from lanternfish.manifest.names import composed
@@ -13,6 +13,7 @@ from lanternfish.runtime.disks import missing_disk_message
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 from lanternfish.store import (
+    LOCAL_DISK,
     STAGING_FOLDER,
     DownloadDestination,
     PartialCopySize,
@@ -22,7 +23,10 @@ from lanternfish.store import (
     join_manifest_path,
     partial_copy_size,
 )
+from lanternfish.store.source import read_or_empty_if_damaged
 from lanternfish.store.stored_pieces import StoredPieces
+
+_ANSWERED_NOTE = "answered"
 
 
 def stored_progress(request: DownloadRequest, *, was_saved: bool) -> dict[str, Any] | None:
@@ -43,6 +47,30 @@ def stored_progress(request: DownloadRequest, *, was_saved: bool) -> dict[str, A
         # The download's own checks report saved files that are missing, and those may come back.
         return figures if verified else None
     return figures | {"part": partial_copy_size(manifest, saved.files)}
+
+
+def note_answered_request(staging: Path, id: str, round: int) -> None:
+    """Notes in the destination that a request is saved, since the home's disk may be too full for that."""
+    with contextlib.suppress(OSError):
+        LOCAL_DISK.write(staging / _ANSWERED_NOTE, 0, note := _answered_note(id, round), len(note))
+
+
+def has_answered_request(staging: Path, id: str, round: int) -> bool:
+    note = _answered_note(id, round)
+    return read_or_empty_if_damaged(LOCAL_DISK, staging / _ANSWERED_NOTE, 0, len(note)) == note
+
+
+def _answered_note(id: str, round: int) -> bytes:
+    return f"{id} {round}\n".encode()
+
+
+def unrecorded_save(request: DownloadRequest, round: int) -> dict[str, Any] | None:
+    """Returns the fields of `ResumeData` for an answered request, unless its files are no longer saved."""
+    if not (figures := stored_progress(request, was_saved=True)) or "part" not in figures:
+        return None
+    path = str(join_manifest_path(LOCAL_DISK.resolve(Path(request.to)), figures["name"]))
+    result = RequestResult(saved=path, part=figures["part"], round=round)
+    return figures | {"saved": path, "round": round, "result": result}
 
 
 def discard_stored_data(home: Home, request: DownloadRequest) -> None:

@@ -33,6 +33,7 @@ SeedingFactory = Callable[[PieceStore, int, float, Callable[[int, float], None]]
 
 
 SLOW_DISK = WaitReason("transfer", "the disk is slow to store the pieces that have arrived")
+READING_OWN_FILES = WaitReason("checking", "reading the files that are already here, to see what they lack")
 
 
 class Download:
@@ -136,6 +137,12 @@ class Download:
     def is_using_disk(self) -> bool:
         """Whether a disk job is under way, and is not waiting out an error."""
         return self._disk_queue.busy and not self._disk_queue.trouble
+
+    @property
+    def is_reading_own_files(self) -> bool:
+        """Whether it is finding out what to ask for, so that no seeder is to blame for a pause."""
+        is_searching = self._piece_writer.is_reusing if self._piece_writer else True
+        return is_searching and self.is_using_disk and self.job_queue not in self._host.watchdog.silent
 
     @property
     def has_disk_trouble(self) -> bool:
@@ -380,7 +387,7 @@ class Download:
         # take minutes.
         unreadable = self._piece_writer and self._piece_writer.unreadable_file
         all_here = self.store is not None and self.verified_bytes == self.total_bytes and not unreadable
-        if self._moved_at == now or all_here or self.is_throttled(now):
+        if self._moved_at == now or all_here or self.is_throttled(now) or self.is_reading_own_files:
             self.active_at = now
         waiting = None
         if self.job_queue in self._host.watchdog.silent:
@@ -392,6 +399,8 @@ class Download:
             waiting = WaitReason("disk", f"{cause}. Check the disk and its connection", REREAD_INTERVAL_S)
         elif all_here and not self.saved:
             waiting = WaitReason("checking", "making sure that the stored pieces are intact")
+        elif self.is_reading_own_files and now > self._moved_at + STALL_REPORT_DELAY_S:
+            waiting, self._waited_for_disk_at = READING_OWN_FILES, now
         elif self.fetch and now > self._moved_at + STALL_REPORT_DELAY_S:
             was_the_disk = now <= self._waited_for_disk_at + STALL_REPORT_DELAY_S
             waiting = (

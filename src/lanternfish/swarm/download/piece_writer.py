@@ -82,6 +82,7 @@ class PieceWriter:
         self._checked: dict[int, bytes] = {}
         self._committing = 0  # The number of pieces in the commit that is running.
         self._commit_times: deque[float] = deque()  # When each recent piece became durable.
+        self.is_reusing = False  # Whether it is searching an earlier edition for pieces.
         self._suspected: list[int] = []
         self._audited = False
         # The time at which the last audit of stored pieces expires. It is infinite while an audit is running.
@@ -139,6 +140,7 @@ class PieceWriter:
             pieces, self._suspected = self._suspected, []
             self._disk_queue.run(partial(self._forget, pieces), self._on_forgotten)
         elif self._reuse and self._reuse.has_work:
+            self.is_reusing = True
             self._disk_queue.run(self._reuse.copy_next_batch, self._on_reused)
         elif now > self._fresh_until and self._is_ending(now):
             # Every stored piece is audited again near the end, because a download can take days and the disk
@@ -192,6 +194,7 @@ class PieceWriter:
         self.start_next_disk_job(now)
 
     def _on_reused(self, step: PieceReuseBatchResult, now: float) -> None:
+        self.is_reusing = False
         self._lacking.difference_update(step.stored)
         self._owner.on_reused(step, now)
         self.start_next_disk_job(now)
