@@ -6,6 +6,7 @@ Rates are in bytes per second.
 import math
 from collections.abc import Callable, Container
 
+from lanternfish.link.asking import RationedAsking
 from lanternfish.link.cell import CELL_WIRE_BYTES
 from lanternfish.link.line import MIN_LINE_BYTES_PER_S, SURGE_S, LineEstimator
 from lanternfish.link.line import MIN_QUEUE_DELAY_S as MIN_QUEUE_DELAY_S
@@ -50,6 +51,7 @@ class UplinkEstimator:
         """
         self._first_rate = ceiling or INITIAL_UPLINK_BYTES_PER_S
         self.line = LineEstimator(self._first_rate, yields=at_relay)
+        ask_others = RationedAsking(ask_others, lambda: self.rate) if at_relay else ask_others
         self._witnesses = Witnesses(ask_others, at_relay=at_relay)
         self._step_at = self._heard_at = self._reported_at = -math.inf
         self._ask_others = ask_others
