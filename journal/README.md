@@ -109,6 +109,7 @@ If you read only a few entries, read these five:
 | [Manifests](manifests.md) | How can a piece be verified with nothing but the manifest? |
 | [The store](store.md) | Which order of disk writes survives a power cut? |
 | [Read errors](read-errors.md) | What should a download do with a piece that it cannot read? |
+| [Hung disks](hung-disks.md) | How is a disk that hangs told from long work, and who says so? |
 | [Bags and people's text](bags-and-text.md) | Why do we read bags ourselves, and guess no encoding? |
 | [Catalogues and fixity](archives.md) | How are catalogues kept current, and damaged files repaired? |
 | [Editions](editions.md) | How does an update fetch only what has changed, and safely replace the old edition? |

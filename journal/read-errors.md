@@ -10,7 +10,8 @@ A piece stops counting as verified only when it has been read and found wrong, o
 attempts, an unreadable piece is read again every 15 s and is also asked of seeders. Whichever succeeds first ends the
 wait, so nothing has to guess. Until then the download is not saved, and its waiting reason names the file.
 
-- **A draft** is overwritten in place with the same bytes, which makes a disk remap the sector.
+- **A draft** is overwritten in place with the same bytes, which makes a disk remap the sector. In case it does not, the
+  draft [gets spares too](bugs/drafts_bad_sector_is_fetched_for_ever.md).
 - **A saved file** is never written to. The fetched parts are kept as spares in the staging folder, and need no record,
   since each is verified whenever it is read. At the last step, a file that still cannot be read is copied with its
   spares, and is swapped only if the copy matches its root.
@@ -27,6 +28,5 @@ wait, so nothing has to guess. Until then the download is not saved, and its wai
 ## Limits
 
 - A file that is found wrong leaves its folder at once, so its unreadable parts are then fetched again too.
-- A draft's sector that stays bad after it has been rewritten is fetched again and again, with a message each time.
 - A file that an earlier release set aside is taken back when the download starts, if all of it can then be read.
 - The swap needs room for a second copy of the file, and the old one stays in `replaced`.

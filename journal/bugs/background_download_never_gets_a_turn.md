@@ -6,9 +6,9 @@
 
 **Cause.** Each new download sorts the queue anew, which puts the stalled ones first again.
 
-**Fix.** Open.
+**Fix.** Only a newcomer, or a download whose precedence has changed, is placed in the queue. The others keep their order.
 
-**Test.** An expected failure in `tests/client/test_open_bugs.py`.
+**Test.** `test_a_background_download_gets_a_turn_among_stalled_ones_while_others_come_and_go`.
 
 **Cost.** None.
 

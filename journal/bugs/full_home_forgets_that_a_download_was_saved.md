@@ -8,12 +8,11 @@ back. Nothing is lost, and no edit is undone.
 **Cause.** Only the home records that a request has ended. The destination cannot tell this from a second `get` that was interrupted, which
 must fetch the file.
 
-**Fix.** Open.
+**Fix.** A daemon's download notes its id and round in the staging folder, before it says `saved`. A daemon that starts reads the note, and ends that
+request. A repeated `get` waits for that reading, and so gets a round of its own.
 
-**Test.** `test_a_download_that_was_saved_on_a_full_home_does_not_bring_a_deleted_file_back` in `tests/client/test_discarding.py`.
+**Test.** `test_a_download_that_was_saved_on_a_full_home_does_not_bring_a_deleted_file_back` in `tests/client/test_discarding.py`, and the test after it.
 
-**Cost.** None.
+**Cost.** One small file for each download. It is not synced, so a power cut, or a destination that is away at the start, still brings the file back.
 
-**Failed attempts.** Two designs were rejected, and neither was built. The destination could note the request's round. But a repeated `get`
-takes the round of a request that the home believes unfinished, so the note would answer it with `saved` while a file is missing. Or `saved`
-could wait for room in the home, which would stall downloads to other disks that work today.
+**Failed attempts.** `saved` could wait for room in the home. That was not built, since it would stall downloads to other disks.

@@ -9,17 +9,16 @@ asked for its collection, a reader of the other got nothing for 120 s, while `li
 has one thread. They also shared the limits on links that are being opened, and on downloads that are rechecked after a restart.
 
 **Fix.** Each seeded copy has its own queue for reading, and each disk has its own other queues and limits. A share's disk is found from the
-system's list of mounts, without touching it (`disk_name` in `store/mounts.py`). A share whose disk has not answered for two minutes says so.
+system's list of mounts, without touching it (`disk_name` in `store/mounts.py`). A share whose disk has not answered for 20 s says so.
 
-**Open.** Only Linux's list is read. Elsewhere, drives, network shares and folders in `/Volumes` are told apart by their paths, and a disk that is mounted
-on another folder counts as a part of the disk around it. If it hangs, that disk's shares are not hashed, checked or reopened, though
-those that are open go on being served. Reading the other systems' lists was not attempted.
+Only Linux lists its mounts. Elsewhere, the disk itself is asked. If that hangs, each path is approached from the top, with a queue for each folder,
+so that the paths on the hung disk all wait at its mount point, and the others go on (`client/disks.py`). That was tested only in the simulator.
 
-**Test.** `tests/client/test_hung_disks.py`. One case of `test_a_daemon_that_starts_while_a_disk_hangs_serves_its_other_disks` is the strict expected failure.
+**Test.** `tests/client/test_hung_disks.py`.
 
 **Cost.** One thread for each collection that was read in the last ten seconds, and up to three for each disk. Several disks may now be hashed
 at once, which takes more memory. No format changed.
 
 **Failed attempts.** At first the queue for reading was named after the link. A tester showed that a spare copy on a healthy disk then waited
-behind the hung read of the share that it replaced (`hung_read_outlives_its_share`). [The same bug in
-downloads](removed_hung_download_blocks_another_get.md) is open.
+behind the hung read of the share that it replaced (`hung_read_outlives_its_share`). Downloads had
+[the same bug](removed_hung_download_blocks_another_get.md).

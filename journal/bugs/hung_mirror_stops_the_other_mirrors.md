@@ -11,9 +11,9 @@ wrote the editions in their folders. Each queue has one thread.
 **Fix.** Each mirror folder has its own first two queues, and the mirrors on each disk have their own queue for catalogues. A job that outlives its
 mirror no longer subscribes, since an unsubscription does not wait behind it any more.
 
-**Open.** The mirror on the hung disk does not say why it waits. That was not attempted.
+The mirror on the hung disk says why it waits, through [the watchdog](../hung-disks.md).
 
-**Test.** `test_a_mirror_on_a_hung_disk_does_not_stop_another_mirror`. `test_a_mirror_whose_disk_hangs_says_so` is the strict expected failure.
+**Test.** `test_a_mirror_on_a_hung_disk_does_not_stop_another_mirror` and `test_a_mirror_whose_disk_hangs_says_so`.
 
 **Cost.** More threads, and each disk with a mirror may hold one undecoded edition in memory. The limit of
 [telling disks apart on other systems](hung_disk_stops_all_seeding.md) applies here too.

@@ -6,9 +6,12 @@
 
 **Cause.** That hashing does not count as local work.
 
-**Fix.** Open.
+The queue believed that reason, so among more than 32 downloads a large update lost its turn each minute, and began its hashing again. A mirror's
+time slices, and a repair's patience, made the same mistake.
 
-**Test.** The project has none yet. The review's scene of this name shows it.
+**Fix.** While a download opens its store or searches an earlier edition, it says so, at the stage `checking`. That time counts against no turn.
+
+**Test.** `tests/client/test_local_work.py`.
 
 **Cost.** None.
 

@@ -20,8 +20,9 @@ from lanternfish.store import STAGING_FOLDER
 from lanternfish.wire import Address
 from tests.promises import bugs
 from tests.promises.machines.check_paths import circuits_of
-from tests.promises.record import MANY_DATAGRAMS, Part, Record
+from tests.promises.record import CHECKS, MANY_DATAGRAMS, Part, Record
 from tests.promises.storm import Storm, figures, head_start, look, usual_cast
+from tests.promises.waiting import WAITING_CHECKS
 
 TIMEOUT = 150  # after the last outage has ended; a whole download takes about 10
 SCALE = 0.25  # of users' lines, to save time
@@ -90,12 +91,14 @@ class Node:
 
 
 class Simulated:
-    def __init__(self, cast: list[Part], weather: Weather, sizes: list[int], seed: int) -> None:
+    def __init__(
+        self, cast: list[Part], weather: Weather, sizes: list[int], seed: int, *, is_storm: bool = False
+    ) -> None:
         self._box = Original.make("box", sizes)
         self.original = self._box.files
         self.world = World(seed, weather, relays=0)
         self.sim = self.world.sim
-        self.record = Record(self.now)
+        self.record = Record(self.now, (*CHECKS, *WAITING_CHECKS) if is_storm else CHECKS)
         self.record.parts = {part.name: part for part in cast}
         self.record.add("", "original", link=str(self._box.uri))
         self.nodes = {part.name: Node(self, part) for part in cast}
@@ -190,7 +193,7 @@ def weather_a_storm(seed: int, relays: int = 0, behind_nat: int = 0, **reorderin
         Part(f"home{n}", "relay", side="seed", nat=("symmetric", "firewall")[n % 2])
         for n in range(behind_nat)
     ]
-    stage = Simulated(cast, replace(weather, **reordering), sizes, seed)
+    stage = Simulated(cast, replace(weather, **reordering), sizes, seed, is_storm=True)
     gap_s, longest_s = random.choice([(0.5, 5), (1, 20), (2, 40), (4, 150)])
     storm = Storm(stage, random, gap_s, longest_s)
     storm.blow(rounds=random.choice([1, 2]))

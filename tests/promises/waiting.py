@@ -66,7 +66,8 @@ def reasons_agree_with_the_faults(record: Record) -> Trials:
                     culprits = [name, *network]
                 elif NOBODY_SEEDS in said["cause"] and record.parts[name].role == "downloader":
                     culprits = [name, *network, *seeders]
-                else:
+                else:  # The others blame the swarm, for as long as the next check allows.
+                    yield name, bool(said["cause"]), f"gave an empty reason: {said}"
                     continue
                 untrue_s = longest_calm_s(record, (max(start, said["t"]), until), *culprits)
                 yield name, untrue_s <= MAX_STALE_REASON_S, f"said for {untrue_s:.0f} s without cause: {said}"
@@ -80,7 +81,11 @@ def stalls_end_with_the_faults(record: Record) -> Trials:
             if reasons or span[1] - span[0] > MAX_STALL_IN_CALM_S:
                 calms = (longest_calm_s(record, span, name, one, *relays) for one in _names(record, "seeder"))
                 stalled_s, trace = max(calms), [(round(line["t"]), line["cause"]) for line in reasons]
-                yield name, stalled_s <= MAX_STALL_IN_CALM_S, f"{stalled_s:.0f} s of a calm in {span}: {trace}"
+                yield (
+                    name,
+                    stalled_s <= MAX_STALL_IN_CALM_S,
+                    f"{stalled_s:.0f} s of a calm in {span}: {trace}",
+                )
 
 
 WAITING_CHECKS = standstills_are_explained, reasons_agree_with_the_faults, stalls_end_with_the_faults

@@ -172,7 +172,8 @@ def list_(common: CommonOptions, links: bool) -> None:
         ):
             if note:
                 print_result(f"{'':8}{note}")
-    for warning in overview.get("warnings", ()):
+    hung = (f"{cause[0].upper()}{cause[1:]}." for cause in overview.get("hung_disks", ()))
+    for warning in *overview.get("warnings", ()), *hung:
         print_result(warning)
     month = overview["month"]
     limit = f" of {format_size(month['limit_bytes'])}" if month["limit_bytes"] else ""

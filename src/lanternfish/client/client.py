@@ -360,8 +360,7 @@ class Client:
 
     def latest_events(self, task: Task, now: float) -> list[Event]:
         """Returns the events that summarise a task's current state, for a newly connected listener."""
-        wait = self.wait_reason(task, now)
-        return task.latest_events() + ([wait] if wait else [])
+        return task.latest_events() + ([wait] if (wait := self.wait_reason(task, now)) else [])
 
     def status(self, now: float) -> dict[str, Any]:
         return self._user.status(now) if self._user else {"role": "user"}

@@ -84,9 +84,7 @@ class PieceStore:
         self.set_aside = locations.set_aside
         # After an update, the folder that keeps the earlier edition's remaining files.
         self.replaced: Path | None = None
-        self.part: PartialCopySize | None = (
-            None  # How much of the collection is saved, or None if all of it is.
-        )
+        self.part: PartialCopySize | None = None  # How much of the collection is saved, unless all is.
         # If false, a selected file that has been deleted is treated as a user's edit, and is not fetched
         # again.
         self.fetch_missing = fetch_missing

@@ -14,6 +14,7 @@ from lanternfish.swarm.download.connection import PeerState
 from lanternfish.swarm.download.peer_queue import PeerQueue
 from lanternfish.swarm.upload.connection import UploadConnection
 from lanternfish.swarm.upload.seeding import Seeding
+from tests.open_bugs import open_bug
 from tests.swarm.hostile_seeders import Hostile
 
 LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
@@ -50,6 +51,16 @@ def test_nor_do_they_shut_out_any_other_peer(refused, state):
     other = refused.announce_seeder(**state)
     made = refused.trials(range(200), lambda now: refused.announce_seeder("noisy", now))
     assert other in [peer for _, peer in made]
+
+
+@pytest.mark.parametrize(
+    "size", [18, 40, pytest.param(100, marks=open_bug("partial_newcomer_waits_in_a_large_swarm"))]
+)
+def test_a_newcomer_with_a_part_is_soon_tried_in_a_large_swarm_that_delivers_nothing(refused, size):
+    for key in range(size):
+        refused.announce_seeder(key, visits=1, is_untried=False)
+    newcomer = refused.announce_seeder("newcomer", complete=False)
+    assert newcomer in [peer for _, peer in refused.trials(range(60))]
 
 
 @pytest.mark.parametrize("size", [3, 40, 250])
@@ -144,9 +155,16 @@ def test_a_fast_seeder_is_soon_tried_while_relays_refuse_circuits(
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seed", [1, 2])
-def test_a_peer_with_part_of_the_collection_is_soon_tried_among_eight_hostile_keys(seed, hostile):
-    world, atlas, reader = held_by_slow_seeders(seed, hostile, keys=4)
+@pytest.mark.parametrize(
+    ("seed", "keys"),
+    [
+        (1, 8),
+        (2, 8),
+        pytest.param(1, 40, marks=open_bug("partial_newcomer_waits_in_a_large_swarm", TimeoutError)),
+    ],
+)
+def test_a_peer_with_part_of_the_collection_is_soon_tried_among_hostile_keys(seed, keys, hostile):
+    world, atlas, reader = held_by_slow_seeders(seed, hostile, keys=keys // 2)
     honest = world.seeder(atlas)
     [seeding] = honest.seedings
     seeding.remove_held_pieces(0b10)

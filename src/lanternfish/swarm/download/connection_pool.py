@@ -143,7 +143,7 @@ class ConnectionPool:
             now
         )
 
-    def wait_reason(self, now: float) -> WaitReason:
+    def wait_reason(self, now: float, advice_without_seeders: str = "") -> WaitReason:
         """Returns the most likely reason why no data is arriving, for display to the user."""
         if self._directory_client.is_offline and (cause := self._directory_client.wait_reason):
             return WaitReason("blocked", cause)
@@ -160,7 +160,8 @@ class ConnectionPool:
             cause = "relays are busy or do not answer, so new circuits are tried more slowly for now"
             return WaitReason("busy", cause, self._circuits.build_delay_s(now))
         if not self.dialler.queue.peers:
-            return WaitReason("lookup", self.dialler.lookup.wait_reason, self.dialler.lookup.poll_interval_s)
+            cause = self.lookup.wait_reason + advice_without_seeders * self.lookup.answered
+            return WaitReason("lookup", cause, self.lookup.poll_interval_s)
         if not self.connections:
             own_guards, known = self._circuits.seed_guards, self.dialler.queue.peers.values()
             if own_guards and own_guards.download_waits and any(peer.descriptor.public for peer in known):
@@ -169,7 +170,7 @@ class ConnectionPool:
                 )
             cause = f"none of {len(self.dialler.queue.peers)} known seeders has answered yet"
             cause += ": they may be offline, or their own relays may be busy"
-            return WaitReason("meeting", cause, MAX_BACKOFF_WITHOUT_CONNECTIONS_S)
+            return WaitReason("meeting", cause + advice_without_seeders, MAX_BACKOFF_WITHOUT_CONNECTIONS_S)
         cause = "no seeder that we can reach is sending the missing pieces"
         return WaitReason("transfer", cause, self.dialler.lookup.poll_interval_s)
 

@@ -105,6 +105,7 @@ class Dialler:
         peers = self.queue.peers.values()
         self.progress.update(sum(not peer.banned for peer in peers), self._connections, now)
         self.lookup.flood_alarm_raised = self.progress.alarmed
+        self.queue.is_starved = not self.progress.is_flowing(now)
         self.lookup.congested = self._multipath.is_congested
         if self._budget.is_backing_off(now):
             self._withdraw_surplus_invitations(now)

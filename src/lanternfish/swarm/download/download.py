@@ -25,9 +25,16 @@ PROGRESS_CHECK_INTERVAL_S = 1.0
 
 # The user is told why a download is waiting once no data has arrived for this long.
 STALL_REPORT_DELAY_S = 4.0
-# The user is also told once data has been arriving for this long without completing anything.
-TRICKLE_REPORT_DELAY_S = 30.0
+# The user is also told once data has been arriving for this long without completing anything. Together,
+# these delays leave no download half a minute without a piece or a reason.
+TRICKLE_REPORT_DELAY_S = 23.0
 FOREGROUND_AFTER_PLAYBACK_S = 30.0
+# Nobody can tell an owner who is away from one who has ended the link, so after this long both are named.
+ADVISE_OF_ENDED_LINK_AFTER_S = 60.0
+ENDED_LINK_ADVICE = (
+    ". Its owner may be away, or may have corrected or withdrawn it, and then this link never finishes. Run"
+    " `lanternfish catalogue update` if it came from a catalogue, or else ask the owner for its current link"
+)
 
 SeedingFactory = Callable[[PieceStore, int, float, Callable[[int, float], None]], Seeding]
 
@@ -402,9 +409,17 @@ class Download:
         elif self.is_reading_own_files and now > self._moved_at + STALL_REPORT_DELAY_S:
             waiting, self._waited_for_disk_at = READING_OWN_FILES, now
         elif self.fetch and now > self._moved_at + STALL_REPORT_DELAY_S:
+            # A mirror's downloads belong to no task, and it follows corrections by itself.
+            advice = ENDED_LINK_ADVICE * (
+                "task" in self.labels and self.silent_s(now) > ADVISE_OF_ENDED_LINK_AFTER_S
+            )
             was_the_disk = now <= self._waited_for_disk_at + STALL_REPORT_DELAY_S
             waiting = (
-                SLOW_DISK if waits_for_disk else None if was_the_disk else self.fetch.pool.wait_reason(now)
+                SLOW_DISK
+                if waits_for_disk
+                else None
+                if was_the_disk
+                else self.fetch.pool.wait_reason(now, advice)
             )
         elif self._trickling_since and now > self._trickling_since + TRICKLE_REPORT_DELAY_S:
             waiting = TRICKLING

@@ -26,6 +26,9 @@ FIRST_PATIENCE_S, PATIENCE_FACTOR_PER_VISIT = 16.0, 3.5
 # In a larger swarm, it also grows with the square of the size for a peer that has visited before, or has only
 # a part of the collection. A busy swarm is mostly such peers, so the more there are, the fewer are tried.
 SMALL_SWARM_PEERS = 9
+# While no piece is being verified, it stops at this for a peer that was never tried. Among more than so many
+# peers it does not, since trying them all would add to the overload that is the likelier cause.
+MAX_UNTRIED_PATIENCE_WHEN_STARVED_S, MAX_PEERS_TO_TRY_WHEN_STARVED = 48.0, 64
 # The patience grows up to this time for each known peer, or to the second time if that is longer.
 MAX_PATIENCE_PER_PEER_S, MAX_SMALL_SWARM_PATIENCE_S = 40.0, 180.0
 SEARCH_RETRY_S = 3.0  # A stalled download tries a peer again after this long.
@@ -49,6 +52,7 @@ class PeerQueue:
         self._on_forgotten = on_forgotten
         self.peers: dict[bytes, PeerState] = {}
         self.own_key = b""
+        self.is_starved = False
         self._banned_keys: dict[bytes, None] = {}
 
     def add_from_descriptor(self, descriptor: SeederDescriptor, now: float) -> PeerState | None:
@@ -133,6 +137,8 @@ class PeerQueue:
         patience = FIRST_PATIENCE_S * (1 << peer.failures) * PATIENCE_FACTOR_PER_VISIT**visits
         if visits or not peer.descriptor.complete:
             patience *= max(1, known / SMALL_SWARM_PEERS) ** 2
+        if self.is_starved and peer.is_untried and known <= MAX_PEERS_TO_TRY_WHEN_STARVED:
+            return min(patience, MAX_UNTRIED_PATIENCE_WHEN_STARVED_S)
         return min(patience, max(MAX_SMALL_SWARM_PATIENCE_S, MAX_PATIENCE_PER_PEER_S * known))
 
     def _make_room(self) -> bool:

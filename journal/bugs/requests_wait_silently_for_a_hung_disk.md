@@ -1,0 +1,18 @@
+# Commands and Python's calls waited silently for a hung disk
+
+**Found by.** Independent testers of earlier fixes.
+
+**How it showed.** `list`, `files` and a request whose own folder hung printed nothing until they were interrupted. Python's calls ignored their patience.
+
+**Cause.** Nothing told a job that hangs from one that is long, so both counted as local work.
+
+**Fix.** [The watchdog](../hung-disks.md) tells them apart. A query that changes nothing fails after 20 s, and names the path. A request that changes
+something waits, and its command says for which disk. `list` names such disks, and does not wait for the home's. A hang counts against Python's patience.
+
+**Open.** Python's patience does not cover the checking of a request's folder, and unverified chunks renew it without limit.
+
+**Test.** `tests/host/test_watchdog.py`, and `test_a_download_says_that_its_disk_hangs_and_its_files_are_not_awaited_for_ever`.
+
+**Cost.** `files` and the page's previews fail on a disk that takes over 15 s to spin up, and must be repeated.
+
+**Failed attempts.** One timeout for everything reported failure for requests that went ahead.
