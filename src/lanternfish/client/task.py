@@ -249,6 +249,10 @@ class Task(ABC):
             and (self.error or not isinstance(event, TaskFailed))
         ]
 
+    def note_told(self, event: Event) -> None:
+        """Records that one of the daemon's callers has been given an event of this task."""
+        return
+
     def _on_end(self, result: object, error: Exception | None) -> None:
         self.stop(self.host.now)
         if error:

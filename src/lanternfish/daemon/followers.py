@@ -53,7 +53,8 @@ class EventStream:
         # The outcome comes last, because scripts read the last event, and seeding may produce later ones.
         ending = self._ending()
         lines = [event_to_json(event) for event in self._backlog if not self._task.is_success_event(event)]
-        self._backlog.clear()
+        while self._backlog:
+            self._task.note_told(self._backlog.popleft())
         await self._client.save_resume_data()
         return [*(line for line in lines if line not in ending), *ending]
 

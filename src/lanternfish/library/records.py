@@ -130,6 +130,8 @@ class ResumeData(StoredRecord, frozen=True):
     mount: str | None = None
     notice: str | None = None
     result: RequestResult | None = None  # A download's first success in a round, or else its last failure.
+    # The path and message of each `set_aside` event that no command has been given yet.
+    untold: tuple[tuple[str, str], ...] = ()
 
 
 class IssuedLink(StoredRecord, frozen=True):

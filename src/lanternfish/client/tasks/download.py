@@ -47,6 +47,8 @@ from lanternfish.store.unfinished import KeptDraft
 from lanternfish.store.update import UpdateRefusedError
 from lanternfish.swarm.download import Download, disk_job_queue_name
 
+MAX_UNTOLD_EVENTS = 8  # Beyond this many, the oldest is forgotten.
+
 
 class DownloadContext(TaskContext, Protocol):
     """What a download may use of the `Client`, which also finds the other editions of its collection."""
@@ -207,7 +209,8 @@ class DownloadTask(TransferTask):
             raise
         self._copy.start_afresh()
         if asked_again:
-            self.update_resume_data(round=self.transfer.round, saved=None, notice=None)
+            notice = ". ".join(message for _, message in self.resume_data.untold) or None
+            self.update_resume_data(round=self.transfer.round, saved=None, notice=notice)
         if not found.was_staged:
             self.update_resume_data(verified_bytes=0, saved=None)
         self.update_resume_data(mount=found.mount)
@@ -336,7 +339,7 @@ class DownloadTask(TransferTask):
         if self.goal_reached or (self.request.seed and self._copy.found.real_paths):
             known, transfers = self.resume_data, len(self.client.transfers)
             saved = known.saved if self.goal_reached else None
-            self._copy.check(saved, self.request.files is None, known.mount, transfers, now)
+            self._copy.check(saved, self.request.files, known.mount, transfers, now)
 
     def _on_copy_checked(self, before: SavedCopy) -> None:
         if not self._copy.has_looked:  # Only `Client.wait_for_ledgers` waits for a check.
@@ -357,7 +360,8 @@ class DownloadTask(TransferTask):
         if not (self._copy.found.is_gone and self.goal_reached):
             return None
         cause = (
-            f"it is no longer at {self.resume_data.saved}, or another edition has taken its place."
+            f"it is no longer at {self.resume_data.saved}, or another edition or an older copy has taken"
+            " its place."
             f" Reconnect its disk, get it again, or forget it: lanternfish remove {self.id}"
         )
         return events.WaitingEvent("disk", cause, None, self.link)
@@ -388,7 +392,20 @@ class DownloadTask(TransferTask):
                 self.update_resume_data(saved=None)
         elif isinstance(event, events.FileMovedAside):
             self.update_resume_data(notice=event.message)
+            if self.client.library.database.for_daemon:  # The command that asked may have gone.
+                untold = *self.resume_data.untold, (event.path, event.message)
+                self.update_resume_data(untold=untold[-MAX_UNTOLD_EVENTS:])
             self.client.schedule_reconcile()
+
+    def latest_events(self) -> list[Event]:
+        latest = super().latest_events()
+        untold = (events.FileMovedAside(self.request.link, *one) for one in self.resume_data.untold)
+        return [*(event for event in untold if event not in latest), *latest]
+
+    def note_told(self, event: Event) -> None:
+        untold = self.resume_data.untold
+        if isinstance(event, events.FileMovedAside) and (told := (event.path, event.message)) in untold:
+            self.update_resume_data(untold=tuple(one for one in untold if one != told))
 
     # The state that the client's reconciler reads.
 

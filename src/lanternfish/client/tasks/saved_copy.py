@@ -2,7 +2,7 @@
 
 import contextlib
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -19,6 +19,8 @@ CHECK_DELAY_PER_TRANSFER_S = 0.02
 # Its files are counted at those checks too, but all transfers together look for at most this many a second.
 MAX_FILES_COUNTED_PER_S = 500
 MANIFEST_COST_FILES = 100  # Each count first reads the manifest, which is charged as this many files.
+
+ChosenFiles = Sequence[int] | None  # None means all.
 
 
 class Deletions(NamedTuple):
@@ -74,7 +76,9 @@ class SavedCopyWatcher:
         if not self.is_looking:
             self._check_at = 0.0
 
-    def check(self, saved: str | None, is_whole: bool, mount: str | None, transfers: int, now: float) -> None:
+    def check(
+        self, saved: str | None, chosen: ChosenFiles, mount: str | None, transfers: int, now: float
+    ) -> None:
         """Starts a check if one is due. `saved` is the path at which the download was saved, if it was."""
 
         def done(found: SavedCopy, now: float) -> None:
@@ -92,13 +96,15 @@ class SavedCopyWatcher:
             self._counted_at = min(self._counted_at, now - CHECK_INTERVAL_S)
             rate = MAX_FILES_COUNTED_PER_S / max(transfers, 1)
             allowed = rate * (now - self._counted_at)
-            look = partial(_look, self._staging, saved, is_whole, before, allowed)
+            look = partial(_look, self._staging, saved, chosen, before, allowed)
             failed = before._replace(is_gone=bool(saved), files_counted=0)
             self.awaited_queue = PathQueue("file checks", self._staging.parent.parent, mount)
             self._host.run(self.awaited_queue, look, done, lambda _, now: done(failed, now))
 
 
-def _look(staging: Path, saved: str | None, is_whole: bool, before: SavedCopy, allowed: float) -> SavedCopy:
+def _look(
+    staging: Path, saved: str | None, chosen: ChosenFiles, before: SavedCopy, allowed: float
+) -> SavedCopy:
     """Counts the files only if there are no more than `allowed`, or the first missing one is back."""
     first = before.real_paths[:1]
     moved = [path for one in first if (path := str(LOCAL_DISK.resolve(Path(one)))) != one]
@@ -107,8 +113,9 @@ def _look(staging: Path, saved: str | None, is_whole: bool, before: SavedCopy, a
         return SavedCopy(real_paths=paths)
     record = LOCAL_DISK.stat(staging / "saved")
     marks = LOCAL_DISK.read(staging / "saved", 0, record.size) if record else b""
-    # Another command may since have saved only some files of the same link there.
-    if not (record and LOCAL_DISK.stat(Path(saved))) or (is_whole and 0 in marks):
+    # The folder may have been restored from a backup, or another command may have saved other files there.
+    has_chosen = 0 not in marks if chosen is None else all(any(marks[file : file + 1]) for file in chosen)
+    if not (record and has_chosen and LOCAL_DISK.stat(Path(saved))):
         return before._replace(is_gone=True, files_counted=0, real_paths=paths)
     with contextlib.suppress(OSError):  # A file that cannot be looked for is not known to have gone.
         is_back = before.deletions and LOCAL_DISK.stat(before.deletions.first)

@@ -1,0 +1,52 @@
+"""What a daemon says of a download that changed while nobody was looking."""
+
+import shutil
+
+import pytest
+
+from tests.store.rig import put
+
+
+def share(owner, folder, files):
+    return owner.do("share", path=str(put(owner.folder / folder / "scans", files)))["link"]
+
+
+def test_a_chosen_file_that_a_restored_folder_lacks_is_not_called_saved(owner, reader):
+    link, shelf = (
+        share(owner, "first", {"a": b"a", "b": b"b", "c": b"c", "empty": b""}),
+        reader.folder / "shelf",
+    )
+    reader.do("get", link=link, to=str(shelf), only=["a", "empty"])
+    backup = shutil.copytree(shelf, reader.folder / "backup")
+    id = reader.do("get", link=link, to=str(shelf), only=["b"])["id"]
+    reader.sim.run(20)
+    assert reader.call("summary", id=id)["state"] == "saved"
+    reader.kill()
+    shutil.rmtree(shelf)
+    shutil.copytree(backup, shelf)
+    reader.start()
+    summary = reader.call("summary", id=id)
+    assert not summary["saved"] and "get it again" in summary["waiting"]["cause"]
+    assert reader.do("get", link=link, to=str(shelf), only=["b"])["saved"]
+    assert (shelf / "scans" / "b").read_bytes() == b"b"
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_repeated_update_says_where_the_unwatched_one_kept_an_edit(owner, reader, is_restarted):
+    def update():
+        events = reader.follow(reader.call("get", link=new, to=str(shelf), update=True)["id"])
+        return [event["path"] for event in events if event["event"] == "set_aside"]
+
+    old, new = (share(owner, name, {"notes": b"as typed", name: b"scan"}) for name in ("first", "second"))
+    reader.do("get", link=old, to=str(shelf := reader.folder / "shelf"))
+    (shelf / "scans" / "notes").write_bytes(b"a week of corrections")
+    id = reader.call("get", link=new, to=str(shelf), update=True)["id"]
+    reader.sim.run_until(lambda: reader.call("summary", id=id)["saved"], step=1)
+    if is_restarted:
+        reader.start()
+    reader.call("get", link=new, to=str(shelf), update=True)
+    reader.sim.run(10)
+    notice = reader.call("summary", id=id)["notice"]
+    [kept] = update()
+    assert "replaced" in kept and kept in notice
+    assert update() == []
