@@ -3,6 +3,7 @@
 import pytest
 
 from lanternfish.runtime import Refused
+from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 
@@ -23,3 +24,9 @@ def test_a_download_into_too_long_a_path_fails_and_says_why(owner, reader, is_li
         to = short
     with pytest.raises(Refused, match=r"path is too long.*save to another folder"):
         reader.do("get", link=link, to=str(to))
+
+
+@open_bug("very_long_folder_is_blamed_on_the_disk", Refused)
+def test_a_download_is_saved_in_any_folder_that_the_disk_allows(owner, reader):
+    link = owner.do("share", path=str(put(owner.folder / "maps", {"sheet": b"sheet"})))["link"]
+    assert reader.do("get", link=link, to=str(reader.folder.joinpath(*5 * [100 * "a"])))["saved"]

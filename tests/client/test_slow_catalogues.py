@@ -7,6 +7,7 @@ import pytest
 from lanternfish.daemon import catalogues
 from lanternfish.runtime import Refused
 from lanternfish.swarm.upload import piece_reader
+from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 PATIENCE_S = 10
@@ -44,3 +45,16 @@ def test_opening_the_page_again_does_not_restart_a_slow_update(reader, link, mon
         reader.call("subscribe", link=link)
         reader.sim.run(2 * PATIENCE_S)
     assert reader.call("catalogues")[0]["collections"] == 3
+
+
+@open_bug("slow_catalogue_never_arrives")
+def test_an_update_that_gives_up_keeps_what_has_arrived(owner, reader, link):
+    async def kill_seeder_after_first_piece():
+        while not any(reader.home.rglob("draft")):
+            await reader.client.host.sleep(1)
+        owner.kill()
+
+    reader.client.host.spawn(kill_seeder_after_first_piece())
+    with pytest.raises(Refused, match="has not arrived"):
+        reader.stream("update_catalogues", timeout=300, links=[link], patience=PATIENCE_S)
+    assert any(reader.home.rglob("draft"))

@@ -12,6 +12,7 @@ from lanternfish.directory import Side
 from lanternfish.directory.client.guard_sample import GUARD_SAMPLE_SIZE, MAX_ADOPTED_SPARES
 from lanternfish.node.guard_recovery import NO_SPARE_LEFT_MESSAGE
 from lanternfish.relay.admission import CircuitRefusal
+from tests.open_bugs import open_bug
 
 FILM = Original.make("film", [1_000_000])
 
@@ -143,3 +144,10 @@ def test_busy_middles_adopt_no_spare():
         paths.on_lane_failed(guard, scene.sim.now)
     scene.sim.run(60)
     assert len(paths.guards._faults) == GUARD_SAMPLE_SIZE and paths.sample == guards
+
+
+@open_bug("dead_guards_and_spares_stop_a_download", TimeoutError)
+def test_a_download_outlives_its_guards_and_all_their_spares():
+    scene = Scene(Side.DOWNLOAD)
+    scene.kill([*scene.paths.sample, *scene.paths.spare_guards(scene.sim.now)])
+    scene.sim.run_until(lambda: scene.reader.saved_at, 120, step=1)

@@ -20,6 +20,7 @@ from lanternfish.rendezvous.messages import ServiceRequest
 from lanternfish.runtime import SavedState
 from lanternfish.runtime.other_commands import OtherCommandsInHome
 from lanternfish.store import DownloadDestination, SharedPath
+from tests.open_bugs import open_bug
 from tests.runtime.test_other_commands import no_new_files
 from tests.runtime.test_reserve import full_disk
 
@@ -372,3 +373,12 @@ def test_a_share_does_not_wait_for_the_idle_connections_of_a_saved_download(scen
     reader.disk.put(SHARED / "notes", NOTES.files)
     node.start_seeding(SharedPath.open(SHARED / "notes", None, disk=reader.disk), scene.sim.now)
     scene.sim.run_until(lambda: reader.machine.reported("sharing"), 20)
+
+
+@open_bug("own_guard_meets_public_seeder", TimeoutError)
+def test_a_download_finishes_while_the_home_seeds_through_every_seed_relay(scene_with):
+    scene = scene_with(3)
+    scene.share().machine.node.keep_guards_only_for([Side.SEED], scene.sim.now)
+    scene.world.settle()
+    reader = scene.get()
+    scene.sim.run_until(lambda: reader.saved_at, 120)

@@ -18,6 +18,7 @@ from lanternfish.store import (
     mounts,
 )
 from lanternfish.store.retrying_reader import MAX_READ_ATTEMPTS
+from tests.open_bugs import open_bug
 from tests.store.rig import FILES, Fetch, contents, edit, link, linux_only, posix_only, put, rot
 
 LARGE = 3  # The index of the file "b/large" in the manifest.
@@ -409,3 +410,16 @@ def test_pieces_that_rot_while_others_are_unreadable_are_not_saved(fetch):
     reread(store)
     with pytest.raises(DamagedPiecesError):
         store.verify_and_move_into_place()
+
+
+@open_bug("read_errors_on_records_mislead_an_update")
+def test_a_resumed_update_gives_added_files_back_without_the_earlier_manifest(fetch, tmp_path, monkeypatch):
+    put(fetch.fill(fetch.start()).verify_and_move_into_place(), notes := {"notes": b"mine"})
+    fetch.destination.close()
+    later = Fetch(tmp_path, files := FILES | {"a": b"corrected"})
+    with monkeypatch.context() as killed:
+        killed.setattr("lanternfish.store.update.EditionUpdate.merge", lambda *_: False)
+        later.fill(later.start(replace="maps")).verify_and_move_into_place()
+    (disk := Faulty()).fails = lambda path, *_: path.match("replaced/*/.lanternfish/*/manifest")
+    store = patiently(lambda: later.start(replace="maps", disk=disk))
+    assert contents(patiently(store.verify_and_move_into_place)) == files | notes

@@ -69,7 +69,7 @@ class DaemonClient:
         def ask() -> None:
             try:
                 answer.set_result(call_api_method(self._path, method, params, ANSWER_TIMEOUT_S))
-            except Exception as error:
+            except BaseException as error:
                 answer.set_exception(error)
 
         answer: Future[Any] = Future()

@@ -276,3 +276,18 @@ def download_records_in_folder(folder: Path, disk: Disk = LOCAL_DISK) -> list[Do
             saved = disk.stat(parent / name / "saved")
             records.append(DownloadRecord(disk, parent / name, saved and max(1, saved.modified)))
     return sorted(records, key=lambda record: (record.saved or 0, record.path.name), reverse=True)
+
+
+def note_answered_request(staging: Path, id: str, round: int) -> None:
+    """Notes in the destination that a request is saved, since the home's disk may be too full for that."""
+    with contextlib.suppress(OSError):
+        LOCAL_DISK.write(staging / "answered", 0, note := _answered_note(id, round), len(note))
+
+
+def has_answered_request(staging: Path, id: str, round: int) -> bool:
+    note = _answered_note(id, round)
+    return read_or_empty_if_damaged(LOCAL_DISK, staging / "answered", 0, len(note)) == note
+
+
+def _answered_note(id: str, round: int) -> bytes:
+    return f"{id} {round}\n".encode()

@@ -15,6 +15,7 @@ import pytest
 from lab import MBIT, Weather
 from lab.world import Original, User, World
 from lanternfish.link import CELL_WIRE_BYTES
+from tests.open_bugs import open_bug
 
 LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
 ATLAS = Original.make("atlas", [12_000_000])
@@ -126,3 +127,10 @@ def test_a_download_that_seeds_does_not_invite_itself():
     _, seeder, reader = flowing(1, seeds=True)
     assert reader.download.seeding.findable
     assert list(reader.download.fetch.pool.dialler.queue.peers) == [seeder.seedings[0].key]
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(1800)
+@open_bug("slow_recovery_when_a_guard_dies")
+def test_every_download_is_soon_back_at_speed():
+    assert all(recovers_in_time(trouble, seed) for seed in SEEDS for trouble in TROUBLES)

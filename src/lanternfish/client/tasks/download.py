@@ -18,9 +18,7 @@ from lanternfish.client.tasks.premises import SupersededError, is_superseded, re
 from lanternfish.client.tasks.saved_copy import Deletions, SavedCopy, SavedCopyWatcher
 from lanternfish.client.tasks.stored_download import (
     discard_stored_data,
-    has_answered_request,
     match_patterns,
-    note_answered_request,
     stored_progress,
     unmatched_pattern_message,
     unrecorded_save,
@@ -42,7 +40,7 @@ from lanternfish.store import (
     staging_folder_name,
 )
 from lanternfish.store.place import successor_of
-from lanternfish.store.saved import DownloadRecord
+from lanternfish.store.saved import DownloadRecord, has_answered_request, note_answered_request
 from lanternfish.store.unfinished import KeptDraft
 from lanternfish.store.update import UpdateRefusedError
 from lanternfish.swarm.download import Download, disk_job_queue_name

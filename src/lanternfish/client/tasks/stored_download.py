@@ -23,10 +23,7 @@ from lanternfish.store import (
     join_manifest_path,
     partial_copy_size,
 )
-from lanternfish.store.source import read_or_empty_if_damaged
 from lanternfish.store.stored_pieces import StoredPieces
-
-_ANSWERED_NOTE = "answered"
 
 
 def stored_progress(request: DownloadRequest, *, was_saved: bool) -> dict[str, Any] | None:
@@ -47,21 +44,6 @@ def stored_progress(request: DownloadRequest, *, was_saved: bool) -> dict[str, A
         # The download's own checks report saved files that are missing, and those may come back.
         return figures if verified else None
     return figures | {"part": partial_copy_size(manifest, saved.files)}
-
-
-def note_answered_request(staging: Path, id: str, round: int) -> None:
-    """Notes in the destination that a request is saved, since the home's disk may be too full for that."""
-    with contextlib.suppress(OSError):
-        LOCAL_DISK.write(staging / _ANSWERED_NOTE, 0, note := _answered_note(id, round), len(note))
-
-
-def has_answered_request(staging: Path, id: str, round: int) -> bool:
-    note = _answered_note(id, round)
-    return read_or_empty_if_damaged(LOCAL_DISK, staging / _ANSWERED_NOTE, 0, len(note)) == note
-
-
-def _answered_note(id: str, round: int) -> bytes:
-    return f"{id} {round}\n".encode()
 
 
 def unrecorded_save(request: DownloadRequest, round: int) -> dict[str, Any] | None:
