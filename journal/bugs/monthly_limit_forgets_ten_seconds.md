@@ -19,3 +19,13 @@ Without a limit, a crash loses up to ten seconds of the figure that is shown.
 
 **Cost.** A node that is close to its limit writes to its home up to twice a second. So does any node with a limit when it starts:
 at a steady rate, it makes about 300 more writes over its first 17 minutes.
+
+## The last half second
+
+**Fix.** The next check comes when half of what is left would be used at the latest rate, down to 5 ms. A transfer that
+begins between two checks can still go beyond the limit until the second
+(`test_a_steady_transfer_stops_at_its_limit_and_not_half_a_second_later`).
+
+**Open.** A crash loses what was sent since the last check (`test_a_crash_between_two_checks_forgets_nothing`). Saving an
+allowance before spending it was not built. A total never falls, so other commands would take a reserve for traffic, and stop
+for the month too early.

@@ -45,3 +45,6 @@ Relays of e2e0ed49 derive their side without the mask, and would be refused in t
 
 Deriving every side from the subnet would leave one network of three relays in four
 without one of the sides, and would delist relays of existing networks.
+
+**Open.** A user forgets the sides at a restart (`test_a_restarted_user_still_avoids_a_relay_that_has_changed_sides`). Saving them was not
+built. It could not help a newcomer, and a subnet that had once changed sides would be lost to that user for good.

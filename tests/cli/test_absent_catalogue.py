@@ -30,3 +30,16 @@ def test_a_first_search_does_not_wait_for_every_catalogue(archivist, reader, net
             Library(Home(reader.home)).change_subscription(SubscribeToCatalogue(link))
         with pytest.warns(UserWarning, match="not searched"):
             assert [one.name for one in node.search()] == ["maps"]
+
+
+def test_a_first_search_warns_of_an_outdated_catalogue_and_searches_it(
+    archivist, reader, network_file, monkeypatch
+):
+    archivist.daemon()
+    maps = put(archivist.folder / "maps", {"a": b"a"})
+    link = archivist.ask("catalogue", "publish", maps, "--title=Harbour")["link"]
+    monkeypatch.setattr("lanternfish.client.tasks.subscriber.CatalogueSubscriber.is_behind", True)
+    with Lanternfish(reader.home, network_file) as node:
+        Library(Home(reader.home)).change_subscription(SubscribeToCatalogue(link))
+        with pytest.warns(UserWarning, match="outdated"):
+            assert [one.name for one in node.search()] == ["maps"]

@@ -16,6 +16,7 @@ from tests.client.test_newer_editions import publish
 from tests.client.test_reconciling import served
 from tests.daemon.test_reading_room import publish as publish_papers
 from tests.manifest.test_citation import as_printed_by_0_2
+from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 
@@ -37,6 +38,8 @@ def test_a_lasting_link_follows_corrections_and_outlasts_its_publisher(owner, re
     owner.kill()
     held = reader.call("resolve", link=cited)
     assert held["link"] == found["link"] and "may be a newer one" in held["notice"]
+    with pytest.raises(Refused, match=r"could not be brought up to date.*That edition lists no collection"):
+        reader.call("resolve", link=reader.call("cite", link=old, **place | {"name": "Maps"}))
 
 
 def test_a_mirror_serves_an_older_edition_only_while_the_catalogue_allows_it(world, owner, reader):
@@ -246,3 +249,23 @@ def test_a_short_patience_does_not_cut_the_wait_for_slower_ring_relays(owner, re
     began = reader.sim.now
     reader.stream("update_catalogues", links=[catalogue], patience=3)
     assert reader.sim.now - began >= POINTER_LOOKUP_GRACE_S
+
+
+@pytest.mark.parametrize(
+    ("folder", "name"),
+    [
+        ("Guides", "Manuals"),
+        pytest.param("Manuals", "Guides", marks=open_bug("renamed_collections_reader_waits_for_good")),
+    ],
+)
+def test_a_reader_is_told_of_a_newer_edition_that_has_changed_one_of_its_names(owner, reader, folder, name):
+    old = publish(owner, reader, {"notes": b"wrong", "tape": b"tape"})
+    reader.do("get", link=old, to=str(reader.folder), only=["tape"])
+    path = str(put((owner.folder / "Manuals").rename(owner.folder / folder), {"notes": b"right!"}))
+    reader.stream(
+        "update_catalogues", links=[owner.do("publish", paths=[path], lasting_names={path: name})["link"]]
+    )
+    newer = reader.call("resolve", link=old)["newer_link"]
+    assert newer == owner.client.choices.published_edition.listings[0].link
+    reader.do("get", link=newer, to=str(reader.folder), update=True)
+    assert (reader.folder / folder / "notes").read_bytes() == b"right!"

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from dataclasses import replace
+from functools import partial
 from random import Random
 
 import pytest
@@ -29,6 +30,7 @@ from lanternfish.directory.relays import side_of_subnet
 from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.node.relay import RelayNode
+from tests.open_bugs import open_bug
 
 
 @pytest.mark.parametrize("authorities", ["running", "restarted", "wiped in turn", "wiped together"])
@@ -240,3 +242,14 @@ def test_a_key_that_is_restored_in_a_subnet_of_the_other_side_serves_as_outbound
     sim.run_until(lambda: neighbour.reported("ready"), 240)
     status = neighbour.node.publisher.status(sim.now)
     assert status["outbound_only"] and status["side"] == side.value
+
+
+@open_bug("relay_changes_side_during_download")
+def test_a_restarted_user_still_avoids_a_relay_that_has_changed_sides():
+    others, turncoat = [fake_relay(number) for number in range(1, 5)], fake_relay(0, Side.SEED)
+    host = Host(Random(1), UNIX_TIME_AT_START)
+    start = partial(DirectoryClient, host, Links(host), NETWORK, 0, caches=lambda now: [])
+    running = start()
+    for serial, relay in enumerate([fake_relay(0, Side.DOWNLOAD), turncoat], UNIX_TIME_AT_START):
+        running.adopt_consensus(consensus_of([relay, *others], serial), 0)
+    assert start().current.get_reachable(turncoat.id) is None

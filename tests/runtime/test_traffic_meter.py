@@ -11,6 +11,7 @@ import pytest
 from lanternfish import system
 from lanternfish.runtime import EventLoopDriver, Home, UdpSockets, traffic_meter
 from lanternfish.runtime.traffic_meter import TrafficMeter
+from tests.open_bugs import open_bug
 
 DATAGRAM_BYTES = 1280
 LAST_MINUTE_OF_A_YEAR = calendar.timegm((2030, 12, 31, 23, 59, 0))
@@ -188,3 +189,20 @@ def test_a_node_that_has_run_for_a_while_saves_only_every_ten_seconds(metered, m
         udp.received_bytes += 5 * DATAGRAM_BYTES
         turn(second)
     assert add.call_count == 3
+
+
+def test_a_steady_transfer_stops_at_its_limit_and_not_half_a_second_later(metered):
+    meter, udp, turn, _ = metered(1100)
+    for millisecond in range(2000):
+        udp.received_bytes += DATAGRAM_BYTES * (not meter.spent)
+        turn(millisecond / 1000)
+    assert 1100 <= meter.bytes_used_this_month / DATAGRAM_BYTES <= 1110
+
+
+@open_bug("monthly_limit_forgets_ten_seconds")
+def test_a_crash_between_two_checks_forgets_nothing(metered):
+    _, udp, turn, _ = metered(1000)
+    for tenth in range(10):
+        udp.received_bytes += 10 * DATAGRAM_BYTES
+        turn(tenth / 10)
+    assert metered(1000)[0].bytes_used_this_month >= udp.received_bytes

@@ -31,6 +31,7 @@ from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.client.tasks.one_shots import OnDemandPieceFetcher, run_to_end
 from lanternfish.client.tasks.stored_download import absent_name_message
 from lanternfish.library.library import Library
+from lanternfish.library.own_links import load_anonymous_manifest
 from lanternfish.library.requests import (
     CollectionDescription,
     DownloadRequest,
@@ -237,7 +238,11 @@ class Lanternfish:
     def files(self, link: str) -> list[FileInfo]:
         """Lists the files of a collection, or of the folder that the link names, without fetching them."""
         found = self._resolve(link)
-        manifest = self._manifests.get(found.link) or self._bridge.run(self._fetch_manifest(found.link))
+        manifest = (
+            self._manifests.get(found.link)
+            or load_anonymous_manifest(self._client.library.database, found.link)
+            or self._bridge.run(self._fetch_manifest(found.link))
+        )
         self._remember(manifest)
         every = (FileInfo("/".join(file.path), file.size) for file in manifest.files)
         if files := [one for one in every if not found.path or is_within(one.path, found.path)]:
@@ -265,17 +270,22 @@ class Lanternfish:
         def has_any() -> bool:
             return any(one.document for one in database.read_snapshot().catalogues.values())
 
+        def fetch(links: list[str], max_patience_s: float | None) -> None:
+            try:
+                self._update(links, max_patience_s=max_patience_s)
+            except Refused as error:
+                if has_any():
+                    warnings.warn(f"Some catalogues are not searched, or are outdated. {error}", stacklevel=3)
+                elif max_patience_s is None:
+                    raise
+
         database = self._client.library.database
         unsought = [link for link in awaited() if link not in self._sought]
         if unsought and len(database.choices.catalogues) > 1:
             self._sought.update(unsought)
-            try:
-                self._update(unsought, max_patience_s=ABSENT_CATALOGUE_PATIENCE_S)
-            except Refused as error:
-                if has_any():
-                    warnings.warn(f"Some catalogues are not searched. {error}", stacklevel=2)
+            fetch(unsought, ABSENT_CATALOGUE_PATIENCE_S)
         if not has_any():
-            self._update(awaited())
+            fetch(awaited(), None)
         stated = {name: str(value) for name, value in filters.items() if value is not None}
         return search_catalogues(database, words or "", stated)
 

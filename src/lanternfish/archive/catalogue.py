@@ -131,13 +131,13 @@ class Catalogue(msgspec.Struct, frozen=True, weakref=True):
     def links_dropped_since(self, earlier: "Catalogue") -> dict[str, str | None]:
         """Maps each link that is no longer listed to the link that its entry has now, or to None.
 
-        An entry is known by both its names. If several such entries have changed, none can be followed.
+        An entry is known by its lasting name. If several such entries have changed, none can be followed.
         """
         dropped, added = _entries_only_in(earlier, self), _entries_only_in(self, earlier)
-        counts = Counter(map(_both_names, dropped)), Counter(map(_both_names, added))
-        now = {_both_names(item): item.link for item in added}
-        now = {names: link for names, link in now.items() if counts[0][names] == counts[1][names] == 1}
-        return {item.link: now.get(_both_names(item)) for item in dropped}
+        counts = [Counter(item.lasting_name for item in items) for items in (dropped, added)]
+        now = {item.lasting_name: item.link for item in added}
+        now = {name: link for name, link in now.items() if counts[0][name] == counts[1][name] == 1}
+        return {item.link: now.get(item.lasting_name) for item in dropped}
 
     @classmethod
     def decode(cls, document: bytes) -> "Catalogue":
@@ -163,11 +163,6 @@ class Catalogue(msgspec.Struct, frozen=True, weakref=True):
         if values + len(items) > MAX_CATALOGUE_VALUES:
             _count_values(msgspec.json.encode(catalogue))
         return catalogue
-
-
-def _both_names(item: CatalogueEntry) -> str | tuple[str, str]:
-    """Makes a pair only if the names differ, since a pair for every entry would take many megabytes."""
-    return item.name if item.name == item.lasting_name else (item.name, item.lasting_name)
 
 
 def _entries_only_in(catalogue: Catalogue, other: Catalogue) -> list[CatalogueEntry]:

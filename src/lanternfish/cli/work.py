@@ -266,7 +266,7 @@ def run_on_in_process_node(
         )
         client = process.enter_context(contextlib.closing(runner)).client
         tasks: list[Task] = (
-            [client.start_one_shot(one_shot)] if one_shot else [client.transfers[id] for id in ids]
+            [client.start_one_shot(one_shot, None)] if one_shot else [client.transfers[id] for id in ids]
         )
         client.listeners.append(lambda event, _: show(event_to_json(event), monotonic()))
         client.host.spawn(note_success())

@@ -77,7 +77,9 @@ class TaskContext(Protocol):
 
     def reconcile_tasks(self, now: float) -> None: ...
 
-    def start_one_shot(self, work: Callable[["OneShotTask"], Awaitable[object]]) -> "OneShotTask": ...
+    def start_one_shot(
+        self, work: Callable[["OneShotTask"], Awaitable[object]], side: Side | None = Side.DOWNLOAD
+    ) -> "OneShotTask": ...
 
     def release_one_shot(self, one_shot: "OneShotTask", now: float) -> None: ...
 
@@ -279,6 +281,13 @@ class OneShotTask(Task):
         self.finishes_if_abandoned = False
         self._work = work
         self._done = False
+
+    async def use_download_guards(self) -> None:
+        """Turns to the network. Until then, a node that only seeds keeps away from the downloading side."""
+        await self.host.sleep(0)  # The reconciliation that has started this task must end first.
+        self.side = Side.DOWNLOAD
+        self.client.reconcile_tasks(self.host.now)
+        await self.host.raise_if_cancelled()
 
     async def run(self) -> None:
         await self._work(self)

@@ -342,7 +342,7 @@ class Api:
                     absolute_path(request.path), with_absolute_log_path(request.to_fixity_options)
                 )
             case _:
-                one_shot = client.start_one_shot(coroutine_for_request(request))
+                one_shot = client.start_one_shot(coroutine_for_request(request), None)
         return EventStream(client, one_shot, self._host.now)
 
     def _find(self, which: str) -> TransferTask:

@@ -174,7 +174,7 @@ class CatalogueService:
         if not request.only_followed:
             change = partial(self._client.library.change_subscription, request)
             await self._client.run_library_transaction(change)
-        self._begin_update(link)
+        self._begin_update(link, even_own=not request.only_followed)
         return {"link": link}
 
     def require_update_capacity(self, links: Sequence[str]) -> None:
@@ -264,7 +264,7 @@ class CatalogueService:
         wait = RECOUNT_SEEDERS_AFTER_S if counts.get(link) else RECOUNT_NO_SEEDERS_AFTER_S
         return self._host.now >= self._counted_at.get((side, link), -math.inf) + wait
 
-    def _begin_update(self, link: str) -> None:
+    def _begin_update(self, link: str, *, even_own: bool = False) -> None:
         # An update that has outlasted its timeout is receiving an edition, which a restart would discard.
         earlier = self._unfinished_updates().get(link)
         if earlier and not earlier.error and self._host.now > self._update_began_at[link] + UPDATE_TIMEOUT_S:
@@ -272,7 +272,7 @@ class CatalogueService:
         self._end_update(link)
         self._update_began_at[link] = self._host.now
         self._updates[link] = self._client.start_one_shot(
-            partial(update_catalogues, [link], UPDATE_TIMEOUT_S, purpose="update")
+            partial(update_catalogues, [link], UPDATE_TIMEOUT_S, purpose="update", even_own=even_own), None
         )
 
     def _end_update(self, link: str) -> None:

@@ -339,7 +339,7 @@ class SubscriptionRecord(StoredRecord, frozen=True):
     # The links that earlier editions listed and this one does not, oldest first. Each maps to the link that
     # its entry has now, or to None if the entry has gone.
     former_links: dict[str, str | None] = {}
-    dropped_names: dict[str, str] = {}  # For those whose entry has gone, a hash of that entry's names.
+    dropped_names: dict[str, str] = {}  # For those whose entry has gone, a hash of its lasting name.
 
 
 class FixityCheckSchedule(StoredRecord, frozen=True):

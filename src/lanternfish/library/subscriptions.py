@@ -192,11 +192,11 @@ def describe_replacement(newer_link: str) -> str:
 
 
 def _with_former_links(record: SubscriptionRecord, held: Catalogue, new: Catalogue) -> SubscriptionRecord:
-    """An entry that was taken down is recognised by its names when it is listed again."""
+    """An entry that was taken down is recognised by its lasting name when it is listed again."""
     former = _former_links(record.former_links, held, new)
     gone = [link for link, now in former.items() if now is None]
     last_links = {record.former_links.get(link) or link for link in gone}
-    last_names = {_hash_of_names(one) for one in held.collections if one.link in last_links}
+    last_names = {_hash_of_name(one) for one in held.collections if one.link in last_links}
     were_listed = {link: names for names, link in _links_by_names(held, last_names).items()}
     listed, dropped = _links_by_names(new, {*record.dropped_names.values()}), {}
     for link in gone:
@@ -207,15 +207,15 @@ def _with_former_links(record: SubscriptionRecord, held: Catalogue, new: Catalog
     return replace(record, former_links=former, dropped_names=dropped)
 
 
-def _hash_of_names(entry: CatalogueEntry) -> str:
-    return hashlib.sha256(ascii((entry.name, entry.lasting_name)).encode()).hexdigest()[:16]
+def _hash_of_name(entry: CatalogueEntry) -> str:
+    return hashlib.sha256(ascii(entry.lasting_name).encode()).hexdigest()[:16]
 
 
 def _links_by_names(catalogue: Catalogue, wanted: set[str]) -> dict[str, str]:
-    """Returns the link for each wanted hash of names that exactly one entry has."""
+    """Returns the link for each wanted hash of a name that exactly one entry has."""
     links: dict[str, str | None] = {}
     for entry in catalogue.collections if wanted else ():
-        if (names := _hash_of_names(entry)) in wanted:
+        if (names := _hash_of_name(entry)) in wanted:
             links[names] = None if names in links else entry.link
     return {names: link for names, link in links.items() if link}
 

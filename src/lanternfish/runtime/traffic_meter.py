@@ -21,6 +21,7 @@ from lanternfish.runtime.units import format_size
 log = logging.getLogger(__name__)
 
 QUOTA_CHECK_INTERVAL_S = 0.5
+MIN_QUOTA_CHECK_INTERVAL_S = 0.005  # Checks come up to this often as the limit draws near.
 # The traffic count is saved this often, so a crash loses at most this many seconds of it.
 TRAFFIC_COUNT_SAVE_INTERVAL_S = 10
 # It is saved sooner once the unsaved bytes are this fraction of what is left of the limit. Otherwise commands
@@ -63,6 +64,7 @@ class TrafficMeter:
             _read(self._path, self._month) or 0, copied
         )
         self._counted = 0  # The bytes of this process that are already included in `_recorded`.
+        self._checked = now, 0  # The time of the last check, and the bytes of this process until then.
         self._saving = self._has_save_failed = False
         self._save_at = now + TRAFFIC_COUNT_SAVE_INTERVAL_S
         self.spent = limit is not None and self.bytes_used_this_month >= limit
@@ -108,7 +110,7 @@ class TrafficMeter:
         return 12 * date.tm_year + date.tm_mon - 1
 
     def _check(self, now: float) -> None:
-        self._timer.set(now + QUOTA_CHECK_INTERVAL_S)
+        self._timer.set(now + self._next_check_in_s(now))
         if not self._saving:
             if (month := self._month_at(now)) != self._month:
                 self._counted += self._uncounted()
@@ -118,6 +120,14 @@ class TrafficMeter:
         if (spent := self.limit is not None and self.bytes_used_this_month >= self.limit) != self.spent:
             self.spent = spent
             self._on_change(now)
+
+    def _next_check_in_s(self, now: float) -> float:
+        """Returns the time in which half of what is left would be used, at the rate since the last check."""
+        (then, before), self._checked = self._checked, (now, total := self.bytes_sent + self.bytes_received)
+        if self.limit is None or total <= before or (left := self.limit - self.bytes_used_this_month) <= 0:
+            return QUOTA_CHECK_INTERVAL_S
+        half_s = left / 2 * (now - then) / (total - before)
+        return min(QUOTA_CHECK_INTERVAL_S, max(MIN_QUOTA_CHECK_INTERVAL_S, half_s))
 
     def _has_much_unsaved(self) -> bool:
         if self.limit is None or self.spent or self._has_save_failed:

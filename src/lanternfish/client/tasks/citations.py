@@ -9,7 +9,8 @@ from lanternfish.client.catalogue_finder import note_citation
 from lanternfish.client.events import LinkResolved
 from lanternfish.client.task import OneShotTask, TaskContext
 from lanternfish.client.tasks.one_shots import run_to_end
-from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, update_catalogues
+from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, OWN_CATALOGUE_NOTICE, update_catalogues
+from lanternfish.library.own_links import holds_own_edition
 from lanternfish.library.subscriptions import SubscriptionTable, holding_whole_editions
 from lanternfish.library.validation import format_as_sentence
 from lanternfish.manifest.citation import UNCLEAR_END_MESSAGE, Citation, ListedCollection
@@ -46,12 +47,9 @@ async def look_up_collection(cited: Citation, patience: float | None, one_shot: 
     own, held = database.choices.published_edition, await job(held_version)
     if own and own.link == str(uri) and _is_announcing_own_edition(one_shot.client):
         pass  # The publication itself watches for a newer edition.
-    elif own and own.link == str(uri) and not own.public:
-        if held:
-            notice = (
-                "The catalogue is not looked up, since that could identify this home as its publisher, so"
-                f" {_describe_held(held)} To look all the same, run `lanternfish catalogue update`."
-            )
+    elif held and own and not own.public and holds_own_edition(database.choices, str(uri)):
+        # A lookup could identify a hidden publisher.
+        notice = f"{OWN_CATALOGUE_NOTICE} Until then, {_describe_held(held)}"
     else:
         try:
             if held:
@@ -61,7 +59,7 @@ async def look_up_collection(cited: Citation, patience: float | None, one_shot: 
             if not (held := await job(held_version)):
                 raise
             notice = f"The catalogue could not be brought up to date, so {_describe_held(held)}"
-    meant, link = await job(partial(_find_listed, SubscriptionTable(database), uri, cited.readings()))
+    meant, link = await job(partial(_find_listed, SubscriptionTable(database), uri, cited.readings(), notice))
     note_citation(database, link, uri)
     one_shot.emit_event(LinkResolved(link, meant.path, meant.start, notice=notice))
 
@@ -76,7 +74,7 @@ def _describe_held(version: int) -> str:
 
 
 def _find_listed(
-    table: SubscriptionTable, uri: CatalogueUri, readings: list[Citation]
+    table: SubscriptionTable, uri: CatalogueUri, readings: list[Citation], notice: str | None
 ) -> tuple[Citation, str]:
     """Returns the one reading of a link that the catalogue lists, and the exact link that it lists for it."""
     by_name: dict[str, list[Citation]] = {}
@@ -94,5 +92,9 @@ def _find_listed(
         advice = (
             "Choose one in it" if found else "It may have been renamed or withdrawn, so search the catalogue"
         )
+        if notice and not found:
+            raise Refused(
+                f"{notice} That edition lists no collection named '{shown(name)}'. Try again later."
+            )
         raise Refused(f"The catalogue {uri.fingerprint} lists {fault} named '{shown(name)}'. {advice}.")
     return found.pop()

@@ -10,6 +10,7 @@ from lanternfish.client.task import OneShotTask, TaskContext, close_on_exit
 from lanternfish.client.tasks.fetching import AwaitableDownload
 from lanternfish.directory import Side
 from lanternfish.host import no_op_callback
+from lanternfish.library.own_links import load_anonymous_manifest
 from lanternfish.library.validation import normalise_share_link
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.node.user import UserNode
@@ -27,7 +28,7 @@ ResultT = TypeVar("ResultT")
 
 async def run_to_end(client: TaskContext, work: OneShotCoroutineFunction) -> OneShotTask:
     """Runs a one-shot task, and returns it once it has finished. Raises Refused if it fails."""
-    task = client.start_one_shot(work)
+    task = client.start_one_shot(work, None)
     try:
         await client.news.wait_until(lambda: task.is_finished or task.error)
         if task.error:
@@ -38,10 +39,13 @@ async def run_to_end(client: TaskContext, work: OneShotCoroutineFunction) -> One
 
 
 async def list_files(uri: ShareUri, one_shot: OneShotTask) -> None:
-    with await AwaitableDownload.open_destination_and_start(
-        one_shot.client.user_node, uri, NoDestination, "listing", files=[], task=one_shot.id
-    ) as fetching:
-        manifest = await fetching.news.wait_until(lambda: fetching.download.manifest)
+    load = partial(load_anonymous_manifest, one_shot.client.library.database, str(uri))
+    if not (manifest := await one_shot.host.await_blocking_job("listing", load)):
+        await one_shot.use_download_guards()
+        with await AwaitableDownload.open_destination_and_start(
+            one_shot.client.user_node, uri, NoDestination, "listing", files=[], task=one_shot.id
+        ) as fetching:
+            manifest = await fetching.news.wait_until(lambda: fetching.download.manifest)
     assert manifest
     one_shot.emit_event(
         FileListReceived(manifest.name, [("/".join(file.path), file.size) for file in manifest.files])
@@ -55,6 +59,7 @@ class PatienceExhaustedError(Refused):
 async def fetch_copies(
     uri: ShareUri, folder: Path, files: Sequence[int], patience: float, one_shot: OneShotTask
 ) -> None:
+    await one_shot.use_download_guards()
     claim, queue = partial(DownloadDestination, uri, folder), disk_job_queue_name(uri, folder)
     with await AwaitableDownload.open_destination_and_start(
         one_shot.client.user_node, uri, claim, queue, files=files, task=one_shot.id
@@ -69,6 +74,7 @@ async def fetch_copies(
 
 async def ping(uri: ShareUri, interval: float, one_shot: OneShotTask) -> None:
     """Pings a seeder until the process exits. Because it never ends, this task is not run in a daemon."""
+    await one_shot.use_download_guards()
     one_shot.client.user_node.ping(uri, interval, one_shot.host.now)
     await one_shot.host.wait_until_cancelled()
 

@@ -30,7 +30,7 @@ from lanternfish.archive.pointer import (
     key_generation_of_version,
     unix_time_of_version,
 )
-from lanternfish.client.events import Event, OutdatedEditionOffered, TaskFailed, WaitingEvent
+from lanternfish.client.events import Event, NodeNotice, OutdatedEditionOffered, TaskFailed, WaitingEvent
 from lanternfish.client.task import OneShotTask, close_on_exit, user_message_for_error
 from lanternfish.client.tasks.announcing import (
     POINTER_LOOKUP_GRACE_S,
@@ -40,6 +40,7 @@ from lanternfish.client.tasks.announcing import (
 from lanternfish.client.tasks.fetching import AwaitableDownload, event_for_disk_error
 from lanternfish.directory import Side
 from lanternfish.host import ConditionVariable, TaskGroup, no_op_callback
+from lanternfish.library.own_links import holds_own_edition
 from lanternfish.library.subscriptions import (
     FetchPurpose,
     Subscription,
@@ -64,6 +65,10 @@ FALLBACK_POLL_INTERVAL_S = 1
 PRUNE_INTERVAL_S = 5
 UPDATE_POLL_INTERVAL_S = 0.25
 WAIT_REPORT_INTERVAL_S = 6
+OWN_CATALOGUE_NOTICE = (
+    "This home's own catalogue is not looked up. If another computer publishes it now, give its link to"
+    " `lanternfish catalogue subscribe`."
+)
 
 
 class CatalogueSubscriber:
@@ -462,13 +467,27 @@ def as_needed_by_mirror(whole: Catalogue) -> Catalogue:
 
 
 async def update_catalogues(
-    links: Sequence[str], patience: float | None, one_shot: OneShotTask, *, purpose: FetchPurpose
+    links: Sequence[str],
+    patience: float | None,
+    one_shot: OneShotTask,
+    *,
+    purpose: FetchPurpose,
+    even_own: bool = False,
 ) -> None:
     """Downloads the newest edition of each catalogue, using a temporary folder inside the home folder.
 
     It gives up once it has lasted for `patience` seconds, and no edition's data has arrived for as long.
+    An update leaves out the home's own edition, unless `even_own` is set.
     """
-    host, user, library = one_shot.host, one_shot.client.user_node, one_shot.client.library
+    host, library = one_shot.host, one_shot.client.library
+    if purpose == "update" and not even_own:
+        for own in [*filter(partial(holds_own_edition, library.database.choices), links)]:
+            one_shot.emit_event(NodeNotice({"event": "warning", "message": OWN_CATALOGUE_NOTICE}))
+            links = [link for link in links if link != own]
+    if not links:
+        return
+    await one_shot.use_download_guards()
+    user = one_shot.client.user_node
     scratch = (
         await host.await_blocking_job(CATALOGUE_JOB_QUEUE, partial(library.home.ensure_folder, "edition"))
         / f"update-{one_shot.id}"

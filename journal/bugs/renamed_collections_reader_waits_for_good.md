@@ -1,0 +1,21 @@
+# A renamed collection's reader was never told of its new link
+
+**Found by.** An independent tester of the clients.
+
+**How it showed.** A publisher renamed a folder, and kept its lasting link with `--cite-as`. A follower's `get` of the old
+link then waited for good, after `catalogue update` too.
+
+**Cause.** Editions were paired only if both the folder's name and the lasting name were the same.
+
+**Fix.** They are paired by the lasting name alone, which passes to no other collection unless the publisher says so.
+
+Open: a correction that is published together with a new lasting name is not followed. To a reader, that looks exactly like
+another collection that has taken the folder's name. An entry would have to name the link that it replaces.
+
+**Test.** `test_a_reader_is_told_of_a_newer_edition_that_has_changed_one_of_its_names` in `tests/client/test_citing.py`. Its
+second case is the expected failure.
+
+**Cost.** None.
+
+**Failed attempts.** None was built. Falling back on the folder's name would advise readers of renumbered folders to replace
+one collection with another.

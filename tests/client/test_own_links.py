@@ -1,0 +1,36 @@
+"""A hidden publisher's home answers for its own links, and keeps away from the downloading side."""
+
+import pytest
+
+from lanternfish.directory import Side
+from tests.daemon.test_reading_room import FILES, publish
+
+
+@pytest.mark.parametrize("is_serving", [True, False])
+@pytest.mark.parametrize("question", ["files", "update", "the page's update", "lasting link"])
+def test_asking_about_ones_own_publication_contacts_no_download_relay(world, owner, question, is_serving):
+    catalogue, link = publish(owner)
+    if not is_serving:
+        owner.call("pause", id="Harbour")
+    listed, reached = owner.client.user_node.directory_client.current.relays, set()
+    world.sim.taps.append(lambda sender, to, *_: (sender is owner.machine and reached.add(to)) or True)
+    if question == "files":
+        assert dict(owner.stream("list_files", link=link)[-1]["files"]).keys() == FILES.keys()
+    elif question == "update":
+        [said] = owner.stream("update_catalogues", links=[catalogue], only_followed=True)
+        assert "own catalogue is not looked up" in said["message"]
+    elif question == "lasting link":
+        cited = owner.call("cite", link=link, catalogue=catalogue, name="papers")
+        assert owner.call("resolve", link=cited)["link"] == link
+    else:
+        owner.call("subscribe", link=catalogue, only_followed=True)
+    world.sim.run(30)
+    assert reached.isdisjoint(relay.address for relay in listed if relay.side is Side.DOWNLOAD)
+
+
+def test_an_update_does_not_wait_for_the_homes_own_public_catalogue(world, owner):
+    catalogue, _ = publish(owner, public=True)
+    owner.call("pause", id="Harbour")
+    world.sim.run(200)
+    [said] = owner.stream("update_catalogues", links=[catalogue], only_followed=True)
+    assert "own catalogue is not looked up" in said["message"]
