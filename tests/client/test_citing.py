@@ -14,6 +14,7 @@ from lanternfish.manifest.citation import Citation
 from lanternfish.runtime import Refused
 from tests.client.test_newer_editions import publish
 from tests.client.test_reconciling import served
+from tests.daemon.test_reading_room import follow
 from tests.daemon.test_reading_room import publish as publish_papers
 from tests.manifest.test_citation import as_printed_by_0_2
 from tests.open_bugs import open_bug
@@ -269,3 +270,10 @@ def test_a_reader_is_told_of_a_newer_edition_that_has_changed_one_of_its_names(o
     assert newer == owner.client.choices.published_edition.listings[0].link
     reader.do("get", link=newer, to=str(reader.folder), update=True)
     assert (reader.folder / folder / "notes").read_bytes() == b"right!"
+
+
+@open_bug("gateway_has_no_lasting_links", Refused)
+def test_a_visitor_can_open_a_lasting_link_into_a_catalogue_on_offer(owner, reader):
+    catalogue, link = publish_papers(owner)
+    cited = owner.call("cite", link=link, catalogue=catalogue, name="papers")
+    assert reader.run(follow(reader, catalogue).answer("resolve", {"link": cited}))["link"] == link

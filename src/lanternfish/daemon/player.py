@@ -19,6 +19,7 @@ from lanternfish.client.tasks.one_shots import OnDemandPieceFetcher
 from lanternfish.daemon.stopped_mirrors import StoppedMirrors
 from lanternfish.daemon.viewers import POLL_INTERVAL_S, Viewers
 from lanternfish.host import PathQueue
+from lanternfish.library.own_links import is_issued_anonymously
 from lanternfish.manifest import PIECE_SIZE, Manifest, ShareUri, verify_piece
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import (
@@ -205,7 +206,7 @@ class PlaybackPieceReader:
         issued = [
             one for path in self._client.choices.paths.values() for one in path.links if one.link == link
         ]
-        return all(one.public or one.download == link for one in issued) if issued else not self._is_own(link)
+        return not any(map(is_issued_anonymously, issued)) if issued else not self._is_own(link)
 
     def _is_own(self, link: str) -> bool:
         """Whether this home shares or publishes the collection, or has done so."""
