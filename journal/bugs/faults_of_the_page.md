@@ -17,7 +17,7 @@ saved as a limit of 15. A TIFF's link lacks its page, and a PDF's password is no
 | "Put first" gains no speed | Giving way applied to full relays, and not to the user's own limit. | Under a limit, downloads that give way get a tenth, and what the others leave. In the simulator, the first of two has 89% instead of 47%. |
 | The stack overflows | The viewer changed the route while it was being drawn. | A link's place is stored before its collection is opened. |
 | Apostrophes | The search kept typographic marks. | It straightens quotation marks, and drops all dashes. |
-| The focus is lost | Browsers drop it when a control moves or goes. | `static/focus.js` returns it, or parks it on the nearest ancestor. Escape in a PDF's boxes only leaves the box. |
+| The focus is lost | Browsers drop it when a control moves or goes. | `static/focus.js` returns it, or parks it on the nearest ancestor. Escape in a PDF's boxes only leaves the box. Firefox moves the focus into a frame only after it has handled the key. |
 | `1,5` | A browser's number field drops the comma. | The page reads the text itself, and refuses `1,500` as doubtful. |
 | A TIFF's link, `1,100`, a password | They were not handled. | They are. |
 | A waiting repair | The daemon reported only that a check ran. | It reports `repairing`, the page can stop that, and a restart says that the confirmation has lapsed. |

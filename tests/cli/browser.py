@@ -24,6 +24,12 @@ from playwright.sync_api import expect, sync_playwright
 TIMEOUT_MS = 90_000
 TAPE_TIME = 1200
 PHONE_WIDTH = 340
+# These let Firefox play without a sound card, and read the clipboard without asking.
+FIREFOX_PREFERENCES = {
+    "media.volume_scale": "0.0",
+    "media.cubeb.force_mock_context": True,
+    "dom.events.testing.asyncClipboard": True,
+}
 # The controls on screen whose middle lies under something else. The bar of a recording may cover any.
 COVERED_CONTROLS = """() => [...document.querySelectorAll("button, a, input, select, textarea, summary")]
     .filter((control) => {
@@ -54,7 +60,9 @@ def browser_window(name):
         return
     program = shutil.which("firefox-esr") or shutil.which("firefox") or pytest.skip("no Firefox on the PATH")
     with sync_playwright() as playwright:
-        browser = playwright.firefox.launch(channel="moz-firefox", executable_path=program)
+        browser = playwright.firefox.launch(
+            channel="moz-firefox", executable_path=program, firefox_user_prefs=FIREFOX_PREFERENCES
+        )
         with contextlib.closing(browser):
             yield browser.new_context()
 
@@ -68,13 +76,14 @@ def watched_tab(browser=None):
         page.set_default_timeout(TIMEOUT_MS)
         expect.set_options(TIMEOUT_MS)
         own = re.compile(r"http://127\.[\d.]+:|http://\w+\.localhost:|data:|blob:|file:")
-        window.on("weberror", lambda uncaught: surprises.append(uncaught.error))  # In any tab.
+        # Firefox also reports here that the connection to the daemon was refused or lost.
+        window.on("weberror", lambda one: " ws://" in one.error.message or surprises.append(one.error))
         page.on("dialog", lambda dialog: (surprises.append(dialog.message), dialog.dismiss()))
         page.on("console", lambda line: "Content Security" in line.text and surprises.append(line.text))
         page.on("request", lambda request: own.match(request.url) or surprises.append(request.url))
         page.surprises = surprises
         yield page
-    assert not surprises
+    assert not surprises, surprises
 
 
 @pytest.fixture
@@ -173,6 +182,16 @@ def visit(page, person, *options):
     daemon = person.daemon("--page", "--downloads", person.folder / "downloads", *options)
     page.goto(daemon.said("ready")[0]["page"])
     return daemon
+
+
+def wait_until_ended(page):
+    """Waits for a tab whose daemon has stopped to leave its address, which would interrupt a `goto`."""
+    page.wait_for_url(lambda url: url.startswith("blob:"))
+
+
+def allow_clipboard(page):
+    if page.context.browser.browser_type.name == "chromium":  # Firefox is given a preference instead.
+        page.context.grant_permissions(["clipboard-read", "clipboard-write"])
 
 
 def traffic(reader):

@@ -11,6 +11,7 @@ from lanternfish.daemon.remote import DaemonClient
 from lanternfish.runtime import Home
 from tests.cli import tiffs
 from tests.cli.browser import (
+    allow_clipboard,
     button,
     click,
     look,
@@ -87,7 +88,7 @@ def test_a_copied_link_opens_a_pdf_a_scan_and_a_recording_where_it_was_made(page
     files = {"book.pdf": book(9, 100), "scan.tif": scan, "tape.wav": recording(400)}
     archivist.daemon()
     archivist.ask("catalogue", "publish", put(archivist.folder / "box", files), "--title", "Harbour")
-    page.context.grant_permissions(["clipboard-read", "clipboard-write"])
+    allow_clipboard(page)
     visit(page, reader)
     open_link(page, archivist.ask("catalogue", "browse")["lasting_link"])
 

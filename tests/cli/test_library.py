@@ -25,6 +25,7 @@ from tests.cli.browser import (
     picture,
     recording,
     visit,
+    wait_until_ended,
     wait_until_played,
 )
 from tests.store.rig import put, rot
@@ -281,6 +282,7 @@ def test_a_reader_subscribes_searches_plays_downloads_and_mirrors(page, archivis
     expect(page.locator("#state")).to_have_text("Paused")
     look(page, "paused")
     daemon.kill()
+    wait_until_ended(page)
     expect(page.get_by_text("Lanternfish is not running")).to_be_visible()
     look(page, "no-daemon")
 

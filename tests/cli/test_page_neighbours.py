@@ -23,6 +23,7 @@ from tests.cli.browser import (
     origin_of,
     recording,
     visit,
+    wait_until_ended,
     wait_until_played,
 )
 from tests.cli.conftest import wait_for
@@ -106,7 +107,7 @@ def test_a_worker_that_was_planted_at_the_port_never_sees_a_later_page(tab, read
     expect(tab.get_by_role("navigation")).to_be_visible()
     port = urlsplit(own := origin_of(tab.url)).port
     assert first.terminate() == 0
-    tab.wait_for_url(lambda now: now.startswith("blob:"))
+    wait_until_ended(tab)
     for url in {own, f"http://127.0.0.1:{port}/"}:
         with Neighbour(url):
             tab.goto(url)
@@ -131,7 +132,7 @@ def test_a_tab_tells_the_ports_next_holder_nothing_about_what_it_showed(tab, rea
     url = tab.url
     daemon.kill()
     with Neighbour(url) as neighbour:
-        expect(tab).not_to_have_url(url)
+        wait_until_ended(tab)
         expect(tab.get_by_role("alert")).to_contain_text("Lanternfish is not running")
         assert tab.locator("audio").count() == 0
         tab.evaluate("dispatchEvent(new Event('focus'))")  # This would make a live tab repeat its queries.
@@ -189,7 +190,7 @@ def test_what_is_pasted_or_chosen_in_a_search_reaches_neither_the_profile_nor_a_
         daemon.kill()
         # A browser refills the fields of a page to which the user goes back.
         with Neighbour(url, f"<p>The neighbour's page</p>{form}".encode()):
-            tab.wait_for_url(lambda now: now.startswith("blob:"))
+            wait_until_ended(tab)
             tab.goto("about:blank")
             tab.evaluate("history.go(-2)")
             expect(tab.get_by_text("The neighbour's page")).to_be_visible(timeout=TIMEOUT_MS)
@@ -243,7 +244,7 @@ def test_an_old_tab_does_not_lead_to_the_neighbour_who_has_taken_the_address(tab
     url = tab.url
     daemon.kill()
     expect(tab.get_by_role("alert")).to_contain_text("Lanternfish is not running")
-    expect(tab).not_to_have_url(url)
+    wait_until_ended(tab)
     with Neighbour(url) as neighbour:
         tab.evaluate(f"setTimeout(() => {action})")
         (witness := tab.context.new_page()).goto(f"{url}later")

@@ -8,7 +8,19 @@ from playwright.sync_api import expect
 from lanternfish.daemon.remote import DaemonClient
 from lanternfish.library.database import Database
 from lanternfish.runtime import Home
-from tests.cli.browser import PHONE_WIDTH, Calls, button, click, look, page, pick, picture, visit  # noqa: F401
+from tests.cli.browser import (
+    PHONE_WIDTH,
+    Calls,
+    allow_clipboard,
+    button,
+    click,
+    look,
+    page,  # noqa: F401
+    pick,
+    picture,
+    visit,
+    wait_until_ended,
+)
 from tests.store.rig import put
 
 # ruff: noqa: F811
@@ -131,6 +143,7 @@ def test_an_archivist_sees_what_goes_out_then_publishes_updates_and_verifies(pag
     assert "com1 .txt" in refusal and "prn" in refusal
     assert archivist.transfer()["state"] == "seeding"
     assert daemon.terminate() == 0
+    wait_until_ended(page)
     page.goto(bookmark)
     expect(page.get_by_text("Lanternfish is not running")).to_be_visible()
 
@@ -256,7 +269,7 @@ def test_at_phone_width_a_folder_is_shared(page, reader, archivist):
     click(page, "Share")
     expect(page.locator("#state")).to_have_text("Sharing")
     expect(page.locator("#files li")).to_have_count(1)
-    page.context.grant_permissions(["clipboard-read", "clipboard-write"])
+    allow_clipboard(page)
     click(page, "Copy link")
     expect(button(page, "Copied")).to_be_visible()
     reader.ask("get", page.evaluate("navigator.clipboard.readText()"))

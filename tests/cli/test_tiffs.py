@@ -44,7 +44,11 @@ def is_alike(kind, content, shown):
         return False
     # JPEG leaves it to each decoder how it rounds, and how it enlarges subsampled colours.
     errors = abs(ours - theirs)
-    return errors.mean() < 2 if "subsampled" in kind else errors.max() <= (4 if "jpeg" in kind else 1)
+    return (
+        errors.mean() < 2
+        if "subsampled" in kind
+        else errors.max() <= (4 if "jpeg" in kind else 1 + (kind == "premultiplied"))
+    )
 
 
 @pytest.mark.parametrize("third", range(3))

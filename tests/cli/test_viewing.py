@@ -19,6 +19,7 @@ from tests.cli.browser import (
     picture,
     recording,
     visit,
+    wait_until_ended,
     wait_until_played,
 )
 from tests.store.rig import put
@@ -27,6 +28,8 @@ from tests.store.rig import put
 
 pytestmark = pytest.mark.slow
 
+# A test cannot tab onwards round the page, since Firefox's own controls lie on that way.
+PRECEDES_THE_FOCUS = "node => document.activeElement.compareDocumentPosition(node) === 2"
 HOSTILE_NAME = "<img src=x onerror=alert(1)>.html"
 
 
@@ -35,7 +38,7 @@ def tab_to(page, target):
     for _ in range(60):
         if target.evaluate("node => node === document.activeElement"):
             return
-        page.keyboard.press("Tab")
+        page.keyboard.press("Shift+Tab" if target.evaluate(PRECEDES_THE_FOCUS) else "Tab")
     pytest.fail(f"the keyboard cannot reach {target}")
 
 
@@ -79,6 +82,7 @@ def test_by_keyboard_alone_a_reader_chooses_files_and_seeks_in_a_recording(page,
     expect(page.locator("#state")).to_have_text("Downloading")
 
     daemon.kill()
+    wait_until_ended(page)
     expect(page.get_by_text("Lanternfish is not running")).to_be_visible()
     visit(page, reader)
     press(page, "button", "My collections")
@@ -294,5 +298,6 @@ def test_a_download_whose_folder_was_deleted_is_still_viewed_and_can_be_fetched_
 
 def test_without_its_token_the_page_says_what_to_do(page, reader):
     page.goto(reader.daemon("--page").said("ready")[0]["page"].partition("#")[0])
+    wait_until_ended(page)
     expect(page.get_by_role("alert")).to_contain_text("lanternfish open")
     look(page, "no-token")

@@ -36,6 +36,7 @@ function Book({ link, file, address, failure, waiting, onClose }) {
   const [typed, setTyped] = useState(null);
   const [frame, words] = [useRef(), useRef()];
   const command = (message) => frame.current?.contentWindow.postMessage(message, "*");
+  const focusDocument = () => setTimeout(() => frame.current?.focus()); // Firefox ignores this while it handles a key.
   const zoomBy = (step) => setZoom((old) => (ZOOMS[old + step] ? old + step : old));
   useLayoutEffect(() => pages && command({ zoom: ZOOMS[zoom] }), [zoom]);
   useLayoutEffect(() => {
@@ -72,15 +73,16 @@ function Book({ link, file, address, failure, waiting, onClose }) {
     const number = Number(typed?.normalize("NFKC").replace(/[\s,.'’](?=\d{3})/g, "")); // Thousands may be set apart.
     if (number) command({ go: number });
     setTyped(null);
-    if (event.type === "submit") frame.current.focus();
+    if (event.type === "submit") focusDocument();
   }
   const find = (step) => (event) => (event.preventDefault(), command({ find: { words: step ? words.current.value : "", step } }));
   // In a box, Escape leads back to the document, and leaves that open.
   function leaveOnEscape(event) {
     if (event.key !== "Escape") return;
     event.stopPropagation();
+    event.preventDefault();
     command({ find: { words: "", step: 0 } });
-    frame.current.focus();
+    focusDocument();
   }
   function outcome() {
     if (searching) return t("book.searching", { number: searching, size: size(file.size) });
