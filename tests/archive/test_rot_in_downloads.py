@@ -489,8 +489,8 @@ def test_a_share_that_is_refused_for_rot_does_not_take_it_for_the_original(tmp_p
     assert library.database.choices.issued_links_of_path(str(folder))[0].link == str(original)
 
 
-@pytest.mark.skipif(not shutil.which("sh"), reason="The advice is tried in a POSIX shell.")
-@pytest.mark.parametrize("name", ["Bob's", "maps(1920)", "a $b & c;", "Oral histories"])
+@pytest.mark.skipif(not shutil.which("bash"), reason="The advice is tried in a POSIX shell.")
+@pytest.mark.parametrize("name", ["Bob's", "maps(1920)", "a $b & c;", "Oral histories", "Zoë's\t\u202a1"])
 def test_advice_that_names_a_folder_runs_as_typed(tmp_path, library, name):
     share(library, folder := put(tmp_path / name / "own", {"a": b"a", "sub/c": b"first"}))
     source = edition_of(folder).source
@@ -505,7 +505,8 @@ def test_advice_that_names_a_folder_runs_as_typed(tmp_path, library, name):
     advice = f"{refusal.value} {served_links.share_health(source).notice} {edited.value}"
     commands = re.findall(r"`lanternfish ((?:verify|share) [^`]*)`", advice)
     for command, path in zip(commands, [folder] * 3 + [tmp_path / name / "maps"], strict=True):
-        words = subprocess.check_output(["sh", "-c", f"printf '%s\\n' {command}"], text=True)
+        shell = "sh" if name.isprintable() else "bash"  # Only POSIX.1-2024 has escapes within quotes.
+        words = subprocess.check_output([shell, "-c", f"printf '%s\\n' {command}"], text=True)
         assert str(path) in words.splitlines()
 
 

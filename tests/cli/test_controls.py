@@ -118,3 +118,13 @@ def test_a_copied_link_opens_a_pdf_a_scan_and_a_recording_where_it_was_made(page
     page.locator("audio").evaluate("audio => audio.currentTime = 0")
     open_link(page, link)
     wait_until_played(page, 200)  # From its start, that would take longer than the test waits.
+
+
+def test_a_lasting_link_that_is_wrapped_inside_its_names_opens_its_file(page, reader, archivist):
+    archivist.daemon()
+    folder = put(archivist.folder / "Odd scans", {"first notes.txt": b"Side A"})
+    archivist.ask("catalogue", "publish", folder, "--title", "Harbour")
+    link = archivist.ask("catalogue", "browse")["lasting_link"]
+    visit(page, reader)
+    open_link(page, link.replace("scans", "sc\nans") + "/first%20notes.txt")
+    expect(page.locator("#stage pre")).to_have_text("Side A")

@@ -14,6 +14,7 @@ from click.testing import CliRunner
 from lanternfish import system
 from lanternfish.cli import doctor
 from lanternfish.system import sockets
+from tests.open_bugs import open_bug
 
 PLATFORM_CHECKS = "SQLite", "timer", "UDP segmentation", "locks"
 # This stands in for Windows, so that the call can be seen on any system.
@@ -30,6 +31,18 @@ call.side_effect = OSError if sys.argv[1] == "Windows 10" else None
 windows.configure_encoding_and_limits()
 print(call.call_args.args[1], *call.call_args.args[2])
 """
+
+
+@pytest.mark.parametrize(
+    "expanded",
+    ["%PATH%", pytest.param("$maps", marks=open_bug("edit_advice_fails_with_an_apostrophe_or_parentheses"))],
+)
+def test_windows_advice_has_nothing_that_a_shell_expands(expanded):
+    program = WINDOWS_START.partition("call =")[0] + "print(windows.quote_for_shell(sys.argv[1]))"
+    quoted = subprocess.check_output(
+        [sys.executable, "-c", program, path := rf"C:\old {expanded}"], text=True
+    )
+    assert expanded not in quoted and quoted.strip().replace('"', "") == path
 
 
 def findings(home):

@@ -12,7 +12,6 @@ from lanternfish.client.events import NewerEditionListed
 from lanternfish.client.task import TaskContext
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.library.subscriptions import NewerEdition, SubscriptionTable
-from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
 
 NEWER_EDITION_POLL_INTERVAL_S = 1
@@ -69,7 +68,7 @@ class NewerEditionWatcher:
         message = (
             "Its publisher has replaced this edition, so it may never finish. To go on with the new one, and"
             f" keep what has arrived, {first}run: lanternfish get {newer}"
-            f" --to {system.quote_for_shell(shown(task.path))} --update"
+            f" --to {system.quote_for_shell(str(task.path))} --update"
         )
         if (event := NewerEditionListed(task.request.link, newer, message)) not in task.latest_events():
             task.emit_event(event)

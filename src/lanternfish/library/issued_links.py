@@ -55,7 +55,7 @@ def describe_corruption_known_to_other_shares(
     for place, other in contradicted_records(library.home.ensure_folder("hashes"), found, new, others):
         return (
             f"{shown(place)} changed while the size and date did not, which usually means corruption."
-            f" Repair it with `lanternfish verify {system.quote_for_shell(shown(other))}`. If it is an"
+            f" Repair it with `lanternfish verify {system.quote_for_shell(str(other))}`. If it is an"
             " edit that kept the date, `touch` the file"
         )
     return None

@@ -91,7 +91,7 @@ def share_health(shared_path: SharedPath, *, public: bool = False) -> ShareHealt
     if not changes.file_indexes:
         return ShareHealth(manifest.total_bytes, None)
     is_edited = bool(changes.missing or changes.edited)
-    argument = system.quote_for_shell(where)
+    argument = system.quote_for_shell(str(shared_path.path))
     verify = f"lanternfish verify {argument}" + (
         f" --only {system.quote_for_shell('*')}" if is_edited else ""
     )

@@ -206,7 +206,7 @@ class DownloadDestination:
             if other_drafts_named(disk, self._staging, manifest.name):
                 raise StoreError(
                     f"{shown(self.directory)} holds several downloads; if this is a new edition of the"
-                    f" unfinished one, use --replace {system.quote_for_shell(shown(manifest.name))}"
+                    f" unfinished one, use --replace {system.quote_for_shell(manifest.name)}"
                 )
         if self.replace not in (None, manifest.name):
             raise StoreError(

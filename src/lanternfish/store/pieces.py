@@ -409,7 +409,7 @@ class PieceStore:
         return StoreError(
             f"{shown(path)} has changed since it was saved, and was left as it is. To fetch the original"
             " again, move your version away, or run"
-            f" `lanternfish verify {system.quote_for_shell(shown(self.path))}"
+            f" `lanternfish verify {system.quote_for_shell(str(self.path))}"
             f" --only {system.quote_for_shell('*')}` and confirm its plan"
         )
 

@@ -417,7 +417,15 @@ def command_to_restrict_to_owner(folder: Path) -> str:
 
 def quote_for_shell(argument: str) -> str:
     """Returns an argument as the user must type it, for a message that advises a command."""
-    return shlex.quote(argument)
+    if argument.isprintable():
+        return shlex.quote(argument)
+    escaped = (
+        one
+        if one.isprintable() and one not in "'\\"
+        else "".join(f"\\{byte:03o}" for byte in os.fsencode(one))
+        for one in argument
+    )
+    return f"$'{''.join(escaped)}'"
 
 
 def show_error_dialog(message: str) -> None:

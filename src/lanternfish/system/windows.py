@@ -331,7 +331,15 @@ def command_to_restrict_to_owner(folder: Path) -> str:
 
 
 def quote_for_shell(argument: str) -> str:
-    return argument if re.fullmatch(r"[\w.:\\/-]+", argument) else f'"{argument}"'
+    if re.fullmatch(r"[\w.:\\/-]+", argument):
+        return argument
+    # No way of typing these characters suits both cmd and PowerShell.
+    text = re.sub("[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069\ud800-\udfff]", "\ufffd", argument)
+    # Even within quotes, cmd expands %NAME%. With a letter of it outside them, it is no variable's name.
+    text = re.sub(
+        r"%(\w)(?=([^%]*)%)", lambda at: f'%"{at[1]}"' if at[1] + at[2] in os.environ else at[0], text
+    )
+    return f'"{text}"'
 
 
 def release_free_memory() -> None:
