@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import io
 import math
 import shutil
 from concurrent.futures import Future
@@ -10,6 +11,7 @@ from types import SimpleNamespace
 
 import pytest
 from aiohttp.test_utils import make_mocked_request
+from PIL import Image
 
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.client.events import WaitingEvent
@@ -354,3 +356,38 @@ def test_a_hidden_share_that_has_stopped_looks_like_any_that_nobody_seeds(owner,
     looked = reader.run(room.answer("look", {"link": link}))
     assert (looked["name"], looked["waiting"]) == (None, {"stage": "lookup"})
     assert not reader.client.viewed_pieces.awaited
+
+
+@pytest.mark.parametrize("name", ["papers", "letters"], ids=["a new edition", "another collection"])
+def test_an_excluded_photograph_does_not_return_as_the_cover_of_a_new_link(owner, reader, name):
+    def covers():
+        reader.sim.run(30)
+        return [bool(one["cover"]) for one in reader.run(room.answer("search", {}))["collections"]]
+
+    def photograph(colour):
+        Image.new("RGB", (64, 64), colour).save(file := io.BytesIO(), "JPEG")
+        return {"cover.jpg": file.getvalue()}
+
+    put(owner.folder / "papers", photograph("teal"))
+    catalogue, link = publish(owner)
+    room = follow(reader, catalogue)
+    assert covers() == [True]
+    reader.do("get", link=link, to=str(reader.folder))
+    reader.call("exclude", path=str(reader.folder / "papers"), exclude=["cover.jpg"])
+    put(owner.folder / name, photograph("teal") | {"notes": b"More"})
+    publish(owner, name)
+    reader.stream("update_catalogues", links=[catalogue])
+    assert covers() == ([] if name == "papers" else [False])
+    if name == "papers":
+        put(owner.folder / name, photograph("red"))
+        publish(owner)
+        assert covers() == [True]
+
+
+def test_the_operators_edit_of_a_download_does_not_keep_visitors_from_the_original(owner, reader):
+    catalogue, link = publish(owner)
+    room = follow(reader, catalogue)
+    reader.do("get", link=link, to=str(reader.folder))
+    put(reader.folder / "papers", {"minutes.txt": b"My own note"})
+    manifest = reader.run(room.fetch_manifest(link))
+    assert FILES["minutes.txt"] in reader.run(room.fetch_piece(manifest, 1, [0], 30))

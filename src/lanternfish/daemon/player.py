@@ -91,12 +91,17 @@ class PlaybackPieceReader:
             return manifest
         raise Refused(NO_MANIFEST_MESSAGE)
 
-    async def fetch_piece(self, id: str, manifest: Manifest, file: int, coming: list[int]) -> bytes:
-        """Waits for the first piece in `coming`, verifies it and returns it. The rest are read ahead."""
+    async def fetch_piece(
+        self, id: str, manifest: Manifest, file: int, coming: list[int], *, shows_damage: bool = True
+    ) -> bytes:
+        """Waits for the first piece in `coming`, verifies it and returns it. The rest are read ahead.
+
+        With `shows_damage`, a download's altered piece is an error, so that its owner learns of it.
+        """
         self._awaited.append(awaited := (manifest.uri, coming))
         try:
             while self._link_of(id) == str(manifest.uri):
-                if (parcel := await self._read(manifest, file, coming)) is not None:
+                if (parcel := await self._read(manifest, file, coming, shows_damage)) is not None:
                     check = partial(verify_piece, manifest, coming[0], parcel)
                     if await self._host.await_blocking_job("playback", check):
                         raise DamagedPiecesError(coming[:1])
@@ -153,7 +158,9 @@ class PlaybackPieceReader:
             self._manifest_bytes -= size(self._manifests.pop(next(iter(self._manifests))))
         return manifest
 
-    async def _read(self, manifest: Manifest, file: int, coming: list[int]) -> bytes | None:
+    async def _read(
+        self, manifest: Manifest, file: int, coming: list[int], shows_damage: bool
+    ) -> bytes | None:
         link = str(manifest.uri)
         if shared_path := self._client.seeds.served_files(link):
             return await self._host.await_blocking_job(
@@ -175,9 +182,10 @@ class PlaybackPieceReader:
                         self._with_others(manifest.uri, coming)
                     )
                 except (DamagedPiecesError, StoreError, OSError) as error:
-                    # A piece of a deleted file is fetched like any other, but damage is not covered up.
+                    # A piece of a deleted file is fetched like any other.
                     look = partial(_lacks_a_file, task.path, manifest, coming[0])
-                    if isinstance(error, DamagedPiecesError) and not await self._host.await_blocking_job(
+                    is_shown = shows_damage and isinstance(error, DamagedPiecesError)
+                    if is_shown and not await self._host.await_blocking_job(
                         PathQueue("playback", task.path), look
                     ):
                         raise

@@ -6,7 +6,8 @@ operator's subscriptions or transfers, does not reach visitors unless it is name
 The operator may withdraw something while an answer is being worked out, so the gate is asked afterwards.
 """
 
-from collections.abc import Iterable, Mapping
+import contextlib
+from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from typing import Any
 
@@ -25,7 +26,7 @@ from lanternfish.runtime.errors import Refused
 
 # The catalogues are looked up afresh this often, in case the relays that are being watched withhold news.
 UPDATE_INTERVAL_S = 3600
-WAIT_REVIEW_INTERVAL_S = 1
+WAIT_REVIEW_INTERVAL_S, DOUBT_REVIEW_INTERVAL_S = 1, 5
 MAX_REMEMBERED_LINKS = 1000  # An older link is looked up in the catalogues again.
 _CATALOGUE_FIELDS = "link", "signer", "title", "publisher", "edition", "newest_edition", "news", "updating"
 _COLLECTION_FIELDS = "link", "name", "file_count", "total_bytes"
@@ -54,6 +55,7 @@ class ReadingRoom:
         self._host.spawn(self._keep_up_to_date())
         watch = EditionWatch(client, api.catalogues, lambda: self._without_own(self._open_to_visitors()))
         self._host.spawn(watch.run())
+        self._host.spawn(self._settle_doubts())
 
     async def answer(self, method: str, params: Any) -> Any:
         match method:
@@ -62,7 +64,12 @@ class ReadingRoom:
                 offered = self.offered_catalogues()
                 return [_only(_CATALOGUE_FIELDS, one) for one in followed if one["link"] in offered]
             case "search":
-                return await self._search(replace(_decode(SearchCatalogues, params), scarce_first=False))
+                asked = replace(_decode(SearchCatalogues, params), scarce_first=False)
+                found = await self._search(asked, self._links_in_doubt)
+                for one in found["collections"]:
+                    if one["cover"] and not self._may_quote(one["link"]):
+                        one["cover"] = None
+                return found
             case "look":
                 await self.require_offered(link := _decode(InspectLink, params).link)
                 looked = await self.player.describe_link(link, InspectLink(link).patience)
@@ -103,7 +110,7 @@ class ReadingRoom:
         link = str(manifest.uri)
         with TaskGroup(self._host) as group:
             group.spawn("watching", end_a_vain_wait())
-            parcel = await self.player.fetch_piece(link, manifest, file, coming)
+            parcel = await self.player.fetch_piece(link, manifest, file, coming, shows_damage=False)
         await self.require_offered(link, manifest)
         return parcel
 
@@ -115,9 +122,11 @@ class ReadingRoom:
         editions = (Edition(link, one.version or 0) for link, one in self._client.choices.catalogues.items())
         return frozenset(one.link for one in editions if not self._client.gate.why_withheld(one, "visitors"))
 
-    async def _search(self, asked: SearchCatalogues) -> dict[str, Any]:
+    async def _search(
+        self, asked: SearchCatalogues, hidden: Callable[[], list[str]] = list
+    ) -> dict[str, Any]:
         def offered() -> Shelves:
-            return Shelves(self.offered_catalogues(), self._client.gate.withheld_links)
+            return Shelves(self.offered_catalogues(), self._client.gate.withheld_links.union(hidden()))
 
         while True:
             found = await self._catalogues.search(asked, shelves := offered())
@@ -134,10 +143,35 @@ class ReadingRoom:
                 raise NotOffered
             listed[link] = None
             evict_oldest_entries(listed, MAX_REMEMBERED_LINKS)
+        if self._client.gate.why_withheld(self._as_copy(link, manifest), "visitors"):
+            raise NotOffered
+
+    def _as_copy(self, link: str, manifest: Manifest | None) -> CopiedCollection:
         tasks = self._client.transfers.values()
         places = tuple(place for task in tasks for place in task.places_of(manifest)) if manifest else ()
-        if self._client.gate.why_withheld(CopiedCollection(link, manifest, places), "visitors"):
-            raise NotOffered
+        return CopiedCollection(link, manifest, places)
+
+    def _may_quote(self, link: str) -> bool:
+        gate = self._client.gate
+        return gate.may_quote(CopiedCollection(link)) or gate.may_quote(
+            self._as_copy(link, self.player.manifest_if_known(link))
+        )
+
+    def _links_in_doubt(self) -> list[str]:
+        """Returns the new editions of withheld collections, unless their lists of files have cleared them."""
+        followed, withheld = (
+            self._client.choices.catalogues.values(),
+            sorted(self._client.gate.withheld_links),
+        )
+        newer = (one.former_links.get(link) for one in followed for link in withheld)
+        return [link for link in newer if link and not self._may_quote(link)]
+
+    async def _settle_doubts(self) -> None:
+        while True:
+            await self._host.sleep(DOUBT_REVIEW_INTERVAL_S)
+            for link in self._links_in_doubt():
+                with contextlib.suppress(Refused, OSError):
+                    await self.player.describe_link(link, DOUBT_REVIEW_INTERVAL_S)
 
     def _listed_links(self) -> dict[str, None]:
         if (shelves := (self.offered_catalogues(), self._client.choices.catalogues)) != self._shelves:

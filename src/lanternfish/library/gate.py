@@ -76,6 +76,11 @@ class Gate:
             return "it would seed a file which you excluded"
         return None
 
+    def may_quote(self, item: CopiedCollection) -> bool:
+        """Whether visitors may see what a catalogue has taken from a collection's files, such as a cover."""
+        is_known = item.manifest is not None or not self._contents_kept_from_copies
+        return is_known and not self.why_withheld(item, "visitors")
+
     @property
     def withheld_links(self) -> frozenset[str]:
         """The collections that are known so far to have an excluded file."""
