@@ -6,10 +6,11 @@
 
 **Cause.** The daemon reads only its own environment, and no command compares the two.
 
-**Fix.** Open.
+**Fix.** A command passes its proxy's variables to the daemon, which tries that proxy before its own until it stops. `doctor`
+also says if the daemon is blocked.
 
-**Test.** An expected failure in `tests/cli/test_open_bugs.py`.
+**Test.** `test_a_commands_proxy_is_used_by_the_daemon` in `tests/cli/test_without_udp.py`.
 
-**Cost.** None.
+**Cost.** One more method in the API.
 
 **Failed attempts.** None.

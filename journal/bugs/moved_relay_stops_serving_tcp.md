@@ -6,9 +6,9 @@
 
 **Cause.** Only the UDP socket is bound anew.
 
-**Fix.** Open.
+**Fix.** Every TCP listener on the lost address moves with the UDP socket.
 
-**Test.** The project has none yet. The review's scene of this name shows it.
+**Test.** `test_listeners_follow_the_udp_socket_from_a_lost_address` in `tests/runtime/test_streams.py`.
 
 **Cost.** None.
 

@@ -6,10 +6,11 @@
 
 **Cause.** The advice is given on a timer, without asking the fallback.
 
-**Fix.** Open.
+**Fix.** `TcpFallback.explain_block` words every wait on a silent line. It advises another network only once each call that has
+begun has failed, or if no call is allowed.
 
-**Test.** The project has none yet. The review's scene of this name shows it.
+**Test.** `test_a_newcomer_is_told_to_give_up_only_once_tcp_has_failed_too` in `tests/directory/test_tcp_fallback.py`.
 
-**Cost.** None.
+**Cost.** The block is reported as soon as before, but the advice can come some ten seconds later.
 
 **Failed attempts.** None.

@@ -6,9 +6,10 @@
 
 **Cause.** The lookup for a newer edition reports nothing, and holds back the seeds that would.
 
-**Fix.** Open.
+**Fix.** A lookup for a newer edition that has had no answer for 6 s reports why. The publication's summary shows that, or why
+its edition is not announced.
 
-**Test.** An expected failure in `tests/client/test_open_bugs.py`.
+**Test.** `tests/client/test_reasons_of_a_publisher.py`.
 
 **Cost.** None.
 

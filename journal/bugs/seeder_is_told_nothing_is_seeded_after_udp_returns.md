@@ -6,10 +6,11 @@
 
 **Cause.** A passing state is reported as a warning, which the daemon keeps.
 
-**Fix.** Open.
+**Fix.** The daemon keeps no warnings. It asks its node for those whose cause is still there, which also covers a relay list
+that cannot be saved, and a guard that fails circuits.
 
-**Test.** An expected failure in `tests/cli/test_open_bugs.py`.
+**Test.** `test_the_warning_that_udp_is_blocked_ends_with_the_block` in `tests/cli/test_without_udp.py`.
 
-**Cost.** None.
+**Cost.** `list` no longer shows past warnings.
 
 **Failed attempts.** None.

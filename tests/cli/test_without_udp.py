@@ -164,3 +164,20 @@ def test_thousands_of_idle_and_slow_connections_cost_a_relay_little_memory(volun
         assert volunteer.ask("status")["drops"]["too many silent connections"] > 1000
         assert len(list((process / "fd").iterdir())) < 256
         assert peak_bytes() - before < 24 * MIB
+
+
+def test_the_warning_that_udp_is_blocked_ends_with_the_block(reader, firewall, link):
+    reader.daemon()
+    getting = reader.start("get", link, "--to", reader.folder / "room", "--seed")
+    reader.wait_for(lambda: reader.ask("list")["warnings"])
+    firewall.unlink()
+    getting.wait_for("sharing")
+    assert reader.ask("list")["warnings"] == []
+
+
+def test_a_commands_proxy_is_used_by_the_daemon(reader, firewall, link, proxy):
+    reader.daemon()
+    reader.environment["LANTERNFISH_PROXY"] = f"http://ann:secret@127.0.0.1:{proxy.server_address[1]}"
+    done = reader.run("get", link, "--to", "room")
+    done.check_returncode()
+    assert proxy.carried

@@ -14,12 +14,3 @@ def test_a_collection_that_was_once_passed_on_can_be_read(owner, reader):
     reader.call("pause", id=reader.do("share", path=str(put(reader.folder / "papers", FILES)))["id"])
     reader.start()
     assert read(reader, link, 0) == FILES["members.txt"]
-
-
-@open_bug("publisher_without_udp_waits_in_silence")
-def test_a_publisher_that_gets_no_answer_says_why_it_waits(owner):
-    publish(owner)
-    owner.machine.cut()
-    owner.start()
-    owner.sim.run(75)
-    assert owner.call("summary", id=owner.client.choices.publications()[0])["waiting"]

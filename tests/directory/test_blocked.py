@@ -97,7 +97,8 @@ def test_a_reader_who_turned_to_ipv6_goes_on_trying_ipv4(relays_have_ipv6):
     network = DualStack(relays_have_ipv6)
     user, sim = network.user(), network.sim
     sim.run(60)
-    assert not user.host.has_ipv4
+    # Without guards on IPv6 it keeps those of IPv4, which TCP may reach.
+    assert user.host.has_ipv4 != relays_have_ipv6
     network.blocked = None
     sim.run(20)
     assert user.host.has_ipv4 and network.builds_a_circuit(user)

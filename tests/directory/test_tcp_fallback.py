@@ -9,8 +9,16 @@ from lab.rigs.rendezvous import machine_of
 from lab.weather import ROUGH
 from lab.world import Original, World
 from lanternfish.directory import Side
-from lanternfish.node.guard_recovery import NO_GUARD_BY_TCP_MESSAGE
-from lanternfish.node.tcp_fallback import SHARING_NEEDS_UDP
+from lanternfish.node.guard_recovery import GUARDS_DEAD_MESSAGE
+from lanternfish.node.tcp_fallback import (
+    FORGET_BLOCK_AFTER_S,
+    GIVE_UP_ADVICE,
+    NO_GUARD_BY_TCP_MESSAGE,
+    SHARING_NEEDS_UDP,
+    DialFailure,
+)
+from lanternfish.node.user import SIDE_IN_USE_S
+from tests.open_bugs import open_bug
 
 TALK = Original.make("talk", [600_000])
 
@@ -32,6 +40,7 @@ class Scene:
         self.seconds_to_open = lambda address: 0.3
         self.dialled, self.contacted, self._calling, self._open, self._probes = (set() for _ in range(5))
         self._arrivals = 0
+        self.failure, self.fallback.being_dialled = DialFailure(text="nothing answers"), self._calling
         node.host.streams.start_dialler = lambda fallback: None
         node.host.streams.count_arrivals = lambda: self._arrivals
         self.fallback.send_by_udp = self._probe
@@ -59,7 +68,7 @@ class Scene:
     def _end_call(self, address, now):
         self._calling.remove(address)
         if self.seconds_to_open(address) == math.inf:
-            self.fallback.on_dial_ended(address, now)
+            self.fallback.on_dial_failed(address, self.failure, now)
         elif self.fallback.wants_streams:
             self._open.add(address)
             self.fallback.on_stream_opened(address, now)
@@ -132,3 +141,73 @@ def test_seeding_says_that_it_needs_udp_and_begins_with_the_same_guards_when_tha
     scene.sim.run_until(lambda: scene.said("sharing", "link") and not scene.fallback.is_udp_blocked, 45)
     assert scene.said("transport", "transport") == ["tcp", "udp"]
     assert seeding.refresh_guards(scene.sim.now) == seeding.sample[:3]
+
+
+@pytest.mark.parametrize("seconds", [6.5, math.inf])
+def test_a_newcomer_is_told_to_give_up_only_once_tcp_has_failed_too(seconds):
+    scene, reasons = Scene(), set()
+    scene.seconds_to_open = lambda address: seconds
+    for _ in range(180):
+        scene.sim.run(0.1)
+        reasons.add(scene.node.directory_client.wait_reason or "")
+    assert any(GIVE_UP_ADVICE in reason for reason in reasons) == (seconds == math.inf)
+    assert any("TCP is being tried" in reason for reason in reasons)
+
+
+def test_a_fault_in_the_proxys_setting_is_named_in_place_of_the_advice_to_give_up():
+    scene = Scene()
+    scene.seconds_to_open = lambda address: math.inf
+    scene.failure = DialFailure(True, True, text="the proxy wants a password")
+    scene.sim.run(25)
+    causes = scene.said("waiting", "cause")
+    assert causes[-1].endswith(scene.failure.text) and "another network" not in str(causes)
+
+
+def test_an_idle_reader_does_not_claim_that_udp_is_still_blocked():
+    scene = Scene()
+    scene.first_hops_until_saved()
+    assert scene.fallback.transport == "tcp"
+    scene.node.keep_circuits_ready(False, scene.sim.now)
+    scene.node.keep_guards_only_for([], scene.sim.now)
+    scene.sim.run(SIDE_IN_USE_S + 2 * FORGET_BLOCK_AFTER_S)
+    assert scene.fallback.transport is None
+
+
+@pytest.mark.parametrize("cut_s", [31, 36, 41, 46])
+def test_a_reader_whose_own_line_returns_does_not_blame_its_guards(cut_s):
+    scene = Scene(is_blocked=False)
+    scene.seconds_to_open = lambda address: math.inf
+    scene.sim.run(5)
+    scene.is_blocked = True
+    scene.sim.run(cut_s)
+    scene.is_blocked = False
+    for _ in range(150):
+        scene.sim.run(0.1)
+        assert GUARDS_DEAD_MESSAGE not in (scene.paths.wait_reason() or "")
+
+
+@open_bug("throttled_udp_never_turns_to_tcp", TimeoutError)
+def test_a_reader_whose_udp_is_throttled_to_two_datagrams_a_second_turns_to_tcp():
+    class Throttled(Scene):
+        def _carry(self, sender, to, datagram, now):
+            is_outward = sender is self.reader.machine
+            if is_outward or to[0] == self.reader.machine.address[0]:
+                is_udp = (to if is_outward else sender.address) not in self._open or datagram in self._probes
+                self.is_blocked = is_udp and now < passed_at[is_outward] + 0.5
+                if is_udp and not self.is_blocked:
+                    passed_at[is_outward] = now
+                if self.is_blocked and not is_outward:
+                    return False
+            return super()._carry(sender, to, datagram, now)
+
+    passed_at = [0, 0]
+    scene = Throttled()
+    scene.sim.run_until(lambda: scene.reader.saved_at, 60)
+
+
+@open_bug("reader_with_only_port_443_may_have_no_guard", TimeoutError)
+def test_a_reader_who_has_only_port_443_downloads_if_a_third_of_the_relays_listen_there():
+    """A fix must let these relays say so before the guards are drawn, so that no block steers anybody."""
+    scene = Scene()
+    scene.seconds_to_open = lambda address: math.inf if address in scene.guards() else 0.3
+    scene.sim.run_until(lambda: scene.reader.saved_at, 45)

@@ -16,10 +16,11 @@ from lanternfish.crypto import PrivateKey
 from lanternfish.host import Host, no_op_callback
 from lanternfish.link import CellKind
 from lanternfish.link.streams import StreamAddress
+from lanternfish.node.tcp_fallback import DialFailure
 from lanternfish.runtime import Refused, UdpSockets
 from lanternfish.runtime.streams import carrier, connection, dialler, listener
 from lanternfish.runtime.streams.framing import Framing, LagMeter
-from lanternfish.runtime.streams.proxy import PROXY_VARIABLE, find_proxy
+from lanternfish.runtime.streams.proxy import PASSWORD_WANTED, PROXY_VARIABLE, Proxy, Tunnel, find_proxy
 from lanternfish.system.sockets import make_socket_poller
 from lanternfish.wire import Malformed
 from lanternfish.wire.sizes import CELL_SIZE
@@ -37,7 +38,11 @@ class AlwaysTcp:
 
     def __init__(self, links):
         self.links = links
-        self.on_stream_opened = self.on_dial_ended = self.on_stream_lost = no_op_callback
+        self.on_stream_opened = self.on_stream_lost = no_op_callback
+        self.failure = DialFailure()
+
+    def on_dial_failed(self, address, failure, now):
+        self.failure = failure
 
     def key_to_dial(self, address, now):
         return IDENTITY.public
@@ -326,3 +331,62 @@ def test_a_web_request_leaves_nothing_for_the_collector():
         assert server() is None
     finally:
         gc.enable()
+
+
+def test_a_proxys_wish_for_a_password_is_reported_although_it_first_refused_another_port(bench, monkeypatch):
+    def answer():
+        with contextlib.suppress(BlockingIOError):
+            callers.append(bench.enter_context(proxy.accept()[0]))
+            callers[-1].setblocking(False)
+        for caller in callers:
+            with contextlib.suppress(OSError):
+                status = 407 if b":%d " % https.getsockname()[1] in caller.recv(1000) else 403
+                caller.sendall(b"HTTP/1.1 %d No\r\n\r\n" % status)
+
+    own, https, proxy = (bench.enter_context(socket.socket()) for _ in range(3))
+    for sock in own, https, proxy:
+        sock.bind(("127.0.0.1", 0))
+    proxy.listen()
+    proxy.setblocking(False)
+    monkeypatch.setattr(dialler, "HTTPS_PORT", https.getsockname()[1])
+    monkeypatch.setattr(dialler, "is_public_address", lambda address: True)
+    monkeypatch.setenv(PROXY_VARIABLE, f"http://127.0.0.1:{proxy.getsockname()[1]}")
+    reader, callers = bench.dial(own.getsockname()), []
+    bench.run(15, answer)
+    assert reader.streams.status()["failure"] == PASSWORD_WANTED
+
+
+def test_an_interim_answer_of_a_proxy_is_no_refusal():
+    tunnel = Tunnel(Proxy(ADDRESS, ""), ADDRESS, Framing.dial(ADDRESS, b"key"))
+    assert tunnel.take_output().startswith(b"CONNECT")
+    tunnel.receive(b"HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 2", 0)
+    assert not tunnel.take_output()
+    tunnel.receive(b"00 OK\r\n\r\n", 0)
+    assert tunnel.take_output()
+
+
+def test_no_proxy_may_name_ranges(monkeypatch):
+    monkeypatch.delenv(PROXY_VARIABLE, raising=False)
+    monkeypatch.setenv("https_proxy", "http://127.0.0.1:3128")
+    monkeypatch.setenv("no_proxy", "localhost, 30.2.0.0/16,2600:1::/32")
+    hosts = "30.2.9.9", "2600:1::5", "30.3.0.1"
+    assert [bool(find_proxy((host, 7400))) for host in hosts] == [False, False, True]
+
+
+@on_linux
+def test_listeners_follow_the_udp_socket_from_a_lost_address(bench):
+    bench.listener.listen(("127.0.0.3", 0))
+    ports = bench.listener.status()["ports"]
+    bench.udp.on_address_lost("127.0.0.1")
+    bench.run(0.1)
+    assert bench.reader(("127.0.0.2", bench.address[1])).end.cells
+    assert bench.listener.status()["ports"] == ports
+    assert {sock.getsockname()[0] for sock in bench.listener._listeners} == {"127.0.0.3", "0.0.0.0"}
+
+
+@on_linux
+def test_a_resting_relay_counts_the_connections_that_it_turns_away(bench):
+    bench.udp.is_muted = True
+    bench.stranger("127.0.0.1", bytes(5000))
+    bench.run(0.1)
+    assert bench.udp.received_bytes > 5000 and bench.udp.sent_bytes

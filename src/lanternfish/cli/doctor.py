@@ -12,7 +12,7 @@ import sqlite3
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import TYPE_CHECKING, Literal, NamedTuple
 
 import click
 
@@ -21,6 +21,7 @@ from lanternfish.cli.options import SECONDS_PARAM_TYPE, CommonOptions, common
 from lanternfish.cli.output import print_json, print_notice, print_result
 from lanternfish.cli.process import NodeProcess, error_for_early_stop
 from lanternfish.compiled import COMPILED
+from lanternfish.daemon.remote import DaemonClient
 from lanternfish.directory import RelayList
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.host import no_op_callback
@@ -30,6 +31,9 @@ from lanternfish.runtime.network_file import remember_network
 from lanternfish.runtime.units import format_duration, format_size
 from lanternfish.system.sockets import can_segment_udp, make_socket_poller, monotonic
 from lanternfish.wire import Address, sizes
+
+if TYPE_CHECKING:
+    from lanternfish.node.tcp_fallback import DialFailure
 
 POLL_INTERVAL_S = 0.1
 LOW_DISK_SPACE_BYTES = 1_000_000_000
@@ -103,8 +107,18 @@ def _examine(common: CommonOptions, to: Path, patience: float) -> Iterator[Diagn
     else:
         if not common.json:
             print_notice("Joining the network...")
+        DaemonClient(common.home).pass_on_proxy()
         with _outside_an_operators_home(common) as options:
             yield from _join(options, patience)
+        yield from _check_daemon(common.home)
+
+
+def _check_daemon(home: Home) -> Iterator[DiagnosticResult]:
+    """Commands go through a running daemon, which may fare worse than this process did."""
+    with contextlib.suppress(Refused):
+        if blocked := DaemonClient(home).call("list", limit=0)["blocked"]:
+            advice = "If the network answered above, give the daemon a minute, and then restart it."
+            yield DiagnosticResult("daemon", "warning", f"says that {blocked}", advice)
 
 
 def _is_unconfirmed(home: Home) -> bool:
@@ -254,7 +268,6 @@ def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:
         timer = process.host.timer(look, began)
         process.run(user)
         buffers = check_udp_buffer_sizes(process.driver.udp)
-        tcp_failure = process.driver.streams and process.driver.streams.status()["failure"]
     if process.signalled:
         raise error_for_early_stop("Stopped before the network had been checked.")
     if not answered and not circuits and not kept_waiting:
@@ -274,9 +287,7 @@ def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:
             "Check that you are online, that no firewall blocks outgoing UDP, and that the file is current."
         )
         yield DiagnosticResult("UDP", "problem", found, advice)
-        if tcp_failure:
-            advice = "If this network has a web proxy, set LANTERNFISH_PROXY=http://HOST:PORT."
-            yield DiagnosticResult("TCP", "problem", f"does not get through either: {tcp_failure}", advice)
+        yield from _check_tcp_failure(user.tcp_fallback.failure)
         return
     if user.tcp_fallback.is_udp_blocked:
         advice = "You can download. To share, use a network that passes UDP packets of 1,280 bytes."
@@ -314,6 +325,18 @@ def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:
             "The relays may be down or busy, or a firewall may let only some UDP through. Try again later."
         )
         yield DiagnosticResult("circuits", "problem", f"none could be built within {patience:g} s", advice)
+        yield from _check_tcp_failure(user.tcp_fallback.failure)
+
+
+def _check_tcp_failure(failure: "DialFailure") -> Iterator[DiagnosticResult]:
+    if failure.is_setting_at_fault:
+        advice = "Correct the proxy's setting."
+    elif failure.is_by_proxy:
+        advice = "Check the proxy's address, or ask whoever runs this network to let it connect to any port."
+    else:
+        advice = "If this network has a web proxy, set LANTERNFISH_PROXY=http://HOST:PORT."
+    if failure.text:
+        yield DiagnosticResult("TCP", "problem", f"does not get through either: {failure.text}", advice)
 
 
 def check_udp_buffer_sizes(udp: UdpSockets) -> DiagnosticResult:

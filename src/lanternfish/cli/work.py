@@ -58,6 +58,7 @@ def connect_to_running_daemon(common: CommonOptions, *, needs_network: bool = Tr
     for name in "upload_limit", "download_limit", "monthly_limit":
         if click.get_current_context().get_parameter_source(name) is ParameterSource.COMMANDLINE:
             raise Refused(f"A daemon is running here. Give --{name.replace('_', '-')} to the daemon instead.")
+    daemon.pass_on_proxy()
     return daemon
 
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import os
 import sys
 import threading
 import time
@@ -10,6 +11,7 @@ from concurrent.futures import Future, wait
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
+from lanternfish.host.streams import NO_PROXY_VARIABLES, PROXY_VARIABLES
 from lanternfish.runtime import Home, Refused, call_api_method
 from lanternfish.runtime.control_socket import call_streaming_api_method, daemon_socket_path
 from lanternfish.runtime.errors import Interrupted
@@ -54,6 +56,14 @@ class DaemonClient:
         with contextlib.suppress(*NO_DAEMON_ERRORS):
             return str(call_api_method(self._path, "network"))
         return None
+
+    def pass_on_proxy(self) -> None:
+        """Tells the daemon of the proxy that this process's environment names, if any."""
+        if any(map(os.environ.get, PROXY_VARIABLES)):
+            names = (name for name in PROXY_VARIABLES + NO_PROXY_VARIABLES if name in os.environ)
+            # A daemon of an earlier release has no such method, and must still take the command itself.
+            with contextlib.suppress(Refused):
+                self.call("proxy", variables={name: os.environ[name] for name in names})
 
     def call(self, method: str, **params: Any) -> Any:
         """Calls a method, and waits for its result for as long as the daemon answers other calls.

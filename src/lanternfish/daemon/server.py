@@ -39,12 +39,24 @@ class GetNetworkFile(Request, tag="network", frozen=True):
     """An API request for the text of the daemon's network file."""
 
 
+class UseProxy(Request, tag="proxy", frozen=True):
+    """An API request to try the proxy that a command's environment names, where UDP is blocked."""
+
+    variables: dict[str, str]
+
+
 class ApiServer:
     """Passes API calls from other threads to the event loop. It must not be called on the loop's thread."""
 
     def __init__(self, api: Api, driver: EventLoopDriver, home: Home, client: Client, page_port: int) -> None:
         async def network_file(_: GetNetworkFile) -> str:
             return client.network.to_toml() if client.network else ""
+
+        async def use_proxy(asked: UseProxy) -> None:
+            if client.is_connected:
+                client.user_node.tcp_fallback.use_proxy_settings(asked.variables)
+            else:
+                driver.host.streams.proxy_variables = asked.variables
 
         self.api = api
         self.bridge = ThreadBridge(driver, "The daemon has stopped.")
@@ -55,6 +67,7 @@ class ApiServer:
         self._writing_bookmark = threading.Lock()
         self._stopping = False
         api.register_handler(network_file, GetNetworkFile)
+        api.register_handler(use_proxy, UseProxy)
         api.register_handler(
             lambda asked: driver.host.await_blocking_job(
                 "page", lambda: {"url": self.start_page_and_get_url(asked.link)}

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 
 from lanternfish import system
 from lanternfish.client.client import FAILED_TRANSFER_RETRY_S, Client
-from lanternfish.client.events import Event, NodeNotice, event_to_json
 from lanternfish.client.task import TransferTask
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.client.tasks.publish import PublishTask
@@ -31,7 +30,6 @@ RATE_HISTORY_S = 120
 ETA_WINDOW_S = 10  # A download's remaining time is estimated from its mean rate over this many seconds.
 # No remaining time is estimated if the current rate has fallen below the mean rate divided by this factor.
 ETA_MAX_SLOWDOWN_FACTOR = 4
-MAX_WARNINGS = 4  # Only this many of the most recent warnings are kept for the page.
 MAX_PIECE_MAP_CELLS = 440  # The most cells in the page's map of a download's pieces.
 
 # The only content types that the browser may display directly. SVG is absent because it can contain scripts.
@@ -120,19 +118,18 @@ class TransferStatusViews:
         self._rates: dict[str, _RateHistory] = {}  # The rate history of each transfer, by id.
         self._up, self._down = _RateHistory(), _RateHistory()
         self._timer = client.host.timer(self._sample, now + 1)
-        self._warnings: deque[str] = deque(maxlen=MAX_WARNINGS)
-        self._client.listeners.append(self._on_event)
 
     def describe_all_transfers(self, now: float) -> dict[str, Any]:
         client = self._client
         directory_client = client.user_node.directory_client if client.is_connected else None
+        warnings = client.user_node.warnings(now) if client.is_connected else []
         relays = directory_client and directory_client.current
         return {
             "upgrade": directory_client and directory_client.upgrade_advice.warning,
             "blocked": directory_client.wait_reason
             if directory_client and directory_client.is_offline
             else None,
-            "warnings": [*filter(None, [*self._warnings, client.library.database.warning])],
+            "warnings": [*filter(None, [*warnings, client.library.database.warning])],
             "hung_disks": sorted(
                 {
                     silent_disk_reason(one).cause
@@ -263,11 +260,6 @@ class TransferStatusViews:
             return {"state": "paused"}
         wait = self._client.wait_reason(transfer, now)
         return {"state": "waiting", "waiting": wait and wait.summary_fields()}
-
-    def _on_event(self, event: Event, _: object) -> None:
-        is_warning = isinstance(event, NodeNotice) and event.report["event"] == "warning"
-        if is_warning and (message := event_to_json(event)["message"]) not in self._warnings:
-            self._warnings.append(message)
 
     def _sample(self, now: float) -> None:
         self._timer.set(now + 1)

@@ -8,7 +8,7 @@ from enum import Enum
 from functools import cached_property
 from operator import itemgetter
 
-from lanternfish.directory.addresses import provider_subnet
+from lanternfish.directory.addresses import is_ipv6, provider_subnet
 from lanternfish.directory.shared_random import NO_SHARED_RANDOM, SharedRandom
 from lanternfish.directory.versions import SUPPORTED_PROTOCOL_VERSIONS, ProtocolVersionRange
 from lanternfish.wire import NO_EXTENSIONS, Address, Extensions
@@ -157,6 +157,11 @@ class RelayList:
         return (
             f"this release shares no protocol with {len(self._incompatible)} of the listed relays: {advice}"
         )
+
+    @cached_property
+    def sides_with_ipv6(self) -> frozenset[Side]:
+        """The sides on which a user can have a guard over IPv6."""
+        return frozenset(relay.side for relay in self.relays if is_ipv6(relay.addresses[-1]))
 
     def get_reachable(self, id: bytes) -> Relay | None:
         """Returns the relay with the given id, unless it is unknown or outbound-only."""

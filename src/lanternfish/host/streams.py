@@ -5,6 +5,10 @@ from typing import Any
 
 from lanternfish.wire import Address
 
+PROXY_VARIABLE = "LANTERNFISH_PROXY"
+# The variables that name a proxy, and those that list exceptions to the system's. The first set counts.
+PROXY_VARIABLES, NO_PROXY_VARIABLES = (PROXY_VARIABLE, "https_proxy", "HTTPS_PROXY"), ("no_proxy", "NO_PROXY")
+
 
 class HostStreams:
     """A node's open streams. In the simulator, and wherever UDP works, there are none."""
@@ -14,6 +18,7 @@ class HostStreams:
         self.open: dict[Address, Any] = {}
         # How long TCP held up the datagram that is being delivered. It is zero for UDP, and only then.
         self.lag_s = 0.0
+        self.proxy_variables: dict[str, str] = {}  # In a daemon, those of the latest command that had any.
         # A driver that can open streams sets these. The first takes the node's `TcpFallback`.
         self.start_dialler: Callable[[Any], object] | None = None
         self.count_arrivals: Callable[[], int] = lambda: 0

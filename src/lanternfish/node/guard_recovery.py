@@ -14,7 +14,7 @@ from lanternfish.directory.client import DirectoryClient
 from lanternfish.directory.client.guards import STRANDED_RETEST_INTERVAL_S, GuardFault
 from lanternfish.host import ConditionVariable, Host
 from lanternfish.link import Link, Links
-from lanternfish.node.tcp_fallback import SHARING_NEEDS_UDP, TcpFallback
+from lanternfish.node.tcp_fallback import TcpFallback
 from lanternfish.onion import CircuitManager
 from lanternfish.onion.circuit import GUARD_SILENCE_TIMEOUT_S
 from lanternfish.rendezvous.service.lane_tester import build_test_circuit
@@ -37,10 +37,6 @@ SEEKING_SPARE_MESSAGE = f"{GUARDS_DEAD_MESSAGE}. They and a few spare ones are b
 NO_SPARE_LEFT_MESSAGE = (
     f"{GUARDS_DEAD_MESSAGE}, and the spare ones are used up. Trying more would let an attacker steer you to"
     " its own relay, so Lanternfish waits until one returns or the directories replace it"
-)
-NO_GUARD_BY_TCP_MESSAGE = (
-    "this network blocks UDP, and none of your entry relays can be reached over TCP. Trying others would let"
-    " the network steer you to its own relay, so try another network"
 )
 
 
@@ -94,21 +90,19 @@ class GuardRecovery:
         self._guards.is_excused = fallback.excuses
         self._dead_since = self._search_at = math.inf
         self._search_interval_s = SPARE_SEARCH_AFTER_S
+        self._has_failed_on_working_line = False  # Whether a guard has, since the line was seen to work.
         self._failure = ConditionVariable(host)
         self._guards.on_failure = self._failure.notify
-        self._paths.wait_reason = lambda: self._block_reason() or self._wait_reason()
+        self._paths.wait_reason = lambda: fallback.wait_reason(self._paths) or self._proven_reason()
         directory_client.rounds.on_silence.append(self._paths.on_guards_silent)
         directory_client.connectivity.silence_explanations.append(self._wait_reason)
         host.spawn(self._run())
 
-    def _block_reason(self) -> str | None:
-        """Says why no circuit can be built, if a block of UDP is the cause."""
-        if not self._fallback.is_udp_blocked:
-            return None
-        if self._paths.side is Side.SEED:
-            return SHARING_NEEDS_UDP
-        is_trying = any(self._fallback.excuses(guard, self._host.now) for guard in self._paths.sample)
-        return NO_GUARD_BY_TCP_MESSAGE if self._guards.are_all_dead() and not is_trying else None
+    def _proven_reason(self) -> str | None:
+        """A line that has just returned may have reached somebody else before the guards were asked again."""
+        return (
+            self._wait_reason() if self._has_failed_on_working_line or not self._guards.unreachable else None
+        )
 
     def _wait_reason(self) -> str | None:
         """Says why no circuit can be built, if every guard is dead although the user's own line works."""
@@ -146,6 +140,8 @@ class GuardRecovery:
     async def _test_links(self, wanted: Callable[[], list[Relay]]) -> bool:
         """Tests the links to all the relays that `wanted` comes to name. Returns whether any answered."""
         host, guards = self._host, self._guards
+        is_line_working = bool(self._wait_reason())
+        self._has_failed_on_working_line &= is_line_working
         tested: set[bytes] = set()
         pending: list[_LinkTest] = []
         deadline, verdict_at = host.now, math.inf
@@ -173,6 +169,7 @@ class GuardRecovery:
         for test in pending:
             test.close(host.now)
             guards.on_guard_failed(test.relay, host.now)
+            self._has_failed_on_working_line |= is_line_working and test.relay in guards.unreachable
         return len(pending) < len(tested)
 
     async def _search_spares(self) -> None:

@@ -5,10 +5,12 @@ authorities. Guards are never chosen for whether they accept it, so blocking UDP
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Collection
+from typing import NamedTuple
 
 from lanternfish.directory import Relay, Side
-from lanternfish.directory.client import DirectoryClient
+from lanternfish.directory.client import DirectoryClient, PathSelector
+from lanternfish.directory.client.connectivity import UDP_SUSPECTED
 from lanternfish.host import Host, evict_oldest_entries
 from lanternfish.link import Links
 from lanternfish.link.cell import SESSION_INDEX_SIZE
@@ -27,12 +29,30 @@ MIN_UDP_PROBE_INTERVAL_S, MAX_UDP_PROBE_INTERVAL_S = 0.5, 30.0
 UDP_PROVEN_AFTER_S = 60.0
 # When UDP returns, the guards have this long to answer before their silence counts against them.
 RETURN_GRACE_S = 10.0
+FORGET_BLOCK_AFTER_S = 120.0  # An idle node probes nobody, so it reports a block only for this long.
 
 TCP_MESSAGE = "This network lets no UDP through, so downloads use TCP, which starts more slowly."
 UDP_MESSAGE = "UDP gets through again, and is back in use."
 SHARING_NEEDS_UDP = (
     "this network blocks UDP, so this machine can download, but cannot share until UDP returns"
 )
+NO_GUARD_BY_TCP_MESSAGE = (
+    "this network blocks UDP, and none of your entry relays can be reached over TCP. Trying others would let"
+    " the network steer you to its own relay, so try another network"
+)
+GIVE_UP_ADVICE = (
+    "Sharing needs UDP, and downloads need either that or TCP. Waiting will not lift a block, so try another"
+    " network; `lanternfish doctor` also checks the network file and connection"
+)
+
+
+class DialFailure(NamedTuple):
+    """Why a stream did not open. Of several, the greatest is the one on which the user can best act."""
+
+    is_setting_at_fault: bool = False  # Whether the proxy's address or password must be corrected.
+    is_by_proxy: bool = False
+    is_for_https_port: bool = False  # Most proxies refuse every other port, whoever asks.
+    text: str = ""
 
 
 class TcpFallback:
@@ -51,23 +71,60 @@ class TcpFallback:
         self.has_route: Callable[[Address], bool] = lambda address: False
         self.send_by_udp: Callable[[bytes, Address], object] = lambda datagram, address: None
         self.on_udp_returned: Callable[[float], object] = lambda now: None
+        self.being_dialled: Collection[Address] = ()
         self._host = host
         self._directory_client, self._circuits_in_use = directory_client, circuits_in_use
         self._arrivals = 0
         self._owed_since: dict[Address, float] = {}  # The neighbours asked since the last arrival, in order.
         self._asked_at = -math.inf
+        self._failures: dict[Address, DialFailure] = {}  # Of the latest call to each, in the present block.
         # From when each guard's silence is its own fault, because TCP has had its chance too.
         self._tried_at: dict[Address, float] = {}
-        self._returned_at = -math.inf
+        self._returned_at = self._active_at = self._probed_at = -math.inf
         self._has_warned_seeder = False
         self._probe_index = b""
         self._probe_interval_s = MIN_UDP_PROBE_INTERVAL_S
         self._probe_timer = host.timer(self._probe)
+        directory_client.connectivity.explain_block = self.explain_block
         links.on_answer_owed, links.on_stray_reset = self._on_answer_owed, self._on_stray_reset
 
     @property
-    def transport(self) -> str:
-        return "tcp" if self.is_udp_blocked else "udp"
+    def transport(self) -> str | None:
+        """It is None if UDP was blocked, and the node has long been idle and cannot know."""
+        if not self.is_udp_blocked:
+            return "udp"
+        return "tcp" if self._probed_at < self._active_at + FORGET_BLOCK_AFTER_S else None
+
+    @property
+    def failure(self) -> DialFailure:
+        return max(self._failures.values(), default=DialFailure())
+
+    def warning(self, now: float) -> str | None:
+        is_needed = self.is_udp_blocked and self._circuits_in_use(Side.SEED, now)
+        return f"Nothing is being seeded: {SHARING_NEEDS_UDP}." if is_needed else None
+
+    def explain_block(self) -> str:
+        """Says what has been tried while nobody answers. Advice is given only once nothing is left to try."""
+        if self.failure.is_setting_at_fault:
+            return f"{UDP_SUSPECTED}, and {self.failure.text}"
+        now = max(self._host.now, self._asked_at)
+        may_dial = any(self.key_to_dial(address, now) for address in self._owed_since)
+        has_tried = self._failures and self._failures.keys() >= {*self.being_dialled}
+        if self._host.streams.start_dialler and may_dial and not has_tried:
+            return f"{UDP_SUSPECTED}. TCP is being tried"
+        if self.failure.is_by_proxy:
+            return f"{UDP_SUSPECTED}, and {self.failure.text}. {GIVE_UP_ADVICE}"
+        return f"{UDP_SUSPECTED}. {GIVE_UP_ADVICE}"
+
+    def wait_reason(self, paths: PathSelector) -> str | None:
+        """Says why one side can build no circuit, if a known block of UDP is the cause."""
+        if not self.is_udp_blocked:
+            return None
+        if paths.side is Side.SEED:
+            return SHARING_NEEDS_UDP
+        if not paths.guards.are_all_dead() or any(self.excuses(one, self._host.now) for one in paths.sample):
+            return None
+        return self.explain_block() if self.failure.is_setting_at_fault else NO_GUARD_BY_TCP_MESSAGE
 
     @property
     def wants_streams(self) -> bool:
@@ -106,9 +163,22 @@ class TcpFallback:
             if now > self._returned_at + UDP_PROVEN_AFTER_S:
                 self._probe_interval_s = MIN_UDP_PROBE_INTERVAL_S
             self._probe_timer.set(now + self._probe_interval_s)
-        self.on_dial_ended(address, now + GUARD_SILENCE_TIMEOUT_S)
+        self._failures.clear()
+        self._active_at = now
+        self._note_tried(address, now + GUARD_SILENCE_TIMEOUT_S)
 
-    def on_dial_ended(self, address: Address, now: float) -> None:
+    def on_dial_failed(self, address: Address, failure: DialFailure, now: float) -> None:
+        self._failures[address] = failure
+        evict_oldest_entries(self._failures, MAX_TRACKED_NEIGHBOURS)
+        self._note_tried(address, now)
+
+    def use_proxy_settings(self, variables: dict[str, str]) -> None:
+        """Has later calls try the proxy of a command's environment, before this process's own."""
+        if variables != self._host.streams.proxy_variables:
+            self._host.streams.proxy_variables = variables
+            self._failures.clear()
+
+    def _note_tried(self, address: Address, now: float) -> None:
         self._tried_at[address] = now
         evict_oldest_entries(self._tried_at, MAX_TRACKED_NEIGHBOURS)
 
@@ -119,6 +189,8 @@ class TcpFallback:
     def _wait_for_ipv6_s(self) -> float:
         """UDP over IPv6 has its turn first, because it serves for sharing too."""
         client = self._directory_client
+        if client.current and Side.DOWNLOAD not in client.current.sides_with_ipv6:
+            return 0
         addresses = filter(None, (member.address6 for member in client.network.authorities))
         return client.connectivity.ipv6_trial_s if any(map(self.has_route, addresses)) else 0
 
@@ -126,6 +198,8 @@ class TcpFallback:
         streams = self._host.streams
         if self._arrivals != (arrivals := streams.count_arrivals()):
             self._arrivals, self._owed_since = arrivals, {}
+            if not self.is_udp_blocked:
+                self._failures.clear()
         if address in self._owed_since:  # A first request has had no time to be answered.
             self._asked_at = now
             if streams.start_dialler and self.wants_streams:
@@ -134,16 +208,20 @@ class TcpFallback:
             self._owed_since[address] = now
 
     def _probe(self, now: float) -> None:
-        """Sends each present neighbour a cell of no link by UDP, which it answers with a RESET."""
-        host = self._host
+        """Sends each linked guard a cell of no link by UDP, which it answers with a RESET."""
+        host, client = self._host, self._directory_client
+        self._probed_at = now
+        if any(self._circuits_in_use(side, now) for side in Side):
+            self._active_at = now
         self._probe_index = host.random.randbytes(SESSION_INDEX_SIZE)
         for address in self.links.open_outgoing_addresses():
-            self.send_by_udp(pad_to_cell_size(self._probe_index, host.random), address)
+            if client.lists_address(address) or not client.current:
+                self.send_by_udp(pad_to_cell_size(self._probe_index, host.random), address)
         self._probe_interval_s = min(2 * self._probe_interval_s, MAX_UDP_PROBE_INTERVAL_S)
         self._probe_timer.set(now + self._probe_interval_s)
-        if not self._has_warned_seeder and self._circuits_in_use(Side.SEED, now):
+        if not self._has_warned_seeder and (warning := self.warning(now)):
             self._has_warned_seeder = True
-            host.report("warning", message=f"Nothing is being seeded: {SHARING_NEEDS_UDP}.")
+            host.report("warning", message=warning)
 
     def _on_stray_reset(self, index: bytes, now: float) -> None:
         # A RESET that came over a stream proves nothing, and only a hostile guard would send one.

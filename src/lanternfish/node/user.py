@@ -77,6 +77,7 @@ class UserNode:
         self.find_catalogue: CatalogueFinder | None = None  # Set by an owner that follows catalogues.
         self._circuits: dict[Side, CircuitManager] = {}
         self.directory_client = DirectoryClient(host, self.links, network, now, caches=self._guards)
+        self.directory_client.rounds.chooser.sides_in_use = lambda: self._sides_in_use(host.now)
         self.tcp_fallback = TcpFallback(host, self.links, self.directory_client, self._circuits_in_use)
         self._idle_pools = IdleConnectionPools(host)
         self._seed_guards = SeedGuards(
@@ -264,6 +265,15 @@ class UserNode:
     def set_rate_limits(self, upload: float | None, download: float | None) -> None:
         self.links.uplink.ceiling = upload
         self._throttle.rate = download
+
+    def warnings(self, now: float) -> list[str]:
+        """Returns those of the node's warnings whose cause is still there."""
+        paths = (circuits.paths.warning(now) for circuits in self._circuits.values())
+        return [
+            *filter(
+                None, [self.tcp_fallback.warning(now), self.directory_client.unsaved_lists.warning, *paths]
+            )
+        ]
 
     def status(self, now: float) -> dict[str, Any]:
         return {

@@ -13,6 +13,7 @@ import math
 import socket
 import struct
 from collections import Counter
+from collections.abc import Callable
 
 from lanternfish.host import budget
 from lanternfish.runtime.errors import Refused, describe_os_error
@@ -90,6 +91,7 @@ class UdpSockets:
         # If this is set and the machine loses the IPv4 address being listened on, the socket is rebound to
         # all addresses.
         self.rebinds_on_address_loss = False
+        self.on_address_lost: Callable[[str], object] = lambda host: None  # Called after that has been done.
         self._buffer = memoryview(bytearray(MAX_DATAGRAM_BYTES))
         self._fresh: list[socket.socket] = []
         self._fresh_until = -math.inf
@@ -172,6 +174,7 @@ class UdpSockets:
                 self._v4.close()
                 self._v4 = _open(socket.AF_INET, ("0.0.0.0", port))
                 self._index_sockets()
+                self.on_address_lost(host)
 
     def send_from_fresh_port(
         self, outbox: list[tuple[bytes, Address]], drops: Counter[str], now: float

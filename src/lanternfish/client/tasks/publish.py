@@ -7,7 +7,7 @@ from typing import Any
 from lanternfish.archive.catalogue import Catalogue
 from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer, unix_time_of_version
 from lanternfish.client.anthologies import anthology_of
-from lanternfish.client.events import EditionPublished, Event
+from lanternfish.client.events import EditionPublished, Event, WaitingEvent
 from lanternfish.client.seeds import SeedingContext
 from lanternfish.client.task import close_on_exit
 from lanternfish.client.tasks.announcing import (
@@ -39,6 +39,8 @@ USAGE_COUNT_INTERVAL_S = 60
 SILENT_RING_PATIENCE_S = 40
 # The pause between lookups of a newer edition doubles from the first of these to the second.
 FIRST_LOOKUP_INTERVAL_S, MAX_LOOKUP_INTERVAL_S = 60, 600
+EXPLAIN_SILENT_RING_AFTER_S = 6
+SILENT_RING_CAUSE = "no relay has said yet whether the catalogue has a newer edition"
 
 
 class PublishTask(SeedingTask):
@@ -52,9 +54,11 @@ class PublishTask(SeedingTask):
         self._opened: tuple[PublishedEdition, Catalogue] | None = None
         self._has_looked_up = False  # Whether this run has asked the ring for a newer edition before signing.
         self._has_passed_gate = False  # Whether this run has been allowed to serve an edition.
+        self._ring_wait: WaitingEvent | None = None  # Why the lookup for a newer edition is still unanswered.
 
     async def run(self) -> None:
         client, self._has_looked_up, self._has_passed_gate = self.client, False, False
+        self._ring_wait = None
         with (
             await client.lock_seeding_roles(*seeding_roles_of(self.request), tentatively=True, task=self),
             self._watching_seeds(),
@@ -112,8 +116,17 @@ class PublishTask(SeedingTask):
             self.client.user_node, uri, Side.SEED, lambda pointer, _: heard.append(pointer)
         )
         with close_on_exit(host, lookup):
+            explain_at = host.now + EXPLAIN_SILENT_RING_AFTER_S
             while not lookup.answered:
+                if host.now >= explain_at:
+                    wait = WaitingEvent("announcing", lookup.network_wait_reason or SILENT_RING_CAUSE, None)
+                    if wait != self._latest.get(WaitingEvent):
+                        self.emit_event(wait)
+                    self._ring_wait = wait
                 await host.sleep(PUBLISH_POLL_INTERVAL_S)
+            if self._ring_wait:
+                self._ring_wait = None
+                self._latest.pop(WaitingEvent, None)
             grace_ends_at = host.now + POINTER_LOOKUP_GRACE_S
             while host.now < grace_ends_at and not lookup.has_read_everything:
                 await host.sleep(PUBLISH_POLL_INTERVAL_S)
@@ -342,4 +355,8 @@ class PublishTask(SeedingTask):
 
     def activity_status(self, now: float) -> dict[str, Any]:
         seedings = filter(None, (seed.seeding for seed in self._seeds()))
-        return self._activity() | {"sent_bytes": sum(one.status(now)["sent_bytes"] for one in seedings)}
+        sent = sum(one.status(now)["sent_bytes"] for one in seedings)
+        # Whatever keeps the edition itself from being announced holds up the collections too.
+        waiting = self._announced[2].status(now)["waiting"] if self._announced else None
+        waiting = self._ring_wait.summary_fields() if self._ring_wait else waiting
+        return {"waiting": waiting, **self._activity(), "sent_bytes": sent}

@@ -14,15 +14,10 @@ SUSPECT_BLOCK_AFTER_S = 5.0  # A newcomer, who has never had an answer, is given
 # On IPv4, both times are longer if the authorities have IPv6 addresses, which have yet to be tried.
 ASSUME_OFFLINE_WITH_IPV6_AFTER_S, SUSPECT_BLOCK_WITH_IPV6_AFTER_S = 16.5, 9.0
 
-UDP_BLOCKED_ADVICE = (
-    "this network probably blocks UDP, or this machine is offline. Sharing needs UDP, and downloads need"
-    " either that or TCP. Waiting will not lift a block, so try another network; `lanternfish doctor` also"
-    " checks the network file and connection"
-)
+UDP_SUSPECTED = "this network probably blocks UDP, or this machine is offline"
 IPV4_SILENT_MESSAGE = "nothing answers over IPv4, which this network may be blocking, so IPv6 is tried next"
 NO_RELAY_ANSWERS_MESSAGE = (
-    "no circuit can be built, as no relay answers: unless the few that this machine contacts are all down, "
-    + UDP_BLOCKED_ADVICE
+    "no circuit can be built, as no relay answers: unless the few that this machine contacts are all down"
 )
 
 
@@ -34,6 +29,8 @@ class Connectivity:
     ) -> None:
         # Each of these returns a message while it knows that the guards, and not the line, are silent.
         self.silence_explanations: list[Callable[[], str | None]] = []
+        # What to make of a silence of the whole line. A user's `TcpFallback` knows more, and replaces this.
+        self.explain_block: Callable[[], str] = lambda: UDP_SUSPECTED
         self.silence = SilenceMeter(host, links, begin_round)
         self.ever_answered = False
         # Whether an authority has refused a request as too busy since the last successful answer.
@@ -93,7 +90,7 @@ class Connectivity:
             obstacle = self._held.consensus.header.advice.mandatory_upgrade_message
             if listed.incompatibility_message and not (obstacle or listed.can_reach_seeders):
                 obstacle = listed.incompatibility_message
-            return NO_RELAY_ANSWERS_MESSAGE if self.is_offline else obstacle
+            return f"{NO_RELAY_ANSWERS_MESSAGE}, {self.explain_block()}" if self.is_offline else obstacle
         if self.is_kept_waiting and self.silent_rounds and not self.busy_rounds:
             return (
                 "a directory can be reached, but gives out no list yet: after a restart, it waits until"
@@ -103,7 +100,7 @@ class Connectivity:
             patience = SUSPECT_BLOCK_WITH_IPV6_AFTER_S if self._may_turn_to_ipv6 else SUSPECT_BLOCK_AFTER_S
             if self.silence.duration_s < patience or self.is_kept_waiting:
                 return "no directory has answered yet"
-            return f"no directory has answered: {UDP_BLOCKED_ADVICE}"
+            return f"no directory has answered: {self.explain_block()}"
         if self.busy_rounds:
             return "the network is busy: its directories are serving other newcomers first"
         if self._held.consensus.serial:

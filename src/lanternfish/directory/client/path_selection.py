@@ -330,25 +330,26 @@ class PathSelector:
             # favour an accomplice.
             lane.suspect = True
             return
-        guards = self.refresh_guards(now)
-        if guard not in guards:
+        if guard not in self.refresh_guards(now):
             return
         if opened:
             self._path_bias.reclassify_as_failure(guard.id, now)
         else:
             self._path_bias.record_build_outcome(guard.id, False, now)
-        success = self._path_bias.success_rate(guard.id, now)
-        best = max(self._path_bias.success_rate(other.id, now) for other in guards)
-        if (
-            success < WARN_BELOW_SUCCESS_RATIO * best
-            and now >= self._warned_at + PATH_BIAS_WARNING_INTERVAL_S
-        ):
+        if now >= self._warned_at + PATH_BIAS_WARNING_INTERVAL_S and (message := self.warning(now)):
             self._warned_at = now
-            message = (
-                f"Entry relay {guard.id.hex()[:8]} fails most circuits, while your others do not. It may be "
-                "overloaded, or trying to steer your paths. It now gets fewer circuits."
-            )
             self._host.report("warning", message=message)
+
+    def warning(self, now: float) -> str | None:
+        """Names a guard in use that fails most circuits, for as long as it does."""
+        rates = {guard.id: self._path_bias.success_rate(guard.id, now) for guard in self.guards.in_use(now)}
+        for id, rate in rates.items():
+            if rate < WARN_BELOW_SUCCESS_RATIO * max(rates.values()):
+                return (
+                    f"Entry relay {id.hex()[:8]} fails most circuits, while your others do not. It may be"
+                    " overloaded, or trying to steer your paths. It now gets fewer circuits."
+                )
+        return None
 
     def status(self, now: float) -> dict[str, Any]:
         return {"side": self.side.value, "entries": len(self.guards.in_use(now))}

@@ -2,7 +2,8 @@
 
 A user's sources are its own guards. A user asks the authorities only if it has no consensus, or gets no
 answer from any guard. After a round without answers, the user also tries the authorities' IPv6 addresses. It
-uses IPv6 for as long as only that answers, and goes on trying IPv4 in every round.
+uses IPv6 for as long as only that answers, if it can have guards there, and goes on trying IPv4 in every
+round.
 """
 
 import math
@@ -12,7 +13,7 @@ from dataclasses import dataclass, field
 from lanternfish.directory.addresses import is_ipv6
 from lanternfish.directory.client.connectivity import Connectivity
 from lanternfish.directory.client.holder import ListHolder
-from lanternfish.directory.relays import Relay, relay_id
+from lanternfish.directory.relays import Relay, Side, relay_id
 from lanternfish.host import Host
 from lanternfish.wire import Address
 
@@ -48,6 +49,8 @@ class SourceChooser:
     ) -> None:
         self.is_user = caches is not None
         self.is_authority = authorities is not None
+        self.sides_in_use: Callable[[], list[Side]] = lambda: [Side.DOWNLOAD]  # A user's node sets this.
+        self._has_had_ipv4 = False
         self._host = host
         self._held = held
         self._connectivity = connectivity
@@ -85,8 +88,12 @@ class SourceChooser:
         return [(member.addresses[choice], member.key.link) for member in members]
 
     def choose_ip_version(self, asked: RoundSources, answered_by: list[Address]) -> None:
+        host, listed = self._host, self._held.current
+        self._has_had_ipv4 |= host.has_ipv4
         if answered_by and asked.has_both_families:
-            self._host.has_ipv4 = not all(map(is_ipv6, answered_by))
+            # Without a guard, IPv6 is of no use, whereas TCP may still reach the guards of IPv4.
+            lacks_guards = listed is not None and not listed.sides_with_ipv6.issuperset(self.sides_in_use())
+            host.has_ipv4 = not all(map(is_ipv6, answered_by)) or (self._has_had_ipv4 and lacks_guards)
 
     def note_silent_authorities(self, now: float) -> None:
         backoff = 2.0 ** min(self._connectivity.silent_rounds, 16)

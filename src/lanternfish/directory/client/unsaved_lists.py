@@ -38,6 +38,10 @@ class UnsavedLists:
     def __len__(self) -> int:
         return len(self._lists)
 
+    @property
+    def warning(self) -> str | None:
+        return UNSAVED_LIST_MESSAGE if self._lists and not self._timer.armed else None
+
     def is_stuck(self, now: float) -> bool:
         return now >= self._since + STUCK_AFTER_S
 

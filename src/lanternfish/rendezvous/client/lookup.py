@@ -139,9 +139,14 @@ class DescriptorLookup(Generic[DescriptorT]):
         return FAST_POLL_INTERVAL_S if self._wants_more_seeders else SLOW_POLL_INTERVAL_S
 
     @property
+    def network_wait_reason(self) -> str | None:
+        """What keeps the node from reaching any ring relay, if that is known."""
+        return self._directory_client.wait_reason or self._circuits.paths.wait_reason()
+
+    @property
     def wait_reason(self) -> str:
         """The likely reason that no seeder is available, as a phrase to show to the user."""
-        if cause := self._directory_client.wait_reason or self._circuits.paths.wait_reason():
+        if cause := self.network_wait_reason:
             return cause
         if not self.answered:
             return "none of the relays that list this collection's seeders has answered yet"

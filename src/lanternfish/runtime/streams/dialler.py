@@ -5,6 +5,7 @@ the proxy if there is one and then directly. The first way that opens is kept, a
 """
 
 import contextlib
+import os
 import socket
 from collections import deque
 from collections.abc import Callable
@@ -15,7 +16,7 @@ from typing import Any, NamedTuple
 from lanternfish.directory.addresses import is_public_address
 from lanternfish.host import Host, evict_oldest_entries
 from lanternfish.link.streams import Stream
-from lanternfish.node.tcp_fallback import MAX_TRACKED_NEIGHBOURS, TcpFallback
+from lanternfish.node.tcp_fallback import MAX_TRACKED_NEIGHBOURS, DialFailure, TcpFallback
 from lanternfish.runtime.streams.carrier import Outbox, StreamCarrier, describe_failure
 from lanternfish.runtime.streams.connection import Codec, Connection
 from lanternfish.runtime.udp import UdpSockets, has_route
@@ -50,10 +51,10 @@ class _Call:
     connecting: dict[socket.socket, _Way] = field(default_factory=dict)
     opening: dict[Connection, _Way] = field(default_factory=dict)
     held: deque[bytes] = field(default_factory=lambda: deque(maxlen=HELD_DATAGRAMS))
-    failure: str = ""  # The first, which is the proxy's if there is one.
+    failure: DialFailure = field(default_factory=DialFailure)
 
 
-def _find_ways(address: Address, key: bytes) -> tuple[list[_Way], str]:
+def _find_ways(address: Address, key: bytes, variables: dict[str, str]) -> tuple[list[_Way], DialFailure]:
     """Returns the ways to a node, and what is wrong with the proxy's setting. Blocks."""
     from lanternfish.runtime.streams.framing import Framing
     from lanternfish.runtime.streams.proxy import Proxy, Tunnel, find_proxy
@@ -64,14 +65,18 @@ def _find_ways(address: Address, key: bytes) -> tuple[list[_Way], str]:
     # On a private testing network, port 443 would be some other program's.
     targets = dict.fromkeys([address, (address[0], HTTPS_PORT)] if is_public_address(address) else [address])
     ways = [_Way((False, at != address), at, partial(Framing.dial, at, key)) for at in targets]
-    try:
-        if proxy := find_proxy(address):
-            ways[:0] = [
-                _Way((True, at != address), proxy.address, partial(tunnel, proxy, at)) for at in targets
-            ]
-    except Malformed as error:
-        return ways, str(error)
-    return ways, ""
+    proxies, failure = [], DialFailure()
+    for environment in [os.environ | variables, os.environ] if variables else [os.environ]:
+        try:
+            proxies.append(find_proxy(address, environment))
+        except Malformed as error:
+            failure = DialFailure(True, True, text=str(error))
+    tunnels = [
+        _Way((True, at != address), proxy.address, partial(tunnel, proxy, at))
+        for proxy in dict.fromkeys(filter(None, proxies))
+        for at in targets
+    ]
+    return tunnels + ways, failure
 
 
 class StreamDialler(StreamCarrier):
@@ -79,7 +84,6 @@ class StreamDialler(StreamCarrier):
 
     def __init__(self, host: Host, udp: UdpSockets, fallback: TcpFallback) -> None:
         super().__init__(host, udp)
-        self._failure = ""  # Why the latest call that failed did so.
         self._fallback = fallback
         self._calls: dict[Address, _Call] = {}
         self._pauses: dict[Address, tuple[float, float]] = {}  # The end and the length of each.
@@ -87,6 +91,7 @@ class StreamDialler(StreamCarrier):
         self._best_kind: tuple[bool, bool] | None = None
         self._call_timer = host.timer(self._advance_calls)
         fallback.has_route, fallback.on_udp_returned = has_route, self._hand_over
+        fallback.being_dialled = self._calls
         fallback.send_by_udp = lambda datagram, address: udp.send([(datagram, address)], host.drops)
 
     def send(self, outbox: Outbox, now: float) -> Outbox:
@@ -98,7 +103,7 @@ class StreamDialler(StreamCarrier):
         return others
 
     def status(self) -> dict[str, Any]:
-        return super().status() | {"failure": self._failure or None}
+        return super().status() | {"failure": self._fallback.failure.text or None}
 
     def close(self) -> None:
         super().close()
@@ -107,7 +112,7 @@ class StreamDialler(StreamCarrier):
                 sock.close()
 
     def _begin_call(self, address: Address, now: float) -> _Call | None:
-        def found(result: tuple[list[_Way], str], now: float) -> None:
+        def found(result: tuple[list[_Way], DialFailure], now: float) -> None:
             call.ways = sorted(result[0], key=lambda way: way.kind != self._best_kind)
             call.failure = result[1]
             self._call_timer.set(now)
@@ -119,9 +124,9 @@ class StreamDialler(StreamCarrier):
         call = self._calls[address] = _Call()
         self._host.run(
             "streams",
-            partial(_find_ways, address, key),
+            partial(_find_ways, address, key, self._host.streams.proxy_variables),
             found,
-            lambda error, now: found(([], str(error)), now),
+            lambda error, now: found(([], DialFailure(text=str(error))), now),
         )
         self._call_timer.set(now)  # The event loop then turns again at once, and hands the job over.
         return call
@@ -140,7 +145,7 @@ class StreamDialler(StreamCarrier):
                 if not is_connected(sock):
                     continue
             except OSError as error:
-                call.failure = call.failure or _describe(way, error)
+                call.failure = max(call.failure, _describe(way, error))
                 sock.close()
             else:
                 stream = Stream(self._fallback.links.uplink)
@@ -155,10 +160,11 @@ class StreamDialler(StreamCarrier):
         if call.ways and waited_s >= NEXT_WAY_AFTER_S:
             self._connect(call, call.ways.pop(0), now)
         elif waited_s >= CALL_TIMEOUT_S:
-            self._failure = call.failure or "nothing answers"
+            silent = [_describe(way, "") for way in (*call.connecting.values(), *call.opening.values())]
+            failure = max([call.failure, *silent])
             self._end_call(address, now)
             self._pause(address, now)
-            self._fallback.on_dial_ended(address, now)
+            self._fallback.on_dial_failed(address, failure, now)
 
     def _connect(self, call: _Call, way: _Way, now: float) -> None:
         call.begun_at = now
@@ -172,7 +178,7 @@ class StreamDialler(StreamCarrier):
                 call.connecting[sock] = way
                 undo.pop_all()
         except OSError as error:
-            call.failure = call.failure or _describe(way, error)
+            call.failure = max(call.failure, _describe(way, error))
 
     def _pause(self, address: Address, now: float) -> None:
         ended_at, pause_s = self._pauses.pop(address, (now, 0))
@@ -205,8 +211,8 @@ class StreamDialler(StreamCarrier):
         self._closing_at.pop(connection, None)
         if connection.stream.used_at >= connection.began_at:
             self._fallback.on_stream_lost(connection.address)
-        if (call := self._calls.get(connection.address)) and call.opening.pop(connection, None):
-            call.failure = call.failure or why
+        if (call := self._calls.get(connection.address)) and (way := call.opening.pop(connection, None)):
+            call.failure = max(call.failure, _describe(way, why))
 
     def _hand_over(self, now: float) -> None:
         for connection in list(self._routes.values()):
@@ -225,5 +231,12 @@ class StreamDialler(StreamCarrier):
         return False
 
 
-def _describe(way: _Way, error: OSError) -> str:
-    return ("the proxy cannot be reached: " if way.kind[0] else "") + describe_failure(error)
+def _describe(way: _Way, why: OSError | str) -> DialFailure:
+    """`why` is the error of connecting, or what went wrong afterwards, or empty if nothing answered."""
+    from lanternfish.runtime.streams.proxy import PASSWORD_REFUSED, PASSWORD_WANTED
+
+    is_by_proxy = way.kind[0]
+    if isinstance(why, OSError):
+        why = "the proxy cannot be reached: " * is_by_proxy + describe_failure(why)
+    text = why or "nothing answers" + " through the proxy" * is_by_proxy
+    return DialFailure(text in (PASSWORD_WANTED, PASSWORD_REFUSED), *way.kind, text)

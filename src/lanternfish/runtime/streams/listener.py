@@ -22,7 +22,7 @@ from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.streams.carrier import REVIEW_INTERVAL_S, Outbox, StreamCarrier
 from lanternfish.runtime.streams.connection import Codec, Connection
 from lanternfish.runtime.udp import UdpSockets, describe_bind_error
-from lanternfish.system.tcp import abort, congestion_control_of, tune_for_cells
+from lanternfish.system.tcp import abort, congestion_control_of, measure_usage, tune_for_cells
 from lanternfish.wire import Address
 
 log = logging.getLogger(__name__)
@@ -35,6 +35,7 @@ ACCEPTED_AT_ONCE = 16
 # A TLS handshake takes about a millisecond. Connections beyond either rate are closed.
 TLS_HANDSHAKES_PER_S, TLS_HANDSHAKE_BURST = 40, 48
 TLS_UPLINK_FRACTION, TLS_HANDSHAKE_BYTES = 0.05, 1500
+TCP_HANDSHAKE_BYTES = 160  # What opening and resetting a connection cost each way, which the kernel omits.
 
 # A connection is closed unless a link uses it within the first time, and then at least once in the second.
 FIRST_CELL_TIMEOUT_S, STREAM_IDLE_TIMEOUT_S = 10.0, 60.0
@@ -59,9 +60,13 @@ class StreamListener(StreamCarrier):
         self._origins: dict[socket.socket, tuple[Source, str]] = {}  # The subnet and the netblock of each.
         self._handshakes = SharedRation(TLS_HANDSHAKE_BURST)
         self._resume_timer = host.timer(self._resume_accepting)
+        self._lost_host: str | None = None
+        udp.on_address_lost = lambda lost: host.timer(partial(self._move_from, lost), 0)
 
     def listen(self, address: Address) -> None:
         """Raises Refused if the address cannot be had."""
+        if address[0] == self._lost_host:
+            address = "0.0.0.0", address[1]
         family = socket.AF_INET6 if ":" in address[0] else socket.AF_INET
         try:
             sock = socket.create_server(address, family=family, backlog=MAX_SILENT_CONNECTIONS)
@@ -94,6 +99,16 @@ class StreamListener(StreamCarrier):
         super().close()
         for sock in *self._listeners, *self._lobby:
             sock.close()
+
+    def _move_from(self, lost: str, now: float) -> None:
+        """Follows the UDP socket from an address that the machine has lost to all that it has."""
+        self._lost_host = lost
+        for sock in [sock for sock in self._listeners if sock.getsockname()[0] == lost]:
+            address = sock.getsockname()
+            self._unwatch(sock)
+            self._listeners.remove(sock)
+            sock.close()
+            self.listen_when_free(address, now)
 
     def _pause_accepting(self, until: float) -> None:
         for sock in self._listeners:
@@ -148,6 +163,9 @@ class StreamListener(StreamCarrier):
         self._host.drops[why] += 1
         self._unwatch(sock)
         del self._lobby[sock], self._origins[sock]
+        usage = measure_usage(sock)
+        self._udp.received_bytes += TCP_HANDSHAKE_BYTES + (usage.received_bytes if usage else 0)
+        self._udp.sent_bytes += TCP_HANDSHAKE_BYTES + (usage.sent_bytes if usage else 0)
         abort(sock)
 
     def _admit(self, sock: socket.socket, address: Address, now: float) -> None:

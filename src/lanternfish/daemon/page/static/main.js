@@ -64,7 +64,7 @@ function App({ here, ending }) {
       ${node && html`<${Page} key=${here.page + (here.link ?? here.id)} here=${here} node=${node} />`}
     </main>
     <footer>
-      ${joined && !error && !node.unconfirmed && html`<p>${node.relays === null ? t("app.connecting") : `${t("app.connected", { count: node.relays })} ${node.transport === "tcp" ? t("app.overTcp") : t("app.overUdp")}`}</p>`}
+      ${joined && !error && !node.unconfirmed && html`<p>${node.relays === null ? t("app.connecting") : `${t("app.connected", { count: node.relays })} ${node.transport === "tcp" ? t("app.overTcp") : node.transport ? t("app.overUdp") : ""}`}</p>`}
       <p>${t("app.caution")}</p>
     </footer>
     <${NowPlaying} />`;
