@@ -1,17 +1,20 @@
 """The block of the gateway's guide, in a real nginx with the two logs that Debian's configuration has."""
 
+import contextlib
 import json
 import re
 import signal
 import socket
+import ssl
 import subprocess
 import time
-from http.client import HTTPConnection, IncompleteRead
+from http.client import HTTPConnection, HTTPSConnection, IncompleteRead
 from pathlib import Path
 from random import Random
 
 import pytest
 
+from lanternfish.daemon.page.visitors import MAX_REQUESTS_AT_ONCE
 from tests.cli.conftest import free_addresses
 from tests.cli.test_gateway import serve
 
@@ -26,13 +29,18 @@ pytestmark = [pytest.mark.slow, pytest.mark.skipif(not NGINX.exists(), reason="n
 def proxy(tmp_path):
     """Starts nginx before a gateway's URL, and returns a function that sends it a request."""
 
-    def start(url):
+    def start(url, *, tls=False):
+        if tls:
+            make = "openssl req -x509 -newkey rsa:2048 -nodes -keyout key -out cert -subj /CN=gateway -addext"
+            subprocess.run([*make.split(), f"subjectAltName=IP:{host}"], cwd=tmp_path, check=True)
+            contexts.append(ssl.create_default_context(cafile=tmp_path / "cert"))
+        listen = address + " ssl; ssl_certificate cert; ssl_certificate_key key" * tls
         block = re.search(r"(?ms)^( +)location / \{.*?^\1\}", GUIDE.read_text())[0]
         kinds = "client_body", "proxy", "fastcgi", "uwsgi", "scgi"
         (tmp_path / "nginx.conf").write_text(
             "daemon off; master_process off; pid pid; error_log error.log; events {}"
             f" http {{ access_log access.log; {''.join(f'{kind}_temp_path temp;' for kind in kinds)}"
-            f" server {{ listen {address}; {block.replace('http://127.0.0.1:7480/', url)} }} }}"
+            f" server {{ listen {listen}; {block.replace('http://127.0.0.1:7480/', url)} }} }}"
         )
         started.append(subprocess.Popen([NGINX, "-p", tmp_path, "-e", "error.log", "-c", "nginx.conf"]))
         while started[0].poll() is None:
@@ -43,12 +51,16 @@ def proxy(tmp_path):
         pytest.fail("nginx did not start")
 
     def request(method, path, body=None, **headers):
-        connection = HTTPConnection(address, timeout=200)
+        connection = (
+            HTTPSConnection(address, timeout=200, context=contexts[0])
+            if contexts
+            else HTTPConnection(address, timeout=200)
+        )
         headers |= {"Content-Type": "application/json", "Connection": "close"}
         connection.request(method, path, body, headers)
         return connection.getresponse()
 
-    [address], started = free_addresses(1), []
+    [address], started, contexts = free_addresses(1), [], []
     host, port = address.split(":")
     yield start
     for process in started:
@@ -83,3 +95,21 @@ def test_nginx_outlasts_a_seeders_pause_and_logs_no_visit_when_the_gateway_dies(
     with request("GET", f"/content/{link}/1") as refused:
         assert refused.status == 502
     assert [(tmp_path / name).read_text() for name in ("access.log", "error.log")] == ["", ""]
+
+
+def test_over_https_a_visitor_reads_by_the_public_name_and_cannot_claim_other_addresses(
+    reader, archivist, proxy
+):
+    film = Random(1).randbytes(12_000_000)
+    options = "--name=read.example.org", "--visitor-limit=1Mbit"
+    request = proxy(serve(reader, archivist, {"films": {"a.bin": film}}, *options)[1], tls=True)
+    with contextlib.ExitStack() as answers:
+
+        def ask(*what, name="read.example.org", **headers):
+            return answers.enter_context(request(*what, Host=name, **headers))
+
+        path = f"/content/{json.load(ask('POST', '/api/search', '{}'))['result']['collections'][0]['link']}/0"
+        assert ask("GET", path, Range="bytes=300000-599999").read() == film[300_000:600_000]
+        assert ask("GET", path, name="other.example.org").status == 403
+        claims = ({"X-Forwarded-For": f"192.0.2.{n}"} for n in range(MAX_REQUESTS_AT_ONCE + 1))
+        assert [ask("GET", path, **claim).status for claim in claims] == [200] * MAX_REQUESTS_AT_ONCE + [429]
