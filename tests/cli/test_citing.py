@@ -159,8 +159,8 @@ def test_getting_a_lasting_link_reports_only_its_collection_as_saved(reader, arc
     assert [Path(one["path"]).name for one in events if one["event"] == "saved"] == ["maps"]
 
 
-def test_a_piped_link_that_is_broken_just_before_its_path_still_names_one_file(reader, archivist):
+def test_a_piped_link_that_is_broken_just_before_its_path_is_not_taken_for_the_whole(reader, archivist):
     archivist.daemon()
     link = archivist.ask("share", put(archivist.folder / "voices", VOICES))["link"]
-    listed = reader.run("files", "-", "--json", stdin=f"{link}\n/index\n").stdout.splitlines()
-    assert [one["path"] for one in map(json.loads, listed) if one["event"] == "file"] == ["index"]
+    done = reader.run("files", "-", stdin=f"{link}\n/index\n")
+    assert done.returncode and "not clear where this link ends" in done.stderr

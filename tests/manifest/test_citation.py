@@ -110,3 +110,14 @@ def test_only_one_link_is_taken_at_a_time():
     for pair in (first, second), LASTING[:2], (f"{EXACT}/a", f"{EXACT}/b"), (EXACT, LISTED):
         with pytest.raises(ValueError, match="several different links"):
             Citation.find("not {}\nbut {}".format(*pair))
+
+
+@pytest.mark.parametrize(
+    "line", ["2", "Thanks", "P.S. Call me", "2.5 GB", "www.harbour.example", "/Ben", "-1890"]
+)
+@pytest.mark.parametrize("before", ["", "Here it is:\n"])
+def test_the_next_line_is_never_simply_joined_to_an_intact_link(before, line):
+    maps, box = LASTING[0], Citation(EXACT, "box1")
+    for cited, link in (maps, maps), (maps, as_printed_by_0_2(maps)), (box, box), (Citation(EXACT), EXACT):
+        found = readings(f"{before}{link}\n{line}\n")
+        assert cited in found or (not found and (cited == box or line == "/Ben"))

@@ -112,8 +112,6 @@ def _read_tail(target: ShareUri | bytes, tail: str, is_alone: bool) -> list[Cita
         typed = tail.rstrip(".")
         others = [one for one in texts if one.split("/")[:2] != typed.split("/")[:2]]
         texts = [typed, *others] if has_unchecked_name else [typed]
-    elif is_alone and not has_unchecked_name and " " not in tail:
-        texts = texts[-1:]
     readings, faults = list[Citation](), list[ValueError]()
     for text in texts:
         try:

@@ -22,9 +22,9 @@ _BLANK_LINE = re.compile(r"\n.*\n")
 _CLOSING_MARK = re.compile(r'[<>"`]')
 _PUNCTUATION = ".,;:!?()[]'*\u201d\u2019\u00bb"
 _FRAGMENT = re.compile(r"[\w.~/%#-]+")
-_WORD = re.compile(r"-*|[^\W_]+(-[^\W\d_]+)*")  # What may as well be prose.
 _UNFINISHED = re.compile(r"(%[0-9A-Fa-f]?|#)\Z")
-_SURELY_NO_WORD = re.compile(r"\A/.|%[0-9A-F]{2}")
+_ESCAPE = re.compile("%[0-9A-F]{2}")
+_PATH = re.compile("/.")
 
 
 def names_checksum(names: str) -> bytes:
@@ -60,12 +60,11 @@ def readings_of(tail: str, *, begins_with_listed_name: bool = False) -> list[str
             break
         if not _FRAGMENT.fullmatch(word or following) or not (names or word.startswith(("/", "#"))):
             break
-        if not (_UNFINISHED.search(names) or _SURELY_NO_WORD.search(word)):
-            is_line_break = "\n" in gap or "\r" in gap
-            if not (is_line_break or (begins_with_listed_name and names.count("/") <= 1)):
+        if not (_UNFINISHED.search(names) or _ESCAPE.search(word)):  # Anything else may as well be prose.
+            is_in_name = begins_with_listed_name and names.count("/") <= 1
+            if not ("\n" in gap or "\r" in gap or is_in_name or _PATH.match(word)):
                 break
-            if not is_line_break or _WORD.fullmatch(word):
-                readings.append(_trimmed(names))
+            readings.append(_trimmed(names))
         names += following
     return [*readings, _trimmed(names)]
 
