@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from lanternfish.store import LOCAL_DISK
+from tests.client.test_hung_disks import hang  # noqa: F401
 from tests.client.test_risk import counted
 from tests.open_bugs import open_bug
 from tests.store.rig import put
@@ -102,3 +103,23 @@ def test_a_file_that_gives_read_errors_is_not_called_damaged(world, owner, reade
     assert "tape has given read errors" in owner.call("summary", id=shared["id"])["notice"]
     messages = [one["message"] for one in owner.events if one["event"] == "damaged"]
     assert messages and not any("damaged" in message for message in messages)
+
+
+@pytest.mark.parametrize("kind", ["get", "mirror"])
+def test_a_copy_with_an_emptied_file_counts_in_neither_home(world, owner, reader, kind):
+    published = owner.do("publish", paths=[str(put(owner.folder / "voices", FILES))], title="Harbour")
+    link = owner.client.choices.published_edition.listings[0].link
+    terms = {"link": link, "seed": True} if kind == "get" else {"link": published["link"]}
+    id = reader.do(kind, to=str(reader.folder / "copies"), **terms)["id"]
+    next(reader.folder.glob("copies/**/voices/tape")).write_bytes(b"")
+    world.sim.run(60)
+    assert counted(world, owner, published["id"]) == counted(world, reader, id) == (1, True)
+
+
+@open_bug("emptied_or_hung_copy_counts_as_whole")
+def test_a_share_whose_disk_hangs_is_no_copy(world, owner, reader, hang):  # noqa: F811
+    owner.do("share", path=str(put(owner.folder / "nas/voices", FILES)))
+    id = reader.do("share", path=str(put(reader.folder / "voices", FILES)))["id"]
+    hang()
+    world.sim.run(100)
+    assert counted(world, reader, id) == (1, True)

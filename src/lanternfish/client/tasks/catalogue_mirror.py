@@ -26,6 +26,7 @@ from lanternfish.client.events import (
 from lanternfish.client.task import close_on_exit
 from lanternfish.client.tasks.curator import MirrorCurator, SharedCopyFinder
 from lanternfish.client.tasks.fetching import AwaitableDownload, event_for_disk_error
+from lanternfish.client.tasks.saved_copy import find_gone_and_resized
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, CatalogueSubscriber
 from lanternfish.client.tasks.unstored_edition import UnstoredEditionReader
 from lanternfish.crypto import derive_key
@@ -403,29 +404,27 @@ class CatalogueMirror:
                 # A failure wastes only disk space, and the next start tries again.
                 record = partial(self._record_copy, uri, path, is_latest=uri not in self._earlier)
                 host.run(self._deduplication_queue, record, no_op_callback, no_op_callback)
-                copy, looked_at = (
-                    LocalCollection(path, download.manifest, range(len(download.manifest.files))),
-                    0,
-                )
+                copy = LocalCollection(path, download.manifest, range(len(download.manifest.files)))
+                looked_at, wrong_sized = 0, set[int]()
                 while not await fetching.news.wait_until(
                     lambda: download.closed or not download.saved, COPY_PRESENCE_CHECK_INTERVAL_S
                 ):
                     count = min(len(copy.files), 1 + MAX_FILES_PER_PRESENCE_CHECK // max(1, len(self.saved)))
-                    files = range(looked_at, looked_at := looked_at + count)
-                    if not await host.await_blocking_job(
-                        self.job_queue, partial(self._has_files, copy, files)
-                    ):
+                    files = [(looked_at + step) % len(copy.files) for step in range(count)]
+                    looked_at += count
+                    look = partial(find_gone_and_resized, self._disk, copy, files)
+                    gone, resized = await host.await_blocking_job(self.job_queue, look)
+                    if gone:
                         return False  # Some of the copy has been deleted, or its disk has gone.
+                    wrong_sized = wrong_sized.difference(files).union(resized)
+                    if download.seeding:
+                        download.seeding.note_lost_files(bool(wrong_sized))
                 del self.saved[uri], self.stores[uri]
                 self._unchecked.add(uri)
                 await fetching.news.wait_until(lambda: download.closed or download.saved or is_incomplete())
                 self._unchecked.discard(uri)
                 await fetching.news.wait_until(lambda: download.closed or download.saved)
             return download.closed
-
-    def _has_files(self, copy: LocalCollection, files: range) -> bool:
-        """Looks for some of a copy's files, whose numbers wrap around. This blocks."""
-        return all(self._disk.stat(copy.path_of(file % len(copy.files))) for file in files)
 
     def _record_copy(self, uri: ShareUri, path: Path, *, is_latest: bool) -> None:
         """Notes a saved copy, after hard-linking the files that its edition has not changed. This blocks."""

@@ -343,7 +343,10 @@ class DownloadTask(TransferTask):
         if not self._copy.has_looked:  # Only `Client.wait_for_ledgers` waits for a check.
             self.client.news.notify()
         if self.download and self.download.seeding:
-            self.download.seeding.note_lost_files(self._copy.found.is_gone or bool(self.deletions))
+            found = self._copy.found
+            self.download.seeding.note_lost_files(
+                found.is_gone or found.has_resized_file or bool(self.deletions)
+            )
         if before.real_paths != self._copy.found.real_paths:
             self.client.agenda.reconsider(self)
             self.client.schedule_reconcile()

@@ -2,14 +2,14 @@
 
 import contextlib
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 from lanternfish.host import Host, PathQueue
 from lanternfish.manifest import shown
-from lanternfish.store import LOCAL_DISK, PartialCopySize, partial_copy_size
+from lanternfish.store import LOCAL_DISK, Disk, PartialCopySize, partial_copy_size
 from lanternfish.store.saved import DownloadRecord, LocalCollection
 
 # The interval between checks that a saved download is still there. It is lengthened for each transfer, which
@@ -46,6 +46,7 @@ class SavedCopy(NamedTuple):
     files_counted: int = 0  # By this check. It is 0 if `deletions` is an earlier one's.
     # The collection's resolved path, followed by its new path if it has moved since.
     real_paths: tuple[str, ...] = ()
+    has_resized_file: bool = False
 
 
 class SavedCopyWatcher:
@@ -122,14 +123,27 @@ def _look(
         is_due = is_back or len(marks) + MANIFEST_COST_FILES <= allowed
         if is_due and (manifest := DownloadRecord(LOCAL_DISK, staging, None).manifest()):
             files = [file for file, mark in enumerate(marks[: len(manifest.files)]) if mark]
-            return SavedCopy(
-                False, _deletions(LocalCollection(Path(saved), manifest, files)), len(files), paths
-            )
-    return SavedCopy(False, before.deletions, 0, paths)
+            copy = LocalCollection(Path(saved), manifest, files)
+            gone, resized = find_gone_and_resized(LOCAL_DISK, copy, files)
+            return SavedCopy(False, _deletions(copy, gone), len(files), paths, bool(resized))
+    return SavedCopy(False, before.deletions, 0, paths, before.has_resized_file)
 
 
-def _deletions(copy: LocalCollection) -> Deletions | None:
-    if not (gone := [file for file in copy.files if not LOCAL_DISK.stat(copy.path_of(file))]):
+def find_gone_and_resized(
+    disk: Disk, copy: LocalCollection, files: Iterable[int]
+) -> tuple[list[int], list[int]]:
+    """Returns those of the files that are missing, and those that have the wrong size. This blocks."""
+    gone, resized = [], []
+    for file in files:
+        if not (entry := disk.stat(copy.path_of(file))):
+            gone.append(file)
+        elif entry.size != copy.manifest.files[file].size:
+            resized.append(file)
+    return gone, resized
+
+
+def _deletions(copy: LocalCollection, gone: list[int]) -> Deletions | None:
+    if not gone:
         return None
     rest = partial_copy_size(copy.manifest, {*copy.files}.difference(gone))
     return Deletions(len(gone), copy.path_of(gone[0]), rest)
