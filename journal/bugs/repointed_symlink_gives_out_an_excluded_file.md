@@ -1,6 +1,6 @@
 # A folder lost its exclusions and part of its baseline when its symbolic link led to a new disk
 
-**Found by.** An independent tester of the operator's tools, in two scenes.
+**Found by.** An independent tester of the operator's tools, in three scenes, one of them with `catalogue publish`.
 
 **How it showed.** A service's unchanged `share --all-new-files` gave out an excluded file. `verify` called the folder intact,
 although it had lost a file that was shared after the last check.

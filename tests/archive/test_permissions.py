@@ -12,6 +12,7 @@ from lanternfish.library.library import Library
 from lanternfish.runtime import Home
 from tests.archive.plans import EVERYTHING, plan_of
 from tests.archive.test_every_disk_operation import ONE, get, verify
+from tests.open_bugs import open_bug
 from tests.store.rig import linux_only, put, rot
 
 pytestmark = linux_only
@@ -21,7 +22,9 @@ PROGRAM = """
 import os, sys
 from pathlib import Path
 from lanternfish.library.library import Library
+from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Home
+from lanternfish.store import staging_folder_name
 from tests.archive.plans import plan_of
 from tests.archive.test_every_disk_operation import verify
 from tests.library.rig import share
@@ -29,6 +32,8 @@ from tests.store.rig import rot
 
 maps, library = Path(sys.argv[1], "holdings/maps"), Library(Home(Path(sys.argv[1], "home")))
 share(library, maps)
+[issued] = library.database.choices.issued_links_of_path(str(maps))
+scratch = maps.parent / f".lanternfish/repair-{staging_folder_name(ShareUri.parse(issued.link))}"
 exec(sys.argv[2])
 try:
     print(verify(library, maps, confirm=(plan_of(library, maps)["code"],)))
@@ -45,6 +50,11 @@ except PermissionError:
         ("rot(maps / 'kept'); maps.parent.chmod(0o555)", "True"),
         ("rot(maps / 'kept'); (maps.parent / '.lanternfish').mkdir(0o555)", "True"),
         ("(maps / 'lost+found').mkdir(0); library = Library(Home(maps.parent / 'unshared'))", "True"),
+        pytest.param(
+            "rot(maps / 'kept'); scratch.mkdir(0, parents=True)",
+            "True",
+            marks=open_bug("colleagues_failed_repair_blocks_every_other"),
+        ),
     ],
 )
 def test_only_the_permissions_of_the_collection_itself_stop_a_check(tmp_path, change, outcome):
