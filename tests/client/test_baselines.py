@@ -9,8 +9,9 @@ from msgspec.structs import replace
 
 from lanternfish.client.tasks.fixity_check import FixityCheck
 from lanternfish.library import links
+from lanternfish.library.damage import hashes_of_latest_link
 from lanternfish.library.library import Library
-from lanternfish.library.requests import FixityCheckOptions, RemoveTransfer, ShareRequest
+from lanternfish.library.requests import ExcludeFiles, FixityCheckOptions, RemoveTransfer, ShareRequest
 from lanternfish.runtime import Home
 from tests.client.test_reconciling import voices  # noqa: F401
 from tests.client.test_saved_downloads import checked, folder, get, later_edition  # noqa: F401
@@ -230,6 +231,7 @@ def test_a_published_collection_takes_its_record_along_when_it_moves(owner, pers
     owner.do("publish", paths=[str(old)], title="Harbour")
     assert not (was_checked and unsound(old))
     (new := put(old.parent.rename(owner.folder / "new") / "tapes", {"a": b"a"})).joinpath("b").unlink()
+    assert not (was_checked and unsound(new))  # Nothing connects the two places yet.
     owner.do("publish", paths=[str(new)], unattended=not person)
     notice = owner.call("summary", id="Harbour")["notice"] or ""
     assert ("a (edited), b (removed)" in notice, unsound(new)) == (person, [] if person else ["a", "b"])
@@ -255,7 +257,42 @@ def test_a_folder_keeps_its_record_and_exclusions_when_its_symbolic_link_leads_t
     assert shelf.unsound() == ["photo"]
 
 
-def test_a_mirrors_earlier_edition_is_repaired_from_the_current_link(owner, reader):
+@linux_only
+def test_another_folder_behind_the_same_symbolic_link_gets_only_the_exclusions(tmp_path):
+    shelf = Shelf(tmp_path)
+    (current := tmp_path / "current").symlink_to(shelf.path)
+    shelf.path = current
+    shelf.share(hidden=True, exclude=("notes",))
+    current.unlink()
+    current.symlink_to(other := put(tmp_path / "other", {".env": b"secret", "notes": b"n", "map": b"map"}))
+    shelf.share()
+    assert [*hashes_of_latest_link(shelf.library.database, shelf.library.database.choices, str(other))] == [
+        "map"
+    ]
+    assert not shelf.unsound()
+
+
+@linux_only
+def test_a_subfolders_exclusion_follows_a_symbolic_link_too(tmp_path):
+    shelf = Shelf(tmp_path)
+    (current := tmp_path / "current").symlink_to(old := put(shelf.path, {"inner/names": b"names"}))
+    shelf.path = current
+    shelf.library.exclude_files(ExcludeFiles(str(current / "inner"), ["names"]))
+    shelf.share()
+    current.unlink()
+    current.symlink_to(new := old.rename(tmp_path / "new"))
+    shelf.share()
+    assert "inner/names" not in hashes_of_latest_link(
+        shelf.library.database, shelf.library.database.choices, str(new)
+    )
+
+
+def test_a_mirrors_earlier_edition_is_repaired_from_the_current_link(owner, reader, monkeypatch):
+    def stat(path, *, real=os.stat, **options):
+        if "lost+found/" in str(path):
+            raise PermissionError(13, "Permission denied")
+        return real(path, **options)
+
     for notes in b"teh harbour", b"the old harbour":
         put(voices := owner.folder / "voices", {"tape": b"tape", "notes": notes})
         catalogue = owner.do("publish", paths=[str(voices)], title="Harbour")["link"]
@@ -263,5 +300,7 @@ def test_a_mirrors_earlier_edition_is_repaired_from_the_current_link(owner, read
         reader.call("remove", id=id)
     [earlier] = (one.parent for one in mirror.glob("*/voices/notes") if one.read_bytes() != notes)
     rot(earlier / "tape")
+    (mirror / "lost+found").mkdir()
+    monkeypatch.setattr(os, "stat", stat)
     reader.stream("inspect", path=str(earlier), patience=30)
     assert (earlier / "tape").read_bytes() == b"tape"

@@ -12,6 +12,7 @@ from lanternfish.library.records import SINGLE_ROW_KEY, hashed_record_key
 from lanternfish.library.requests import CollectionDescription
 from lanternfish.runtime import Refused
 from tests.client.test_reconciling import confirm, settle
+from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 INTERVIEWS = {"1.wav": b"first voice", "2.wav": b"second voice", "3.wav": b"third voice"}
@@ -318,3 +319,21 @@ def test_one_common_name_does_not_revive_a_collection_that_was_taken_down(owner,
     put(top / "box-1", {"1.wav": b"a ship's bell", "ship.tif": b"a ship"})
     with pytest.raises(Refused, match="its files are different"):
         publish(owner, top, all_new_files=True)
+
+
+def test_a_file_from_another_collection_withdraws_none_of_a_folders_own(owner, top):
+    put(top, {"box-1/consent.tif": b"private"})
+    owner.call("exclude", path=str(top / "box-1"), exclude=["*.tif"])
+    (top / "box-1/3.wav").rename(top / "box-2/3.wav")
+    publish(owner, top, all_new_files=True)
+    assert settle(owner) == {*INTERVIEWS, *MAPS}
+
+
+@open_bug("split_by_copying_gives_out_an_excluded_file")
+def test_a_copy_of_an_unchanged_collection_gets_its_exclusions(owner, top):
+    put(top, {"box-1/names.csv": b"private"})
+    owner.call("exclude", path=str(top / "box-1"), exclude=["names.csv"])
+    publish(owner, top, all_new_files=True)
+    shutil.copytree(top / "box-1", top / "copy")
+    publish(owner, top, all_new_files=True)
+    assert "names.csv" not in settle(owner)

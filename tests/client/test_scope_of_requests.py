@@ -144,6 +144,23 @@ def test_a_restored_home_names_the_later_collection_that_keep_would_drop(owner, 
     assert words in text and words in owner.call("summary", id="Harbour")["notice"]
 
 
+def answer_both_questions(owner, **terms):
+    asked = owner.call("preview_edition", **terms)
+    assert "after the backup" in asked["match_question"]["text"]
+    owner.do("publish", **terms, confirm=f"{asked['match_question']['code']}-{asked['question']['code']}")
+
+
+def test_a_later_collection_keeps_its_exclusion_although_it_has_moved_since_the_restore(owner, voices, maps):
+    backup = back_up(owner)
+    letters = put(owner.folder / "old/letters", {"letter": b"letter", "senders": b"senders"})
+    terms = {"keep": True, "paths": [str(letters)], "public": True, "all_new_files": True}
+    owner.do("publish", **terms, exclude=["senders"])
+    restore(owner, backup)
+    moved = letters.parent.rename(owner.folder / "new") / "letters"
+    answer_both_questions(owner, keep=True, paths=[str(moved)], public=True)
+    assert settle(owner) & {"letter", "senders"} == {"letter"}
+
+
 def test_a_restored_home_gives_no_later_collections_lasting_link_to_another(owner, voices, maps):
     def cited():
         return {one["lasting_name"]: one["link"] for one in owner.call("search")["collections"]}
@@ -158,7 +175,7 @@ def test_a_restored_home_gives_no_later_collections_lasting_link_to_another(owne
     before = cited()
     restore(owner, backup)
     again = {"keep": True, "paths": [early, late], "public": True}
-    owner.do("publish", **again, confirm=question(owner, "publish", **again)[1])
+    answer_both_questions(owner, **again)
     assert cited() == before and before.keys() >= {"photos", "2~photos", "charts"}
 
 

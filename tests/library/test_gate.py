@@ -136,3 +136,10 @@ def test_an_exclusion_that_is_lifted_after_a_move_is_lifted_for_visitors_too(own
     confirm(owner, "publish", **terms, lift_exclusions=True)
     [link] = listed(owner, room := ReadingRoom(owner.api, owner.client))
     assert len(owner.run(room.fetch_manifest(link)).files) == 2
+
+
+def test_excluding_a_downloads_drafts_leaves_the_identical_final_copies(owner, reader):
+    put(owner.folder / "papers", {"drafts/minutes.txt": FILES["minutes.txt"]})
+    reader.do("get", link=publish(owner)[1], to=str(reader.folder / "copies"))
+    reader.do("share", path=str(reader.folder / "copies/papers"), exclude=["drafts"])
+    assert served(reader) == {*FILES}

@@ -83,9 +83,17 @@ def other_mirrored_editions(copy: LocalCollection) -> list[Manifest]:
     """Returns what a mirror keeps under the same name as one of its copies, the latest first."""
     if (own := copy.path.parent) != mirrored_copy_folder(copy.manifest.uri, own.parent):
         return []
-    places = (one / copy.path.name for one in own.parent.iterdir() if one != own and one.is_dir())
-    found = filter(None, map(download_saved_at_path, filter(Path.exists, places)))
-    return [one.manifest for one in sorted(found, key=lambda one: -one.path.parent.stat().st_mtime_ns)]
+    found = []
+    with contextlib.suppress(OSError):
+        for place in own.parent.iterdir():
+            with contextlib.suppress(OSError):  # It may be another account's.
+                if (
+                    place != own
+                    and _COPY_NAME.fullmatch(place.name)
+                    and (other := download_saved_at_path(place / copy.path.name))
+                ):
+                    found.append((place.stat().st_mtime_ns, other.manifest))
+    return [manifest for _, manifest in sorted(found, key=lambda one: -one[0])]
 
 
 def was_deleted_by_mirror(disk: Disk, path: Path) -> bool:

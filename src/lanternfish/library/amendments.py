@@ -61,7 +61,7 @@ def propose(
 
     `replaced` has the files of the edition or link that a person is replacing, and is None for a script.
     `confirmed` names the files in doubt that their owner has called edits, in answer to that question.
-    A path that has no baseline yet begins with that of the `origin` from which its collection has moved.
+    A collection brings along the baseline of the `origin` from which it has moved.
     """
     amendments, now = load_amendments(database, path), files_of(found.manifest)
     downloaded = files_of(download.manifest, download.files) if download else {}
@@ -69,11 +69,14 @@ def propose(
     if download:
         amendments = [one.without_downloaded_files() for one in amendments]
     linked = amended(downloaded, outstanding(amendments, None)) | downloaded
-    expected, inherited = _checked_files(database, found.path, amendments, download) or linked, {}
-    if origin and origin.root and not expected:
+    expected = own = _checked_files(database, found.path, amendments, download) or linked
+    inherited: Files = {}
+    if origin and origin.root and not download:
         history = load_amendments(database, origin)
         checked = _checked_files(database, Path(origin.root), history, None)
-        expected = inherited = checked or amended({}, outstanding(history, None))
+        inherited = checked or amended({}, outstanding(history, None))
+        # What was published from this path before was another collection, or is outdated.
+        expected = inherited if any(one.listed for one in path.links) else own | inherited
     differing = {name for name in expected if now.get(name) != expected[name]}
     omitted = {name for name in differing - now.keys() if name and rules.omits_path(tuple(name.split("/")))}
     differing -= {name for name in omitted if _may_exist(found.path, name)}
@@ -98,7 +101,10 @@ def propose(
             f" {'downloaded' if doubted <= downloaded.keys() else 'recorded'}, and may be damaged: {listed}."
             " Restore them with `lanternfish verify`, or keep the changes with its --accept."
         )
-    amendment = Amendment("", accepted, added, bool(download), frozenset(added.keys() & downloaded))
+    displaced = (name for name in own if own[name] != expected.get(name))
+    amendment = Amendment(
+        "", sorted({*accepted, *displaced}), added, bool(download), frozenset(added.keys() & downloaded)
+    )
     return Proposal(amendment, remarks, bool(omitted or doubted))
 
 

@@ -45,10 +45,20 @@ def find_excluded_copied_files(
     return found
 
 
-def newly_excluded_contents(choices: LibrarySnapshot, root: str, files: set[CopiedFile]) -> set[ContentId]:
-    """These count as having been given out, since nothing records whether a copy was ever seeded."""
+def newly_excluded_contents(
+    choices: LibrarySnapshot, root: str, files: set[CopiedFile], selection: FileSelection
+) -> set[ContentId]:
+    """These count as having been given out, since nothing records whether a copy was ever seeded.
+
+    As in `find_withdrawals`, content that the request keeps under another name is not withdrawn.
+    """
     known = path.copied if (path := choices.paths.get(hashed_record_key(root))) else ()
-    return {file.content for file in files.difference(known) if file.content}
+    contents = {file.content for file in files.difference(known) if file.content}
+    sizes = {*map(size_of, contents)}
+    alike = ((parts, stat) for parts, stat in selection.files.items() if stat.size in sizes)
+    return contents.difference(
+        read_content(join_manifest_path(Path(root), *parts), stat) for parts, stat in alike
+    )
 
 
 def record_copied_files(draft: LibrarySnapshot, found: Mapping[str, set[CopiedFile]]) -> None:

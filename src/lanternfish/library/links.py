@@ -267,11 +267,12 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
 def _collection_continued_by(
     choices: LibrarySnapshot, transfer: Transfer, path: str
 ) -> PublishedCollection | None:
-    """Returns the published collection that has moved to a path which has had no link."""
+    """Returns the published collection that has just moved to a path."""
     key, edition = (transfer.predecessors or {}).get(path), choices.published_edition
-    if not (key and edition) or choices.issued_links_of_path(transfer.roots[path]):
+    if not (key and edition):
         return None
-    return next((one for one in (*edition.listings, *(edition.retired or ())) if one.key == key), None)
+    known = *edition.listings, *(edition.retired or ())
+    return next((one for one in known if one.key == key and one.root != transfer.roots[path]), None)
 
 
 def _files_replaced_by(

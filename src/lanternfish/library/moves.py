@@ -1,5 +1,7 @@
 """Connects a request's paths with records that were stored under another path. Every function here blocks."""
 
+import contextlib
+import dataclasses
 import os
 from collections.abc import Collection, Mapping
 from pathlib import Path
@@ -10,7 +12,7 @@ from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
 from lanternfish.library.exclusion_rules import combine_rules_strictly
 from lanternfish.library.records import SharedPathRecord, hashed_record_key
-from lanternfish.store import LOCAL_DISK
+from lanternfish.store import LOCAL_DISK, join_manifest_path
 
 
 def follow_moves(database: Database, roots: Mapping[str, str]) -> None:
@@ -19,6 +21,9 @@ def follow_moves(database: Database, roots: Mapping[str, str]) -> None:
     `roots` has the real path of each path in a request. Accessing a disk may hang, so only the recorded
     paths above, at or inside these are examined, and those to which one of them used to lead.
     """
+    # Imported here, so that downloads start faster.
+    from lanternfish.library.succession import patterns_leaving
+
     choices = database.read_snapshot()
     aliases = choices.roots_by_alias()
     targets = {aliases[path]: root for path, root in roots.items() if aliases.get(path, root) != root}
@@ -28,15 +33,38 @@ def follow_moves(database: Database, roots: Mapping[str, str]) -> None:
             continue
         place = targets.get(old) or roots.get(old) or str(LOCAL_DISK.resolve(Path(old)))
         if place not in (path.root, path.moved_to):
+            if old in targets:  # Hidden files go out only from a place for which they were asked.
+                kept = path if _has_moved_to(database, path, Path(place)) else SharedPathRecord()
+                patterns = tuple(sorted({*patterns_leaving(choices, old, place)})) or None
+                path = replace(kept, rules=dataclasses.replace(path.rules, hidden=None, exclude=patterns))
             with database.transaction() as draft:
                 new = draft.paths.get(hashed_record_key(place), replace(path, waived=(), aliases=()))
-                rules = new.rules and combine_rules_strictly(
-                    new.with_root_path(place).rules or new.rules, path.rules
+                rules = (
+                    new.rules
+                    and path.rules
+                    and combine_rules_strictly(new.with_root_path(place).rules or new.rules, path.rules)
                 )
                 draft.paths[hashed_record_key(place)] = replace(
                     new, root=place, rules=rules, proposal=None, moved_to=None
                 )
                 draft.paths[key] = replace(draft.paths[key], moved_to=place)
+
+
+def record_before_move(database: Database, alias: Path) -> SharedPathRecord:
+    """Returns the record of the place to which a path used to lead, if the collection has come from there."""
+    choices = database.choices
+    path = choices.paths.get(hashed_record_key(choices.roots_by_alias().get(str(alias), alias)))
+    return path if path and _has_moved_to(database, path, alias) else SharedPathRecord()
+
+
+def _has_moved_to(database: Database, path: SharedPathRecord, place: Path) -> bool:
+    """Whether a place has a file with the name and size of one in a path's latest link."""
+    document = path.links[0].document if path.links else path.removed_document
+    for name, file in database.file_hashes_of_link(document).items() if document else ():
+        with contextlib.suppress(OSError):
+            if join_manifest_path(place, *filter(None, name.split("/"))).stat().st_size == file.size:
+                return True
+    return False
 
 
 def note_aliases(draft: LibrarySnapshot, roots: Mapping[str, str]) -> None:

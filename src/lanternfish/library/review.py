@@ -199,7 +199,7 @@ def review_files_to_share(
         root: find_excluded_copied_files(draft, root, one.selection) for root, one in selections.items()
     }
     for root, files in copied_files.items():
-        if files and (contents := newly_excluded_contents(before, root, files)):
+        if files and (contents := newly_excluded_contents(before, root, files, selections[root].selection)):
             withdrawn.setdefault(root, set()).update(contents)
     requests = [draft.transfers[id].request for id in {*transfers.values()}]
     publication = next((one for one in requests if isinstance(one, PublishCatalogueRequest)), None)

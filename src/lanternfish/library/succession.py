@@ -81,6 +81,8 @@ def match_folders(
     matcher.match_by_path(known.listed, is_retired=False)
     matcher.match_by_name(known.listed)
     matcher.match_by_path(known.retired[::-1], is_retired=True)
+    # A restored home knows its later collections only by their places, which may be on a former disk.
+    matcher.match_by_name(unread := [one for one in known.retired if one.id and not one.link])
     matcher.hand_entries_to_twins(known.listed)
     sources = matcher.find_sources()
     # A takedown is remembered by path, and would miss a collection that has since taken another's place.
@@ -90,6 +92,11 @@ def match_folders(
         f"{shown(path)} would be listed, although you left that collection out as {shown(one.path)}."
         for path, one in sorted(matcher.matches.items())
         if one.key in unwanted and path in places and path != one.path
+    )
+    doubts += tuple(
+        f"{shown(path)} would count as the collection listed from {shown(one.path)} after the backup."
+        for path, one in sorted(matcher.matches.items())
+        if one in unread
     )
     return known._replace(predecessors=matcher.matches, doubts=doubts, sources=sources)
 
@@ -266,6 +273,11 @@ def rules_that_follow(
     def stored(root: str) -> FileSelectionRules:
         return choices.paths.get(hashed_record_key(root), SharedPathRecord()).rules or KEEP_STORED_RULES
 
+    def files_of(one: PublishedCollection) -> HashesByPath:
+        return (
+            database.file_hashes_of_link(document) if (document := choices.document_of_listing(one)) else {}
+        )
+
     added, occupied = {}, {one.root for one in succession.listed}
     for path, (root, files, _) in folders.items():
         before = succession.predecessors.get(path)
@@ -273,10 +285,15 @@ def rules_that_follow(
         origins = succession.sources.get(path, []) + ([before] if before and has_moved else [])
         patterns = set[str]()
         for origin in origins:
-            patterns |= (leaving := {*_patterns_leaving(choices, origin.root, root)})
-            if leaving and (document := choices.document_of_listing(origin)):
-                for old, new in find_shifts(database.file_hashes_of_link(document), files):
-                    patterns.update(one for pattern in leaving for one in _shifted(pattern, old, new))
+            leaving = {*patterns_leaving(choices, origin.root, root)}
+            shifts = find_shifts(files_of(origin), files) if leaving else ()
+            leaving |= {one for shift in shifts for pattern in leaving for one in _shifted(pattern, *shift)}
+            if leaving and before and origin is not before:
+                # Another collection's exclusions concern only the files that have just arrived.
+                rules, own = FileSelectionRules(exclude=tuple(leaving)), files_of(before)
+                names = {"/".join(parts) for parts in files if rules.excludes(parts)} - own.keys()
+                leaving = {ROOT_ANCHORED_PATTERN_PREFIX + glob.escape(name) for name in names}
+            patterns |= leaving
         patterns -= choices.own_exclusion_patterns(root)
         is_strangers = has_moved and not stored(before.root).hidden if before else root in occupied
         hidden = False if is_strangers and stored(root).hidden else None
@@ -285,7 +302,7 @@ def rules_that_follow(
     return added
 
 
-def _patterns_leaving(choices: LibrarySnapshot, origin: str, root: str) -> Iterator[str]:
+def patterns_leaving(choices: LibrarySnapshot, origin: str, root: str) -> Iterator[str]:
     """Yields a folder's exclusions for its new place, with those of the folders inside and above it."""
     yield from choices.own_exclusion_patterns(origin)
     for other in choices.related_paths(origin):

@@ -62,7 +62,8 @@ from lanternfish.library.issued_links import (
     latest_links_overlapping,
 )
 from lanternfish.library.library import Library
-from lanternfish.library.records import SharedPathRecord, hashed_record_key
+from lanternfish.library.moves import record_before_move
+from lanternfish.library.records import hashed_record_key
 from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.manifest import Manifest, shown
 from lanternfish.store import (
@@ -147,9 +148,8 @@ class FixityCheck:
         self._rules = rules
         saved, known = self._saved_download(), self._library.database.choices.paths
         # A folder that was moved, and replaced by a symbolic link, keeps its record until it is shared again.
-        former = self._library.database.choices.roots_by_alias().get(str(path), path)
-        records = (known.get(hashed_record_key(name)) for name in (*reversed(names_of(path)), former))
-        record = next(filter(None, records), SharedPathRecord())
+        records = (known.get(hashed_record_key(name)) for name in reversed(names_of(path)))
+        record = next(filter(None, records), None) or record_before_move(self._library.database, path)
         amendments, issued = load_amendments(self._library.database, record), record.links
         # A link says nothing about the present files if a download or a removed share has come since.
         is_outdated = record.removed_document or (saved and issued and issued[0].download != _link_of(saved))
