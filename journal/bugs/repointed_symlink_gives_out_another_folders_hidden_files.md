@@ -6,7 +6,7 @@
 
 **Cause.** [An earlier fix](repointed_symlink_gives_out_an_excluded_file.md) copied the whole record at any repointing.
 
-**Fix.** Exclusions always follow, and `--hidden` never. The links and the baseline follow only if the new place has one of the
+**Fix.** Exclusions always follow, and `--hidden` never. The baseline follows only if the new place has one of the
 files.
 
 **Test.** `test_another_folder_behind_the_same_symbolic_link_gets_only_the_exclusions` in `tests/client/test_baselines.py`.

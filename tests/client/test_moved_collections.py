@@ -12,7 +12,6 @@ from lanternfish.library.records import SINGLE_ROW_KEY, hashed_record_key
 from lanternfish.library.requests import CollectionDescription
 from lanternfish.runtime import Refused
 from tests.client.test_reconciling import confirm, settle
-from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 INTERVIEWS = {"1.wav": b"first voice", "2.wav": b"second voice", "3.wav": b"third voice"}
@@ -329,7 +328,6 @@ def test_a_file_from_another_collection_withdraws_none_of_a_folders_own(owner, t
     assert settle(owner) == {*INTERVIEWS, *MAPS}
 
 
-@open_bug("split_by_copying_gives_out_an_excluded_file")
 def test_a_copy_of_an_unchanged_collection_gets_its_exclusions(owner, top):
     put(top, {"box-1/names.csv": b"private"})
     owner.call("exclude", path=str(top / "box-1"), exclude=["names.csv"])
@@ -337,3 +335,9 @@ def test_a_copy_of_an_unchanged_collection_gets_its_exclusions(owner, top):
     shutil.copytree(top / "box-1", top / "copy")
     publish(owner, top, all_new_files=True)
     assert "names.csv" not in settle(owner)
+
+
+def test_a_takedown_by_a_former_path_is_refused_while_new_folders_come_in(owner, top):
+    publish(owner, top, without=[str(top / "box-1")])
+    with pytest.raises(Refused, match="cannot be left out"):
+        publish(owner, top.rename(owner.folder / "new"), without=[str(top / "box-1")], all_new_files=True)

@@ -88,6 +88,35 @@ def has_any_of(hashes: HashesByPath, folder: Folder) -> bool:
     )
 
 
+def find_copied_parts(
+    collections: Mapping[str, HashesByPath], sought: Iterable[str], folders: Mapping[str, Folder]
+) -> Iterator[tuple[str, str]]:
+    """Yields each path with each `sought` collection from which it has a file that no other has."""
+    holders = Counter(
+        one for hashes in collections.values() for one in {file.piece_hashes for file in hashes.values()}
+    )
+    own = {
+        (*_stamp(name, file)[:2], key): file
+        for key in sought
+        for name, file in collections[key].items()
+        if file.size and holders[file.piece_hashes] == 1
+    }
+    keys = defaultdict[tuple[str, int], list[str]](list)
+    for name, size, key in own:
+        keys[name, size].append(key)
+    for path, (root, files, _) in folders.items():
+        tried, found = Counter[str](), set[str]()
+        for parts, stat in files.items():
+            trait = _stamp("/".join(parts), stat)[:2]
+            if likely := [
+                key for key in keys.get(trait, ()) if key not in found and tried[key] < MAX_FILES_SOUGHT
+            ]:
+                tried.update(likely)
+                content = read_content(join_manifest_path(Path(root), *parts), stat)
+                found.update(key for key in likely if content == content_of_hashed(own[*trait, key]))
+        yield from ((path, key) for key in sorted(found))
+
+
 def find_shifts(
     hashes: HashesByPath, files: Mapping[PathComponents, FileStat]
 ) -> set[tuple[PathComponents, PathComponents]]:

@@ -36,7 +36,8 @@ def follow_moves(database: Database, roots: Mapping[str, str]) -> None:
             if old in targets:  # Hidden files go out only from a place for which they were asked.
                 kept = path if _has_moved_to(database, path, Path(place)) else SharedPathRecord()
                 patterns = tuple(sorted({*patterns_leaving(choices, old, place)})) or None
-                path = replace(kept, rules=dataclasses.replace(path.rules, hidden=None, exclude=patterns))
+                strict = dataclasses.replace(path.rules, hidden=None, exclude=patterns)
+                path = SharedPathRecord(rules=strict, given_out=kept.given_out, amendments=kept.amendments)
             with database.transaction() as draft:
                 new = draft.paths.get(hashed_record_key(place), replace(path, waived=(), aliases=()))
                 rules = (

@@ -84,6 +84,7 @@ def interpret_publication(
     for root in map(_root_of, request.without) if named else ():
         if any(one.listed for one in choices.issued_links_of_path(str(root))):
             gone.add(root)
+    gone = gone if {*named} <= {*listed} else set()  # A new path may be that very collection.
     by_root = {root: by_root[root] for root in _without(request.without, by_root, known | gone)}
 
     def listed_as(path: str) -> str:

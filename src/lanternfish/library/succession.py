@@ -19,7 +19,14 @@ from msgspec.structs import replace
 from lanternfish.archive.catalogue import MAX_ALLOWED_EDITIONS
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
-from lanternfish.library.likeness import Folder, Likeness, find_likenesses, find_shifts, has_any_of
+from lanternfish.library.likeness import (
+    Folder,
+    Likeness,
+    find_copied_parts,
+    find_likenesses,
+    find_shifts,
+    has_any_of,
+)
 from lanternfish.library.lineage import last_published_catalogue
 from lanternfish.library.records import IssuedLink, PublishedCollection, SharedPathRecord, hashed_record_key
 from lanternfish.manifest import shown
@@ -84,7 +91,7 @@ def match_folders(
     # A restored home knows its later collections only by their places, which may be on a former disk.
     matcher.match_by_name(unread := [one for one in known.retired if one.id and not one.link])
     matcher.hand_entries_to_twins(known.listed)
-    sources = matcher.find_sources()
+    sources = matcher.find_sources(known.listed)
     # A takedown is remembered by path, and would miss a collection that has since taken another's place.
     doubts, places = matcher.describe_doubts(), {one.path for one in known.listed}
     unwanted = {one.key for one in known.listed if one.root in choices.current_settings.taken_back}
@@ -218,10 +225,10 @@ class _Matcher:
                 self._taken.remove(self.matches.pop(bare[one.link]).key)
                 self.settle(one, bare[one.link])
 
-    def find_sources(self) -> dict[str, list[PublishedCollection]]:
+    def find_sources(self, listed: Collection[PublishedCollection]) -> dict[str, list[PublishedCollection]]:
         """Also doubts each part of a described collection that has been split, if no part continues it."""
         sources: dict[str, list[PublishedCollection]] = {}
-        for path, one in self._traces:
+        for path, one in *self._traces, *self._copies_of_restricted(listed):
             if self.matches.get(path) is not one:
                 sources.setdefault(path, []).append(one)
         parts = [
@@ -250,6 +257,22 @@ class _Matcher:
                     f" from {shown(rival.path)}."
                 )
         return tuple(doubts)
+
+    def _copies_of_restricted(
+        self, listed: Collection[PublishedCollection]
+    ) -> Iterator[tuple[str, PublishedCollection]]:
+        """The match itself does not seek a collection that is still in its place."""
+        new = {path: one for path, one in self._folders.items() if path not in self.matches}
+        by_link = (
+            {one.link: one for one in listed if one.root}
+            if new and self._choices.exclusion_rules_by_path
+            else {}
+        )
+        if restricted := [
+            link for link, one in by_link.items() if any(patterns_leaving(self._choices, one.root, one.root))
+        ]:
+            files = {link: self._files_of(one) for link, one in by_link.items()}
+            yield from ((path, by_link[link]) for path, link in find_copied_parts(files, restricted, new))
 
     def _require_a_common_file(self, one: PublishedCollection, path: str) -> None:
         if (files := self._files_of(one)) and not has_any_of(files, self._folders[path]):
