@@ -388,3 +388,13 @@ def test_two_viewers_of_one_download_do_not_cancel_each_others_urgent_pieces(own
         reader.client.host.spawn(player.fetch_piece(link, manifest, 0, [start, start + 1]))
     reader.run(reader.client.host.sleep(1))
     assert {*urgent[-1][:2]} == {40, 60} and len(urgent[-1]) == 4
+
+
+def test_an_awaited_piece_comes_before_what_is_read_ahead_for_another_reader(owner, reader):
+    film = put(owner.folder / "film", {"a.bin": random.Random(0).randbytes(65 * PIECE_SIZE)})
+    link, player = owner.do("share", path=str(film))["link"], reader.api.player
+    reader.call("configure", download_limit=500_000)
+    manifest = reader.run(player.fetch_manifest(link))
+    reader.run(player.fetch_piece(link, manifest, 0, [*range(64)]))
+    reader.run(player.fetch_piece(link, manifest, 0, [64]))
+    assert len(reader.client.viewed_pieces.among(manifest.uri, range(64))) < 32

@@ -43,6 +43,7 @@ class OnDemandFetcher:
         self._on_news = on_news
         self._cache = cache
         self._asked: dict[int, None] = {}  # The pieces that have not arrived yet, oldest first.
+        self._needed: dict[int, None] = {}  # Those for which a reader has waited. The rest are read ahead.
         self._is_hurried = False
         cache.awaited[self] = self._asked
         self._fetch = PieceFetcher(
@@ -75,13 +76,17 @@ class OnDemandFetcher:
             self._fetch.want_pieces(self.manifest, bits.bitset_of(new), now)
         are_few = sum(map(len, self._cache.awaited.values())) <= MAX_HURRIED_PIECES
         self._is_hurried = are_few and (was_hurried or (bool(missing) and missing[0] == pieces[0]))
-        # The pieces that have waited longest go first, so that no reader holds up another for long.
-        self._fetch.prioritise_pieces(islice(self._asked, MAX_HURRIED_PIECES), hurry=self._is_hurried)
+        if missing and missing[0] == pieces[0]:
+            self._needed[pieces[0]] = None
+        # What is read ahead for one reader must not hold up another. Of that, the oldest goes first.
+        first = self._needed | dict.fromkeys(islice(self._asked, MAX_HURRIED_PIECES))
+        self._fetch.prioritise_pieces(first, hurry=self._is_hurried)
 
     def drop_unrequested_pieces(self, pieces: Sequence[int]) -> None:
         """Stops wanting the given pieces, except those that have already been requested from a peer."""
         for piece in bits.set_bit_indexes(self._fetch.drop_unrequested_pieces(bits.bitset_of(pieces))):
             del self._asked[piece]
+            self._needed.pop(piece, None)
 
     def cached_parcel(self, piece: int) -> bytes | None:
         """Returns a piece's verified parcel, or None if the piece is not in the cache."""
@@ -109,5 +114,6 @@ class OnDemandFetcher:
     def _on_piece(self, piece: int, parcel: bytes, now: float) -> None:
         self._fetch.table.free_completed_parcels()
         self._asked.pop(piece, None)
+        self._needed.pop(piece, None)
         self._cache.add(self._uri, piece, parcel)
         self._on_news(now)
