@@ -15,3 +15,6 @@ file.
 **Cost.** None.
 
 **Failed attempts.** None.
+
+**Open.** An independent tester of the fix showed the refusal in a home that had been off. Only a newer list could tell its network from
+another, and the file is checked before any is fetched (`test_a_home_that_was_off_through_two_changes_accepts_the_current_file`).

@@ -23,6 +23,7 @@ from lanternfish.runtime.network_file import (
     network_for_user,
     remember_network,
 )
+from tests.open_bugs import open_bug
 
 
 def network(members, testing=True):
@@ -170,3 +171,10 @@ def test_a_home_knows_its_networks_file_after_any_number_of_changes(tmp_path):
         assert join_by_invitation(Library(home), Invitation.create("Driftwood", named, {})) == NETWORK
     with pytest.raises(Refused, match="another network"):
         network_for_user(home, network_of("axy"))
+
+
+@open_bug("current_network_file_is_called_another_network", Refused)
+def test_a_home_that_was_off_through_two_changes_accepts_the_current_file(tmp_path):
+    remember_network(home := Home(tmp_path), NETWORK)
+    save_list(home)
+    assert network_for_user(home, network_of("abde")) == NETWORK
