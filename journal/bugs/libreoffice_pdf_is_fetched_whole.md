@@ -16,3 +16,5 @@ patterns in a shared list are still all loaded.
 
 **Failed attempts.** Cutting the list down to the names in the page's contents was rejected. Forms and patterns may use the page's list,
 so their pictures would have vanished in silence.
+An independent tester of the page found that a picture with a blend mode in a nested form went blank, because PDF.js overlooks forms that
+have not arrived. Until the whole file is there, every page is now drawn as if it blended.

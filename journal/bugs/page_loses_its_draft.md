@@ -12,4 +12,8 @@
 
 **Cost.** The draft still ends with the daemon. Of two tabs that edit at once, the later change is kept.
 
-**Failed attempts.** None.
+**Failed attempts.** At first, a draft that had been published came back with any later question, and could undo a correction. An
+independent tester of the page found that. It now returns only if no edition has been signed since
+(`test_a_draft_that_was_published_does_not_return_with_a_later_question`).
+
+**Still open.** That tester also lost a draft by typing in an older tab, and by a publication that failed without a question.

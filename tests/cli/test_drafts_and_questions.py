@@ -133,3 +133,17 @@ def test_a_repair_that_waits_says_why_can_be_stopped_and_is_not_dropped_in_silen
     click(page, "My collections")
     click(page, "maps")
     expect(page.locator("#fixity-note")).to_contain_text("confirm it again")
+
+
+def test_a_draft_that_was_published_does_not_return_with_a_later_question(page, archivist, namesake):
+    add(page, archivist.folder / "first")
+    page.get_by_label("The catalogue\u2019s title").fill("Misspelt")
+    page.locator("#go").click()
+    archivist.transfer(name="Misspelt", state="seeding")
+    archivist.ask("catalogue", "publish", "--keep", "--title", "Corrected")
+    archivist.refusal("catalogue", "publish", "--keep", namesake)
+    page.reload()
+    expect(page.locator("#late_question")).to_be_visible()
+    expect(page.get_by_text("1 unchanged collection")).to_be_visible()
+    page.wait_for_timeout(1000)
+    assert page.get_by_label("The catalogue\u2019s title").input_value() == "Corrected"

@@ -87,7 +87,7 @@ let recalled;
 export const recallDraft = (greeting) => (recalled = greeting.draft);
 
 // Returns the `draft`, its `heading`, and a function that changes them. What was last `sent` becomes the draft again if
-// the daemon has a question about it.
+// the daemon has a question about it, and no edition has been signed since.
 function useDraft(question) {
   const [state, setState] = useRetainedState("draft", null, recalled ?? { draft: {}, heading: {} });
   const update = (edit) => setState((old) => {
@@ -97,7 +97,11 @@ function useDraft(question) {
   });
   useLayoutEffect(() => {
     if (!question || !state.sent || state.sent.answered === question.code) return;
-    update(({ draft, heading, sent }) => ({ draft: { ...sent.draft, ...draft }, heading: { ...sent.heading, ...heading }, sent: null }));
+    const restore = (number) => update(({ draft, heading, sent }) =>
+      sent && sent.follows === number ? { draft: { ...sent.draft, ...draft }, heading: { ...sent.heading, ...heading }, sent: null } : { sent: null });
+    call("key")
+      .then((key) => (key?.has_edition ? call("preview_edition", { keep: true }).then(({ kept_from }) => kept_from[0]) : 0))
+      .then(restore, () => {}); // The edition's own preview shows any error.
   }, [question?.code, state.sent]);
   return { ...state, update };
 }
@@ -173,7 +177,7 @@ function Edition({ publication, hasEdition }) {
     const naming = { title: terms.title.trim(), publisher: terms.publisher.trim() };
     await call("publish", { ...terms, ...naming, paths: listed.map(({ path }) => path), left_out: draft.without, descriptions, choices, lasting_names, confirm,
       kept_from: preview.kept_from, unattended: false });
-    update(() => ({ draft: {}, heading: {}, sent: { draft, heading, answered: publication?.question?.code } }));
+    update(() => ({ draft: {}, heading: {}, sent: { draft, heading, follows: preview.kept_from[0], answered: publication?.question?.code } }));
     scrollTo(0, 0);
   }
   const discard = () => update(() => ({ draft: {}, heading: {} }));

@@ -43,12 +43,7 @@ Page.prototype.loadResources = async function (keys) {
 // A page on which nothing blends may be drawn straight onto white. The other way is right for every page.
 const { hasBlendModes } = PartialEvaluator.prototype;
 PartialEvaluator.prototype.hasBlendModes = function (...given) {
-  try {
-    return hasBlendModes.apply(this, given);
-  } catch (error) {
-    if (error instanceof MissingDataException) return true;
-    throw error;
-  }
+  return !this.xref.stream.isDataLoaded || hasBlendModes.apply(this, given);
 };
 
 // ---- The tree of pages
