@@ -7,6 +7,7 @@ from tests.promises.record import Record, Trials
 MAX_UNEXPLAINED_S = 30
 # This long after the last fault has ended, a download with a live source is moving again.
 MAX_STALL_IN_CALM_S = 45
+MIN_STALL_S = 5  # A shorter standstill is no evidence that stalls end.
 MAX_STALE_REASON_S = 30  # A reason may outlive its cause by this long.
 NOBODY_SEEDS = "nobody is seeding this"
 
@@ -78,7 +79,7 @@ def stalls_end_with_the_faults(record: Record) -> Trials:
     relays = _names(record, "relay")
     for name in _names(record, "downloader"):
         for span, reasons in standstills(record, name):
-            if reasons or span[1] - span[0] > MAX_STALL_IN_CALM_S:
+            if reasons or span[1] - span[0] > MIN_STALL_S:
                 calms = (longest_calm_s(record, span, name, one, *relays) for one in _names(record, "seeder"))
                 stalled_s, trace = max(calms), [(round(line["t"]), line["cause"]) for line in reasons]
                 yield (

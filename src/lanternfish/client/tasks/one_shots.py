@@ -39,8 +39,8 @@ async def run_to_end(client: TaskContext, work: OneShotCoroutineFunction) -> One
 
 
 async def list_files(uri: ShareUri, one_shot: OneShotTask) -> None:
-    load = partial(load_anonymous_manifest, one_shot.client.library.database, str(uri))
-    if not (manifest := await one_shot.host.await_blocking_job("listing", load)):
+    load = partial(load_anonymous_manifest, database := one_shot.client.library.database, str(uri))
+    if not (manifest := await one_shot.host.await_blocking_job("listing", load)) or database.is_unconfirmed:
         await one_shot.use_download_guards()
         with await AwaitableDownload.open_destination_and_start(
             one_shot.client.user_node, uri, NoDestination, "listing", files=[], task=one_shot.id
