@@ -48,15 +48,15 @@ async def inspect(
     host, client = one_shot.host, one_shot.client
     real, disks = await host.await_blocking_job(PathQueue("validating", path), partial(disks_behind, path))
     job = partial(host.await_blocking_job, queue := PathQueue("verifying", path, disks[0]))
-    logs = await answering_logs(
-        host, await host.await_blocking_job("fixity logs", partial(logs_of_home, client.library))
-    )
     if log := (options := with_absolute_log_path(options)).log:  # If its disk hangs, no lock is held yet.
         await host.await_blocking_job(PathQueue("log", log), FixityLog(Path(log)).last_order)
     with await _claim_path(real, one_shot), contextlib.ExitStack() as locks:
         for disk in sorted({*disks}):
             locks.enter_context(await _take_turn(client.fixity_locks[disk], one_shot))
         one_shot.finishes_if_abandoned = True
+        logs = await answering_logs(
+            host, await host.await_blocking_job("fixity logs", partial(logs_of_home, client.library))
+        )
         inspection = await job(partial(FixityCheck, one_shot.client.library, path, options, logs))
         inspection.job_queue = queue
         try:
