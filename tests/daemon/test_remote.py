@@ -143,3 +143,19 @@ def test_a_command_learns_that_a_disk_is_full_without_reading_the_message(tmp_pa
         with pytest.raises(Refused) as refusal:
             remote.DaemonClient(home).send_request(DownloadRequest("link", "/to"))
         assert refusal.value.reason == "full_disk"
+
+
+def test_a_change_that_waits_for_a_hung_disk_says_so_once(daemon_that, monkeypatch, capsys):
+    def answer(timeout):
+        if timeout > REQUEST_TIMEOUT_S:
+            assert is_back.wait(10)
+            return {"id": "a"}
+        questions.append(timeout)
+        if len(questions) == 3:
+            is_back.set()
+        return {"hung_disks": ["the disk that holds /scans has not answered"]}
+
+    questions, is_back = [], threading.Event()
+    monkeypatch.setattr(remote, "LIVENESS_CHECK_INTERVAL_S", 0.001)
+    assert daemon_that(answer).send_request(ShareRequest("/scans")) == {"id": "a"}
+    assert capsys.readouterr().err.count("/scans has not answered") == 1
