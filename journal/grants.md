@@ -11,7 +11,21 @@ The sections from [Results](#results) on record the earlier versions.
 
 ## As merged
 
-All the scenes of `tests/promises/test_provoked_crowds.py` hold.
+All the scenes of `tests/promises/test_provoked_crowds.py` hold in the simulator. The arriving crowd added 21 to 44 ms on seeds 1 to 10, on which it was
+tuned. The other three starts added 14 to 41 ms on seeds 1 to 3, a few changes earlier. A full crowd's gaps at 5/5 were 2.7 to 2.9 s on seeds 1 to 5.
+
+On real processes (`yardstick/symmetric.py`), three runs without grants had 32 idle cores:
+
+| scene | added p99 without grants, ms | with grants |
+|---|---|---|
+| `one` | 383, 257, 490, with 61 to 62 MB verified | 40, with 86 MB, in one run on five busy cores |
+| `at-once` | 377, 219, 307 | not measured |
+| `arriving` | 519, 517, 474 | not measured |
+
+The three runs with grants timed out without figures. They also ran `sprint`, which [a bug](bugs/a_low_listing_holds_users_to_their_starting_rate.md)
+had slowed tenfold. After its fix, 200 MB of `sprint` ran at 158 Mbit/s on busy cores, against 179 to 205 for the whole file on idle ones without grants.
+**So the cost in speed and processor time on real processes is not known,** and nodes of 0.2.0 were not tried. The cost budget holds unchanged. Seeders that pack
+differently wasted 11.6 to 19.5% of the chunks on eight seeds, against 9.3 to 14.2% before, where their test allows 20%.
 
 ### The two attacks
 
@@ -47,7 +61,7 @@ among the first six, of 15 in five runs. Chance gives two.
 
 The patch gave every user its part of the budget, and so told the other load exactly. Now a neighbour hears nothing until it sends a quarter of its limit, and a
 user's grant ignores the other load until half of the uplink's rate arrives. A grant then shows no more than [timing
-does](bugs/timed_bursts_find_a_busy_guard.md), in this scene. Guards that the download saturates were not tried.
+does](bugs/timed_bursts_find_a_busy_guard.md), in this scene. Guards that the download saturates were not tried. The table predates the grant that 256 cells now earn.
 
 ## Results
 
