@@ -9,7 +9,20 @@ provoked](bugs/one_flood_slows_a_relay_for_minutes.md). Gentler gains had failed
 **The fix** is backpressure. The relay tells each neighbour a rate, and the excess waits in that neighbour's fair queue.
 The sections from [Results](#results) on record the earlier versions.
 
-## As merged
+## Why it was taken out again
+
+Grants were merged, and taken out when the slow tests ran. `lab/experiments/grants.patch` has that version, with its tests and documents.
+
+| scene in `tests/attackers/test_rendezvous_floods.py` | limit | without grants | with them |
+|---|---|---|---|
+| a newcomer during "siege, reserved slots", seeds 1 to 3 | 60 s | 54, 57, 56 | 62, 68, 71 |
+| the share of its speed that a download keeps in a flood of polls | 50% | passes | 28% |
+
+The first comes from the spacing of CREATE cells, which slows the dialling of 250 false seeders. On seeds 1 and 2, a spacing of 30 ms gave
+64 and 71 s, one of 20 ms gave 62 and 67, and none gave 54 and 56. Left to try: spacing only until the link has a grant. The second was not traced.
+Our guess is that the polls, which may count for 60% of the budget, take it from the circuits.
+
+## As it was merged
 
 All the scenes of `tests/promises/test_provoked_crowds.py` hold in the simulator. The arriving crowd added 21 to 44 ms on seeds 1 to 10, on which it was
 tuned. The other three starts added 14 to 41 ms on seeds 1 to 3, a few changes earlier. A full crowd's gaps at 5/5 were 2.7 to 2.9 s on seeds 1 to 5.
