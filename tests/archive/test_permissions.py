@@ -10,6 +10,7 @@ import pytest
 
 from lanternfish.library.library import Library
 from lanternfish.runtime import Home
+from lanternfish.store import LOCAL_DISK
 from tests.archive.plans import EVERYTHING, plan_of
 from tests.archive.test_every_disk_operation import ONE, get, verify
 from tests.open_bugs import open_bug
@@ -100,6 +101,8 @@ def test_root_leaves_nothing_of_its_own_in_a_services_home_or_downloads(tmp_path
         os.chown(path, 1234, 5678)
     rot(room / "maps/kept")
     assert get(room, ONE) if command == "get" else verify(Library(Home(home)), room / "maps")
+    get(room / "inner", ONE)
+    LOCAL_DISK.open_database(room / "ledger").close()
     with Home(home).lock_role("daemon"):
         assert [path for path in tmp_path.rglob("*") if not path.stat().st_uid] == []
 

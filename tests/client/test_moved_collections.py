@@ -341,3 +341,15 @@ def test_a_takedown_by_a_former_path_is_refused_while_new_folders_come_in(owner,
     publish(owner, top, without=[str(top / "box-1")])
     with pytest.raises(Refused, match="cannot be left out"):
         publish(owner, top.rename(owner.folder / "new"), without=[str(top / "box-1")], all_new_files=True)
+
+
+def test_a_namesake_that_has_stayed_in_its_place_shifts_no_exclusion(owner, top):
+    put(
+        top / "box-1",
+        {"raw/README": b"read", "public/README": b"read", "public/a.txt": b"a", "raw/b.txt": b"b"},
+    )
+    owner.call("exclude", path=str(top / "box-1"), exclude=["raw/*.txt"])
+    publish(owner, top, all_new_files=True)
+    (top / "box-1").rename(top / "box-3").joinpath("raw/README").unlink()
+    publish(owner, top, all_new_files=True)
+    assert {name.rpartition("/")[2] for name in settle(owner) if name.endswith(".txt")} == {"a.txt"}

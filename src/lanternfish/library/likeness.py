@@ -126,8 +126,8 @@ def find_shifts(
         places[_stamp(name, file)[:2]][0].append(tuple(name.split("/")))
     for parts, stat in files.items():
         places[_stamp("/".join(parts), stat)[:2]][1].append(parts)
-    shifts = set()
-    for old, new in (one for pair in places.values() if min(map(len, pair)) == 1 for one in product(*pair)):
+    shifts, moved = set(), (({*old} - {*new}, {*new} - {*old}) for old, new in places.values())
+    for old, new in (one for pair in moved if min(map(len, pair)) == 1 for one in product(*pair)):
         while old and old[-1:] == new[-1:]:
             old, new = old[:-1], new[:-1]
         shifts.add((old, new))

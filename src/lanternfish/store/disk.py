@@ -240,6 +240,7 @@ class LocalDisk:
 
     def open_database(self, path: Path) -> sqlite3.Connection:
         database = system.open_sqlite_database(path, check_same_thread=False)
+        system.give_to_owner_of(path.parent, path)
         # These settings cost one sync per commit. With exclusive locking, SQLite's write-ahead log needs no
         # shared memory, which NFS lacks.
         try:
