@@ -8,10 +8,12 @@ over a minute.
 **Cause.** Pieces were fetched in the order in which they were first wanted, so an awaited one came behind every other
 response's read-ahead.
 
-**Fix.** A piece for which a reader waits is always among those that go first.
+**Fix.** The two pieces for which readers have waited longest go before all others.
 
-**Test.** `test_an_awaited_piece_comes_before_what_is_read_ahead_for_another_reader` in `tests/daemon/test_player.py`.
+**Test.** `test_an_awaited_piece_comes_before_what_is_read_ahead_for_another_reader` and the next, in
+`tests/daemon/test_player.py`.
 
 **Cost.** None.
 
-**Failed attempts.** None.
+**Failed attempts.** At first every awaited piece was added to the urgent ones. The lowest of those goes first, so the films
+still filled the line, and the picture had no byte after 130 s.

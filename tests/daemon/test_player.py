@@ -398,3 +398,20 @@ def test_an_awaited_piece_comes_before_what_is_read_ahead_for_another_reader(own
     reader.run(player.fetch_piece(link, manifest, 0, [*range(64)]))
     reader.run(player.fetch_piece(link, manifest, 0, [64]))
     assert len(reader.client.viewed_pieces.among(manifest.uri, range(64))) < 32
+
+
+def test_three_readers_who_fill_the_line_do_not_hold_up_a_fourth(owner, reader):
+    film = put(owner.folder / "film", {"a.bin": random.Random(0).randbytes(121 * PIECE_SIZE)})
+    link, player = owner.do("share", path=str(film))["link"], reader.api.player
+    reader.call("configure", download_limit=500_000)
+    manifest = reader.run(player.fetch_manifest(link))
+
+    async def save(pieces):
+        for at in range(len(pieces)):
+            await player.fetch_piece(link, manifest, 0, [*pieces[at:]])
+
+    for start in 0, 40, 80:
+        reader.client.host.spawn(save(range(start, start + 40)))
+    reader.run(reader.client.host.sleep(3))
+    reader.run(player.fetch_piece(link, manifest, 0, [120]))
+    assert len(reader.client.viewed_pieces.among(manifest.uri, range(120))) < 30

@@ -16,6 +16,9 @@ from lanternfish.swarm.wait import WaitReason
 # Redundant requests bring a piece seconds sooner, and cost nearly half as much again. They are made only
 # while a reader waits, and all viewers together await at most this many pieces. With more, they only queue.
 MAX_HURRIED_PIECES = 4
+MAX_URGENT_READERS = (
+    2  # Otherwise the pieces of this many readers go first, of those who have waited longest.
+)
 
 
 class OnDemandFetcher:
@@ -78,8 +81,10 @@ class OnDemandFetcher:
         self._is_hurried = are_few and (was_hurried or (bool(missing) and missing[0] == pieces[0]))
         if missing and missing[0] == pieces[0]:
             self._needed[pieces[0]] = None
-        # What is read ahead for one reader must not hold up another. Of that, the oldest goes first.
-        first = self._needed | dict.fromkeys(islice(self._asked, MAX_HURRIED_PIECES))
+        # Of the urgent pieces the lowest goes first, so they must be too few to fill the line between them.
+        first = islice(self._asked, MAX_HURRIED_PIECES)
+        if self._needed and not are_few:
+            first = islice(self._needed, MAX_URGENT_READERS)
         self._fetch.prioritise_pieces(first, hurry=self._is_hurried)
 
     def drop_unrequested_pieces(self, pieces: Sequence[int]) -> None:
