@@ -7,6 +7,8 @@ from playwright.sync_api import expect
 
 from tests.cli.browser import Calls, click, page, pick, visit  # noqa: F401
 from tests.cli.publishers import signed
+from tests.client.test_reconciling import INVALID_BAG
+from tests.open_bugs import open_bug
 from tests.store.rig import put, rot
 
 # ruff: noqa: F811
@@ -34,6 +36,23 @@ def test_a_draft_outlasts_its_tab_and_a_tiff_is_suggested_as_its_cover(page, arc
     other.goto(archivist.ask("page")["url"])
     click(other, "Publish")
     expect(other.locator("#altered")).to_contain_text("Harbour maps")
+
+
+@open_bug("page_loses_its_draft", pytest.fail.Exception)
+@pytest.mark.parametrize("how", ["an older tab", "a failed publication"])
+def test_a_draft_is_not_lost(page, archivist, how):
+    visit(page, archivist)
+    (other := page.context.new_page()).goto(archivist.ask("page")["url"])
+    add(other, put(archivist.folder / "harbour-maps", INVALID_BAG))
+    if how == "a failed publication":
+        (page := other).get_by_label("The catalogue\u2019s title").fill("Quay")
+        page.locator("#go").click()
+        archivist.transfer(kind="publish", state="failed")
+    click(page, "Publish")
+    expect(page.locator("#go")).to_be_visible()
+    page.wait_for_timeout(2000)
+    if not page.locator("#altered").filter(has_text="harbour-maps").count():
+        pytest.fail("the draft has gone")
 
 
 def test_a_preview_that_a_colleague_has_overtaken_is_not_published(page, archivist):

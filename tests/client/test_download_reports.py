@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 
@@ -50,3 +51,17 @@ def test_a_repeated_update_says_where_the_unwatched_one_kept_an_edit(owner, read
     [kept] = update()
     assert "replaced" in kept and kept in notice
     assert update() == []
+
+
+@open_bug("next_update_forgets_where_edits_went")
+def test_the_next_update_says_where_the_unwatched_one_kept_an_edit(owner, reader):
+    links = [
+        share(owner, name, {"notes": b"as typed", name: b"scan"}) for name in ("first", "second", "third")
+    ]
+    reader.do("get", link=links[0], to=str(shelf := reader.folder / "shelf"))
+    (shelf / "scans" / "notes").write_bytes(edit := b"a week of corrections")
+    id = reader.call("get", link=links[1], to=str(shelf), update=True)["id"]
+    reader.sim.run_until(lambda: reader.call("summary", id=id)["saved"], step=1)
+    told = reader.follow(reader.call("get", link=links[2], to=str(shelf), update=True)["id"])
+    [kept] = (one for one in shelf.glob(".lanternfish/replaced/*/scans/notes") if one.read_bytes() == edit)
+    assert kept.parts[-3] in str(told)

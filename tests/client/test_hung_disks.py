@@ -330,3 +330,12 @@ def test_a_log_that_hangs_during_a_check_does_not_stop_the_next_check(owner, han
     owner.call("verify", paths=[str(films)], log=str(owner.folder / "nas" / "log"))
     owner.sim.run(5)
     assert owner.stream("inspect", path=str(maps))
+
+
+@open_bug("hung_publish_blocks_every_later_one", TimeoutError)
+def test_a_publication_that_hangs_does_not_hold_up_one_from_another_disk(owner, hang):
+    films, maps = (str(put(owner.folder / name, {"tape": name.encode()})) for name in ("nas/films", "maps"))
+    hang()
+    with pytest.raises(TimeoutError):
+        owner.call("publish", paths=[films], title="Harbour")
+    owner.do("publish", paths=[maps], title="Harbour")

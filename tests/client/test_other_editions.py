@@ -270,7 +270,7 @@ def test_collections_wait_for_a_silent_ring_only_while_the_network_may_be_away(
 
     def look_up(user, uri, *rest):
         if uri == own or silent == "every ring relay":
-            return Mock(DescriptorLookup, answered=False)
+            return Mock(DescriptorLookup, answered=False, network_wait_reason=None)
         return real(user, uri, *rest)
 
     monkeypatch.setattr(publish, "look_up_catalogue_pointer", look_up)

@@ -31,9 +31,10 @@ def follow_moves(database: Database, roots: Mapping[str, str]) -> None:
     for old in sorted({*roots, *targets}.union(*map(choices.related_paths, redirected))):
         if not ((path := choices.paths.get(key := hashed_record_key(old))) and path.root and path.rules):
             continue
-        place = targets.get(old) or roots.get(old) or str(LOCAL_DISK.resolve(Path(old)))
+        leads_to = roots.get(old) or str(LOCAL_DISK.resolve(Path(old)))
+        place = targets.get(old, leads_to)
         if place not in (path.root, path.moved_to):
-            if old in targets:  # Hidden files go out only from a place for which they were asked.
+            if place != leads_to:  # Only an alias has changed, which may now name another collection.
                 kept = path if _has_moved_to(database, path, Path(place)) else SharedPathRecord()
                 patterns = tuple(sorted({*patterns_leaving(choices, old, place)})) or None
                 strict = dataclasses.replace(path.rules, hidden=None, exclude=patterns)
