@@ -22,6 +22,9 @@ The first comes from the spacing of CREATE cells, which slows the dialling of 25
 64 and 71 s, one of 20 ms gave 62 and 67, and none gave 54 and 56. Left to try: spacing only until the link has a grant. The second was not traced.
 Our guess is that the polls, which may count for 60% of the budget, take it from the circuits.
 
+A tester also found that an upgraded seeder falls from 9.1 to 2.6 Mbit/s beside relays of 0.2.0, which never grant it anything. On the new seeds
+21 to 30, three scenes added at most 47 ms, and the arriving crowd 20 to 36 ms on nine of them, but **109 ms** on seed 22.
+
 ## As it was merged
 
 All the scenes of `tests/promises/test_provoked_crowds.py` hold in the simulator. The arriving crowd added 21 to 44 ms on seeds 1 to 10, on which it was

@@ -8,7 +8,7 @@
 -9, -29 and -10 ms at f5ea8307, and 3, -43, -23, -9, -51, 13, -1, 1, 0, -9, -29 and -19 afterwards. The commit that moved it was
 not traced.
 
-**Fix.** The same comparison, with no slack, must hold on eight of those twelve seeds. On the earlier figures, both forms fail if
+**Fix.** The same comparison, with no slack, must hold on nine of those twelve seeds. On the earlier figures, both forms fail if
 4 ms are added to every run.
 
 **Test.** `test_a_crowd_in_trouble_lengthens_no_bystanders_gaps` in `tests/promises/test_simulated.py`.

@@ -146,7 +146,10 @@ def test_a_restored_home_names_the_later_collection_that_keep_would_drop(owner, 
 
 def answer_both_questions(owner, **terms):
     asked = owner.call("preview_edition", **terms)
-    assert "after the backup" in asked["match_question"]["text"]
+    with pytest.raises(Refused, match="after the backup"):
+        owner.call("publish", **terms)
+    with pytest.raises(Refused, match="may be private"):
+        owner.call("publish", **terms, confirm=asked["match_question"]["code"])
     owner.do("publish", **terms, confirm=f"{asked['match_question']['code']}-{asked['question']['code']}")
 
 

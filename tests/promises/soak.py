@@ -187,7 +187,8 @@ class Soak:
                 if not machine.paused:
                     self._check_status(machine)
             for daemon in self.daemons:
-                assert not [event for event in daemon.events if event["event"] == "failed"]
+                failures = [event for event in daemon.events if event["event"] == "failed"]
+                assert not failures, f"the {daemon.folder.name} said {failures} at {self.sim.now:.0f} s"
                 daemon.events.clear()
 
     def _check_status(self, machine) -> None:

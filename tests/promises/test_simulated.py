@@ -113,7 +113,7 @@ def test_a_crowd_in_trouble_stalls_nobody_else():
 def test_a_crowd_in_trouble_lengthens_no_bystanders_gaps():
     """One run's 99th percentile jumps about (journal/bugs/one_run_judged_a_crowds_gaps.md)."""
     runs = map(crowding.measure, range(1, 13))
-    assert sum(run["impaired_gap_p99_ms"] <= run["loaded_gap_p99_ms"] for run in runs) >= 8
+    assert sum(run["impaired_gap_p99_ms"] <= run["loaded_gap_p99_ms"] for run in runs) >= 9
 
 
 def test_a_busy_circuit_among_fifty_keeps_to_the_published_gap():
