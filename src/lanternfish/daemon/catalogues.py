@@ -114,7 +114,7 @@ class CatalogueService:
         self._host = client.host
         self._updates: dict[str, OneShotTask] = {}  # The most recent update task of each catalogue, by link.
         self._update_began_at: dict[str, float] = {}
-        self._due: dict[str, None] = {}  # The catalogues that wait for their turn to be updated.
+        self._due: dict[str, float] = {}  # The patience of each update that waits for its turn.
         self._update_timer = client.host.timer(self._start_due_updates)
         self._counts: dict[Side, OneShotTask] = {}
         self._counted_at: dict[tuple[Side, str], float] = {}
@@ -187,22 +187,21 @@ class CatalogueService:
     def is_updating(self, link: str) -> bool:
         return link in (updates := self._unfinished_updates()) and not updates[link].error
 
-    def start_updates(self, links: Sequence[str]) -> None:
+    def start_updates(self, links: Sequence[str], patience: float | None = None) -> None:
         """Starts updating these catalogues, and any subscribed catalogue that has never been fetched."""
         awaited = [link for link, followed in self._client.choices.catalogues.items() if followed.awaited]
-        self._due |= dict.fromkeys([*links, *awaited])
+        self._due |= dict.fromkeys([*links, *awaited], patience or UPDATE_TIMEOUT_S)
         self._start_due_updates(self._host.now)
 
     def _start_due_updates(self, now: float) -> None:
         """Starts as many as may run. Those that visitors or the page can already read go first."""
         followed = self._client.choices.catalogues
-        self._due = {link: None for link in self._due if link in followed}
+        self._due = {link: patience for link, patience in self._due.items() if link in followed}
         running = {link for link, one_shot in self._unfinished_updates().items() if not one_shot.error}
         for link in sorted(self._due, key=lambda link: followed[link].awaited):
             if len(running | {link}) <= MAX_CONCURRENT_UPDATES and not self._client.is_unconfirmed:
-                del self._due[link]
                 running.add(link)
-                self._begin_update(link)
+                self._begin_update(link, self._due.pop(link))
         if self._due:
             self._update_timer.set(now + UPDATE_TURN_INTERVAL_S)
 
@@ -264,15 +263,16 @@ class CatalogueService:
         wait = RECOUNT_SEEDERS_AFTER_S if counts.get(link) else RECOUNT_NO_SEEDERS_AFTER_S
         return self._host.now >= self._counted_at.get((side, link), -math.inf) + wait
 
-    def _begin_update(self, link: str, *, even_own: bool = False) -> None:
+    def _begin_update(self, link: str, patience: float | None = None, *, even_own: bool = False) -> None:
         # An update that has outlasted its timeout is receiving an edition, which a restart would discard.
         earlier = self._unfinished_updates().get(link)
         if earlier and not earlier.error and self._host.now > self._update_began_at[link] + UPDATE_TIMEOUT_S:
             return
         self._end_update(link)
         self._update_began_at[link] = self._host.now
+        patience = patience or UPDATE_TIMEOUT_S
         self._updates[link] = self._client.start_one_shot(
-            partial(update_catalogues, [link], UPDATE_TIMEOUT_S, purpose="update", even_own=even_own), None
+            partial(update_catalogues, [link], patience, purpose="update", even_own=even_own), None
         )
 
     def _end_update(self, link: str) -> None:

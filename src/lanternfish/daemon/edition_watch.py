@@ -21,6 +21,8 @@ TURN_S = 20
 REVIEW_INTERVAL_S = 1
 # An edition that could not be had is tried again after this long, and then after twice as long each time.
 FIRST_RETRY_S, LONGEST_RETRY_S = 15.0, 600.0
+# Nobody waits for the answer, and an update that gives up loses its pieces, so it outlasts a long stall.
+EDITION_PATIENCE_S = 3600.0
 
 
 class EditionWatch:
@@ -64,7 +66,7 @@ class EditionWatch:
                 del self._next_tries[link]
             elif self._host.now >= at and not self._catalogues.is_updating(link):
                 self._next_tries[link] = self._host.now + pause, min(2 * pause, LONGEST_RETRY_S)
-                self._catalogues.start_updates([link])
+                self._catalogues.start_updates([link], EDITION_PATIENCE_S)
 
     async def _watch(self, link: str, one_shot: OneShotTask) -> None:
         def on_pointer(pointer: SignedEditionPointer, now: float) -> None:
