@@ -6,10 +6,11 @@
 
 **Cause.** The gateway now fetches each edition at once, and did so with a person's patience of two minutes.
 
-**Fix.** It waits an hour. Why nothing arrived for two minutes was not traced.
+**Fix.** It waits an hour, and does not make do with the edition that it has. Why nothing arrived for a minute was not traced.
 
 **Test.** `test_every_role_lives_for_two_days_on_shared_lines` in `tests/promises/test_soak.py`.
 
 **Cost.** An edition that nobody serves holds one of the 64 places for updates for an hour.
 
-**Failed attempts.** None.
+**Failed attempts.** More patience alone changed nothing, since an update also gives up after a minute's stall if it holds an
+older edition.

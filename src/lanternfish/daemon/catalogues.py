@@ -271,8 +271,9 @@ class CatalogueService:
         self._end_update(link)
         self._update_began_at[link] = self._host.now
         patience = patience or UPDATE_TIMEOUT_S
+        update = partial(update_catalogues, [link], patience, purpose="update", even_own=even_own)
         self._updates[link] = self._client.start_one_shot(
-            partial(update_catalogues, [link], patience, purpose="update", even_own=even_own), None
+            partial(update, makes_do=patience <= UPDATE_TIMEOUT_S), None
         )
 
     def _end_update(self, link: str) -> None:

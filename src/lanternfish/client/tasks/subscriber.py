@@ -473,11 +473,13 @@ async def update_catalogues(
     *,
     purpose: FetchPurpose,
     even_own: bool = False,
+    makes_do: bool = True,
 ) -> None:
     """Downloads the newest edition of each catalogue, using a temporary folder inside the home folder.
 
     It gives up once it has lasted for `patience` seconds, and no edition's data has arrived for as long.
     An update leaves out the home's own edition, unless `even_own` is set.
+    With `makes_do`, it gives up sooner on a stalled edition if the home has an older one.
     """
     host, library = one_shot.host, one_shot.client.library
     if purpose == "update" and not even_own:
@@ -510,6 +512,7 @@ async def update_catalogues(
                 or not one.is_behind  # Success must wait for the slower ring relays, whatever the patience.
                 for one in subscribers
                 if not one.has_finished_updating(host.now)
+                or (one.is_behind and not (makes_do or one.refusal))
             ):
                 await host.sleep(UPDATE_POLL_INTERVAL_S)
                 if host.now >= explain_at:
