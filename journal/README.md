@@ -27,6 +27,7 @@ If you read only a few entries, read these five:
 | [The uplink estimator](uplink-estimator.md) | How does a node discover the real rate of its uplink? |
 | [Sharing an access line](access-line.md) | How does one estimator tell its own queue from another's, and which of two designs does it better? |
 | [After a year](after-a-year.md) | Which estimates, back-offs and counters could grow without bound, and how does a soak look for more? |
+| [Every role for two hours](two-hours.md) | Memory, threads and descriptors of real processes while relays die. |
 | [The cost of a cell](cell-cost.md) | Where does a relay's processor time go? |
 | [The cell plane](cell-plane.md) | What does compiling the work of each cell gain, and what is left? |
 | [Compiled modules](compiled-modules.md) | How are they built, and what did they give the ends? |
