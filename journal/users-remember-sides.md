@@ -2,8 +2,8 @@
 
 After most authorities have lost their disks, they may list a delisted key, family or subnet
 [on the other side](bugs/relay_changes_side_during_download.md). The fifth promise is about one transfer, and both of its ends follow
-the lists while it runs. So each user now leaves out any relay whose key, family or subnet it has seen on both sides since it started,
-beginning with its saved list (`directory/client/seen_sides.py`). That needs no authority's disk, and changes no format and no relay's home.
+the lists while it runs. So each user now leaves out any relay whose key, family or subnet it has seen on both sides, and
+closes its links to it (`directory/client/seen_sides.py`). That needs no authority's disk, and changes no format and no relay's home.
 
 ## Options
 
@@ -17,13 +17,17 @@ A key that states its side was worked out, but not built. Half of all existing k
 mark, and authorities would have to go on accepting unmarked keys for existing relays to survive a wipe. A hostile relay would then use an
 unmarked key. A relay without `--side` also learns its subnet's side only after it has shown its key.
 
-The memory is not saved. It would be about 100 kB at 3,000 relays, by estimate, and a testing network that is founded again with other
-sides would lose its relays for every old home. As it is, restarting the command is enough.
+The memory is saved, under the date of the network's founding, so a testing network that is founded again with other sides keeps its
+relays. It takes about 30 bytes for each relay that a home has seen, and is written only when a list brings a new name.
+
+Closing every circuit whose guard is merely delisted would be a simpler rule. It was not taken, because authorities that cannot reach
+the relays would then cut every transfer. Letting wiped authorities ask the relays for the sides was not built: a relay's word about a
+delisted subnet cannot be checked, so a few liars could bar any subnet from both sides.
 
 ## What remains
 
-- A user that starts after the change has nothing to remember. The other end has dropped the relay by then, unless its list is older than
-  the delisting, or it still has a circuit through that relay.
+- A new home has nothing to remember, and relies on the other end. The two ends get the same list up to one poll apart. In that time
+  the newcomer would have to choose the relay as its guard, although a relay that has just been listed is not yet stable.
 - An operator can always run a second relay with a new key, in a new subnet, without naming its family. Nothing links the two, so no rule
   can refuse that. It gives the operator all that a change of sides would.
 

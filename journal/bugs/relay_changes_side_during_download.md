@@ -46,5 +46,12 @@ Relays of e2e0ed49 derive their side without the mask, and would be refused in t
 Deriving every side from the subnet would leave one network of three relays in four
 without one of the sides, and would delist relays of existing networks.
 
-**Open.** A user forgets the sides at a restart (`test_a_restarted_user_still_avoids_a_relay_that_has_changed_sides`). Saving them was not
-built. It could not help a newcomer, and a subnet that had once changed sides would be lost to that user for good.
+## After a restart, and on open circuits
+
+A user forgot the sides at a restart, and kept its open circuits through a relay that it had dropped, while a newcomer could choose that
+relay on the other side. The sides are now saved, and the links to such a relay are closed. The test of failed guards dialled the relay
+again from an outdated sample, so it now asks only listed relays.
+
+**Test.** `test_a_restarted_user_still_avoids_a_relay_that_has_changed_sides`, and the two tests after it.
+
+**Cost.** A subnet that has changed sides is lost to the homes that saw both, until the network is founded again.

@@ -17,6 +17,7 @@ from lab.rigs.directory import (
     directory_client,
     fake_relay,
     listing,
+    records_of,
 )
 from lab.world import Original, World
 from lanternfish.crypto import PrivateKey
@@ -24,13 +25,14 @@ from lanternfish.directory import Side
 from lanternfish.directory.addresses import provider_subnet
 from lanternfish.directory.authority.sides import MAX_SIDE_TABLE_BYTES, SideRegister
 from lanternfish.directory.client import DirectoryClient
+from lanternfish.directory.client.seen_sides import SeenSides
+from lanternfish.directory.consensus import Consensus
 from lanternfish.directory.enrolment import as_outbound_only
 from lanternfish.directory.records import FAMILY_ID_SIZE
 from lanternfish.directory.relays import side_of_subnet
 from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.node.relay import RelayNode
-from tests.open_bugs import open_bug
 
 
 @pytest.mark.parametrize("authorities", ["running", "restarted", "wiped in turn", "wiped together"])
@@ -244,7 +246,6 @@ def test_a_key_that_is_restored_in_a_subnet_of_the_other_side_serves_as_outbound
     assert status["outbound_only"] and status["side"] == side.value
 
 
-@open_bug("relay_changes_side_during_download")
 def test_a_restarted_user_still_avoids_a_relay_that_has_changed_sides():
     others, turncoat = [fake_relay(number) for number in range(1, 5)], fake_relay(0, Side.SEED)
     host = Host(Random(1), UNIX_TIME_AT_START)
@@ -253,3 +254,42 @@ def test_a_restarted_user_still_avoids_a_relay_that_has_changed_sides():
     for serial, relay in enumerate([fake_relay(0, Side.DOWNLOAD), turncoat], UNIX_TIME_AT_START):
         running.adopt_consensus(consensus_of([relay, *others], serial), 0)
     assert start().current.get_reachable(turncoat.id) is None
+
+
+@pytest.mark.parametrize("founded_again", [False, True])
+def test_saved_sides_last_as_long_as_the_networks_founding(founded_again):
+    host = Host(Random(1), UNIX_TIME_AT_START)
+    SeenSides(host, Links(host), False).without_changed_sides([fake_relay(0, Side.DOWNLOAD)], 1)
+    restarted = SeenSides(host, Links(host), False)
+    restarted.without_changed_sides([], 0)  # Wiped authorities may sign an empty list first.
+    kept = restarted.without_changed_sides([fake_relay(0, Side.SEED)], 1 + founded_again)
+    assert bool(kept) == founded_again
+
+
+@pytest.mark.parametrize("lists_between", [0, 3])
+@pytest.mark.parametrize("returns_as", ["key", "subnet"])
+def test_a_seeder_hangs_up_on_a_guard_that_a_newcomer_may_find_on_the_other_side(returns_as, lists_between):
+    world, maps, sent = World(1, relays=10), Original.make("maps", [20_000_000]), Counter()
+    sim, seeder = world.sim, world.seeder(maps)
+    world.settle()
+    reader = world.downloader(maps)
+    reader.machine.node.set_rate_limits(None, 50_000)
+    sim.taps.append(lambda sender, to, *_: sent.update([(sender, to)]))
+    sim.run(10)
+    client = seeder.machine.node.directory_client
+    guard = max(client.current.relays, key=lambda relay: sent[seeder.machine, relay.address])
+    others = [relay for relay in client.current.relays if relay != guard]
+    changed = {"address": fake_relay(0).address} if returns_as == "key" else {"key": fake_relay(0).key}
+    for authority in world.authorities:
+        authority.kill()
+    for relays in *[others] * lists_between, [*others, replace(guard, side=Side.DOWNLOAD, **changed)]:
+        held = client.consensus
+        header = replace(held.header, serial=held.serial + 1)
+        client.adopt_consensus(Consensus(replace(held.signed, header=header), records_of(relays)), sim.now)
+        sim.run(1)
+    sent.clear()
+    sim.run(10)
+    assert not sent[seeder.machine, guard.address]
+    reader.machine.node.set_rate_limits(None, None)
+    verified = reader.verified
+    sim.run_until(lambda: reader.verified > verified, 60)

@@ -135,7 +135,8 @@ class GuardRecovery:
 
     def _allowed(self, relays: list[Relay]) -> list[Relay]:
         now = self._host.now
-        return [each for each in relays if self._is_side_in_use(now) and self._paths.claim_guard(each, now)]
+        listed = (each for each in relays if self._paths.reachable_relay_by_id(each.id))
+        return [each for each in listed if self._is_side_in_use(now) and self._paths.claim_guard(each, now)]
 
     async def _test_links(self, wanted: Callable[[], list[Relay]]) -> bool:
         """Tests the links to all the relays that `wanted` comes to name. Returns whether any answered."""

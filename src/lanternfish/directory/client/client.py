@@ -64,7 +64,7 @@ class DirectoryClient:
         self._host = host
         self._is_user = caches is not None
         self._relays: dict[bytes, Relay] = {}  # A cache of parsed relays, keyed by their encoded records.
-        self._seen_sides = SeenSides(network.testing)
+        self._seen_sides = SeenSides(host, links, network.testing)
         self._is_authority = authorities is not None
         # The link keys of the sources that have shown, before any consensus was in use, that they have none
         # newer than ours.
@@ -212,7 +212,7 @@ class DirectoryClient:
                 if self.upgrade_advice.mandatory_upgrade_message
                 else [r for r in relays if r.protocols.overlaps(SUPPORTED_PROTOCOL_VERSIONS)]
             )
-            relays = self._seen_sides.without_changed_sides(relays)
+            relays = self._seen_sides.without_changed_sides(relays, self.consensus.header.founded)
         header = self.consensus.header
         went_back = FURTHEST_SERIAL_EXTENSION_TYPE in header.extensions
         return RelayList(header.serial, relays, header.shared_random, went_back, header.counter, incompatible)
@@ -227,6 +227,8 @@ class DirectoryClient:
 
     def _use(self, new: RelayList, now: float) -> None:
         old, self.current = self.current, new
+        if old and self._is_user:
+            self._seen_sides.close_links_to_changed_sides(old, now)
         for follower in self.on_list_in_use:
             follower(new)
         if old is None or _contents(old) != _contents(new):
