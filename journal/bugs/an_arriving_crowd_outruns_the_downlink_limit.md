@@ -13,12 +13,11 @@ the arrivals and for 10 to 35 s afterwards, and then stopped.
 By reasoning, the senders cause those queues. The limit leaves room for 1.7 times the relay's rate, but senders probe at two to
 four times theirs. Until their estimates have settled, many do so together, and they hear of the queue seconds later.
 
-**Fix.** Open.
+**Fix.** [Grants](../grants.md) limit what arrives, instead of what the relay sends.
 
-**Test.** `test_a_crowd_that_keeps_arriving_on_symmetric_lines` in `tests/promises/test_provoked_crowds.py`, a strict
-expected failure.
+**Test.** `test_a_crowd_that_keeps_arriving_on_symmetric_lines` in `tests/promises/test_provoked_crowds.py`.
 
-**Cost.** None.
+**Cost.** A new kind of cell, and some throughput: see [the measurements](../grants.md#as-merged).
 
 **Failed attempts.** Five changes were run in that scene, with the same three or four seeds. The table gives the added delay
 (p99) from 40 to 120 s, and the busy circuits' gaps (p99) in the worst ten seconds. None kept either bound in every seed. The

@@ -19,13 +19,12 @@ and a sender hears of a queue only a round trip later. By reasoning, the same ha
 for longer on a downlink that is much slower than
 `--upload`.
 
-**Fix.** Open.
+**Fix.** [Grants](../grants.md). A user's link starts slowly and sends what its relay grants, so a burst waits in the user's own fair queue.
 
-**Test.** In `tests/promises/test_provoked_crowds.py`, all strict expected failures:
-`test_the_start_of_a_download_on_symmetric_lines`, `test_a_crowd_that_starts_at_once_on_slow_relays` and
-`test_established_users_who_start_downloads_at_once_on_slow_relays`.
+**Test.** In `tests/promises/test_provoked_crowds.py`: `test_the_start_of_a_download_on_symmetric_lines`,
+`test_a_crowd_that_starts_at_once_on_slow_relays` and `test_established_users_who_start_downloads_at_once_on_slow_relays`.
 
-**Cost.** None.
+**Cost.** A new kind of cell, and some throughput: see [the measurements](../grants.md#as-merged).
 
 **Failed attempts.** Limiting the relay in advance left a peak of 98 ms at 80% of the downlink, and 51 ms at 60%. With
 lower pacing gains as well, 80% left 81 ms. A limit in advance would also slow every relay whose downlink is ample.

@@ -10,13 +10,11 @@ to 2.8 s at 3% loss. At 5% loss, the worst ten seconds had 3.2 to 7.1 s in each 
 gets only a cell and a half a second. At 5% loss on each of four links, nearly one cell in five is lost. In the test's scene, 121 of
 the 126 gaps of over 3 s spanned lost cells, most often two.
 
-**Fix.** Open. A higher rate shortens the usual gaps, but [every attempt at one](one_flood_slows_a_relay_for_minutes.md)
-delayed the quiet circuits.
+**Fix.** With [grants](../grants.md), such a relay uses 75 to 88% of its line instead of 60%.
 
-**Test.** `test_the_gaps_of_a_full_crowds_busy_circuits` in `tests/promises/test_provoked_crowds.py`, whose symmetric
-case is an expected failure.
+**Test.** The symmetric case of `test_the_gaps_of_a_full_crowds_busy_circuits` in `tests/promises/test_provoked_crowds.py`.
 
-**Cost.** None.
+**Cost.** A new kind of cell, and some throughput: see [the measurements](../grants.md#as-merged).
 
 **Failed attempts.** Four changes were each run in the test's scene with three seeds. The table gives the gaps (p99) of the
 worst ten seconds, and the delay added to quiet circuits (p99). None kept the bound in all three, and all but the first

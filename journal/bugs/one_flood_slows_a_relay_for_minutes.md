@@ -9,22 +9,13 @@ the sudden limit also upset a crowd's senders, and quiet circuits were delayed f
 **Cause.** [The limit that keeps the queue out of the downlink](sim_one_download_fills_a_symmetric_line.md) lasted for a
 fixed time, whatever had filled the downlink. The measurement is true, but one party can bring it about.
 
-**Fix.** Fixed where the downlink is faster than the uplink, and open on symmetric lines.
+**Fix.** [Grants](../grants.md) replace the limit, so a flood no longer lowers the rate at which a relay sends. A line that really is
+symmetric keeps its headroom for as long as it is busy, and any other proves itself faster by small bursts.
 
-The relay scales what arrives to its full rate, and works out whether that would queue in 85% of the downlink. It lifts
-the limit after ten seconds of busy time in which no burst would have. In the simulator, a crowd on 10 Mbit/s up and 15
-down has the full rate back 15 s after a flood, and on 12 or 13 down after 30 to 35 s.
+**Test.** `test_a_brief_flood_slows_a_busy_relay_for_seconds_only` in `tests/link/test_relay_lines.py`, and
+`test_a_relay_recovers_from_a_brief_lie_about_its_downlink` in `tests/link/test_ignored_grants.py`.
 
-On a symmetric line all traffic fails that test, so one flood or download still holds a busy relay there to 60% for five
-minutes. By reasoning, floods at another port make an ample downlink look symmetric. Those, or repeated floods, can thus hold any
-busy relay to that rate. A peer that downloads from a hidden
-seeder may thus leave a measurable mark on a guard with such a line. That attack has not been tried.
-
-**Test.** In `tests/link/test_relay_lines.py`: `test_a_brief_flood_slows_a_busy_relay_for_seconds_only`, whose symmetric
-case is an expected failure, and `test_a_relay_leaves_room_for_as_long_as_bursts_need_it`.
-
-**Cost.** A relay that has lifted its limit is again open to [the start of a fast
-download](bursts_fill_a_relays_downlink.md). Neither formats nor the protocol changed.
+**Cost.** A new kind of cell, and some throughput: see [the measurements](../grants.md#as-merged).
 
 **Failed attempts.**
 

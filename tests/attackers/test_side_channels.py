@@ -9,6 +9,7 @@ import pytest
 
 from lanternfish.directory import Side
 from tests.attackers.side_channels import (
+    grants,
     load_reports,
     long_links,
     loss_rates,
@@ -103,6 +104,16 @@ def test_an_attack_on_a_mesh_finds_no_guard_of_a_seeder_with_lanes(attack, secon
     """The test above gives these attacks a mesh of middles. This one gives them the real seeder."""
     monkeypatch.setattr(attack, "mesh", nullcontext)
     assert attack.attack(Setting(1, 3000, seconds)).hits == 0
+
+
+@pytest.mark.slow
+def test_grants_show_a_guards_load_only_without_the_fix():
+    def suspects(fixed: bool) -> int:
+        """The download loads three middles too, so the guards can only be among the first six."""
+        runs = [grants.attack(Setting(seed, 200, 0, fixed=fixed)) for seed in SEEDS]
+        return sum(rank <= 6 for run in runs for rank in run.ranks)
+
+    assert suspects(fixed=True) < 4 <= suspects(fixed=False)  # Of nine guards. Chance gives 1.2.
 
 
 @pytest.mark.slow

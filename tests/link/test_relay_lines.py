@@ -6,9 +6,8 @@ from types import SimpleNamespace
 import pytest
 
 from lab import MBIT
-from lab.rigs.link import LinkTestbed, cells_per_second, neighbours
-from lanternfish.link.downlink_meter import DOWNLINK_MEMORY_S
-from lanternfish.link.uplink_estimator import USABLE_FRACTION_OF_DOWNLINK
+from lab.rigs.link import LinkTestbed, arrivals, cells_per_second, delays, neighbours
+from lanternfish.link.grants import limit_until_granted
 
 LOSSY = {"rtt": (0.08, 0.3), "loss": 0.03, "jitter": 0.005}
 
@@ -47,16 +46,58 @@ def send_for_a_second(rig, sender, relay, mbit):
     rig.run(1)
 
 
-def test_a_relay_whose_downlink_was_full_leaves_it_room_for_a_while():
-    rig, relay, _ = relay_with_senders(6)
-    sender = rig.relay(100)
-    rig.steady(sender, relay, 1)
-    rig.run(1)
-    send_for_a_second(rig, sender, relay, 10)
-    assert relay.node.links.uplink.rate == pytest.approx(USABLE_FRACTION_OF_DOWNLINK * 6 * MBIT, rel=0.1)
-    relay.node.links.downlink._measured_at -= DOWNLINK_MEMORY_S
-    rig.run(3)
-    assert relay.node.links.uplink.rate > 0.97 * 5 * MBIT
+def is_tight(relay):
+    """Whether the relay is holding its neighbours to less than its uplink could forward."""
+    return relay.node.links.uplink.max_inflow < 0.97 * 5 * MBIT
+
+
+def longest_queue_s(rig, relay, seconds):
+    return max((rig.run(0.01), relay.down.delay(rig.now))[1] for _ in range(100 * seconds))
+
+
+def mbit_received(rig, relay, ends, seconds):
+    cells = sum(len(arrivals(end, relay, since=rig.now - seconds)) for end in ends)
+    return cells / seconds / cells_per_second(1)
+
+
+@pytest.mark.parametrize("sender", ["users", "relays"])
+def test_senders_without_restraint_fill_most_of_a_symmetric_line_but_not_its_buffer(sender):
+    rig, relay, senders = relay_with_senders(5, busy=False, count=3)
+    relay.node.links.is_relay = {each.address for each in senders}.__contains__
+    machines = senders if sender == "relays" else [rig.user() for _ in range(3)]
+    quiet, ends = rig.steady(machines[0], relay, 1), [rig.bulk(each, relay) for each in machines * 3]
+    rig.run(20)
+    assert longest_queue_s(rig, relay, 10) < 0.025
+    assert mbit_received(rig, relay, ends, 10) > 2.7  # The steady senders take another 0.6 Mbit/s.
+    waits = delays(quiet, relay, since=rig.now - 10)
+    assert waits[-1] - waits[0] < 0.035
+
+
+def test_a_user_is_soon_granted_more_than_an_ample_relays_uplink():
+    rig, relay, _ = relay_with_senders(50, busy=False)
+    end = rig.bulk(rig.user(up=10 * MBIT), relay)
+    rig.run(10)
+    assert mbit_received(rig, relay, [end], 2) > 5
+
+
+def test_a_user_is_not_held_to_a_tenth_of_a_rate_that_is_listed_too_low():
+    rig = LinkTestbed(**LOSSY)
+    relay = rig.relay(100)
+    end = rig.bulk(rig.user(up=10 * MBIT), relay)
+    limit_until_granted(end.link.grant, 10 * MBIT)
+    rig.run(12)
+    assert mbit_received(rig, relay, [end], 2) > 5
+
+
+def test_a_circuits_rate_does_not_show_which_relays_link_is_busy():
+    rig, relay, senders = relay_with_senders(5, busy=False)
+    relay.node.links.is_relay = {each.address for each in senders}.__contains__
+    *_, on_busy_link = (rig.steady(senders[0], relay, 100) for _ in range(8))
+    on_other_link = rig.steady(senders[1], relay, 100)
+    rig.run(60)
+    assert is_tight(relay)
+    rates = [mbit_received(rig, relay, [end], 50) for end in (on_busy_link, on_other_link)]
+    assert rates[0] == pytest.approx(rates[1], rel=0.03)
 
 
 @pytest.mark.parametrize(
@@ -76,28 +117,19 @@ def test_other_delays_on_the_way_in_do_not_slow_a_relay(trouble):
             rig.run(0.93)
     else:
         send_for_a_second(rig, senders[0], relay, 20)
+        rig.run(45 * idle)  # That flood did fill the line.
+    assert not is_tight(relay)
     assert relay.node.links.uplink.rate > 0.97 * 5 * MBIT
 
 
-@pytest.mark.parametrize(
-    "down_mbit",
-    [6.5, pytest.param(5, marks=pytest.mark.xfail(strict=True, reason="its traffic seems to need the room"))],
-)
+@pytest.mark.parametrize("down_mbit", [6.5, 5])
 def test_a_brief_flood_slows_a_busy_relay_for_seconds_only(down_mbit):
     rig, relay, senders = relay_with_senders(down_mbit)
-    rig.steady(rig.relay(100), relay, cells_per_second(2))  # With the senders' cells, this makes 3 Mbit/s.
+    end = rig.steady(rig.relay(100), relay, cells_per_second(2))  # With the senders' cells, 3 Mbit/s.
     send_for_a_second(rig, senders[0], relay, 10)
     rig.run(13)
     assert relay.node.links.uplink.rate > 0.97 * 5 * MBIT
-
-
-def test_a_relay_leaves_room_for_as_long_as_bursts_need_it():
-    rig, relay, senders = relay_with_senders(6)
-    send_for_a_second(rig, senders[0], relay, 10)
-    for _ in range(5):
-        rig.run(3)
-        assert relay.node.links.uplink.rate < 4 * MBIT
-        send_for_a_second(rig, senders[0], relay, 5)
+    assert mbit_received(rig, relay, [end], 3) > 0.9 * 2
 
 
 def test_a_liar_with_many_addresses_cannot_feign_a_full_downlink():
@@ -110,6 +142,7 @@ def test_a_liar_with_many_addresses_cannot_feign_a_full_downlink():
     for end in ends:
         end.link.meter._zero -= 200
     rig.run(2)
+    assert not is_tight(relay)
     assert relay.node.links.uplink.rate > 0.97 * 5 * MBIT
 
 
@@ -125,7 +158,7 @@ def test_a_pause_of_every_process_is_not_taken_for_a_full_downlink():
             machine.pause()
             rig.after(0.3, machine.resume)
         rig.run(1.93)
-    assert relay.node.links.downlink._capacity == math.inf
+    assert relay.node.links.uplink.max_inflow == math.inf
 
 
 @pytest.mark.parametrize(
@@ -141,4 +174,4 @@ def test_a_liar_with_many_addresses_cannot_hide_a_full_downlink(relays):
         relay.node.sinks[end.id].link.meter._inward = SimpleNamespace(queue_delay_s=lambda *_: 0.0)
     for _ in range(2):
         send_for_a_second(rig, senders[0], relay, 10)
-    assert relay.node.links.uplink.rate < 4 * MBIT
+    assert relay.node.links.uplink.max_inflow < 5 * MBIT

@@ -110,14 +110,12 @@ def test_two_thousand_circuits_that_start_at_once():
     assert scene.added_ms(20) <= BOUND_MS
 
 
-@pytest.mark.xfail(strict=True, reason="the connections' first round trips fill the relays' downlinks")
 def test_a_crowd_that_starts_at_once_on_slow_relays():
     scene = Scene(10, 20)
     scene.add_crowd(over_s=0)
     assert scene.added_ms(15) <= BOUND_MS
 
 
-@pytest.mark.xfail(strict=True, reason="the connections' first round trips fill the relays' downlinks")
 def test_established_users_who_start_downloads_at_once_on_slow_relays():
     scene = Scene(10, 40)
     sim, uri = scene.sim, scene.bulk.uri
@@ -132,7 +130,6 @@ def test_established_users_who_start_downloads_at_once_on_slow_relays():
     assert scene.added_ms(15) <= BOUND_MS
 
 
-@pytest.mark.xfail(strict=True, reason="the senders' bursts fill the downlinks despite the relays' limit")
 def test_a_crowd_that_keeps_arriving_on_symmetric_lines():
     scene = Scene(5, 5, loss=0.05)
     scene.add_crowd(over_s=30)
@@ -147,17 +144,13 @@ def test_one_download_on_symmetric_lines():
     assert scene.added_ms(15) <= BOUND_MS
 
 
-@pytest.mark.xfail(strict=True, reason="a relay learns its downlink's capacity only by seeing it full")
 def test_the_start_of_a_download_on_symmetric_lines():
     scene = Scene(50, 50)
     scene.add_fast_download()
     assert scene.added_ms(10) <= BOUND_MS
 
 
-@pytest.mark.parametrize(
-    "down_mbit",
-    [20, pytest.param(5, marks=pytest.mark.xfail(strict=True, reason="the relays send at only 60%"))],
-)
+@pytest.mark.parametrize("down_mbit", [20, 5])
 def test_the_gaps_of_a_full_crowds_busy_circuits(down_mbit):
     scene, arrivals = Scene(5, down_mbit, loss=0.05), {}
 

@@ -45,6 +45,7 @@ class CellKind(IntEnum):
     REKEY = 9
     REKEYED = 10
     CLOSE = 11
+    GRANT = 12
 
 
 # An alias for the hot path, because looking up an enum member costs a fifth as much as encrypting a cell.

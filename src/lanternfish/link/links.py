@@ -11,12 +11,13 @@ from lanternfish.host import Host, TokenBucket, budget, no_op_callback
 from lanternfish.link import handshake
 from lanternfish.link.acceptor import LinkAcceptor
 from lanternfish.link.cell import CELL_WIRE_BYTES, SESSION_INDEX_SIZE, CellKind
-from lanternfish.link.downlink_meter import DownlinkMeter
+from lanternfish.link.grants import Grants
 from lanternfish.link.incoming import IncomingLink
 from lanternfish.link.intake import Intake
 from lanternfish.link.link import Link, LoopbackLink
 from lanternfish.link.meters import ReportReader
 from lanternfish.link.outgoing import DummyLink, OutgoingLink
+from lanternfish.link.pace import Pace
 from lanternfish.link.report_batch import ReportBatch
 from lanternfish.link.sealed import SealedLink
 from lanternfish.link.sources import IPV6_HOUSEHOLD_BITS, Source, ipv6_number_of, netblock_of, subnet_of
@@ -71,7 +72,7 @@ class Links:
         self.uplink = Uplink(
             host, UplinkEstimator(ceiling, self._ping_other_neighbours, at_relay=at_relay), at_relay=at_relay
         )
-        self.downlink = DownlinkMeter(self.uplink)
+        self.downlink = Grants(host, self.uplink)
         self.downlink_witnesses = Witnesses(self._ping_other_neighbours, at_relay=False)
         self.reports = (
             ReportReader(host, self.uplink, self.downlink)
@@ -171,6 +172,8 @@ class Links:
         if (address, key) not in self._outgoing:
             self._close_idle(self._outgoing.values(), self._max_outgoing * self.host.room - 1, now)
             self._outgoing[address, key] = OutgoingLink(self, address, key, now, low_retry=low_retry)
+            if self.is_user:
+                self._outgoing[address, key].grant.shared_pace = Pace()
         return self._outgoing[address, key]
 
     def source_of(self, link: Link) -> Source:

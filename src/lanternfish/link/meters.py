@@ -11,7 +11,7 @@ from random import Random
 from typing import Protocol
 
 from lanternfish.host import Host
-from lanternfish.link.downlink_meter import DownlinkMeter
+from lanternfish.link.grants import GrantedLink, Grants
 from lanternfish.link.timestamps import TIMESTAMP_MODULUS, TIMESTAMP_TICKS_PER_S, Timestamps
 from lanternfish.link.uplink import Uplink
 from lanternfish.link.witnesses import DelaySample
@@ -140,7 +140,7 @@ class LossMeter:
             self._number, self._heard, self._began_at = number, heard, at
 
 
-class MeasuredLink(Protocol):
+class MeasuredLink(GrantedLink, Protocol):
     """The parts of an encrypted link that its reports update."""
 
     meter: DelayMeter
@@ -148,16 +148,13 @@ class MeasuredLink(Protocol):
     rtt: float
     healthy_at: float
 
-    @property
-    def reporter(self) -> tuple[str, bool]: ...
-
     def ping(self, now: float) -> None: ...
 
 
 class ReportReader:
     """Reads the reports of all of a node's links, on behalf of its uplink and its downlink."""
 
-    def __init__(self, host: Host, uplink: Uplink, downlink: DownlinkMeter | None) -> None:
+    def __init__(self, host: Host, uplink: Uplink, downlink: Grants | None) -> None:
         self._host, self._uplink, self._downlink = host, uplink, downlink
 
     def on_timestamp(
@@ -170,7 +167,7 @@ class ReportReader:
             link.ping(now)
         if self._downlink:
             inward_s = link.meter.inward_s - LOOP_LAG_CORRECTION_FACTOR * self._host.lag
-            self._downlink.on_delay(*link.reporter, inward_s, now)
+            self._downlink.on_timestamp(link, heard, inward_s, at, now)
 
     def on_echo(
         self, link: MeasuredLink, sent_at: float, sent_cells: int, ticks: int, at: float, now: float

@@ -23,6 +23,7 @@ cdef class SealedLink(Link):
     cdef ReportBatch _reports
     cdef tuple _reporter
     cdef dict _streams
+    cdef public dict arrivals
     cdef double _reporter_until
     cdef readonly long long _heard, _heard_at_false_alarm, _round, _their_report, _unanswered
     cdef readonly double _housekeeping_at, _ping_timeout, _pinged_at, _sent_at, _stamped_at

@@ -122,6 +122,7 @@ class SealedLink(Link):
         "_their_report",
         "_unanswered",
         "_unanswered_since",
+        "arrivals",
         "meter",
         "netblock",
     )
@@ -147,6 +148,8 @@ class SealedLink(Link):
         self._unanswered_since = now
         # The number of cells received in total, and that total at the last false alarm of a dead neighbour.
         self._heard = self._heard_at_false_alarm = 0
+        # While a relay's `Grants` watches this link, each circuit's DATA cells since it last looked.
+        self.arrivals: dict[int, int] | None = None
         self._losses = LossMeter()
         self._ping_timeout = MIN_PING_TIMEOUT_S
         self._ping_rounds: tuple[int, ...] = PINGS_PER_LIVENESS_ROUND
@@ -175,6 +178,8 @@ class SealedLink(Link):
             head &= KIND_AND_CIRCUIT_MASK
         kind = head >> CELL_KIND_SHIFT
         if kind == _DATA and (carried := self.circuits.get(head & CIRCUIT_ID_MASK)) is not None:
+            if self.arrivals is not None and len(self.arrivals) <= len(self.circuits):
+                self.arrivals[head & CIRCUIT_ID_MASK] = self.arrivals.get(head & CIRCUIT_ID_MASK, 0) + 1
             carried.on_cell(DATA_CELL_KIND, copy_part(cell, _BODY_AT, len(cell)), now)
         elif kind <= CellKind.MESSAGE:
             self._deliver(head, cell[_BODY_AT:], now)
@@ -183,6 +188,8 @@ class SealedLink(Link):
                 self._answer_ping(now)
         elif kind == CellKind.CLOSE:
             self._end(now)
+        elif kind == CellKind.GRANT and (self.outgoing or self.reporter[1]):
+            self.grant.accept(cell[_BODY_AT:], now)
         elif kind != CellKind.PONG:
             self._on_control(kind, cell[_BODY_AT:], now)
 
@@ -203,6 +210,9 @@ class SealedLink(Link):
         if now - self._pinged_at >= PING_AFTER_SILENCE_S:
             self._pinged_at = now
             self._host.timer(lambda now: self._control.push(CellKind.PING, b"", now), now)
+
+    def send_grant(self, body: bytes, now: float) -> None:
+        self._control.push(CellKind.GRANT, body, now)
 
     def close(self, now: float) -> None:
         if self.is_open:

@@ -16,6 +16,7 @@ from operator import attrgetter
 
 from lanternfish.host import Host, budget
 from lanternfish.link.cell import CELL_KIND_SHIFT, CELL_WIRE_BYTES, DATA_CELL_KIND, CellKind
+from lanternfish.link.pace import MAX_UNPACED_NOISE, PACE_CATCH_UP_S, Grant, Pace
 from lanternfish.link.quiet import BUSY_NOISE, Noise, QuietQueue
 from lanternfish.link.uplink_estimator import DELAY_SAMPLES_PER_S, UplinkEstimator
 from lanternfish.wire import Address
@@ -75,10 +76,11 @@ CellAwaitingLink = tuple[CellKind, bytes, int]
 class CellTransmitter:
     """What a flow queue needs of its link. This base class behaves like a link that has closed for good."""
 
-    __slots__ = ("is_full", "is_open")
+    __slots__ = ("grant", "is_full", "is_open")
 
     def __init__(self) -> None:
         self.is_open = False
+        self.grant = Grant()
         # A link sets this when it takes no more cells, and calls `Uplink.resume` when it does again or has
         # closed. Its cells meanwhile stay in their flow queues, under the usual limits.
         self.is_full = False
@@ -100,8 +102,11 @@ class FlowQueue:
     __slots__ = (
         "_cells",
         "_circuit",
+        "_grant",
+        "_is_released",
         "_link",
         "_noise",
+        "_pace",
         "_recent",
         "_reverse_noise",
         "_scheduled",
@@ -129,6 +134,9 @@ class FlowQueue:
         self._link = link
         self._transmitter = through or link
         self._circuit = circuit_id
+        self._grant = link.grant
+        self._pace = link.grant.shared_pace  # Otherwise the first cell that a grant limits creates it.
+        self._is_released = False  # Whether it has waited for its pace, and may now send one cell.
         # The cells are kept in a list to save memory. A deque takes 800 bytes when empty, and retains up to 8
         # KB of the blocks that it has used.
         # Each entry holds the time at which the cell was queued, its header and its body.
@@ -151,10 +159,25 @@ class FlowQueue:
             return
         if kind is DATA_CELL_KIND:
             self._noise.count_cell(now)
-        if uplink._idle and uplink._free_at <= now and not (self._scheduled or self._link.is_full):
+        if uplink._idle and uplink._free_at <= now and not (self._scheduled or self._must_wait(head, now)):
             uplink._send(self, head, body, now)
         else:
             uplink._enqueue(self, head, body, now)
+
+    def _pace_cost_s(self, head: int, now: float) -> float:
+        """Returns how much of the neighbour's grant a cell uses, or zero if the cell need not wait for it."""
+        kind, spacing = head >> CELL_KIND_SHIFT, self._grant.spacing(now)
+        if kind == _DATA_KIND:
+            return spacing if spacing and self._noise.level > MAX_UNPACED_NOISE and self.weight <= 1 else 0.0
+        return self._grant.create_cost_s(now) if kind == CellKind.CREATE else 0.0
+
+    def _must_wait(self, head: int, now: float) -> bool:
+        if self._link.is_full:
+            return True
+        pace = self._pace
+        if pace is None or self._is_released or (pace.free_at <= now and not pace.waiting):
+            return False
+        return self._pace_cost_s(head, now) > 0
 
     @property
     def queued_cell_count(self) -> int:
@@ -193,6 +216,7 @@ class Uplink:
         self.held_until = -math.inf  # Until this time, another cell would exceed the user's upload limit.
         self.queued = 0  # The number of cells in all flow queues together.
         self.utilisation = 0.0  # The fraction of the shaper's rate that was used recently.
+        self.max_inflow = math.inf  # The rate at which a relay's downlink can supply cells to forward.
         self._host = host
         self._at_relay = at_relay
         self._most_queued: float = MAX_QUEUED_CELLS
@@ -208,6 +232,9 @@ class Uplink:
         self._idle = True  # Whether nothing is queued, in which case a new cell may bypass the scheduler.
         self._free_at = -math.inf  # The earliest time at which the shaper allows the next cell to be sent.
         self._timer = host.timer(self._serve)
+        self._paced: list[tuple[float, int, Pace]] = []  # A heap of the paces at which flow queues wait.
+        self._paced_cells = 0  # The cells that waited there at the last update of the statistics.
+        self._pace_timer = host.timer(self._release_paced)
         self._active: list[FlowQueue] = []
         # The recent rates of the active flow queues, in cells per second and in ascending order.
         self.flow_queue_rates: list[float] = []
@@ -241,9 +268,9 @@ class Uplink:
 
     @property
     def backlog_s(self) -> float:
-        """The seconds that it will take to send the queued cells, except those that wait for a full link."""
+        """The seconds that it will take to send the queued cells, except those that wait for their link."""
         parked = sum([len(each._cells) for flow_queues in self._parked.values() for each in flow_queues])
-        return (self.queued - parked) * CELL_WIRE_BYTES / self.rate
+        return max(0, self.queued - parked - self._paced_cells) * CELL_WIRE_BYTES / self.rate
 
     @property
     def retry_delay_s(self) -> float:
@@ -287,7 +314,7 @@ class Uplink:
 
     def fair_rate(self, now: float) -> float:
         """Returns the rate that one more bulk circuit would get by max-min fairness, in cells per second."""
-        left, claimants = self.rate / CELL_WIRE_BYTES, len(self.flow_queue_rates) + 1
+        left, claimants = min(self.rate, self.max_inflow) / CELL_WIRE_BYTES, len(self.flow_queue_rates) + 1
         for rate in self.flow_queue_rates:
             if rate * claimants >= left:
                 break
@@ -327,7 +354,7 @@ class Uplink:
             return None
         return deque(maxlen=max(1, int(self.ceiling * UPLOAD_LIMIT_WINDOW_S / CELL_WIRE_BYTES)))
 
-    def _enqueue(self, flow_queue: FlowQueue, head: int, body: bytes, now: float) -> None:
+    def _drop_stale(self, flow_queue: FlowQueue, now: float) -> None:
         cells = flow_queue._cells
         while cells:
             queued_at = cells[0][0]
@@ -336,7 +363,10 @@ class Uplink:
             cells.pop(0)
             self.queued -= 1
             self._host.drops["stale in queue"] += 1
-        cells.append((now, head, body))
+
+    def _enqueue(self, flow_queue: FlowQueue, head: int, body: bytes, now: float) -> None:
+        self._drop_stale(flow_queue, now)
+        flow_queue._cells.append((now, head, body))
         self.queued += 1
         if not flow_queue._scheduled:
             self._schedule(flow_queue, now)
@@ -360,6 +390,8 @@ class Uplink:
         waiting = [entry[2] for entry in self._heap]
         for parked in self._parked.values():
             waiting += parked
+        for entry in self._paced:
+            waiting += entry[2].waiting
         for flow_queue in sorted(waiting, key=attrgetter("queued_cell_count"), reverse=True):
             dropped = min(excess, (len(flow_queue._cells) + 1) // 2)
             del flow_queue._cells[:dropped]
@@ -430,7 +462,7 @@ class Uplink:
         flow_queue, lead = self._quiet.pop()
         # A quiet cell also waits in the fair queue, which may have sent it already.
         cells = flow_queue._cells
-        if cells and flow_queue._link.is_open and not flow_queue._link.is_full:
+        if cells and flow_queue._link.is_open and not flow_queue._must_wait(cells[0][1], now):
             _, head, body = cells.pop(0)
             self.queued -= 1
             if self._quiet_lead < max_lead:
@@ -448,6 +480,9 @@ class Uplink:
         if flow_queue._link.is_full:
             self._parked.setdefault(flow_queue._link, []).append(flow_queue)
             return
+        if flow_queue._pace is not None and self._joins_pace(flow_queue, flow_queue._pace, now):
+            return
+        flow_queue._is_released = False
         if flow_queue._cells:
             _, head, body = flow_queue._cells.pop(0)
             self.queued -= 1
@@ -468,6 +503,38 @@ class Uplink:
         else:
             flow_queue._scheduled = False
 
+    def _joins_pace(self, flow_queue: FlowQueue, pace: Pace, now: float) -> bool:
+        """Moves a flow queue out of the fair queue, if its next cell must wait for the neighbour's grant."""
+        head = flow_queue._cells[0][1] if flow_queue._cells else _DATA
+        if not (flow_queue._cells or flow_queue.source) or not flow_queue._must_wait(head, now):
+            return False
+        self._drop_stale(flow_queue, now)  # Otherwise a tiny grant would keep a closed circuit's cells.
+        pace.waiting.append(flow_queue)
+        if len(pace.waiting) == 1:
+            self._await_pace(pace, now)
+        return True
+
+    def _await_pace(self, pace: Pace, now: float) -> None:
+        due = max(pace.free_at, now + MIN_SEND_BATCH_INTERVAL_S)
+        self._order += 1
+        heappush(self._paced, (due, self._order, pace))
+        self._pace_timer.set_no_later_than(due)
+
+    def _release_paced(self, now: float) -> None:
+        """Returns to the fair queue as many flow queues as each pace now has room for."""
+        while self._paced and self._paced[0][0] <= now:
+            _, _, pace = heappop(self._paced)
+            free_at = max(pace.free_at, now - PACE_CATCH_UP_S - self._host.turn - self._host.lag)
+            while pace.waiting and free_at <= now:
+                flow_queue = pace.waiting.pop(0)
+                flow_queue._is_released = True
+                self._schedule(flow_queue, now)
+                free_at += flow_queue._grant.spacing(now)
+            if pace.waiting:
+                self._await_pace(pace, now)
+        if self._paced:
+            self._pace_timer.set(self._paced[0][0])
+
     def _send(self, flow_queue: FlowQueue, head: int, body: bytes, now: float) -> None:
         turn = self._host.turn if self._at_relay else 0.0
         # An idle relay has nothing to catch up on, and a burst would only wait in its modem.
@@ -475,6 +542,10 @@ class Uplink:
         lag, spacing = self._host.lag, self.estimator.spacing
         start = now - (turn + catch_up) - lag
         self._free_at = (self._free_at if self._free_at > start else start) + spacing
+        if cost_s := flow_queue._pace_cost_s(head, now):
+            flow_queue._pace = flow_queue._pace or Pace()
+            earliest = now - PACE_CATCH_UP_S - self._host.turn - lag
+            flow_queue._grant.charge(flow_queue._pace, cost_s, earliest, self._host.random)
         if not flow_queue._recent:
             self._active.append(flow_queue)
             self._stats_timer.set_no_later_than(now + FLOW_STATS_INTERVAL_S)
@@ -488,6 +559,7 @@ class Uplink:
         self._active = [flow_queue for flow_queue in self._active if flow_queue._recent]
         self.flow_queue_rates = sorted([each._recent / FLOW_STATS_INTERVAL_S for each in self._active])
         self.utilisation = min(1.0, sum(self.flow_queue_rates) * self.estimator.spacing)
+        self._paced_cells = sum([len(each._cells) for entry in self._paced for each in entry[2].waiting])
         marks = self._backlog_marks
         if self._idle:
             marks.clear()

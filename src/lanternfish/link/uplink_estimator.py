@@ -11,16 +11,9 @@ from lanternfish.link.cell import CELL_WIRE_BYTES
 from lanternfish.link.line import MIN_LINE_BYTES_PER_S, SURGE_S, LineEstimator
 from lanternfish.link.line import MIN_QUEUE_DELAY_S as MIN_QUEUE_DELAY_S
 from lanternfish.link.witnesses import NEIGHBOURS_PINGED_FOR_DELAY as NEIGHBOURS_PINGED_FOR_DELAY
-from lanternfish.link.witnesses import REPORTS_OUTVOTED_BY_A_DENIAL as REPORTS_OUTVOTED_BY_A_DENIAL
 from lanternfish.link.witnesses import DelaySample, Witnesses
 
-# So many listed relays decide alone about a downlink, and so many do if they all agree.
-MIN_RELAYS_FOR_STRONG_EVIDENCE, MIN_RELAYS_TO_OVERRULE_DENIALS = 5, 3
-
 USABLE_FRACTION_OF_RATE_LIMIT = 0.98  # The rate never exceeds this fraction of the configured ceiling.
-# A relay sends at most this fraction of its downlink's capacity. The downlink is taken to be at least as fast
-# as the uplink, so a false measurement cannot cost more than the remaining fraction.
-USABLE_FRACTION_OF_DOWNLINK = 0.6
 # The initial rate when no ceiling is configured and no rate was saved by an earlier run.
 INITIAL_UPLINK_BYTES_PER_S = 500_000.0
 MIN_PROVEN_FRACTION = 0.8  # A rate is proven once this part of it has been delivered.
@@ -65,7 +58,6 @@ class UplinkEstimator:
         # The seconds for which cells have waited for the shaper since the last update of the rate.
         self._held_back_s = 0.0
         self._pressure = 0.0  # The fraction of recent time in which cells waited for the shaper.
-        self._downlink = math.inf
         self._is_overdue = False
         self._queue_s = 0.0  # The delay that the neighbours last agreed on.
         self.set_ceiling(ceiling)
@@ -74,14 +66,6 @@ class UplinkEstimator:
         self.ceiling = ceiling
         self.line.ceiling = USABLE_FRACTION_OF_RATE_LIMIT * (ceiling or math.inf)
         self._apply()
-
-    def set_downlink_capacity(self, capacity: float) -> None:
-        self._downlink = capacity
-        self._apply()
-
-    @property
-    def rate_without_downlink_limit(self) -> float:
-        return min(self.line.peak, self.line.ceiling)
 
     @property
     def is_rationed(self) -> bool:
@@ -148,8 +132,7 @@ class UplinkEstimator:
         self._apply()
 
     def _apply(self) -> None:
-        room = USABLE_FRACTION_OF_DOWNLINK * max(self._downlink, self.ceiling or self.line.peak)
-        self.rate = min(self.line.rate, self.line.ceiling, room)
+        self.rate = min(self.line.rate, self.line.ceiling)
         if self._is_overdue:
             self.rate = max(OVERDUE_RATE_FRACTION * self.rate, min(self.rate, MIN_LINE_BYTES_PER_S))
         self.spacing = CELL_WIRE_BYTES / self.rate  # The interval between cells, in seconds.

@@ -8,6 +8,7 @@ from lanternfish.directory import Relay, Side
 from lanternfish.directory.client import PathSelector
 from lanternfish.host import Host, evict_oldest_entries
 from lanternfish.link import Link, Links
+from lanternfish.link.grants import limit_until_granted
 from lanternfish.onion.circuit import Circuit, CloseReason
 from lanternfish.onion.lane_delay import DelayedLink
 from lanternfish.onion.retry_budget import RetryBudget
@@ -26,6 +27,8 @@ CLOSED_BY_OTHERS_REASONS = (
 # No circuit is started while this node's uplink has more than this much traffic queued. Additional circuits
 # would delay the existing ones, which would then time out and be replaced too.
 MAX_UPLINK_BACKLOG_S = 0.25
+# A downloader's CREATE cells to one guard are this far apart, or a crowd's would fill that guard's downlink.
+CREATE_SPACING_S = 0.04
 
 # A circuit that somebody else closed still counts towards its guard's load for the rest of a typical
 # circuit's lifetime. Circuits that last less than this long, such as single requests, are left out of that
@@ -86,6 +89,10 @@ class CircuitManager:
         middle, so that timing does not identify the guard. A seeder relies on lanes instead.
         """
         link = self.links.connect(path[0].address, path[0].key, now)
+        if self.links.is_user:
+            limit_until_granted(link.grant, path[0].capacity)
+        if self.paths.side is Side.DOWNLOAD:
+            link.grant.create_spacing = CREATE_SPACING_S
         low_retry = self.budget.is_backing_off(now)
         circuit = Circuit(
             self._host,

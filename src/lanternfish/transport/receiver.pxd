@@ -15,7 +15,7 @@ cdef class _Receiver:
     cdef public bytes _header
     cdef public bint _closed, _due
     cdef public long long _newest, _every, _mark_every, _end, _in_sequence, _unreported
-    cdef public double heard_at, _started, _clock_speed, _hold, _end_at, _end_lag_s
+    cdef public double heard_at, _started, _clock_speed, _hold, _waiting_since, _end_at, _end_lag_s
 
     @cython.locals(plaintext=bytes, kind=Py_ssize_t, number=cython.longlong)
     cpdef receive(self, payload, now)

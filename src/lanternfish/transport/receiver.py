@@ -109,6 +109,7 @@ class _Receiver:
         self._due = False
         self._copies = 1
         self._retries = 0
+        self._waiting_since = now  # When the seeder last confirmed a message, or none was unconfirmed.
         self._timer = host.timer(self._acknowledge, now)
 
     @property
@@ -126,6 +127,8 @@ class _Receiver:
         return self._meter.loss
 
     def send(self, message: bytes, now: float, urgent: bool = False) -> None:
+        if not self._outbox.backlog:
+            self._waiting_since = now
         self._outbox.add(message)
         self._retries = 0
         if urgent:
@@ -133,7 +136,7 @@ class _Receiver:
         if not self._closed:
             # While data is arriving, the message can wait for the next regular acknowledgement.
             self._timer.set_no_later_than(
-                now if urgent else max(now + COALESCE_DELAY_S, self._end_at + self._hold)
+                now if urgent else max(now + COALESCE_DELAY_S, self._end_at + self._delay_s(now))
             )
 
     def acknowledge_early(self, now: float) -> None:
@@ -185,7 +188,7 @@ class _Receiver:
         self._hold = DURATION_BY_BYTE_CODE_S[header[1]]
         self.rtt = DURATION_BY_BYTE_CODE_S[header[2]]
         if self._outbox.apply_confirmation(header[3]):
-            self._retries = 0
+            self._retries, self._waiting_since = 0, now
         if self._unreported or self._outbox.has_unsent:
             self._timer.set_no_later_than(now + self._hold)
         elif not self._outbox.backlog:
@@ -210,7 +213,16 @@ class _Receiver:
         if unreported >= self._every:
             self._acknowledge(now)
         elif unreported == 1:
-            self._timer.set(min(now + self._hold, self._timer.due))
+            self._timer.set(min(now + self._delay_s(now), self._timer.due))
+
+    def _delay_s(self, now: float) -> float:
+        """How long an acknowledgement may wait for more cells.
+
+        If a confirmation is overdue, the arriving cells were queued before the seeder knew how slow the path
+        is. The short delay that they ask for would then draw an acknowledgement for each one.
+        """
+        overdue_s = now - self._waiting_since - self.rtt if self._outbox.backlog else 0.0
+        return max(self._hold, min(overdue_s, MAX_ACK_RETRANSMIT_INTERVAL_S))
 
     def _complete_bitmap(self) -> int:
         self._bitmap = ((self._bitmap + 1 << self._in_sequence) - 1) & _BITMAP_MASK
@@ -269,7 +281,7 @@ class _Receiver:
             )
             # The sender allows a long acknowledgement delay on a slow connection to save cells. While data is
             # arriving, retransmissions must not cancel that saving.
-            wait = max(retry, 2 * self._hold if self._unreported else 0)
+            wait = max(retry, 2 * self._delay_s(now) if self._unreported else 0)
             self._retries += not self._unreported
         self._timer.set(now + min(wait, KEEPALIVE_INTERVAL_S))
         self._unreported = 0

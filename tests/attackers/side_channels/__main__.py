@@ -13,7 +13,7 @@ from lab.weather import ROUGH
 from lanternfish.directory import Side
 from tests.attackers.side_channels.rig import BEST, Cities, Setting
 
-ATTACKS = ["warm_links", "round_trips", "load_reports", "ring_round_trips", "timed_bursts"]
+ATTACKS = ["warm_links", "round_trips", "load_reports", "ring_round_trips", "grants", "timed_bursts"]
 ATTACKS += ["rations", "spare_handshakes", "slow_handshakes", "lost_handshakes", "long_links"]  # on seeders
 ATTACKS += ["loss_rates", "stray_cells", "choke", "stray_answers", "anchor_round_trips"]
 

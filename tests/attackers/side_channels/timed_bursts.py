@@ -33,7 +33,7 @@ class Bursts:
         self.circuits: dict[Relay, Circuit] = {}
         for relay in candidates:
             self.circuits[relay] = self.prober.time([relay, self.spy], no_op_callback, net.sim.now, keep=True)
-            self.circuits[relay].weight = 2
+            self.circuits[relay].weight = 2  # No grant paces such a circuit.
             net.sim.run(0.05)
         net.sim.run(3)
 

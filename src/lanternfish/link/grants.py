@@ -1,0 +1,308 @@
+"""Keeps the queue out of a relay's downlink, by granting its neighbours rates that fit the line.
+
+Senders probe at several times their rate. A downlink is first in, first out, so what exceeds it delays quiet
+circuits. A neighbour that obeys a grant keeps those cells in its own fair queue, where quiet cells pass them.
+
+A user's grant covers its whole link, which starts at a small rate. Another relay's grant covers each circuit
+separately, is the same for all relays, and is sent only while the downlink is known to be tight. Otherwise a
+circuit's speed would show which other circuits use its link.
+
+Nobody is told a rate until it sends a good part of that rate, so only a neighbour that loads the relay learns
+of its load. What a circuit sends beyond the common rate is not counted, so those who obey never pay for those
+who do not. journal/grants.md has the measurements.
+"""
+
+import math
+from bisect import bisect
+from dataclasses import dataclass, field
+from typing import Protocol
+
+from lanternfish.host import Host
+from lanternfish.link.cell import CELL_WIRE_BYTES
+from lanternfish.link.link import CircuitEndpoint
+from lanternfish.link.pace import GRANT_LIFETIME_S, GRANT_STRUCT, Grant
+from lanternfish.link.uplink import Uplink
+from lanternfish.link.witnesses import DelaySample, Witnesses
+from lanternfish.wire.sizes import CELL_SIZE
+
+# Without a grant, a user sends bulk cells at this fraction of the relay's listed rate, or at this rate.
+UNGRANTED_FRACTION, UNGRANTED_CELLS_PER_S = 0.1, 80.0
+MIN_LINK_CELLS_PER_S, MIN_CIRCUIT_CELLS_PER_S = 8.0, 1.2  # No grant is lower than these.
+# No neighbour is told of a limit above this multiple of what it sends.
+MAX_GRANT_GAIN = 4
+# While less than this fraction of the uplink's rate arrives, a user's grant depends only on what it sends.
+HIDDEN_LOAD_FRACTION = 0.5
+# A user's list may give this relay far less than its rate, so a user also earns a grant by this many cells.
+PERSISTENT_CELLS = 256
+# Users are granted no more than brings all arrivals to the first multiple of the uplink's rate, since more
+# could only be dropped. Other relays' cells cannot lower that limit below the second multiple.
+USEFUL_UPLINKS, MIN_USERS_UPLINKS = 1.5, 0.7
+# Users' grants follow what they send, except for this fraction, which follows their numbers of circuits.
+FAIR_FRACTION = 0.1
+# How quickly the circuits' common rate follows the ratio of budget to arrivals. Senders use a rise late.
+LEVEL_FALL_PER_S, LEVEL_RISE_PER_S = 3.0, 0.7
+
+ROUND_S = 0.1  # The seconds between two divisions of the budget.
+USAGE_AVERAGING_S = 0.3
+# An obedient circuit's average may exceed the common rate by this factor and by two cells.
+OBEDIENT_FACTOR, OBEDIENT_CELLS_PER_S = 1.1, 2 / USAGE_AVERAGING_S
+MIN_TRACKED_CELLS_PER_S = 0.1  # A circuit is forgotten once its average is lower.
+# Other datagrams take at most this part of the circuits' budget. An arriving crowd's handshakes need so much.
+MAX_OTHER_FRACTION = 0.6
+MAX_UNPACED_FRACTION = 0.25  # What users send beyond their grants takes at most this part of the users' room.
+# A grant is renewed when it changes by this fraction or reaches this age, but only after so many cells.
+MIN_GRANT_CHANGE, GRANT_RENEWAL_S, CELLS_PER_GRANT = 0.05, 1.0, 16
+
+# Arrivals that are this far ahead of the supposed capacity show that the line is faster, by this factor.
+PROOF_CELLS, PROOF_GAIN = 6, 1.02
+PROBE_GAIN = 1.08  # Unless it is tight, the relay grants this multiple, so that such proof can come.
+# While it is tight, it asks one neighbour this often for a burst of this many cells.
+BURST_INTERVAL_S, BURST_CELLS = 5.0, PROOF_CELLS + 3
+CAPACITY_MEMORY_S = 600.0  # The time constant with which such proof fades.
+MAX_READING_GAP_S = 0.05  # After a longer gap, cells may have waited for the process, and prove nothing.
+# The downlink is full at this delay if the arrivals are near its capacity, and otherwise at three times it.
+FULL_DELAY_S, NEAR_FRACTION = 0.012, 0.9
+# A tight downlink keeps this fraction free, and on a slow line this multiple of the square root of its cells
+# a second, since cells that arrive together by chance wait longer there.
+MIN_HEADROOM_FRACTION, HEADROOM_FACTOR = 0.12, 5.5
+# New circuits send unpaced cells, so for this long after one the multiple rises as far as this, provided that
+# each busy circuit keeps this rate.
+OPENING_S, OPENING_HEADROOM_FACTOR, CROWDED_CELLS_PER_S = 5.0, 7.5, 2.0
+# It stays tight until the arrivals have been below this fraction of the budget for this long.
+SLACK_FRACTION, TIGHT_S = 0.7, 30.0
+
+
+def ungranted_rate(relay_bytes_per_s: float) -> float:
+    return max(UNGRANTED_CELLS_PER_S, UNGRANTED_FRACTION * relay_bytes_per_s / CELL_WIRE_BYTES)
+
+
+def limit_until_granted(grant: Grant, relay_bytes_per_s: float) -> None:
+    """Sets the rate of a user's link for as long as it has no grant."""
+    grant.usual_spacing = 1 / ungranted_rate(relay_bytes_per_s)
+
+
+class GrantedLink(Protocol):
+    """The parts of an encrypted link that grants need."""
+
+    circuits: dict[int, CircuitEndpoint]
+    arrivals: dict[int, int] | None
+    closed: bool
+
+    @property
+    def reporter(self) -> tuple[str, bool]: ...
+
+    def send_grant(self, body: bytes, now: float) -> None: ...
+
+
+@dataclass(slots=True)
+class _Inflow:
+    """What one link sends to this relay, and what it may send, in cells a second."""
+
+    link: GrantedLink
+    is_relay: bool
+    heard: int  # The link's total of cells now, at the last round, and at the last grant.
+    heard_at_round: int
+    heard_at_grant: int
+    circuit_count: int = 0
+    usage: float = 0.0
+    grant: float = UNGRANTED_CELLS_PER_S
+    granted_at: float = -math.inf
+    circuit_usage: dict[int, float] = field(default_factory=dict)
+
+    def measure(self, seconds: float, weight: float) -> None:
+        """Adds a round's cells to the averages."""
+        self.usage += weight * ((self.heard - self.heard_at_round) / seconds - self.usage)
+        self.heard_at_round = self.heard
+        usage = self.circuit_usage = {
+            circuit: rate * (1 - weight)
+            for circuit, rate in self.circuit_usage.items()
+            if rate > MIN_TRACKED_CELLS_PER_S
+        }
+        for circuit, cells in (self.link.arrivals or {}).items():
+            usage[circuit] = usage.get(circuit, 0.0) + weight * cells / seconds
+        self.link.arrivals = {}
+
+    def excess(self, level: float) -> float:
+        """Returns what the link's circuits send beyond a common rate."""
+        limit = OBEDIENT_FACTOR * level + OBEDIENT_CELLS_PER_S
+        return sum([rate - limit for rate in self.circuit_usage.values() if rate > limit])
+
+    @property
+    def claim(self) -> float:
+        """The link's weight in the fair part of the budget: its busy circuits, if it uses its grant."""
+        rates = self.circuit_usage.values()
+        busy_circuits = (sum(rates) / math.hypot(*rates)) ** 2 if rates else 1.0
+        return busy_circuits * min(1, self.usage / self.grant) ** 2
+
+    def is_near(self, limit: float, now: float) -> bool:
+        """Whether the link sends enough to be told of a limit, or of a change to the one that it has."""
+        is_granted = now < self.granted_at + GRANT_LIFETIME_S
+        return MAX_GRANT_GAIN * self.usage > (min(limit, self.grant) if is_granted else limit)
+
+    @property
+    def is_persistent(self) -> bool:
+        return 2 * self.usage > UNGRANTED_CELLS_PER_S and self.heard > self.heard_at_grant + PERSISTENT_CELLS
+
+    def offer(self, rate: float, now: float) -> None:
+        is_due = abs(rate / self.grant - 1) > MIN_GRANT_CHANGE or now > self.granted_at + GRANT_RENEWAL_S
+        if is_due and self.heard >= self.heard_at_grant + CELLS_PER_GRANT:
+            self.send(rate, now)
+
+    def send(self, rate: float, now: float, spare_cells: int = 0) -> None:
+        self.grant, self.granted_at, self.heard_at_grant = rate, now, self.heard
+        body = GRANT_STRUCT.pack(min(round(rate * CELL_WIRE_BYTES), 0xFFFFFFFF), min(spare_cells, 0xFFFF))
+        self.link.send_grant(body, now)
+
+
+class Grants:
+    """Divides a relay's downlink among its neighbours. Rates are in cells a second."""
+
+    def __init__(self, host: Host, uplink: Uplink) -> None:
+        self.arrived_bytes = 0  # The payload of the datagrams not yet counted here, which `Links` adds up.
+        self._host, self._uplink = host, uplink
+        self._witnesses = Witnesses(lambda names, now: False, at_relay=True)
+        self._inflows: dict[GrantedLink, _Inflow] = {}
+        # The most that the downlink has delivered. It is never taken to be less than the uplink sends, so no
+        # lie or flood can cost more than the headroom.
+        self._capacity = 0.0
+        self._ahead_cells = 0.0  # The queue that a line of that capacity would have.
+        self._arriving = self._round_cells = 0.0
+        self._level = math.inf  # The rate of each circuit, while the downlink is tight.
+        self._counted_at = self._round_at = self._opened_at = self._burst_at = self._tight_until = -math.inf
+
+    def on_timestamp(self, link: GrantedLink, heard: int, queued_s: float, at: float, now: float) -> None:
+        """Records how long a cell was queued on its way in. It brought the link's total to `heard`."""
+        name, is_relay = link.reporter
+        if (inflow := self._inflows.get(link)) is None:
+            inflow = self._inflows[link] = _Inflow(
+                link, is_relay, heard, heard - 1, heard, len(link.circuits)
+            )
+        inflow.heard, inflow.is_relay = heard, is_relay
+        self._witnesses.add(DelaySample(at - queued_s, 0, max(0.0, queued_s), name, 1.0, is_relay), now)
+        if now > self._counted_at:
+            self._count_arrivals(min(now - self._counted_at, GRANT_LIFETIME_S))
+            self._counted_at = now
+        if now >= self._round_at + ROUND_S:
+            self._divide(min(now - self._round_at, GRANT_LIFETIME_S), now)
+            self._round_at, self._round_cells = now, 0.0
+
+    @property
+    def _bunched_cells(self) -> float:
+        """How many cells may seem to arrive at once because they have waited for this process."""
+        return 2 * self._capacity * (self._host.turn + self._host.lag)
+
+    def _count_arrivals(self, seconds: float) -> None:
+        cells, self.arrived_bytes = self.arrived_bytes / CELL_SIZE, 0
+        self._round_cells += cells
+        capacity = self._capacity = max(self._capacity, self._uplink.rate / CELL_WIRE_BYTES)
+        least = capacity * min(0.0, MAX_READING_GAP_S - seconds)
+        self._ahead_cells = max(least, self._ahead_cells + cells - capacity * PROOF_GAIN * seconds)
+        if self._ahead_cells > PROOF_CELLS + self._bunched_cells:
+            self._capacity, self._ahead_cells = capacity * PROOF_GAIN, 0.0
+
+    def _divide(self, seconds: float, now: float) -> None:
+        weight = 1 - math.exp(-seconds / USAGE_AVERAGING_S)
+        self._arriving += weight * (max(1, self._round_cells) / seconds - self._arriving)
+        budget = self._update_budget(seconds, now)
+        for link, inflow in list(self._inflows.items()):
+            inflow.measure(seconds, weight)
+            if len(link.circuits) > inflow.circuit_count:
+                self._opened_at = now
+            inflow.circuit_count = len(link.circuits)
+            if is_ungranted := now > inflow.granted_at + GRANT_LIFETIME_S:
+                inflow.grant = ungranted_rate(self._uplink.rate)
+            if link.closed or (is_ungranted and inflow.usage < 1):
+                link.arrivals = None
+                del self._inflows[link]
+        if now < self._tight_until:
+            self._uplink.max_inflow = budget * CELL_WIRE_BYTES
+            self._update_level(budget, seconds)
+            self._grant_to_relays(now)
+        else:
+            self._level = self._uplink.max_inflow = math.inf
+        self._grant_to_users(budget, now)
+        if self._burst_at + BURST_INTERVAL_S < now < self._tight_until and self._arriving < budget:
+            self._ask_for_burst(now)
+
+    def _update_level(self, budget: float, seconds: float) -> None:
+        rates = [rate for each in self._inflows.values() for rate in each.circuit_usage.values()]
+        excess = sum([each.excess(self._level) for each in self._inflows.values()])
+        counted = max(1.0, min(self._arriving, sum(rates) + MAX_OTHER_FRACTION * budget) - excess)
+        # The level stays near the fastest circuit's rate, so that lowering it takes effect at once.
+        means = [each.usage / len(link.circuits) for link, each in self._inflows.items() if link.circuits]
+        fastest = max(self._uplink.flow_queue_rates[-1:] + means, default=budget)
+        most = 1.25 * fastest + max(0.0, budget / 2 - counted)
+        gain = LEVEL_FALL_PER_S if counted > budget else LEVEL_RISE_PER_S
+        level = self._level * math.pow(budget / counted, min(1, gain * seconds))
+        # Slow circuits can exceed the level unnoticed, but equal shares always fit the budget.
+        equal_share = budget / max(1, sum(len(link.circuits) for link in self._inflows))
+        self._level = max(MIN_CIRCUIT_CELLS_PER_S, equal_share, min(level, most))
+
+    def _grant_to_relays(self, now: float) -> None:
+        for inflow in self._inflows.values():
+            if inflow.is_relay and inflow.is_near(self._level, now):
+                rate = min(self._level, MAX_GRANT_GAIN * inflow.usage)
+                is_stale = now > inflow.granted_at + GRANT_LIFETIME_S / 3
+                (inflow.send if is_stale else inflow.offer)(rate, now)
+
+    def _ask_for_burst(self, now: float) -> None:
+        """Lets the line prove itself faster, which it never could while everybody kept to the budget."""
+        self._burst_at = now
+        if backlogged := [
+            each
+            for each in self._inflows.values()
+            if now < each.granted_at + GRANT_LIFETIME_S and each.usage > SLACK_FRACTION * each.grant
+        ]:
+            # Every circuit has the same chance, however many others share its link.
+            (chosen,) = self._host.random.choices(backlogged, [each.usage for each in backlogged])
+            chosen.send(chosen.grant, now, round(BURST_CELLS + self._bunched_cells))
+
+    def _update_budget(self, seconds: float, now: float) -> float:
+        arriving, sending = self._round_cells / seconds, self._uplink.rate / CELL_WIRE_BYTES
+        reading = self._witnesses.reading(now) if arriving > NEAR_FRACTION * sending else None
+        is_near = arriving > NEAR_FRACTION * self._capacity
+        if reading and reading.queue_s > (FULL_DELAY_S if is_near else 3 * FULL_DELAY_S):
+            self._capacity, self._tight_until = max(sending, arriving), now + TIGHT_S
+            self._burst_at = now
+        capacity = self._capacity
+        if now >= self._tight_until:
+            self._capacity *= 1 - seconds / CAPACITY_MEMORY_S
+            return capacity * PROBE_GAIN
+        rates, root = self._uplink.flow_queue_rates, math.sqrt(capacity)
+        needed = CROWDED_CELLS_PER_S * (len(rates) - bisect(rates, CROWDED_CELLS_PER_S / 2))
+        headroom = HEADROOM_FACTOR * root
+        if now < self._opened_at + OPENING_S:
+            headroom = max(headroom, min(OPENING_HEADROOM_FACTOR * root, capacity - needed))
+        budget = max(0.6 * capacity, capacity - max(headroom, MIN_HEADROOM_FRACTION * capacity))
+        if self._arriving > SLACK_FRACTION * budget:
+            self._tight_until = now + TIGHT_S
+        return budget
+
+    def _grant_to_users(self, budget: float, now: float) -> None:
+        sending, ungranted = self._uplink.rate / CELL_WIRE_BYTES, ungranted_rate(self._uplink.rate)
+        least = MIN_LINK_CELLS_PER_S if now < self._tight_until else ungranted
+        users, used, relayed, unpaced = [], 0.0, 0.0, 0.0
+        for inflow in self._inflows.values():
+            if inflow.is_relay:
+                relayed += max(0.0, inflow.usage - inflow.excess(self._level))
+            elif inflow.is_persistent or inflow.is_near(max(2 * least, min(2 * ungranted, self._level)), now):
+                users.append(inflow)
+                used += min(inflow.usage, inflow.grant)
+                unpaced += max(0.0, inflow.usage - inflow.grant)
+            else:
+                unpaced += inflow.usage
+        if not users:
+            return
+        room = (budget - min(unpaced, MAX_UNPACED_FRACTION * budget)) * used / (used + relayed)
+        room = min(room, max(USEFUL_UPLINKS * sending - relayed, MIN_USERS_UPLINKS * sending))
+        is_light = now >= self._tight_until and self._arriving < HIDDEN_LOAD_FRACTION * sending
+        claims = sum(user.claim for user in users)
+        is_overbooked = sum(min(user.grant, MAX_GRANT_GAIN * user.usage) for user in users) > room
+        for user in users:
+            share = (1 - FAIR_FRACTION) * min(user.usage, user.grant) / used
+            share += FAIR_FRACTION * user.claim / claims
+            most = min(MAX_GRANT_GAIN * user.usage, self._level * max(1, len(user.link.circuits)))
+            rate = max(least, min(sending if is_light else room * share, most))
+            matters = 3 * user.usage > user.grant if rate > user.grant else is_overbooked and not is_light
+            if matters or now > user.granted_at + GRANT_RENEWAL_S:
+                user.offer(rate, now)

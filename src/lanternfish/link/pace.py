@@ -1,0 +1,75 @@
+"""The limit that a neighbour puts on the rate of a link's bulk cells, and the state that enforces it."""
+
+import math
+import struct
+from random import Random
+from typing import TYPE_CHECKING
+
+from lanternfish.link.cell import CELL_WIRE_BYTES
+
+if TYPE_CHECKING:
+    from lanternfish.link.uplink import FlowQueue
+
+GRANT_LIFETIME_S = 10.0
+GRANT_STRUCT = struct.Struct(">IH")  # A rate in bytes a second, and the cells that may be sent beyond it.
+
+# A pace that has not been used lets this many seconds' worth of cells go at once.
+PACE_CATCH_UP_S = 0.01
+# Circuits that share a slow rate fall into step, and arrive in bunches. Waits above this many seconds
+# therefore vary at random by this fraction.
+MIN_VARIED_WAIT_S, WAIT_VARIATION_FRACTION = 0.1, 0.2
+MAX_CREATE_COST_CELLS = 8  # A CREATE takes no more of a fast link's pace than this.
+MAX_PACED_CREATES = 32  # Behind this many flow queues a CREATE might time out, so it does not wait.
+MAX_UNPACED_NOISE = 2.0  # A circuit up to this noise does not wait for a neighbour's grant.
+
+
+class Grant:
+    """The rate at which one neighbour accepts bulk cells."""
+
+    __slots__ = ("create_spacing", "granted_spacing", "shared_pace", "spare_cells", "until", "usual_spacing")
+
+    def __init__(self) -> None:
+        # The seconds between cells, until the grant expires and afterwards. Zero means no limit.
+        self.granted_spacing = self.usual_spacing = 0.0
+        self.until = -math.inf
+        self.create_spacing = 0.0  # The seconds of the pace that a CREATE uses.
+        self.spare_cells = 0  # So many bulk cells may go without waiting, to test the neighbour's line.
+        self.shared_pace: Pace | None = None
+
+    def accept(self, body: bytes, now: float) -> None:
+        """Applies a GRANT cell."""
+        rate, self.spare_cells = GRANT_STRUCT.unpack_from(body)
+        self.granted_spacing = CELL_WIRE_BYTES / max(CELL_WIRE_BYTES, rate)
+        self.until = now + GRANT_LIFETIME_S
+
+    def spacing(self, now: float) -> float:
+        return self.granted_spacing if now < self.until else self.usual_spacing
+
+    def create_cost_s(self, now: float) -> float:
+        """Returns how much of the link's pace a CREATE uses, or zero if it need not wait."""
+        pace, spacing = self.shared_pace, self.spacing(now)
+        if pace is None or not self.create_spacing or len(pace.waiting) >= MAX_PACED_CREATES:
+            return 0.0
+        return max(spacing, min(self.create_spacing, MAX_CREATE_COST_CELLS * spacing))
+
+    def charge(self, pace: "Pace", cost_s: float, earliest: float, random: Random) -> None:
+        """Counts a cell that is being sent. The pace gets no credit for the time before `earliest`."""
+        if self.spare_cells:
+            self.spare_cells -= 1
+            return
+        if cost_s > MIN_VARIED_WAIT_S:
+            cost_s *= 1 + random.uniform(-WAIT_VARIATION_FRACTION, WAIT_VARIATION_FRACTION)
+        pace.free_at = max(pace.free_at, earliest) + cost_s
+
+
+class Pace:
+    """The flow queues that take turns to use a grant: all of a link's at a user, and a single one at a relay.
+
+    If a relay's circuits shared a pace, one circuit's delays would show whether another uses the same link.
+    """
+
+    __slots__ = ("free_at", "waiting")
+
+    def __init__(self) -> None:
+        self.free_at = -math.inf
+        self.waiting: list[FlowQueue] = []
