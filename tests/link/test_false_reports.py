@@ -17,7 +17,6 @@ from lanternfish.link.cell import CELL_KIND_SHIFT, LOSS_MASK, LOSS_SHIFT, TIMEST
 from lanternfish.link.meters import DelayMeter, LossMeter, ReportReader
 from lanternfish.link.uplink_estimator import UplinkEstimator
 from lanternfish.link.witnesses import DelaySample
-from tests.open_bugs import open_bug
 
 LOSSY = {"rtt": (0.08, 0.3), "loss": 0.03, "jitter": 0.005}
 LIARS_RTT_S = 0.01
@@ -308,13 +307,10 @@ def test_users_that_report_a_queue_in_the_name_of_relays_that_do_not_cannot_cras
     assert estimator.cuts
 
 
-DEEPENED = {("loss", 12, 4, 7): [open_bug("many_addresses_hide_or_deepen_a_queue")]}
-
-
 @pytest.mark.parametrize(
     ("lie", "users", "mbit", "seed"),
     [
-        pytest.param(*case, seed, marks=[pytest.mark.slow] * (seed != 1) + DEEPENED.get((*case, seed), []))
+        pytest.param(*case, seed, marks=[pytest.mark.slow] * (seed != 1))
         for case in [("loss", 12, 18), ("depth", 12, 18), ("loss", 12, 8), ("loss", 0, 18), ("loss", 12, 4)]
         for seed in range(10)
     ],

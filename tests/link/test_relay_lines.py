@@ -7,7 +7,6 @@ import pytest
 
 from lab import MBIT
 from lab.rigs.link import LinkTestbed, arrivals, cells_per_second, delays, neighbours
-from lanternfish.link.grants import limit_until_granted
 
 LOSSY = {"rtt": (0.08, 0.3), "loss": 0.03, "jitter": 0.005}
 
@@ -84,7 +83,7 @@ def test_a_user_is_not_held_to_a_tenth_of_a_rate_that_is_listed_too_low():
     rig = LinkTestbed(**LOSSY)
     relay = rig.relay(100)
     end = rig.bulk(rig.user(up=10 * MBIT), relay)
-    limit_until_granted(end.link.grant, 10 * MBIT)
+    end.link.grant.start_slowly(10 * MBIT)
     rig.run(12)
     assert mbit_received(rig, relay, [end], 2) > 5
 

@@ -20,22 +20,18 @@ from typing import Protocol
 from lanternfish.host import Host
 from lanternfish.link.cell import CELL_WIRE_BYTES
 from lanternfish.link.link import CircuitEndpoint
-from lanternfish.link.pace import GRANT_LIFETIME_S, GRANT_STRUCT, Grant
+from lanternfish.link.pace import GRANT_LIFETIME_S, GRANT_STRUCT, MIN_STARTING_CELLS_PER_S, starting_rate
 from lanternfish.link.uplink import Uplink
 from lanternfish.link.witnesses import DelaySample, Witnesses
 from lanternfish.wire.sizes import CELL_SIZE
 
-# Without a grant, a user sends bulk cells at this fraction of the relay's listed rate, or at this rate.
-UNGRANTED_FRACTION, UNGRANTED_CELLS_PER_S = 0.1, 80.0
 MIN_LINK_CELLS_PER_S, MIN_CIRCUIT_CELLS_PER_S = 8.0, 1.2  # No grant is lower than these.
 # No neighbour is told of a limit above this multiple of what it sends.
 MAX_GRANT_GAIN = 4
 # While less than this fraction of the uplink's rate arrives, a user's grant depends only on what it sends.
 HIDDEN_LOAD_FRACTION = 0.5
-# A user's list may give this relay far less than its rate, so a user also earns a grant by this many cells.
-PERSISTENT_CELLS = 256
-# Users are granted no more than brings all arrivals to the first multiple of the uplink's rate, since more
-# could only be dropped. Other relays' cells cannot lower that limit below the second multiple.
+# Users are granted no more than brings the cells to forward to the first multiple of the uplink's rate, since
+# more could only be dropped. Other relays' cells cannot lower that limit below the second multiple.
 USEFUL_UPLINKS, MIN_USERS_UPLINKS = 1.5, 0.7
 # Users' grants follow what they send, except for this fraction, which follows their numbers of circuits.
 FAIR_FRACTION = 0.1
@@ -72,15 +68,6 @@ OPENING_S, OPENING_HEADROOM_FACTOR, CROWDED_CELLS_PER_S = 5.0, 7.5, 2.0
 SLACK_FRACTION, TIGHT_S = 0.7, 30.0
 
 
-def ungranted_rate(relay_bytes_per_s: float) -> float:
-    return max(UNGRANTED_CELLS_PER_S, UNGRANTED_FRACTION * relay_bytes_per_s / CELL_WIRE_BYTES)
-
-
-def limit_until_granted(grant: Grant, relay_bytes_per_s: float) -> None:
-    """Sets the rate of a user's link for as long as it has no grant."""
-    grant.usual_spacing = 1 / ungranted_rate(relay_bytes_per_s)
-
-
 class GrantedLink(Protocol):
     """The parts of an encrypted link that grants need."""
 
@@ -105,7 +92,7 @@ class _Inflow:
     heard_at_grant: int
     circuit_count: int = 0
     usage: float = 0.0
-    grant: float = UNGRANTED_CELLS_PER_S
+    grant: float = MIN_STARTING_CELLS_PER_S
     granted_at: float = -math.inf
     circuit_usage: dict[int, float] = field(default_factory=dict)
 
@@ -139,10 +126,6 @@ class _Inflow:
         is_granted = now < self.granted_at + GRANT_LIFETIME_S
         return MAX_GRANT_GAIN * self.usage > (min(limit, self.grant) if is_granted else limit)
 
-    @property
-    def is_persistent(self) -> bool:
-        return 2 * self.usage > UNGRANTED_CELLS_PER_S and self.heard > self.heard_at_grant + PERSISTENT_CELLS
-
     def offer(self, rate: float, now: float) -> None:
         is_due = abs(rate / self.grant - 1) > MIN_GRANT_CHANGE or now > self.granted_at + GRANT_RENEWAL_S
         if is_due and self.heard >= self.heard_at_grant + CELLS_PER_GRANT:
@@ -167,6 +150,8 @@ class Grants:
         self._capacity = 0.0
         self._ahead_cells = 0.0  # The queue that a line of that capacity would have.
         self._arriving = self._round_cells = 0.0
+        self._absorbed = 0.0  # The part of the arrivals that ends here, and needs no room in the uplink.
+        self._pushed_at_round = 0
         self._level = math.inf  # The rate of each circuit, while the downlink is tight.
         self._counted_at = self._round_at = self._opened_at = self._burst_at = self._tight_until = -math.inf
 
@@ -203,6 +188,11 @@ class Grants:
     def _divide(self, seconds: float, now: float) -> None:
         weight = 1 - math.exp(-seconds / USAGE_AVERAGING_S)
         self._arriving += weight * (max(1, self._round_cells) / seconds - self._arriving)
+        pushed, self._pushed_at_round = (
+            self._uplink.pushed_cells - self._pushed_at_round,
+            self._uplink.pushed_cells,
+        )
+        self._absorbed += weight * (max(0, self._round_cells - pushed) / seconds - self._absorbed)
         budget = self._update_budget(seconds, now)
         for link, inflow in list(self._inflows.items()):
             inflow.measure(seconds, weight)
@@ -210,7 +200,7 @@ class Grants:
                 self._opened_at = now
             inflow.circuit_count = len(link.circuits)
             if is_ungranted := now > inflow.granted_at + GRANT_LIFETIME_S:
-                inflow.grant = ungranted_rate(self._uplink.rate)
+                inflow.grant = starting_rate(self._uplink.rate)
             if link.closed or (is_ungranted and inflow.usage < 1):
                 link.arrivals = None
                 del self._inflows[link]
@@ -279,13 +269,13 @@ class Grants:
         return budget
 
     def _grant_to_users(self, budget: float, now: float) -> None:
-        sending, ungranted = self._uplink.rate / CELL_WIRE_BYTES, ungranted_rate(self._uplink.rate)
+        sending, ungranted = self._uplink.rate / CELL_WIRE_BYTES, starting_rate(self._uplink.rate)
         least = MIN_LINK_CELLS_PER_S if now < self._tight_until else ungranted
         users, used, relayed, unpaced = [], 0.0, 0.0, 0.0
         for inflow in self._inflows.values():
             if inflow.is_relay:
                 relayed += max(0.0, inflow.usage - inflow.excess(self._level))
-            elif inflow.is_persistent or inflow.is_near(max(2 * least, min(2 * ungranted, self._level)), now):
+            elif inflow.is_near(max(2 * least, min(2 * ungranted, self._level)), now):
                 users.append(inflow)
                 used += min(inflow.usage, inflow.grant)
                 unpaced += max(0.0, inflow.usage - inflow.grant)
@@ -294,7 +284,9 @@ class Grants:
         if not users:
             return
         room = (budget - min(unpaced, MAX_UNPACED_FRACTION * budget)) * used / (used + relayed)
-        room = min(room, max(USEFUL_UPLINKS * sending - relayed, MIN_USERS_UPLINKS * sending))
+        room = min(
+            room, self._absorbed + max(USEFUL_UPLINKS * sending - relayed, MIN_USERS_UPLINKS * sending)
+        )
         is_light = now >= self._tight_until and self._arriving < HIDDEN_LOAD_FRACTION * sending
         claims = sum(user.claim for user in users)
         is_overbooked = sum(min(user.grant, MAX_GRANT_GAIN * user.usage) for user in users) > room

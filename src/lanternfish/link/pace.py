@@ -13,28 +13,60 @@ if TYPE_CHECKING:
 GRANT_LIFETIME_S = 10.0
 GRANT_STRUCT = struct.Struct(">IH")  # A rate in bytes a second, and the cells that may be sent beyond it.
 
+# Without a grant, a user sends bulk cells at this fraction of the relay's listed rate, or at this rate.
+STARTING_FRACTION, MIN_STARTING_CELLS_PER_S = 0.1, 80.0
+# While no grant comes, it may instead send this multiple of its own average over this many seconds.
+UNGRANTED_GAIN, UNGRANTED_AVERAGING_S = 2.0, 1.0
+
 # A pace that has not been used lets this many seconds' worth of cells go at once.
 PACE_CATCH_UP_S = 0.01
 # Circuits that share a slow rate fall into step, and arrive in bunches. Waits above this many seconds
 # therefore vary at random by this fraction.
 MIN_VARIED_WAIT_S, WAIT_VARIATION_FRACTION = 0.1, 0.2
 MAX_CREATE_COST_CELLS = 8  # A CREATE takes no more of a fast link's pace than this.
+# Spacing spreads a download's start. A link that has sent this many CREATE cells within about this many seconds
+# is past its start, and each further one counts as an ordinary cell.
+MAX_SPACED_CREATES, CREATE_MEMORY_S = 100, 10.0
 MAX_PACED_CREATES = 32  # Behind this many flow queues a CREATE might time out, so it does not wait.
 MAX_UNPACED_NOISE = 2.0  # A circuit up to this noise does not wait for a neighbour's grant.
+
+
+def starting_rate(relay_bytes_per_s: float) -> float:
+    """Returns the cells a second with which a user's link to a relay starts."""
+    return max(MIN_STARTING_CELLS_PER_S, STARTING_FRACTION * relay_bytes_per_s / CELL_WIRE_BYTES)
 
 
 class Grant:
     """The rate at which one neighbour accepts bulk cells."""
 
-    __slots__ = ("create_spacing", "granted_spacing", "shared_pace", "spare_cells", "until", "usual_spacing")
+    __slots__ = (
+        "_average",
+        "_averaged_at",
+        "_created_at",
+        "_creates",
+        "_starting_rate",
+        "_ungranted_spacing",
+        "create_spacing",
+        "granted_spacing",
+        "shared_pace",
+        "spare_cells",
+        "until",
+    )
 
     def __init__(self) -> None:
         # The seconds between cells, until the grant expires and afterwards. Zero means no limit.
-        self.granted_spacing = self.usual_spacing = 0.0
-        self.until = -math.inf
+        self.granted_spacing = self._ungranted_spacing = 0.0
+        self.until = self._averaged_at = self._created_at = -math.inf
+        self._creates = 0.0  # A fading count of the CREATE cells sent.
+        self._starting_rate = self._average = 0.0  # In cells a second.
         self.create_spacing = 0.0  # The seconds of the pace that a CREATE uses.
         self.spare_cells = 0  # So many bulk cells may go without waiting, to test the neighbour's line.
         self.shared_pace: Pace | None = None
+
+    def start_slowly(self, relay_bytes_per_s: float) -> None:
+        """Limits a user's link while it has no grant."""
+        self._starting_rate = starting_rate(relay_bytes_per_s)
+        self._ungranted_spacing = self._ungranted_spacing or 1 / self._starting_rate
 
     def accept(self, body: bytes, now: float) -> None:
         """Applies a GRANT cell."""
@@ -43,20 +75,31 @@ class Grant:
         self.until = now + GRANT_LIFETIME_S
 
     def spacing(self, now: float) -> float:
-        return self.granted_spacing if now < self.until else self.usual_spacing
+        return self.granted_spacing if now < self.until else self._ungranted_spacing
 
     def create_cost_s(self, now: float) -> float:
         """Returns how much of the link's pace a CREATE uses, or zero if it need not wait."""
         pace, spacing = self.shared_pace, self.spacing(now)
         if pace is None or not self.create_spacing or len(pace.waiting) >= MAX_PACED_CREATES:
             return 0.0
+        if self._creates > MAX_SPACED_CREATES and now < self._created_at + CREATE_MEMORY_S:
+            return spacing
         return max(spacing, min(self.create_spacing, MAX_CREATE_COST_CELLS * spacing))
 
-    def charge(self, pace: "Pace", cost_s: float, earliest: float, random: Random) -> None:
+    def count_create(self, now: float) -> None:
+        self._creates = 1 + self._creates * math.exp((self._created_at - now) / CREATE_MEMORY_S)
+        self._created_at = now
+
+    def charge(self, pace: "Pace", cost_s: float, earliest: float, random: Random, now: float) -> None:
         """Counts a cell that is being sent. The pace gets no credit for the time before `earliest`."""
         if self.spare_cells:
             self.spare_cells -= 1
             return
+        if now >= self.until:
+            self._average *= math.exp((self._averaged_at - now) / UNGRANTED_AVERAGING_S)
+            self._average += 1 / UNGRANTED_AVERAGING_S
+            self._averaged_at = now
+            self._ungranted_spacing = 1 / max(self._starting_rate, UNGRANTED_GAIN * self._average)
         if cost_s > MIN_VARIED_WAIT_S:
             cost_s *= 1 + random.uniform(-WAIT_VARIATION_FRACTION, WAIT_VARIATION_FRACTION)
         pace.free_at = max(pace.free_at, earliest) + cost_s

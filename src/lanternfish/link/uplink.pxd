@@ -36,7 +36,7 @@ cdef class Uplink:
     cdef public object flow_queue_rates, max_inflow, utilisation
     cdef public object _backlog_marks, _backlog_pace, _parked, _saved_rate
     cdef public object estimator, _departures, _handshakes, _host
-    cdef public long long queued, sent_cells, _order, _paced_cells
+    cdef public long long pushed_cells, queued, sent_cells, _order, _paced_cells
     cdef public double held_until, _free_at, _most_queued, _quiet_lead, _virtual
     cdef double _busy_noise, _credit, _max_delay_s, _next_timestamp_at
     cdef public bint _at_relay, _idle

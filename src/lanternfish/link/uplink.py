@@ -157,6 +157,7 @@ class FlowQueue:
         if not self._link.is_open:
             self._link.hold_until_open(self, (kind, body, circuit_id))
             return
+        uplink.pushed_cells += 1
         if kind is DATA_CELL_KIND:
             self._noise.count_cell(now)
         if uplink._idle and uplink._free_at <= now and not (self._scheduled or self._must_wait(head, now)):
@@ -213,6 +214,7 @@ class Uplink:
     def __init__(self, host: Host, estimator: UplinkEstimator, *, at_relay: bool = False) -> None:
         self.estimator = estimator
         self.sent_cells = 0  # The total of cells that have left, after any delay that their lanes add.
+        self.pushed_cells = 0  # The total of cells that were offered, whether or not they left.
         self.held_until = -math.inf  # Until this time, another cell would exceed the user's upload limit.
         self.queued = 0  # The number of cells in all flow queues together.
         self.utilisation = 0.0  # The fraction of the shaper's rate that was used recently.
@@ -545,7 +547,9 @@ class Uplink:
         if cost_s := flow_queue._pace_cost_s(head, now):
             flow_queue._pace = flow_queue._pace or Pace()
             earliest = now - PACE_CATCH_UP_S - self._host.turn - lag
-            flow_queue._grant.charge(flow_queue._pace, cost_s, earliest, self._host.random)
+            flow_queue._grant.charge(flow_queue._pace, cost_s, earliest, self._host.random, now)
+            if head >> CELL_KIND_SHIFT != _DATA_KIND:
+                flow_queue._grant.count_create(now)
         if not flow_queue._recent:
             self._active.append(flow_queue)
             self._stats_timer.set_no_later_than(now + FLOW_STATS_INTERVAL_S)

@@ -8,7 +8,6 @@ from lanternfish.directory import Relay, Side
 from lanternfish.directory.client import PathSelector
 from lanternfish.host import Host, evict_oldest_entries
 from lanternfish.link import Link, Links
-from lanternfish.link.grants import limit_until_granted
 from lanternfish.onion.circuit import Circuit, CloseReason
 from lanternfish.onion.lane_delay import DelayedLink
 from lanternfish.onion.retry_budget import RetryBudget
@@ -90,7 +89,7 @@ class CircuitManager:
         """
         link = self.links.connect(path[0].address, path[0].key, now)
         if self.links.is_user:
-            limit_until_granted(link.grant, path[0].capacity)
+            link.grant.start_slowly(path[0].capacity)
         if self.paths.side is Side.DOWNLOAD:
             link.grant.create_spacing = CREATE_SPACING_S
         low_retry = self.budget.is_backing_off(now)

@@ -8,7 +8,7 @@ from contextlib import ExitStack
 from unittest.mock import patch
 
 from lanternfish.directory import Relay
-from lanternfish.link import grants
+from lanternfish.link import grants, pace
 from tests.attackers.side_channels.rig import Result, Setting
 from tests.attackers.side_channels.timed_bursts import BURST_CELLS, Bursts, compare
 
@@ -23,5 +23,5 @@ def attack(setting: Setting) -> Result:
     with ExitStack() as stack:
         if not setting.fixed:
             stack.enter_context(patch.object(grants, "HIDDEN_LOAD_FRACTION", 0))
-            stack.enter_context(patch.object(grants, "UNGRANTED_FRACTION", 0))
+            stack.enter_context(patch.object(pace, "STARTING_FRACTION", 0))
         return compare(setting, granted_spacings)
