@@ -8,7 +8,7 @@ cdef class Pace:
 @cython.final
 cdef class Grant:
     cdef public double create_spacing, granted_spacing, until
-    cdef double _average, _averaged_at, _created_at, _creates, _starting_rate, _ungranted_spacing
+    cdef double _average, _averaged_at, _starting_rate, _ungranted_spacing
     cdef public long long spare_cells
     cdef public Pace shared_pace
     cpdef double spacing(self, double now) except? -1

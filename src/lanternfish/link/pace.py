@@ -24,9 +24,6 @@ PACE_CATCH_UP_S = 0.01
 # therefore vary at random by this fraction.
 MIN_VARIED_WAIT_S, WAIT_VARIATION_FRACTION = 0.1, 0.2
 MAX_CREATE_COST_CELLS = 8  # A CREATE takes no more of a fast link's pace than this.
-# Spacing spreads a download's start. A link that has sent this many CREATE cells within about this many seconds
-# is past its start, and each further one counts as an ordinary cell.
-MAX_SPACED_CREATES, CREATE_MEMORY_S = 100, 10.0
 MAX_PACED_CREATES = 32  # Behind this many flow queues a CREATE might time out, so it does not wait.
 MAX_UNPACED_NOISE = 2.0  # A circuit up to this noise does not wait for a neighbour's grant.
 
@@ -42,8 +39,6 @@ class Grant:
     __slots__ = (
         "_average",
         "_averaged_at",
-        "_created_at",
-        "_creates",
         "_starting_rate",
         "_ungranted_spacing",
         "create_spacing",
@@ -56,8 +51,7 @@ class Grant:
     def __init__(self) -> None:
         # The seconds between cells, until the grant expires and afterwards. Zero means no limit.
         self.granted_spacing = self._ungranted_spacing = 0.0
-        self.until = self._averaged_at = self._created_at = -math.inf
-        self._creates = 0.0  # A fading count of the CREATE cells sent.
+        self.until = self._averaged_at = -math.inf
         self._starting_rate = self._average = 0.0  # In cells a second.
         self.create_spacing = 0.0  # The seconds of the pace that a CREATE uses.
         self.spare_cells = 0  # So many bulk cells may go without waiting, to test the neighbour's line.
@@ -82,13 +76,7 @@ class Grant:
         pace, spacing = self.shared_pace, self.spacing(now)
         if pace is None or not self.create_spacing or len(pace.waiting) >= MAX_PACED_CREATES:
             return 0.0
-        if self._creates > MAX_SPACED_CREATES and now < self._created_at + CREATE_MEMORY_S:
-            return spacing
         return max(spacing, min(self.create_spacing, MAX_CREATE_COST_CELLS * spacing))
-
-    def count_create(self, now: float) -> None:
-        self._creates = 1 + self._creates * math.exp((self._created_at - now) / CREATE_MEMORY_S)
-        self._created_at = now
 
     def charge(self, pace: "Pace", cost_s: float, earliest: float, random: Random, now: float) -> None:
         """Counts a cell that is being sent. The pace gets no credit for the time before `earliest`."""

@@ -548,8 +548,6 @@ class Uplink:
             flow_queue._pace = flow_queue._pace or Pace()
             earliest = now - PACE_CATCH_UP_S - self._host.turn - lag
             flow_queue._grant.charge(flow_queue._pace, cost_s, earliest, self._host.random, now)
-            if head >> CELL_KIND_SHIFT != _DATA_KIND:
-                flow_queue._grant.count_create(now)
         if not flow_queue._recent:
             self._active.append(flow_queue)
             self._stats_timer.set_no_later_than(now + FLOW_STATS_INTERVAL_S)

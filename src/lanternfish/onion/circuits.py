@@ -28,6 +28,8 @@ CLOSED_BY_OTHERS_REASONS = (
 MAX_UPLINK_BACKLOG_S = 0.25
 # A downloader's CREATE cells to one guard are this far apart, or a crowd's would fill that guard's downlink.
 CREATE_SPACING_S = 0.04
+# A user with more open circuits than this is past its start, and the spacing falls with their number squared.
+MAX_STARTING_CIRCUITS = 24
 
 # A circuit that somebody else closed still counts towards its guard's load for the rest of a typical
 # circuit's lifetime. Circuits that last less than this long, such as single requests, are left out of that
@@ -91,7 +93,8 @@ class CircuitManager:
         if self.links.is_user:
             link.grant.start_slowly(path[0].capacity)
         if self.paths.side is Side.DOWNLOAD:
-            link.grant.create_spacing = CREATE_SPACING_S
+            growth = max(1, len(self._open) / MAX_STARTING_CIRCUITS)
+            link.grant.create_spacing = CREATE_SPACING_S / growth**2
         low_retry = self.budget.is_backing_off(now)
         circuit = Circuit(
             self._host,
