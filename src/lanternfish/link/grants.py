@@ -67,6 +67,13 @@ OPENING_S, OPENING_HEADROOM_FACTOR, CROWDED_CELLS_PER_S = 5.0, 7.5, 2.0
 # It stays tight until the arrivals have been below this fraction of the budget for this long.
 SLACK_FRACTION, TIGHT_S = 0.7, 30.0
 
+# A queue that stands for this long shows that grants are being ignored. The relay then forwards only the first
+# fraction of its downlink, which slows any sender that heeds delay, and leaves room for that sender's bursts.
+# It grants only the second fraction, so that those who ignore grants go on showing it.
+OVERRUN_AFTER_S, OVERRUN_FORWARDED_FRACTION, OVERRUN_BUDGET_FRACTION = 1.5, 0.6, 0.45
+# That ends once the cells beyond the grants have been less than this fraction of the downlink for this long.
+MIN_IGNORED_FRACTION, OVERRUN_S = 0.02, 5.0
+
 
 class GrantedLink(Protocol):
     """The parts of an encrypted link that grants need."""
@@ -114,6 +121,14 @@ class _Inflow:
         limit = OBEDIENT_FACTOR * level + OBEDIENT_CELLS_PER_S
         return sum([rate - limit for rate in self.circuit_usage.values() if rate > limit])
 
+    def beyond_grant(self, now: float) -> float:
+        """Returns what the link sends beyond the rate that it was told."""
+        if now > self.granted_at + GRANT_LIFETIME_S:
+            return 0.0
+        if self.is_relay:
+            return self.excess(self.grant)
+        return max(0.0, self.usage - OBEDIENT_FACTOR * self.grant - OBEDIENT_CELLS_PER_S)
+
     @property
     def claim(self) -> float:
         """The link's weight in the fair part of the budget: its busy circuits, if it uses its grant."""
@@ -153,6 +168,8 @@ class Grants:
         self._absorbed = 0.0  # The part of the arrivals that ends here, and needs no room in the uplink.
         self._pushed_at_round = 0
         self._level = math.inf  # The rate of each circuit, while the downlink is tight.
+        self._full_s = 0.0  # How long the downlink has been full, less the time since.
+        self._overrun_until = -math.inf
         self._counted_at = self._round_at = self._opened_at = self._burst_at = self._tight_until = -math.inf
 
     def on_timestamp(self, link: GrantedLink, heard: int, queued_s: float, at: float, now: float) -> None:
@@ -172,6 +189,10 @@ class Grants:
             self._round_at, self._round_cells = now, 0.0
 
     @property
+    def _sending(self) -> float:
+        return self._uplink.estimator.rate_without_downlink_limit / CELL_WIRE_BYTES
+
+    @property
     def _bunched_cells(self) -> float:
         """How many cells may seem to arrive at once because they have waited for this process."""
         return 2 * self._capacity * (self._host.turn + self._host.lag)
@@ -179,7 +200,7 @@ class Grants:
     def _count_arrivals(self, seconds: float) -> None:
         cells, self.arrived_bytes = self.arrived_bytes / CELL_SIZE, 0
         self._round_cells += cells
-        capacity = self._capacity = max(self._capacity, self._uplink.rate / CELL_WIRE_BYTES)
+        capacity = self._capacity = max(self._capacity, self._sending)
         least = capacity * min(0.0, MAX_READING_GAP_S - seconds)
         self._ahead_cells = max(least, self._ahead_cells + cells - capacity * PROOF_GAIN * seconds)
         if self._ahead_cells > PROOF_CELLS + self._bunched_cells:
@@ -200,7 +221,7 @@ class Grants:
                 self._opened_at = now
             inflow.circuit_count = len(link.circuits)
             if is_ungranted := now > inflow.granted_at + GRANT_LIFETIME_S:
-                inflow.grant = starting_rate(self._uplink.rate)
+                inflow.grant = starting_rate(self._sending * CELL_WIRE_BYTES)
             if link.closed or (is_ungranted and inflow.usage < 1):
                 link.arrivals = None
                 del self._inflows[link]
@@ -248,13 +269,19 @@ class Grants:
             chosen.send(chosen.grant, now, round(BURST_CELLS + self._bunched_cells))
 
     def _update_budget(self, seconds: float, now: float) -> float:
-        arriving, sending = self._round_cells / seconds, self._uplink.rate / CELL_WIRE_BYTES
+        arriving, sending = self._round_cells / seconds, self._sending
         reading = self._witnesses.reading(now) if arriving > NEAR_FRACTION * sending else None
         is_near = arriving > NEAR_FRACTION * self._capacity
-        if reading and reading.queue_s > (FULL_DELAY_S if is_near else 3 * FULL_DELAY_S):
+        is_full = reading is not None and reading.queue_s > (FULL_DELAY_S if is_near else 3 * FULL_DELAY_S)
+        if is_full:
             self._capacity, self._tight_until = max(sending, arriving), now + TIGHT_S
             self._burst_at = now
         capacity = self._capacity
+        if self._is_overrun(is_full, seconds, now):
+            self._uplink.estimator.set_downlink_limit(OVERRUN_FORWARDED_FRACTION * capacity * CELL_WIRE_BYTES)
+            self._tight_until = now + TIGHT_S
+            return OVERRUN_BUDGET_FRACTION * capacity
+        self._uplink.estimator.set_downlink_limit(math.inf)
         if now >= self._tight_until:
             self._capacity *= 1 - seconds / CAPACITY_MEMORY_S
             return capacity * PROBE_GAIN
@@ -268,8 +295,19 @@ class Grants:
             self._tight_until = now + TIGHT_S
         return budget
 
+    def _is_overrun(self, is_full: bool, seconds: float, now: float) -> bool:
+        """Whether neighbours that ignore their grants would keep the downlink full."""
+        self._full_s = min(OVERRUN_AFTER_S, max(0.0, self._full_s + (seconds if is_full else -seconds)))
+        if self._full_s == OVERRUN_AFTER_S:
+            self._overrun_until = now + OVERRUN_S
+        elif now < self._overrun_until:
+            ignored = sum([each.beyond_grant(now) for each in self._inflows.values()])
+            if ignored > MIN_IGNORED_FRACTION * self._capacity:
+                self._overrun_until = now + OVERRUN_S
+        return now < self._overrun_until
+
     def _grant_to_users(self, budget: float, now: float) -> None:
-        sending, ungranted = self._uplink.rate / CELL_WIRE_BYTES, starting_rate(self._uplink.rate)
+        sending, ungranted = self._sending, starting_rate(self._sending * CELL_WIRE_BYTES)
         least = MIN_LINK_CELLS_PER_S if now < self._tight_until else ungranted
         users, used, relayed, unpaced = [], 0.0, 0.0, 0.0
         for inflow in self._inflows.values():

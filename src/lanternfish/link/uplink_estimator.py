@@ -58,6 +58,7 @@ class UplinkEstimator:
         # The seconds for which cells have waited for the shaper since the last update of the rate.
         self._held_back_s = 0.0
         self._pressure = 0.0  # The fraction of recent time in which cells waited for the shaper.
+        self._downlink_limit = math.inf
         self._is_overdue = False
         self._queue_s = 0.0  # The delay that the neighbours last agreed on.
         self.set_ceiling(ceiling)
@@ -66,6 +67,15 @@ class UplinkEstimator:
         self.ceiling = ceiling
         self.line.ceiling = USABLE_FRACTION_OF_RATE_LIMIT * (ceiling or math.inf)
         self._apply()
+
+    def set_downlink_limit(self, rate: float) -> None:
+        """Sends less than the line could, so that the senders slow down and leave room in the downlink."""
+        self._downlink_limit = rate
+        self._apply()
+
+    @property
+    def rate_without_downlink_limit(self) -> float:
+        return min(self.line.rate, self.line.ceiling)
 
     @property
     def is_rationed(self) -> bool:
@@ -132,7 +142,7 @@ class UplinkEstimator:
         self._apply()
 
     def _apply(self) -> None:
-        self.rate = min(self.line.rate, self.line.ceiling)
+        self.rate = min(self.rate_without_downlink_limit, self._downlink_limit)
         if self._is_overdue:
             self.rate = max(OVERDUE_RATE_FRACTION * self.rate, min(self.rate, MIN_LINE_BYTES_PER_S))
         self.spacing = CELL_WIRE_BYTES / self.rate  # The interval between cells, in seconds.
