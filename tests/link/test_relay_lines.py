@@ -7,6 +7,7 @@ import pytest
 
 from lab import MBIT
 from lab.rigs.link import LinkTestbed, arrivals, cells_per_second, delays, neighbours
+from lanternfish.link import grants
 
 LOSSY = {"rtt": (0.08, 0.3), "loss": 0.03, "jitter": 0.005}
 
@@ -57,6 +58,56 @@ def longest_queue_s(rig, relay, seconds):
 def mbit_received(rig, relay, ends, seconds):
     cells = sum(len(arrivals(end, relay, since=rig.now - seconds)) for end in ends)
     return cells / seconds / cells_per_second(1)
+
+
+def queue_during_a_burst_s(rig, sender, relay, mbit):
+    end = rig.steady(sender, relay, cells_per_second(mbit))
+    longest = longest_queue_s(rig, relay, 1)
+    end.timer.cancel()
+    return max(longest, longest_queue_s(rig, relay, 1))
+
+
+def test_a_relay_whose_downlink_was_full_leaves_it_room_for_a_while():
+    rig, relay, _ = relay_with_senders(6)
+    sender = rig.relay(100)
+    rig.steady(sender, relay, 1)
+    rig.run(1)
+    send_for_a_second(rig, sender, relay, 10)
+    assert relay.node.links.uplink.max_inflow == pytest.approx(0.73 * 6 * MBIT, rel=0.1)
+    rig.run(grants.TIGHT_S + 3)
+    assert not is_tight(relay) and relay.node.links.uplink.rate > 0.97 * 5 * MBIT
+
+
+def test_a_relay_leaves_room_for_as_long_as_bursts_need_it():
+    rig, relay, senders = relay_with_senders(6)
+    send_for_a_second(rig, senders[0], relay, 10)
+    for _ in range(5):
+        rig.run(3)
+        assert is_tight(relay)
+        assert queue_during_a_burst_s(rig, senders[0], relay, 5) < 0.025
+
+
+def test_a_relay_forwards_less_only_while_ignored_grants_fill_its_downlink():
+    rig, relay, senders = relay_with_senders(5)
+    end = rig.steady(senders[0], relay, cells_per_second(6))
+    end.flow_queue.weight = 2  # No grant paces such a queue.
+    rig.run(5)
+    assert relay.node.links.uplink.rate == pytest.approx(0.6 * 5 * MBIT, rel=0.1)
+    end.timer.cancel()
+    rig.run(8)
+    assert relay.node.links.uplink.rate > 0.97 * 5 * MBIT
+
+
+def test_a_user_reaches_its_full_rate_although_no_grant_comes(monkeypatch):
+    monkeypatch.setattr(grants._Inflow, "send", lambda *_: None)
+    rig = LinkTestbed(**LOSSY)
+    relay = rig.relay(10)
+    end = rig.bulk(rig.user(up=10 * MBIT), relay)
+    end.link.grant.start_slowly(10 * MBIT)
+    rig.run(1)
+    assert mbit_received(rig, relay, [end], 1) < 1.1
+    rig.run(11)
+    assert mbit_received(rig, relay, [end], 2) > 9
 
 
 @pytest.mark.parametrize("sender", ["users", "relays"])
@@ -116,9 +167,9 @@ def test_other_delays_on_the_way_in_do_not_slow_a_relay(trouble):
             rig.run(0.93)
     else:
         send_for_a_second(rig, senders[0], relay, 20)
-        rig.run(45 * idle)  # That flood did fill the line.
-    assert not is_tight(relay)
     assert relay.node.links.uplink.rate > 0.97 * 5 * MBIT
+    rig.run(45 * idle)  # That flood did fill the line, so the relay keeps its headroom for a while.
+    assert not is_tight(relay)
 
 
 @pytest.mark.parametrize("down_mbit", [6.5, 5])
@@ -173,4 +224,4 @@ def test_a_liar_with_many_addresses_cannot_hide_a_full_downlink(relays):
         relay.node.sinks[end.id].link.meter._inward = SimpleNamespace(queue_delay_s=lambda *_: 0.0)
     for _ in range(2):
         send_for_a_second(rig, senders[0], relay, 10)
-    assert relay.node.links.uplink.max_inflow < 5 * MBIT
+    assert relay.node.links.uplink.max_inflow < 0.8 * 6 * MBIT

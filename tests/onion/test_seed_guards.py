@@ -9,14 +9,12 @@ from lab import MBIT, Weather
 from lab.world import OUT, SHARED, Original, World
 from lanternfish.directory import Side
 from lanternfish.directory.client.guards import PRIMARY_GUARD_COUNT
-from lanternfish.onion.circuits import CircuitManager
 from lanternfish.onion.seed_guards import (
     DOWNLOAD_WAITS_MESSAGE,
     FREE_RELAYS_FAIL_MESSAGE,
     SEEDING_WAITS_MESSAGE,
     UNWRITABLE_HOME_MESSAGE,
 )
-from lanternfish.rendezvous.messages import ServiceRequest
 from lanternfish.runtime import SavedState
 from lanternfish.runtime.other_commands import OtherCommandsInHome
 from lanternfish.store import DownloadDestination, SharedPath
@@ -25,6 +23,8 @@ from tests.runtime.test_other_commands import no_new_files
 from tests.runtime.test_reserve import full_disk
 
 MAPS, NOTES = Original.make("maps", [4_000_000]), Original.make("notes", [1000])
+# A public seeder has sent at least this many datagrams to a rendezvous point, and fewer to any other relay.
+RENDEZVOUS_DATAGRAMS = 100
 
 
 class Scene:
@@ -39,7 +39,6 @@ class Scene:
         world.settle()
         self.commands, self.sent = [], Counter()
         self.sim.taps.append(lambda sender, to, *_: self.sent.update([(sender, to)]))
-        self.rendezvous_points = set()  # Wherever the public seeder has tried to join a reader.
 
     def command(self, user):
         """Puts a user that has not run yet into the home, as a process of its own."""
@@ -63,7 +62,7 @@ class Scene:
             self.sim.run_until(lambda: reader.saved_at, 120)
 
     def next_to_both(self) -> list:
-        points = [r for r in self.world.relays if r.address in self.rendezvous_points]
+        points = [r for r in self.world.relays if self.sent[self.archive, r.address] > RENDEZVOUS_DATAGRAMS]
         assert points
         return [r for r in points if any(self.sent[command, r.address] for command in self.commands)]
 
@@ -73,15 +72,9 @@ class Scene:
 
 
 @pytest.fixture
-def scene_with(tmp_path, request, monkeypatch):
+def scene_with(tmp_path, request):
     def make(seed_relays):
-        def note_join(circuits, path, asked, now, **callbacks):
-            if asked[0] == ServiceRequest.JOIN and circuits.links.host is scene.archive.host:
-                scene.rendezvous_points.add(path[0].address)
-            return build(circuits, path, asked, now, **callbacks)
-
-        scene, build = Scene(tmp_path, seed_relays), CircuitManager.build
-        monkeypatch.setattr(CircuitManager, "build", note_join)
+        scene = Scene(tmp_path, seed_relays)
         request.addfinalizer(scene.close)
         return scene
 
@@ -107,7 +100,7 @@ def test_a_download_that_seeds_meets_at_its_unused_reserves_and_at_no_guard_in_u
     reader = scene.get(seed=True)
     scene.sim.run(12)
     reserves = reader.machine.node.circuit_manager(Side.SEED).paths.sample[PRIMARY_GUARD_COUNT:]
-    assert any(guard.address in scene.rendezvous_points for guard in reserves)
+    assert any(scene.sent[scene.archive, guard.address] > RENDEZVOUS_DATAGRAMS for guard in reserves)
     assert not scene.next_to_both()
 
 

@@ -5,11 +5,14 @@ Mbit/s of a relay's uplink, as in the promise.
 """
 
 from itertools import pairwise
+from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 
 from lab import MBIT, Weather
 from lab.world import OUT, Original, World
+from lanternfish.link import grants
 from lanternfish.store import DownloadDestination
 from lanternfish.transport import Receiver
 from tests.promises.bugs import around
@@ -142,6 +145,12 @@ def test_one_download_on_symmetric_lines():
     scene.add_fast_download()
     scene.sim.run(15)
     assert scene.added_ms(15) <= BOUND_MS
+
+
+def test_one_download_on_symmetric_lines_whose_users_ignore_grants():
+    """Each grant reaches its link as the highest rate that a cell can name."""
+    with patch.object(grants, "GRANT_STRUCT", SimpleNamespace(pack=lambda *_: b"\xff\xff\xff\xff\0\0")):
+        test_one_download_on_symmetric_lines()
 
 
 def test_the_start_of_a_download_on_symmetric_lines():

@@ -95,7 +95,6 @@ def test_a_create_that_waits_is_acted_on_at_most_once(monkeypatch, then, left):
 def test_no_create_is_lost_when_too_many_wait(monkeypatch):
     monkeypatch.setattr(waiting_creates, "HANDSHAKES_PER_S", 0.1)
     monkeypatch.setattr(waiting_creates, "MAX_WAITING_CREATES", 5)
-    monkeypatch.setattr("lanternfish.onion.circuits.CREATE_SPACING_S", 0)  # This user sends them at once.
     bed, (user,) = relay_with_users(1)
     attempts = [bed.begin(path=(0,), user=user) for _ in range(100)]
     bed.sim.run(2)
