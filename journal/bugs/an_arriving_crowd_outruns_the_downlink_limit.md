@@ -17,7 +17,7 @@ four times theirs. Until their estimates have settled, many do so together, and 
 
 **Test.** `test_a_crowd_that_keeps_arriving_on_symmetric_lines` in `tests/promises/test_provoked_crowds.py`.
 
-**Cost.** A new kind of cell, and some throughput: see [the measurements](../grants.md#as-merged).
+**Cost.** A new kind of cell, and some throughput: see [the measurements](../grants.md#what-it-costs).
 
 **Failed attempts.** Five changes were run in that scene, with the same three or four seeds. The table gives the added delay
 (p99) from 40 to 120 s, and the busy circuits' gaps (p99) in the worst ten seconds. None kept either bound in every seed. The

@@ -24,7 +24,7 @@ for longer on a downlink that is much slower than
 **Test.** In `tests/promises/test_provoked_crowds.py`: `test_the_start_of_a_download_on_symmetric_lines`,
 `test_a_crowd_that_starts_at_once_on_slow_relays` and `test_established_users_who_start_downloads_at_once_on_slow_relays`.
 
-**Cost.** A new kind of cell, and some throughput: see [the measurements](../grants.md#as-merged).
+**Cost.** A new kind of cell, and some throughput: see [the measurements](../grants.md#what-it-costs).
 
 **Failed attempts.** Limiting the relay in advance left a peak of 98 ms at 80% of the downlink, and 51 ms at 60%. With
 lower pacing gains as well, 80% left 81 ms. A limit in advance would also slow every relay whose downlink is ample.

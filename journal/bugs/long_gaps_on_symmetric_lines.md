@@ -14,7 +14,7 @@ the 126 gaps of over 3 s spanned lost cells, most often two.
 
 **Test.** The symmetric case of `test_the_gaps_of_a_full_crowds_busy_circuits` in `tests/promises/test_provoked_crowds.py`.
 
-**Cost.** A new kind of cell, and some throughput: see [the measurements](../grants.md#as-merged).
+**Cost.** A new kind of cell, and some throughput: see [the measurements](../grants.md#what-it-costs).
 
 **Failed attempts.** Four changes were each run in the test's scene with three seeds. The table gives the gaps (p99) of the
 worst ten seconds, and the delay added to quiet circuits (p99). None kept the bound in all three, and all but the first

@@ -111,5 +111,5 @@ after a line has slowed from 10 to 6 Mbit/s, and the figure is the modem's queue
 
 Ten liars as large as the honest relays cut the rate to 0.6 in every form. Each form lets two relays hide a queue from twelve, so none was kept.
 
-Two lying relays of three still deepen a real cut in one of the 50 cases of `test_two_relays_of_three_cannot_deepen_a_real_cut`, to 0.9 of
-4 Mbit/s. That case is an expected failure. It passed while grants were merged.
+Before [grants](../grants.md), two lying relays of three deepened a real cut in one of the 50 cases of
+`test_two_relays_of_three_cannot_deepen_a_real_cut`, to 0.9 of 4 Mbit/s. All 50 now pass, though grants do nothing against that lie.

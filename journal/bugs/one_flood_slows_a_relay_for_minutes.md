@@ -9,13 +9,13 @@ the sudden limit also upset a crowd's senders, and quiet circuits were delayed f
 **Cause.** [The limit that keeps the queue out of the downlink](sim_one_download_fills_a_symmetric_line.md) lasted for a
 fixed time, whatever had filled the downlink. The measurement is true, but one party can bring it about.
 
-**Fix.** [Grants](../grants.md) replace the limit, so a flood no longer lowers the rate at which a relay sends. A line that really is
+**Fix.** [Grants](../grants.md) replace the limit, so a flood lowers the rate at which a relay sends only while it lasts, and for five seconds more. A line that really is
 symmetric keeps its headroom for as long as it is busy, and any other proves itself faster by small bursts.
 
 **Test.** `test_a_brief_flood_slows_a_busy_relay_for_seconds_only` in `tests/link/test_relay_lines.py`, and
 `test_a_relay_recovers_from_a_brief_lie_about_its_downlink` in `tests/link/test_ignored_grants.py`.
 
-**Cost.** A new kind of cell, and some throughput: see [the measurements](../grants.md#as-merged).
+**Cost.** A new kind of cell, and some throughput: see [the measurements](../grants.md#what-it-costs).
 
 **Failed attempts.**
 

@@ -67,9 +67,9 @@ OPENING_S, OPENING_HEADROOM_FACTOR, CROWDED_CELLS_PER_S = 5.0, 7.5, 2.0
 # It stays tight until the arrivals have been below this fraction of the budget for this long.
 SLACK_FRACTION, TIGHT_S = 0.7, 30.0
 
-# A queue that stands for this long shows that grants are being ignored. The relay then forwards only the first
-# fraction of its downlink, which slows any sender that heeds delay, and leaves room for that sender's bursts.
-# It grants only the second fraction, so that those who ignore grants go on showing it.
+# A queue that stands for this long shows that grants are being ignored. The relay then forwards only the
+# first fraction of its downlink, which slows any sender that heeds delay, and leaves room for its bursts. It
+# grants only the second fraction, so that those who ignore grants go on showing it.
 OVERRUN_AFTER_S, OVERRUN_FORWARDED_FRACTION, OVERRUN_BUDGET_FRACTION = 1.5, 0.6, 0.45
 # That ends once the cells beyond the grants have been less than this fraction of the downlink for this long.
 MIN_IGNORED_FRACTION, OVERRUN_S = 0.02, 5.0
@@ -160,8 +160,8 @@ class Grants:
         self._host, self._uplink = host, uplink
         self._witnesses = Witnesses(lambda names, now: False, at_relay=True)
         self._inflows: dict[GrantedLink, _Inflow] = {}
-        # The most that the downlink has delivered. It is never taken to be less than the uplink sends, so no
-        # lie or flood can cost more than the headroom.
+        # The most that the downlink has delivered. It is never taken to be less than the uplink sends, which
+        # limits what a lie or a flood can cost.
         self._capacity = 0.0
         self._ahead_cells = 0.0  # The queue that a line of that capacity would have.
         self._arriving = self._round_cells = 0.0
