@@ -3,6 +3,7 @@
 import pytest
 
 from tests.promises.machines.check_commands import exit_status_is_true, requests_survive
+from tests.promises.machines.check_network import strangers_delay_nobody
 from tests.promises.machines.check_sharing import (
     catalogue_is_newest,
     catalogue_never_goes_back,
@@ -146,3 +147,20 @@ def test_an_unconfirmed_home_may_report_only_a_pause_that_is_in_its_backup(reque
         run | {"kind": "unconfirmed", "sent": 0},
     ]
     assert any(unconfirmed_home_does_nothing(Record(entries))) == is_broken
+
+
+@pytest.mark.parametrize(
+    ("late", "added_ms", "is_broken"), [(0, 0, False), (60, 45, False), (4, 900, False), (8, 55, True)]
+)
+@pytest.mark.parametrize("slow_circuit", [0, 9])
+def test_the_siege_is_judged_by_the_99th_percentile_however_long_each_circuit_is(
+    late, added_ms, is_broken, slow_circuit
+):
+    entries = [{"kind": "start", "node": "a", "t": 0, "run": run} for run in range(10)]
+    for run in range(10):
+        for t in range(1, 91):
+            rtt_ms = 500 + 100 * run + added_ms * (run == slow_circuit and t > 90 - late)
+            event = {"event": "pong", "rtt_ms": rtt_ms}
+            entries.append({"kind": "event", "node": "a", "t": t - 0.5, "run": run, "event": event})
+    siege = {"kind": "siege", "node": "a", "t": 90, "runs": range(10), "quiet": (0, 30), "loud": (30, 90)}
+    assert any(strangers_delay_nobody(Record([*entries, siege]))) == is_broken

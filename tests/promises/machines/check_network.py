@@ -118,24 +118,38 @@ def floods_cost_only_their_bytes(r):
             )
 
 
+def pongs_of(r, run, start, end):
+    events = r.runs[run]["events"]
+    return [e["event"] for e in events if e["event"].get("event") == "pong" and start < e["t"] < end]
+
+
+def added_delay_ms(r, siege):
+    """How far the siege raised the 99th percentile. Each echo is measured from its own circuit's median."""
+    quiet, loud = [], []
+    for run in siege["runs"]:
+        before, during = (
+            [pong["rtt_ms"] for pong in pongs_of(r, run, *siege[phase])] for phase in ("quiet", "loud")
+        )
+        if not (before and during):
+            return math.inf
+        quiet += [ms - statistics.median(before) for ms in before]
+        loud += [ms - statistics.median(before) for ms in during]
+    quiet_ms, loud_ms = (sorted(each)[math.ceil(0.99 * len(each)) - 1] for each in (quiet, loud))
+    return loud_ms - quiet_ms
+
+
 def forge_late_echoes(r):
+    """Only two echoes in a hundred are late."""
     siege = r.all("siege")[0]
-    for e in r.runs[siege["run"]]["events"]:
-        e["event"]["rtt_ms"] = e["t"] * 1000
+    for pong in [pong for run in siege["runs"] for pong in pongs_of(r, run, *siege["loud"])][::50]:
+        pong["rtt_ms"] += 1000
 
 
 @check("P5", forge_late_echoes)
 def strangers_delay_nobody(r):
-    """The promise bounds the 99th percentile, and so the median. A busy machine spares only the median."""
     for siege in r.all("siege"):
-        pongs = [e for e in r.runs[siege["run"]]["events"] if e["event"].get("event") == "pong"]
-        quiet, loud = (
-            [e["event"]["rtt_ms"] for e in pongs if start < e["t"] < end]
-            for start, end in (siege["quiet"], siege["loud"])
-        )
-        if quiet:
-            added = statistics.median(loud or [math.inf]) - statistics.median(quiet)
-            yield added > STALL_BOUND_MS and f"{at(siege)}: strangers added {added:.0f} ms to the median echo"
+        added = added_delay_ms(r, siege)
+        yield added > STALL_BOUND_MS and f"{at(siege)}: strangers added {added:.0f} ms to the 99th percentile"
 
 
 # Anonymity.

@@ -12,7 +12,8 @@ from tests.promises.machines.town import MB, Town
 
 HONEST_SEEDER_AWAY_S = 25
 TALKS = 12  # An error of eight hours changes the day of only one link in three.
-QUIET_S, SIEGE_S = 15, 40
+QUIET_S, SIEGE_S = 30, 60
+QUIET_CIRCUITS = 10  # Each sends one echo a second. A circuit that sent them all would rank as busy.
 FULL_FLOOD = 4  # Times the storm's floods. That fills any relay's uplink.
 STRANGERS_RTT_MS = 10  # A liar that is near reports before any honest neighbour can disagree.
 # These run side by side, and `besiege` follows them.
@@ -177,11 +178,12 @@ class Ordeals(Town):
             self.within(FINISH_WITHIN_S + 5, *jobs)
 
     def besiege(self):
-        """Echoes on a quiet circuit: alone, and then beside downloads, liars and a flood at its guard."""
+        """Echoes on quiet circuits: alone, and then beside downloads, liars and a flood at their guard."""
         stage = self.stage
-        ping = self.newcomer.start("ping", self.links["maps"], "--interval", "0.1", service=True)
+        argv = "ping", self.links["maps"], "--interval", "1"
+        pings = [self.newcomer.start(*argv, service=True) for _ in range(QUIET_CIRCUITS)]
         with stage.task(self.newcomer, "ping"):
-            stage.until(lambda: len(ping.said("pong")) > 10)
+            stage.until(lambda: all(len(ping.said("pong")) > 3 for ping in pings))
         quiet = stage.now(), stage.now() + QUIET_S
         before = self.newcomer.host.stats()["sent_to"]
         stage.sleep(QUIET_S)
@@ -198,8 +200,9 @@ class Ordeals(Town):
             end - start for start, end in zip(waits_before, self.processor_waits(), strict=True)
         )
         times = {"quiet": quiet, "loud": (quiet[1], stage.now()), "wait_ms": waited_ns / max(1, turns) / 1e6}
-        stage.note("siege", node=self.newcomer.name, run=ping.number, **times)
-        ping.interrupt()
+        stage.note("siege", node=self.newcomer.name, runs=[ping.number for ping in pings], **times)
+        for ping in pings:
+            ping.interrupt()
 
     def processor_waits(self):
         """The nanoseconds for which the relays have waited for a processor, and how often they got one."""

@@ -4,7 +4,6 @@ python -m tests.promises.machines.report RECORD
 """
 
 import json
-import math
 import pickle
 import sys
 from collections import Counter
@@ -17,7 +16,7 @@ from tests.promises.machines import (  # noqa: F401
     check_paths,
     check_sharing,
 )
-from tests.promises.machines.check_network import usage
+from tests.promises.machines.check_network import added_delay_ms, usage
 from tests.promises.machines.record import CHECKS, Record
 
 
@@ -51,9 +50,8 @@ def report(path):
     print(f"Without faults, the slowest task took {max([0, *late]):.0f} s.")
     print(f"The largest relay used {peaks[0]} MiB, and the largest other node {peaks[1]} MiB.")
     for e in r.all("siege"):
-        print(
-            f"In the siege, a relay waited {e.get('wait_ms', math.nan):.1f} ms for a processor at each turn."
-        )
+        print(f"The siege added {added_delay_ms(r, e):.0f} ms to the 99th percentile of the echoes.")
+        print(f"In the siege, a relay waited {e['wait_ms']:.1f} ms for a processor at each turn.")
     if any(e["share"] > 0.02 for e in r.all("lateness")):
         print("The emulator was often late, so this machine was too busy: distrust the times.")
     for e in r.all("storm_error"):
