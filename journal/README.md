@@ -54,6 +54,7 @@ If you read only a few entries, read these five:
 |---|---|
 | [The relay list](relay-list.md) | How do three authorities agree on one list, and distribute it to every user? |
 | [Readers without UDP](readers-without-udp.md) | How do cells cross one hop of TCP without its repairs being taken for congestion? |
+| [Pacing streams](pacing-streams.md) | How does a relay keep what its kernel sends late, or twice, out of its modem? |
 | [Home lines](home-lines.md) | What can a relay behind NAT do, and how does it detect that it is behind NAT? |
 | [Measuring relays](capacity.md) | How can authorities cheaply measure relays that may lie about their capacity? |
 | [The ring](ring.md) | How is the ring's order kept unpredictable, while seeders and downloaders always agree on it? |

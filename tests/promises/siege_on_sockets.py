@@ -2,8 +2,8 @@
 
 `siege.py` fills more of the tables, but on a virtual clock and with proofs of work waived. Here nothing is
 replaced, so what piles up in a relay that falls behind is weighed too. All the strangers and the 3,000 other
-relays are played by one socket, in a network namespace of its own, so this needs `unshare` and `ip`. It takes
-about seven minutes.
+relays are played by one socket, and some by streams, in a network namespace of its own, so this needs
+`unshare`, `ip` and `ss`. It takes about eight minutes.
 
     python -m tests.promises.siege_on_sockets [OTHER_RELAYS]
 """
@@ -45,13 +45,19 @@ from lanternfish.rendezvous.messages import (
 )
 from lanternfish.rendezvous.topic import ENCRYPTED_DESCRIPTOR_SIZE, RING_POSITION_SIZE
 from lanternfish.runtime.saved_state import SavedState
-from lanternfish.wire import sizes
+from lanternfish.runtime.streams.framing import Framing
+from lanternfish.runtime.streams.listener import MAX_SILENT_CONNECTIONS, MAX_STREAMS
+from lanternfish.wire import Malformed, sizes
 from tests.promises.brimming import NOBODY
 from tests.promises.siege import ANNOUNCEMENTS, CIRCUITS, HALF_OPEN, LINKS, MAX_MIB, Deaf
 
 ADDRESS, OUR_PORT = ("30.251.0.1", 7400), 7500
 MAX_HOLDING_ROUNDS = 10
 IP_PKTINFO = 8
+WEB_REQUESTS, CIRCUITS_PER_STREAM = 1000, 4
+WEB_REQUEST = (
+    b"GET / HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nA: " + b"b" * 4000 + b"\r\n\r\n"
+)
 JUNK = f"""import socket, time
 sock, end = socket.socket(type=socket.SOCK_DGRAM), time.time() + 8
 while time.time() < end:
@@ -96,12 +102,14 @@ class Victim:
         return json.loads(self._run("status", "--json"))
 
     def weigh(self) -> tuple[float, float, float]:
-        """In MiB: the total, the process, and what waits in its socket."""
+        """In MiB: the total, the process, and what waits in its sockets."""
         status = Path(f"/proc/{self.process.pid}/status").read_text()
         resident = int(re.findall(r"VmRSS:\s*(\d+)", status)[0]) / 1024
         rows = [row.split() for row in Path("/proc/net/udp").read_text().splitlines()[1:]]
         queues = [row[4].split(":") for row in rows if row[1].endswith(f":{ADDRESS[1]:04X}")]
         queued = sum(int(size, 16) for both in queues for size in both) / 2**20
+        streams = subprocess.check_output(["ss", "-Htmn", f"sport = :{ADDRESS[1]}"], text=True)
+        queued += sum(map(int, re.findall(r"[(,][rw](\d+)", streams))) / 2**20
         return round(resident + queued, 1), round(resident, 1), round(queued, 1)
 
     def _sign(self, network: Network, relays: list[Relay]) -> bytes:
@@ -124,6 +132,36 @@ class Victim:
         return subprocess.check_output(**self._command(*words), text=True, timeout=120)
 
 
+class StreamBot:
+    """A stranger over TCP. What its links send before the stream has opened is lost."""
+
+    def __init__(self, host: Host, number: int, key: bytes) -> None:
+        self.sock = socket.create_connection(
+            ADDRESS, source_address=(f"30.{150 + number % 50}.{number % 249}.1", 0)
+        )
+        self.sock.setblocking(False)
+        self.codec, self.is_reading, self._unsent = Framing.dial(ADDRESS, key), True, b""
+        host = copy.copy(host)
+        host.outbox = SimpleNamespace(append=self._send)
+        self.links = Links(host, ceiling=1e7)
+
+    def turn(self) -> None:
+        try:
+            with contextlib.suppress(BlockingIOError):
+                self._unsent += self.codec.take_output()
+                self._unsent = self._unsent[self.sock.send(self._unsent) :]
+            with contextlib.suppress(BlockingIOError):
+                if self.is_reading:
+                    for cell, _ in self.codec.receive(self.sock.recv(1 << 16), now := time.monotonic()):
+                        self.links.receive(cell, ADDRESS, now)
+        except (OSError, Malformed):
+            self.sock.close()
+
+    def _send(self, sent: tuple[bytes, object]) -> None:
+        if self.codec.is_open and len(self._unsent) < 1 << 16:
+            self._unsent += self.codec.send([sent[0]], time.monotonic())
+
+
 class Siege:
     """Each attack yields after every step, so that `phase` can set its pace."""
 
@@ -138,6 +176,9 @@ class Siege:
         self._socket.bind(("", OUR_PORT))
         self._bots: dict[bytes, Links] = {}
         self._fellows = {ip: self._links_at(ip, key) for ip, key in others.items()}
+        self._streams: list[StreamBot] = []
+        self._silent: list[socket.socket] = []
+        self.most_streams = 0
         self.honest = False  # whoever is reading a cell
 
     def phase(self, name: str, rate: float, steps: Iterator[object]) -> None:
@@ -200,6 +241,29 @@ class Siege:
             for _ in range(32):
                 yield link.send_message(MessageType.ASK, question, time.monotonic())
 
+    def request_pages(self) -> Iterator[object]:
+        for number in range(WEB_REQUESTS):
+            self._streams.append(bot := StreamBot(self._host, number, self._victim.relay.key))
+            bot.codec._websocket.writes = [WEB_REQUEST]
+            self._listen_until(time.monotonic() + 0.03)
+            yield
+
+    def fill_streams(self) -> Iterator[object]:
+        """Takes every place for connections. The streams then ask for echoes, and read none of them."""
+        for number in range(MAX_STREAMS):
+            self._streams.append(StreamBot(self._host, number, self._victim.relay.key))
+            self._listen_until(time.monotonic() + 0.05)
+        circuits = []
+        for bot in self._streams * CIRCUITS_PER_STREAM:
+            circuits.append(self._build(bot.links, ServiceRequest.LISTEN, os.urandom(CLAIM_SECRET_SIZE)))
+            self._listen_until(time.monotonic() + 0.01)
+        self._silent += [socket.create_connection(ADDRESS) for _ in range(MAX_SILENT_CONNECTIONS)]
+        for bot in self._streams:
+            bot.is_reading = False
+        for circuit in circuits * 50:
+            yield circuit.send(PING_COMMAND, b"", time.monotonic())
+        self.most_streams = max(self.most_streams, self._victim.status()["tcp"]["streams"])
+
     def _bot(self, ip: bytes) -> Links:
         if ip not in self._bots:
             self._bots[ip] = self._links_at(ip, None)
@@ -233,6 +297,10 @@ class Siege:
                     self.honest = (ip := info[8:12]) in self._fellows
                     if links := (self._fellows if self.honest else self._bots).get(ip):
                         links.receive(datagram, source, time.monotonic())
+            self.honest = False
+            for bot in self._streams:
+                bot.turn()
+            self._streams = [bot for bot in self._streams if bot.sock.fileno() >= 0]
             self._host.timers.fire_due_timers(now := time.monotonic())
             if now >= end:
                 return
@@ -263,6 +331,8 @@ def measure(home: Path, other_relays: int) -> float:
         siege.phase("a circuit towards each listed relay", 200, siege.extend(listed))
         siege.phase("half-open handshakes", 150, siege.half_open())
         siege.phase("asking for the relay list", 1800, siege.ask())
+        siege.phase("requests for web pages", 1000, siege.request_pages())
+        siege.phase("streams that stop reading", 4000, siege.fill_streams())
         siege.phase("flood", 50_000, siege.ping(25))
         with subprocess.Popen([sys.executable, "-c", JUNK]):
             siege.phase("flood, with junk to fill the socket", 50_000, siege.ping(25))
@@ -273,6 +343,7 @@ def measure(home: Path, other_relays: int) -> float:
         # A relay that turned an attack away at the door would be light for the wrong reason.
         assert status["circuits"] > 0.9 * CIRCUITS, "the circuits were not held"
         assert status["links"]["links"] > 0.9 * (LINKS + min(other_relays, 3000)), "the links were not opened"
+        assert siege.most_streams > 0.9 * MAX_STREAMS, "the streams were not opened"
         return siege.peak[0]
 
 

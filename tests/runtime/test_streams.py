@@ -2,6 +2,7 @@
 
 import contextlib
 import gc
+import os
 import socket
 import sys
 import weakref
@@ -14,17 +15,20 @@ from lab import MBIT
 from lab.rigs.link import LinkCircuitEnd, Neighbour
 from lanternfish.crypto import PrivateKey
 from lanternfish.host import Host, no_op_callback
-from lanternfish.link import CellKind
+from lanternfish.link import CELL_WIRE_BYTES, CellKind
 from lanternfish.link.streams import StreamAddress
+from lanternfish.link.uplink import CellTransmitter, FlowQueue
 from lanternfish.node.tcp_fallback import DialFailure
 from lanternfish.runtime import Refused, UdpSockets
-from lanternfish.runtime.streams import carrier, connection, dialler, listener
+from lanternfish.runtime.streams import carrier, connection, dialler, listener, pacer
 from lanternfish.runtime.streams.framing import Framing, LagMeter
 from lanternfish.runtime.streams.proxy import PASSWORD_WANTED, PROXY_VARIABLE, Proxy, Tunnel, find_proxy
+from lanternfish.system import tcp
 from lanternfish.system.sockets import make_socket_poller
 from lanternfish.wire import Malformed
 from lanternfish.wire.sizes import CELL_SIZE
 from tests.fuzz.streams import ADDRESS, server_context
+from tests.open_bugs import open_bug
 
 IDENTITY = PrivateKey.generate(Random(1))
 STEP_S = 0.005
@@ -53,7 +57,7 @@ class Bench(contextlib.ExitStack):
 
     def __init__(self):
         super().__init__()
-        self.now, self._nodes = 0.0, []
+        self.now, self._nodes, self.pacing_rates = 0.0, [], {}
         self.udp = self.enter_context(contextlib.closing(UdpSockets()))
         self.relay = Neighbour(Host(Random(2)), IDENTITY, 10 * MBIT)
         self.listener = listener.StreamListener(
@@ -118,7 +122,22 @@ def bench(monkeypatch):
     monkeypatch.setenv(PROXY_VARIABLE, "none")
     with Bench() as bench:
         monkeypatch.setattr(carrier, "monotonic", lambda: bench.now)
+        # The kernel would pace by the real clock, so the rates are only recorded.
+        monkeypatch.setattr(
+            pacer, "limit_pacing_rate", lambda sock, rate: bench.pacing_rates.update({id(sock): rate})
+        )
         yield bench
+
+
+class Counting(CellTransmitter):
+    """Stands in for a link over UDP, and records when its cells leave."""
+
+    def __init__(self, times):
+        super().__init__()
+        self.is_open, self._times = True, times
+
+    def transmit(self, head, body, now):
+        self._times.append(now)
 
 
 def opened_pair():
@@ -176,6 +195,53 @@ def test_the_uplink_and_the_quota_count_what_tcp_adds(bench):
     )
 
 
+@on_linux
+@pytest.mark.parametrize(
+    "system", ["Linux", pytest.param("other", marks=open_bug("tcp_readers_hiccup_delays_quiet_circuits"))]
+)
+def test_sockets_that_hold_cells_are_together_paced_below_the_uplinks_rate(bench, monkeypatch, system):
+    if system == "other":
+        monkeypatch.setattr(connection, "measure_usage", lambda sock: None)
+    *stalled, quiet = readers = [bench.reader() for _ in range(6)]
+    for reader in stalled:
+        reader.is_reading = False
+    bench.feed(2, *stalled)
+    quiet.far_end.flow_queue.push(CellKind.DATA, b"", bench.now)
+    bench.run(0.05)
+    *paced, free = (bench.listener._routes[reader.far_end.link.address] for reader in readers)
+    rate = bench.relay.links.uplink.rate
+    assert all(each.held_bytes > 10 * CELL_SIZE for each in paced)
+    assert rate / 2 < sum(bench.pacing_rates[id(each.sock)] for each in paced) < 0.9 * rate
+    assert bench.pacing_rates[id(free.sock)] > rate / 2
+
+
+@on_linux
+@pytest.mark.parametrize("fraction", [0.3, 0.8])
+def test_the_shaper_stands_back_while_the_kernel_sends_again_what_was_paid_for_earlier(
+    bench, monkeypatch, fraction
+):
+    def measure_usage(sock):
+        usage = tcp.measure_usage(sock)
+        return usage._replace(sent_bytes=usage.sent_bytes + round(resent_rate * (bench.now - began)))
+
+    reader, uplink = bench.reader(), bench.relay.links.uplink
+    reader.is_reading = False
+    bench.feed(1.5, reader)
+    sent_at = []
+    for _ in range(20):
+        flow_queue = FlowQueue(uplink, Counting(sent_at), 1)
+        flow_queue.source = lambda now: b""
+        flow_queue.wake(bench.now)
+    bench.run(0.1)
+    began, resent_rate = bench.now, fraction * uplink.rate
+    sent_at.clear()
+    monkeypatch.setattr(connection, "measure_usage", measure_usage)
+    bench.run(0.5)
+    left_s = len(sent_at) * CELL_WIRE_BYTES / uplink.rate + fraction * 0.5
+    assert 0.4 < left_s < 0.5 + 0.025
+    assert max(later - earlier for earlier, later in pairwise(sent_at)) < 0.025
+
+
 def test_a_resting_relay_sends_no_cells(bench):
     reader = bench.reader()
     bench.udp.is_muted = True
@@ -225,6 +291,118 @@ def test_a_closed_stream_is_freed_without_a_garbage_collection(bench):
     bench.stranger("127.0.0.1", hello)
     bench.run(listener.FIRST_CELL_TIMEOUT_S + 6)
     assert gc.collect() == 0
+
+
+def _send_and_wait(data):
+    def close(bench, reader):
+        [dialled] = reader.streams._connections.values()
+        dialled.sock.sendall(data(dialled.codec))
+
+    return close
+
+
+def _frame(send):
+    def data(codec):
+        send(codec._websocket)
+        codec._encrypt()
+        return codec.take_output()
+
+    return _send_and_wait(data)
+
+
+def _stall(bench, reader):
+    reader.is_reading = False
+    bench.feed(2, reader)
+    bench.run(carrier.MAX_STALL_S)
+
+
+def _hang_up(how):
+    def close(bench, reader):
+        [dialled] = reader.streams._connections.values()
+        reader.is_reading = False
+        how(dialled.sock)
+
+    return close
+
+
+def _rest(bench, reader):
+    bench.udp.is_muted = True
+    bench.feed(0.1, reader)
+
+
+def _fall_silent(bench, reader):
+    reader.is_reading = False
+    bench.run(listener.STREAM_IDLE_TIMEOUT_S + 10)
+
+
+WAYS_TO_CLOSE = {
+    "shutdown": _hang_up(lambda sock: sock.shutdown(socket.SHUT_WR)),
+    "reset": _hang_up(lambda sock: (tcp.reset_on_close(sock), os.dup2(sys.stderr.fileno(), sock.fileno()))),
+    "junk": _send_and_wait(lambda codec: bytes(100)),
+    "bad frame": _frame(lambda websocket: websocket.writes.append(b"\xff" * 20)),
+    "close frame": _frame(lambda websocket: websocket.send_close(1000)),
+    "bad close frame": _frame(lambda websocket: websocket.writes.append(b"\x88\x84\0\0\0\0\x03\xe8\xff\xff")),
+    "text": _frame(lambda websocket: websocket.send_text(b"text")),
+    "too long": _frame(lambda websocket: websocket.send_binary(bytes(4 + 13 * CELL_SIZE))),
+    "pings": _frame(lambda websocket: [websocket.send_ping(b"") for _ in range(20)]),
+    "stall": _stall,
+    "rest": _rest,
+    "silence": _fall_silent,
+    "eviction": lambda bench, reader: setattr(bench.relay.host, "room", 0.001),
+}
+
+
+@pytest.fixture
+def no_collector():
+    gc.collect()
+    gc.disable()
+    yield
+    gc.enable()
+
+
+@on_linux
+@pytest.mark.parametrize("way", WAYS_TO_CLOSE)
+def test_every_way_of_closing_a_stream_frees_it_without_the_collector(bench, no_collector, way):
+    reader = bench.reader()
+    bench.feed(0.1, reader)
+    [accepted] = bench.listener._connections.values()
+    parts = accepted, accepted.sock, accepted.stream, accepted.codec, accepted.codec._websocket
+    parts = [weakref.ref(part) for part in parts]
+    del accepted
+    WAYS_TO_CLOSE[way](bench, reader)
+    bench.run(0.2)
+    bench._nodes.remove(reader)
+    bench.run(12)  # The uplink remembers its recent flow queues.
+    assert [part() for part in parts] == [None] * len(parts)
+
+
+@pytest.mark.parametrize(
+    "request_text",
+    [
+        b"GET / HTTP/1.1\r\nHost: relay\r\n\r\n",
+        b"POST / HTTP/1.1\r\n\r\n",
+        b"nonsense\r\n",
+        b"GET / HTTP/1.1\r\nno colon\r\n\r\n",
+        b"GET / HTTP/1.1\r\nContent-Length: 1\r\n\r\n",
+        b"GET / HTTP/1.1\r\n" + b"A: b\r\n" * 200,
+        b"GET / HTTP/1.1\r\nConnection: (\r\n\r\n",
+        b"GET / HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n",
+        b"GET / HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Key: !\r\n\r\n",
+        b"GET / HTTP/1.1\r\nHost: rel",
+    ],
+    ids=lambda text: repr(text[-24:]),
+)
+def test_no_web_request_leaves_anything_for_the_collector(request_text, no_collector):
+    client, server = Framing.dial(ADDRESS, b"key"), Framing.accept(server_context(), b"key")
+    client._websocket.writes = [request_text]
+    server.receive(client.take_output(), 0)
+    client.receive(server.take_output(), 0)
+    gc.collect()
+    with contextlib.suppress(Malformed):
+        server.receive(client.take_output(), 0)
+    server.close()
+    server = weakref.ref(server)
+    assert server() is None and gc.collect() == 0
 
 
 def test_port_443_is_tried_when_the_nodes_own_port_is_closed(bench, monkeypatch):
@@ -315,22 +493,6 @@ def test_the_systems_proxy_serves_only_public_addresses_and_can_be_overruled(mon
     monkeypatch.setenv(PROXY_VARIABLE, "socks5://127.0.0.1:1080")
     with pytest.raises(Malformed, match="must be given as"):
         find_proxy(private)
-
-
-def test_a_web_request_leaves_nothing_for_the_collector():
-    client, server = Framing.dial(ADDRESS, b"key"), Framing.accept(server_context(), b"key")
-    client._websocket.writes = [b"GET / HTTP/1.1\r\nHost: relay\r\n\r\n"]
-    server.receive(client.take_output(), 0)
-    client.receive(server.take_output(), 0)
-    gc.disable()
-    try:
-        with contextlib.suppress(Malformed):
-            server.receive(client.take_output(), 0)
-        server.close()
-        server = weakref.ref(server)
-        assert server() is None
-    finally:
-        gc.enable()
 
 
 def test_a_proxys_wish_for_a_password_is_reported_although_it_first_refused_another_port(bench, monkeypatch):

@@ -46,13 +46,17 @@ class Stream(CellTransmitter):
         self.is_open = True
         self.linked_at = -math.inf  # When a link last sent a cell here.
         self.used_at = -math.inf  # Likewise, for a link that carries circuits.
+        self.unpaid_bytes = 0  # The overhead that has yet to have its turns.
         self._uplink = uplink
         self._batch = self._room = MIN_BATCH_CELLS
         self._is_written = True  # Whether the socket has taken every cell so far.
         self._full_links: list[Link] = []
-        self._unpaid_bytes = 0
         self._overhead = FlowQueue(uplink, self, 0)
         self._overhead.source = self._pay
+
+    @property
+    def is_in_debt(self) -> bool:
+        return self.unpaid_bytes > MAX_UNPAID_BYTES
 
     def on_cell(self, link: Link, now: float) -> None:
         """Counts a cell that a link has just sent, and stops the link if there is no room for another."""
@@ -71,7 +75,7 @@ class Stream(CellTransmitter):
     def unblock(self, now: float) -> None:
         """Records that the socket has taken everything so far."""
         self._is_written = True
-        if self._unpaid_bytes <= MAX_UNPAID_BYTES:
+        if not self.is_in_debt:
             if self._room <= 0:
                 self._batch = min(2 * self._batch, MAX_BATCH_CELLS)
             self._room = self._batch
@@ -79,15 +83,15 @@ class Stream(CellTransmitter):
 
     def charge(self, size: int, now: float) -> None:
         """Makes the uplink leave room for bytes that have been sent beyond those of the cells."""
-        self._unpaid_bytes += size
-        if self._unpaid_bytes > 0:
+        self.unpaid_bytes += size
+        if self.unpaid_bytes > 0:
             self._overhead.wake(now)
 
     def close(self, now: float) -> None:
         """Lets the links go on, by whatever way they find next. Any overhead is still paid."""
         self.resume_links(now)
         self._overhead.close()
-        for _ in range(math.ceil(min(self._unpaid_bytes, MAX_UNPAID_BYTES) / CELL_WIRE_BYTES)):
+        for _ in range(math.ceil(min(self.unpaid_bytes, MAX_UNPAID_BYTES) / CELL_WIRE_BYTES)):
             self._overhead.push(CellKind.PONG, b"", now)
         del self._overhead  # A relay runs no full garbage collection, which a reference cycle would need.
 
@@ -95,10 +99,10 @@ class Stream(CellTransmitter):
         self._uplink.count_departure(now)
 
     def _pay(self, now: float) -> bytes | None:
-        if self._unpaid_bytes <= 0:
+        if self.unpaid_bytes <= 0:
             return None
-        was_held = self._unpaid_bytes > MAX_UNPAID_BYTES
-        self._unpaid_bytes -= CELL_WIRE_BYTES
+        was_held = self.is_in_debt
+        self.unpaid_bytes -= CELL_WIRE_BYTES
         if was_held and self._is_written:
             self.unblock(now)
         return b""

@@ -314,6 +314,10 @@ class Uplink:
         self._next_timestamp_at = now + 1 / DELAY_SAMPLES_PER_S
         return True
 
+    def postpone(self, seconds: float, since: float) -> None:
+        """Leaves the line to bytes that the kernel has sent of its own accord since the given time."""
+        self._free_at = max(self._free_at, since) + seconds
+
     def fair_rate(self, now: float) -> float:
         """Returns the rate that one more bulk circuit would get by max-min fairness, in cells per second."""
         left, claimants = min(self.rate, self.max_inflow) / CELL_WIRE_BYTES, len(self.flow_queue_rates) + 1

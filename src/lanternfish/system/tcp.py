@@ -18,8 +18,9 @@ UNMEASURED_SEND_BUFFER_BYTES = 128 * 1024
 MAX_SEGMENT_BYTES = 1220
 
 _SEGMENT_HEADER_BYTES = {socket.AF_INET: 52, socket.AF_INET6: 72}  # IP and TCP, with timestamps.
-# Linux's `tcp_info`, as far as `bytes_sent`: `bytes_received`, `segs_out` and `segs_in` come before that.
-_TCP_INFO = struct.Struct("=128xQII56xQ")
+# From Linux's `tcp_info`: `bytes_acked`, `bytes_received`, `segs_out`, `segs_in` and `bytes_sent`.
+_TCP_INFO = struct.Struct("=120xQQII56xQ")
+_SO_MAX_PACING_RATE, _MAX_PACING_BYTES_PER_S = 47, 2**31 - 1  # Linux's.
 # Linux's SO_MEMINFO: the memory of the receive queue, and of the send queue.
 _SO_MEMINFO, _MEMORY_INFO = 55, struct.Struct("=I16xI")
 
@@ -30,6 +31,7 @@ class TcpUsage(NamedTuple):
     sent_bytes: int
     received_bytes: int
     memory_bytes: int
+    acknowledged_bytes: int  # Of those that were written.
 
 
 def tune_for_cells(sock: socket.socket) -> None:
@@ -54,6 +56,13 @@ def limit_unsent_bytes(sock: socket.socket) -> None:
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, UNMEASURED_SEND_BUFFER_BYTES)
 
 
+def limit_pacing_rate(sock: socket.socket, rate: float) -> None:
+    """Makes the kernel space this socket's packets, retransmissions included. Only Linux can."""
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError):
+            sock.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, int(min(rate, _MAX_PACING_BYTES_PER_S)))
+
+
 def congestion_control_of(sock: socket.socket) -> str | None:
     with contextlib.suppress(OSError):
         if sys.platform == "linux":
@@ -74,10 +83,11 @@ def measure_usage(sock: socket.socket) -> TcpUsage | None:
     with contextlib.suppress(OSError, struct.error):
         if sys.platform == "linux":
             info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-            received, segments_out, segments_in, sent = _TCP_INFO.unpack(info)
+            acknowledged, received, segments_out, segments_in, sent = _TCP_INFO.unpack(info)
             memory = _MEMORY_INFO.unpack(sock.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _MEMORY_INFO.size))
             header = _SEGMENT_HEADER_BYTES[sock.family]
-            return TcpUsage(sent + header * segments_out, received + header * segments_in, sum(memory))
+            sent, received = sent + header * segments_out, received + header * segments_in
+            return TcpUsage(sent, received, sum(memory), acknowledged)
     return None
 
 

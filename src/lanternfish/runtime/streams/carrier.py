@@ -163,8 +163,8 @@ class StreamCarrier(ABC):
                 self._retry_timer.set_no_later_than(connection.retry_at)
 
     def _measure(self, connection: Connection, now: float) -> None:
-        before = connection.usage
         connection.measure(now)
+        before, connection.counted_usage = connection.counted_usage, connection.usage
         self._udp.sent_bytes += max(0, connection.usage.sent_bytes - before.sent_bytes)
         self._udp.received_bytes += max(0, connection.usage.received_bytes - before.received_bytes)
 

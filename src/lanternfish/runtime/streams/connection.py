@@ -47,10 +47,16 @@ class Connection:
         self.retry_at = now
         self.was_open = False
         self.is_over_memory = False
-        self.usage = TcpUsage(0, 0, 0)
+        self.usage = self.counted_usage = TcpUsage(0, 0, 0, 0)  # The latter is in the node's totals.
         self._unwritten = b""
         self._searched_at, self._full_s, self._patience_s = now, 0.0, MIN_FULL_BEFORE_SEARCH_S
         self._written_bytes = self._read_bytes = self._charged_bytes = 0
+        self._taken_paid_bytes = self._taken_sent_bytes = 0
+
+    @property
+    def held_bytes(self) -> int:
+        """What the kernel may still send, or send again, as of the last `measure`."""
+        return max(0, self._written_bytes - self.usage.acknowledged_bytes)
 
     def read(self, size: int, now: float) -> list[tuple[bytes, float]]:
         self.read_at = now
@@ -101,11 +107,19 @@ class Connection:
             self._searched_at, self._full_s = now, 0.0
             restart_rate_search(self.sock)
 
+    def take_traffic(self, now: float) -> tuple[int, int]:
+        """Returns the bytes that the shaper has paid for since the last call, and those that have left."""
+        self.measure(now)
+        paid, sent = self._charged_bytes - self.stream.unpaid_bytes, self.usage.sent_bytes
+        traffic = paid - self._taken_paid_bytes, sent - self._taken_sent_bytes
+        self._taken_paid_bytes, self._taken_sent_bytes = paid, sent
+        return traffic
+
     def measure(self, now: float) -> None:
         """Updates `usage`, and charges the uplink for what was sent beyond the cells."""
         factor = 1 + ASSUMED_OVERHEAD_FRACTION
         self.usage = measure_usage(self.sock) or TcpUsage(
-            round(factor * self._written_bytes), round(factor * self._read_bytes), 0
+            round(factor * self._written_bytes), round(factor * self._read_bytes), 0, self._written_bytes
         )
         if self.usage.sent_bytes > self._charged_bytes:
             self.stream.charge(self.usage.sent_bytes - self._charged_bytes, now)

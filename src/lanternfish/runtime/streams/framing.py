@@ -167,6 +167,10 @@ class Framing:
 
     def close(self) -> None:
         """Breaks the parser's reference cycles, because a relay runs no full garbage collections."""
+        errors: list[BaseException | None] = [self._websocket.handshake_exc, self._websocket.parser_exc]
+        for error in filter(None, errors):  # A traceback leads back to its error, and to all our callers.
+            error.__traceback__ = None
+            errors += [error.__cause__, error.__context__]
         self._websocket.parser.close()
         vars(self._websocket).clear()
 
@@ -193,7 +197,6 @@ class Framing:
         assert isinstance(self._websocket, ServerProtocol)
         response = self._websocket.accept(request)
         if request.path != self._path or response.status_code != HTTPStatus.SWITCHING_PROTOCOLS:
-            vars(request).clear()  # It holds the error, whose traceback leads back to it and to our callers.
             raise Malformed("the request is not for this node's WebSocket")
         with contextlib.suppress(KeyError):
             del response.headers["Date"]

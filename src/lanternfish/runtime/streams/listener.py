@@ -21,6 +21,7 @@ from lanternfish.link.streams import Stream, StreamAddress
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.streams.carrier import REVIEW_INTERVAL_S, Outbox, StreamCarrier
 from lanternfish.runtime.streams.connection import Codec, Connection
+from lanternfish.runtime.streams.pacer import StreamPacer
 from lanternfish.runtime.udp import UdpSockets, describe_bind_error
 from lanternfish.system.tcp import abort, congestion_control_of, measure_usage, tune_for_cells
 from lanternfish.wire import Address
@@ -54,6 +55,7 @@ class StreamListener(StreamCarrier):
         super().__init__(host, udp)
         self.socket_memory_bytes = 0
         self._uplink, self._key = uplink, key
+        self._pacer = StreamPacer(host, uplink)
         self._listeners: list[socket.socket] = []
         self._new_codec: Callable[[], Codec] | None = None
         self._lobby: dict[socket.socket, float] = {}  # When each was accepted, oldest first.
@@ -198,7 +200,12 @@ class StreamListener(StreamCarrier):
         largest = max(netblocks, key=lambda origin: (subnets[origin[0]], netblocks[origin]))
         return list(socks)[origins.index(largest)]
 
+    def _write(self, connection: Connection, now: float, datagrams: list[bytes] | None = None) -> bool:
+        self._pacer.watch(connection, now)
+        return super()._write(connection, now, datagrams)
+
     def _drop(self, connection: Connection, why: str, now: float) -> None:
+        self._pacer.forget(connection)
         del self._origins[connection.sock]
         super()._drop(connection, why, now)
 
