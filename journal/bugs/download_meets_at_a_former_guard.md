@@ -7,15 +7,21 @@
 **Cause.** If the first relay that a download drew had failed lately, it drew again among all, including the guards that had seen
 its address.
 
-**Fix.** Partly open. The second draw leaves out every guard that the home has used. If the others are all dead, the download
-waits for them, and says so. Two cases remain. In a network that lists no other `seed` relay at all, the download still uses a
-former guard once its share has ended. An emptied or restored home has forgotten which guards it used.
+Two more cases remained after that was mended. In a network that listed no other `seed` relay, a download used a former guard once its share had ended. And an
+emptied or restored home had forgotten which guards it had used.
 
-**Test.** `test_a_download_waits_for_a_dead_relay_rather_than_meet_at_a_former_guard` in `tests/onion/test_seed_guards.py`. The
-open cases are the expected failures of `test_a_download_never_meets_at_a_former_guard`.
+**Fix.** No download uses a former guard. If the other relays are dead, or there are none, it waits and says so. So that there is one, seeding never takes the
+network's last unused `seed` relay while another guard works, or has failed for less than a minute. A node that also downloads keeps it free until its other guards
+are delisted. Each guard, and now each spare that is contacted, is also noted in a file beside the home (`runtime/former_guards.py`). A home that is a mount point, or
+may not write there, has no such file, and is a new home once it has been emptied.
 
-**Cost.** In a small network, a download from a public seeder can wait until a dead relay returns or is delisted.
+**Test.** `test_a_download_waits_for_a_dead_relay_rather_than_meet_at_a_former_guard` and `test_a_download_never_meets_at_a_former_guard` in
+`tests/onion/test_seed_guards.py`, and `tests/runtime/test_former_guards.py`.
 
-**Failed attempts.** None was built. Waiting in the first open case would last for the guards' whole term, and the contract says
-that three relays are enough. Meeting a public seeder through a hop of its own would close that case, and needs a change to the
-introduction.
+**Cost.** With two or three `seed` relays, a hidden seeder has one lane fewer, and is unreachable for a minute if the others fail. A home that has used every `seed`
+relay cannot download from public seeders until another is listed. That includes homes that shared under release 0.2.0 in a network with three or fewer. The file
+beside the home is in the clear, and outlasts it.
+
+**Rejected.** The public seeder could come through a hop of its own, as a hidden one does. But that hop must be on the `seed` side too, so wherever it is needed it is
+itself a former guard, and sees the same address and the same cells. The public seeder could not use its lanes for it either, since they would tie its address to the
+home's hidden shares. It was not built.

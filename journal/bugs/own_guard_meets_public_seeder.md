@@ -22,11 +22,10 @@ claim is a lock on a byte of the home's `claims.lock`, which needs no room and e
 **Test.** `tests/onion/test_seed_guards.py`. In `tests/attackers/test_one_relay.py`, the control now disables the
 claims. The test of closing a connection whose last hop became a guard went with that mechanism.
 
-**Cost.** In a network with at most six `seed` relays, a share that begins during a download from a public seeder may
-wait until it ends. With at most three, a download from a public seeder waits for as long as the home seeds through all
-of them. With a few more than six, downloads from public seeders share the few relays outside the sample. If a download's last
-free relay dies while the home seeds through the others, the download waits until that relay returns, or until the
-shares are paused and the download is restarted.
+**Cost.** With one `seed` relay, a share that begins during a download from a public seeder waits until it ends, and afterwards such a download waits for a second
+relay. No design avoids that, since both uses must be on that side. It is the expected failure of `test_a_download_finishes_while_the_home_seeds_in_a_small_network`.
+With two or more, seeding [leaves one for downloads](download_meets_at_a_former_guard.md), and downloads leave the first guard for seeding. Each waits only if its own relay
+is dead, or if failures have made the home seed through them all.
 
 **On a full disk.** Claims used to be empty files. While none could be created, the commands divided the relays by the saved sample, and for two
 seconds after the disk recovered a claim could be missed on macOS and Windows. Locks have no such state, so the division is gone. A command that

@@ -9,12 +9,15 @@ from lab import MBIT, Weather
 from lab.world import OUT, SHARED, Original, World
 from lanternfish.directory import Side
 from lanternfish.directory.client.guards import PRIMARY_GUARD_COUNT
+from lanternfish.onion.circuits import CircuitManager
 from lanternfish.onion.seed_guards import (
     DOWNLOAD_WAITS_MESSAGE,
     FREE_RELAYS_FAIL_MESSAGE,
+    LAST_RELAY_TAKEN_AFTER_S,
     SEEDING_WAITS_MESSAGE,
     UNWRITABLE_HOME_MESSAGE,
 )
+from lanternfish.rendezvous.messages import ServiceRequest
 from lanternfish.runtime import SavedState
 from lanternfish.runtime.other_commands import OtherCommandsInHome
 from lanternfish.store import DownloadDestination, SharedPath
@@ -23,8 +26,6 @@ from tests.runtime.test_other_commands import no_new_files
 from tests.runtime.test_reserve import full_disk
 
 MAPS, NOTES = Original.make("maps", [4_000_000]), Original.make("notes", [1000])
-# A public seeder has sent at least this many datagrams to a rendezvous point, and fewer to any other relay.
-RENDEZVOUS_DATAGRAMS = 100
 
 
 class Scene:
@@ -39,6 +40,7 @@ class Scene:
         world.settle()
         self.commands, self.sent = [], Counter()
         self.sim.taps.append(lambda sender, to, *_: self.sent.update([(sender, to)]))
+        self.rendezvous_points = set()  # Wherever the public seeder has tried to join a reader.
 
     def command(self, user):
         """Puts a user that has not run yet into the home, as a process of its own."""
@@ -62,7 +64,7 @@ class Scene:
             self.sim.run_until(lambda: reader.saved_at, 120)
 
     def next_to_both(self) -> list:
-        points = [r for r in self.world.relays if self.sent[self.archive, r.address] > RENDEZVOUS_DATAGRAMS]
+        points = [r for r in self.world.relays if r.address in self.rendezvous_points]
         assert points
         return [r for r in points if any(self.sent[command, r.address] for command in self.commands)]
 
@@ -72,9 +74,15 @@ class Scene:
 
 
 @pytest.fixture
-def scene_with(tmp_path, request):
+def scene_with(tmp_path, request, monkeypatch):
     def make(seed_relays):
-        scene = Scene(tmp_path, seed_relays)
+        def note_join(circuits, path, asked, now, **callbacks):
+            if asked[0] == ServiceRequest.JOIN and circuits.links.host is scene.archive.host:
+                scene.rendezvous_points.add(path[0].address)
+            return build(circuits, path, asked, now, **callbacks)
+
+        scene, build = Scene(tmp_path, seed_relays), CircuitManager.build
+        monkeypatch.setattr(CircuitManager, "build", note_join)
         request.addfinalizer(scene.close)
         return scene
 
@@ -100,7 +108,7 @@ def test_a_download_that_seeds_meets_at_its_unused_reserves_and_at_no_guard_in_u
     reader = scene.get(seed=True)
     scene.sim.run(12)
     reserves = reader.machine.node.circuit_manager(Side.SEED).paths.sample[PRIMARY_GUARD_COUNT:]
-    assert any(scene.sent[scene.archive, guard.address] > RENDEZVOUS_DATAGRAMS for guard in reserves)
+    assert any(guard.address in scene.rendezvous_points for guard in reserves)
     assert not scene.next_to_both()
 
 
@@ -151,9 +159,6 @@ def test_a_download_waits_for_a_dead_relay_rather_than_meet_at_a_former_guard(sc
     assert not scene.next_to_both()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/download_meets_at_a_former_guard.md"
-)
 @pytest.mark.parametrize(("seed_relays", "is_emptied"), [(3, False), (4, True)])
 def test_a_download_never_meets_at_a_former_guard(scene_with, tmp_path, seed_relays, is_emptied):
     scene = scene_with(seed_relays)
@@ -277,7 +282,7 @@ def test_a_share_that_begins_during_a_download_keeps_apart_from_it_on_two_seed_r
 
 
 def test_a_download_waits_and_says_why_while_the_home_seeds_through_every_seed_relay(scene_with):
-    scene = scene_with(3)
+    scene = scene_with(1)
     sharer = scene.share()
     sharer.machine.node.keep_guards_only_for([Side.SEED], scene.sim.now)
     scene.world.settle()
@@ -286,6 +291,9 @@ def test_a_download_waits_and_says_why_while_the_home_seeds_through_every_seed_r
     assert DOWNLOAD_WAITS_MESSAGE in causes(reader) and not reader.verified
     sharer.seedings[0].close(scene.sim.now)
     sharer.machine.node.keep_guards_only_for([], scene.sim.now)
+    scene.sim.run(120)
+    assert not reader.verified  # That relay still knows the home's address.
+    scene.world.relay(side=Side.SEED)
     scene.sim.run_until(lambda: reader.saved_at, 120)
 
 
@@ -313,7 +321,7 @@ def test_a_home_that_seeds_publicly_neither_waits_nor_makes_its_downloads_wait(s
 
 
 def test_a_download_that_cannot_meet_a_public_seeder_makes_full_use_of_a_hidden_one(scene_with):
-    scene = scene_with(3)
+    scene = scene_with(1)
     scene.share()
     scene.world.settle()
     reader = scene.get()
@@ -336,11 +344,6 @@ def test_a_home_that_has_no_room_keeps_a_share_and_a_download_apart_as_any_other
             users[command] = getattr(scene, command)()
             scene.sim.run(10)
         get, share = users["get"], users["share"]
-        if first == "share" and seed_relays <= PRIMARY_GUARD_COUNT:
-            scene.sim.run(30)
-            assert DOWNLOAD_WAITS_MESSAGE in causes(get) and not get.verified
-            assert share.machine.reported("sharing")
-            return
         deadline = scene.sim.now + 120
         scene.sim.run_until(lambda: get.saved_at, 120)
         assert not scene.next_to_both()
@@ -368,10 +371,30 @@ def test_a_share_does_not_wait_for_the_idle_connections_of_a_saved_download(scen
     scene.sim.run_until(lambda: reader.machine.reported("sharing"), 20)
 
 
-@open_bug("own_guard_meets_public_seeder", TimeoutError)
-def test_a_download_finishes_while_the_home_seeds_through_every_seed_relay(scene_with):
-    scene = scene_with(3)
+@pytest.mark.parametrize(
+    "seed_relays", [pytest.param(1, marks=open_bug("own_guard_meets_public_seeder", TimeoutError)), 2, 3]
+)
+def test_a_download_finishes_while_the_home_seeds_in_a_small_network(scene_with, seed_relays):
+    scene = scene_with(seed_relays)
     scene.share().machine.node.keep_guards_only_for([Side.SEED], scene.sim.now)
     scene.world.settle()
     reader = scene.get()
     scene.sim.run_until(lambda: reader.saved_at, 120)
+    assert not scene.next_to_both()
+
+
+def test_a_share_takes_the_last_unused_relay_only_after_more_than_a_restart_of_its_guard(scene_with):
+    scene = scene_with(2)
+    sharer = scene.share()
+    scene.world.settle()
+    last, guard = sorted(scene.world.relays[:2], key=lambda one: scene.sent[sharer.machine, one.address])
+    for authority in scene.world.authorities[1:]:  # Without a majority, the dead stay listed.
+        authority.kill()
+    for _ in range(2):
+        guard.kill()
+        scene.sim.run(LAST_RELAY_TAKEN_AFTER_S / 2)
+        guard.restart()
+        scene.sim.run(120)
+    assert not scene.sent[sharer.machine, last.address]
+    guard.kill()
+    scene.sim.run_until(lambda: scene.sent[sharer.machine, last.address], 2 * LAST_RELAY_TAKEN_AFTER_S)

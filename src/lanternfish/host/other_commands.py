@@ -30,3 +30,10 @@ class OtherCommands:
     def hold_any(self, names: Collection[str]) -> bool:
         """Whether a running command other than this one holds any of these names, or may do so."""
         return False
+
+    def former_guards(self) -> list[bytes]:
+        """Returns the relays that were noted in this home's place, even before it was emptied or restored."""
+        return []
+
+    def note_former_guard(self, relay_id: bytes) -> None:
+        """Notes, outside the home if that is possible, that it is about to seed through a relay."""

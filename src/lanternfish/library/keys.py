@@ -26,6 +26,7 @@ from lanternfish.library.validation import absolute_path, errors_as_refusals
 from lanternfish.manifest import shown
 from lanternfish.runtime.damage import erase_copy
 from lanternfish.runtime.errors import Refused
+from lanternfish.runtime.former_guards import FORMER_GUARDS_NAME
 from lanternfish.runtime.home import SECRET_BYTES, Home
 from lanternfish.store import LOCAL_DISK, join_manifest_path
 from lanternfish.store.selection import FileSelection
@@ -92,6 +93,11 @@ def refuse_to_share_secrets(home: Home, root: Path, selection: FileSelection) ->
             raise Refused(
                 f"{shown(join_manifest_path(root, *parts))} holds the exclusions of a Lanternfish home. Leave"
                 " it out, or delete it if that home and its backups have gone."
+            )
+        if parts and FORMER_GUARDS_NAME.fullmatch(parts[-1]):
+            raise Refused(
+                f"{shown(join_manifest_path(root, *parts))} names the relays that know a Lanternfish home's"
+                " address. Leave it out."
             )
     likely = [
         join_manifest_path(root, *parts)

@@ -88,6 +88,7 @@ class UserNode:
             self._has_whole_copy,
             self._idle_pools.close,
         )
+        self._seed_guards.has_seeded = bool(host.load_saved_value(SAVED_SEEDER_SECRET_KEY))
         # The seeder's listeners, keyed by whether the listener is public and by its key slot.
         self._listeners: dict[tuple[bool, int], SeederListener] = {}
         self._sides: list[Side] | None = None

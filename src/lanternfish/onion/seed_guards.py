@@ -3,11 +3,14 @@
 A public seeder connects directly to the rendezvous point, which is a relay on the `seed` side. If the reader
 also seeded through that relay, the relay would know both users' addresses, and could link them by timing.
 
-Every download therefore avoids the guards through which the home has ever seeded, because a relay remembers
-an address after the command has ended. Both uses of a relay are also claimed first, and whichever use comes
-second does without that relay until the first has ended. So that seeding need not wait, downloads leave the
-first guard free too, and all of them while the home offers a whole copy. They do use the rest of the sample:
-guards are the fastest relays, and a small network has few others.
+No download therefore uses a guard through which the home has ever seeded, because a relay remembers an
+address after the command has ended. If no other relay is left, the download waits. So that one is left,
+seeding never takes the network's last unused `seed` relay while it has another guard that works.
+
+Both uses of a relay are also claimed first, and whichever use comes second does without that relay until the
+first has ended. So that seeding need not wait, downloads leave the first guard free too, and all of them
+while the home offers a whole copy. They do use the rest of the sample: guards are the fastest relays, and a
+small network has few others.
 """
 
 import math
@@ -27,6 +30,8 @@ CLAIM_REVIEW_INTERVAL_S = 2.0
 GUARD_CLAIM_LINGER_S = 60.0
 # Where seeding would take the network's only `seed` relay, a download has this long to meet a public seeder.
 DOWNLOAD_HEAD_START_S = 20.0
+# Seeding takes the last unused `seed` relay once its other guards have failed for longer than a restart.
+LAST_RELAY_TAKEN_AFTER_S = 60.0
 
 # The name held by each command that offers a whole copy, which must stay reachable if its guards fail.
 RESERVES_CLAIM = "reserves"
@@ -40,9 +45,9 @@ UNWRITABLE_HOME_MESSAGE = (
     " some space on that disk, or make the folder writable"
 )
 DOWNLOAD_WAITS_MESSAGE = (
-    "this home seeds through every seed relay of the network, so a public seeder cannot be met without"
-    " showing one relay both addresses. Pause your shares and restart this download, or wait for more relays"
-    " or for a hidden seeder"
+    "this home has seeded through every seed relay of the network, so a public seeder cannot be met without"
+    " showing one relay both addresses. The download goes on when the network has another seed relay, or the"
+    " collection has a hidden seeder"
 )
 FREE_RELAYS_FAIL_MESSAGE = (
     "this home has seeded through every seed relay that answers, so a public seeder cannot be met without"
@@ -80,6 +85,7 @@ class SeedGuards:
         self.is_seeding = False
         self.is_hidden = True
         self.may_download = False  # Whether a download could begin at any time, as in a mirror.
+        self.has_seeded = False  # Whether the home had ever seeded when the command began.
         self.download_waits = False  # Whether the latest search found no rendezvous point that works.
         self._download_wait_message = DOWNLOAD_WAITS_MESSAGE
         self._host = host
@@ -88,7 +94,7 @@ class SeedGuards:
         self._is_downloading = is_downloading
         self._has_whole_copy = has_whole_copy
         self._close_idle_connections = close_idle_connections
-        self._head_start_ends_at = math.inf
+        self._kept_free_since = math.inf  # The time since which seeding has needed the last unused relay.
         self._keeps_reserves = False
         self._claims = RelayClaims(host, directory_client.network.testing)
         # The claimed guards, and the time at which each was last chosen, by id and addresses.
@@ -162,9 +168,15 @@ class SeedGuards:
         return [*self.paths.sample[: None if self._keeps_reserves else 1], *self.paths.used_guards]
 
     def _barred(self) -> list[Relay]:
-        """Returns the guards that have seen the home's address, unless no other `seed` relay is listed."""
-        used = self.paths.used_guards
-        return used if self._lists_another_seed_relay(used) else []
+        """Returns the guards that have, or may have, seen the home's address.
+
+        Guards that were drawn on a full disk count as used. In a home that has never seeded, that doubt must
+        not stop downloads for good. Only its first guard can have been used without a record.
+        """
+        used, first = self.paths.used_guards, self.paths.sample[:1]
+        if self.has_seeded or self.paths.has_recorded_guard_use or self._lists_another_seed_relay(used):
+            return used
+        return first if self._lists_another_seed_relay(first) else []
 
     def _lists_another_seed_relay(self, taken: list[Relay]) -> bool:
         relays = listed.relays if (listed := self._directory_client.current) else ()
@@ -194,7 +206,7 @@ class SeedGuards:
             if self._is_kept_free(guard, now) or not self._take(guard):
                 self._refused.append(guard)
                 return False
-            self._head_start_ends_at = math.inf
+            self._kept_free_since = math.inf
             self._share_need_for_reserves()
         self._guards[_place(guard)] = guard, now
         return True
@@ -209,18 +221,24 @@ class SeedGuards:
         return False
 
     def _is_kept_free(self, guard: Relay, now: float) -> bool:
-        """Whether a guard is the last possible rendezvous point, and is kept for this node's downloads.
+        """Whether a guard is the last possible rendezvous point, and is kept for the home's downloads.
 
-        Keeping the only guard stops all seeding, and a download may never find a public seeder. A node with a
-        whole copy to offer therefore keeps it only briefly. A download that needs it has claimed it by then.
+        A node that may download keeps it for good, unless it has no other guard and a whole copy to offer. A
+        download that needs the relay has claimed it before that node stops waiting.
         """
-        may_download = self.may_download or self._is_downloading(None)
-        if not may_download or self._lists_another_seed_relay([guard, *self.claimed_guards]):
+        used = [*self.claimed_guards, *self._barred()]
+        if self.paths.is_related(guard, used) or self._lists_another_seed_relay([guard, *used]):
             return False
-        if self._guards or not self._has_whole_copy():
+        may_download = self.may_download or self._is_downloading(None)
+        if self._has_working_guard(now) or (may_download and (used or not self._has_whole_copy())):
             return True
-        self._head_start_ends_at = min(self._head_start_ends_at, now + DOWNLOAD_HEAD_START_S)
-        return now < self._head_start_ends_at
+        self._kept_free_since = min(self._kept_free_since, now)
+        patience = LAST_RELAY_TAKEN_AFTER_S if used else DOWNLOAD_HEAD_START_S * may_download
+        return now < self._kept_free_since + patience
+
+    def _has_working_guard(self, now: float) -> bool:
+        used = [*self.claimed_guards, *self._barred()]
+        return any(self.paths.is_related(guard, used) for guard in self.paths.guards.in_use(now))
 
     def _review(self, now: float) -> None:
         """Releases the relays of the transfers that have ended, and the guards that are no longer used."""
@@ -228,6 +246,8 @@ class SeedGuards:
         if any(self.paths.is_related(guard, one.points) for guard in self._refused for one in ended):
             self._close_idle_connections(now)
         self._refused.clear()
+        if self._has_working_guard(now):
+            self._kept_free_since = math.inf
         self._share_need_for_reserves()
         self._claims.can_be_shown()  # This also shows the claims again if their file has been deleted.
         for collection, transfer in list(self._transfers.items()):
@@ -237,16 +257,11 @@ class SeedGuards:
                     self._claims.release(point, RelayUse.RENDEZVOUS_POINT)
         in_use_since = now - GUARD_CLAIM_LINGER_S if self.is_seeding and self.is_hidden else math.inf
         unused = [guard for guard, chosen_at in self._guards.values() if chosen_at < in_use_since]
-        if unused and not self._is_meeting_at_avoided_guard():
-            for guard in unused:
-                if self._links.close_if_unused(guard.address, guard.key, now):
-                    self._claims.release(self._guards.pop(_place(guard))[0], RelayUse.SEEDING_GUARD)
+        for guard in unused:
+            if self._links.close_if_unused(guard.address, guard.key, now):
+                self._claims.release(self._guards.pop(_place(guard))[0], RelayUse.SEEDING_GUARD)
         if self._guards or self._transfers:
             self._timer.set(now + CLAIM_REVIEW_INTERVAL_S)
-
-    def _is_meeting_at_avoided_guard(self) -> bool:
-        """Whether a download has had to use such a guard, and so could come to use one that is released."""
-        return any(self._claims.is_claimed(guard, RelayUse.RENDEZVOUS_POINT) for guard in self._avoided())
 
 
 def _place(relay: Relay) -> Hashable:

@@ -14,6 +14,7 @@ from typing import BinaryIO
 
 from lanternfish import system
 from lanternfish.host import OtherCommands
+from lanternfish.runtime.former_guards import FormerGuards
 from lanternfish.runtime.saved_state import SavedState
 
 CLAIMS_FILE_NAME = "claims.lock"
@@ -26,6 +27,7 @@ class OtherCommandsInHome(OtherCommands):
     def __init__(self, saved_state: SavedState) -> None:
         self._saved_state = saved_state
         self._path = saved_state.folder / CLAIMS_FILE_NAME
+        self._former_guards = FormerGuards(saved_state.folder)
         self._file: BinaryIO | None = None
         self._secret = b""
         self._held: dict[str, Callable[[], None]] = {}  # The function that unlocks each name.
@@ -57,6 +59,12 @@ class OtherCommandsInHome(OtherCommands):
             return any(system.is_name_locked(file, self._secret + name.encode()) for name in names)
         except OSError:
             return True
+
+    def former_guards(self) -> list[bytes]:
+        return self._former_guards.read()
+
+    def note_former_guard(self, relay_id: bytes) -> None:
+        self._former_guards.add(relay_id)
 
     def close(self) -> None:
         self._held.clear()

@@ -66,6 +66,7 @@ class GuardSample:
         self._unused = GuardRows(host, f"unused-{name}") if seeds else None
         # This record outlasts a guard's membership, and is shared by the samples of both IP versions.
         self._used = GuardRows(host, "used seeding guards") if seeds else None
+        self._former = host.other_commands.former_guards() if seeds else []
         self._drawn: list[bytes] = []  # The rows of the guards that have been drawn since the last save.
         self._restore()
 
@@ -90,20 +91,22 @@ class GuardSample:
     @property
     def used_ids(self) -> list[bytes]:
         """The latest relays through which the home has seeded, whether or not they are still members."""
-        return self._used.ids if self._used else []
+        return self._used.ids + self._former if self._used else []
 
     def reload_use(self, guard: Relay) -> None:
         if self._unused and self._used and guard.id not in self.used_ids:
             self._unused.reload()
             self._used.reload()
+            self._former = self._host.other_commands.former_guards()
 
     def record_use(self, guard: Relay) -> bool:
         """Records that the home is about to seed through a relay. Returns False if that cannot be saved."""
-        if not (self._unused and self._used and guard.id in self):
+        if not (self._unused and self._used):
             return True
-        if (row := self._row(guard.id)) not in self._used:
+        self._host.other_commands.note_former_guard(guard.id)
+        if (row := _TERM.pack(guard.id, self._expiry_times.get(guard.id, 0))) not in self._used:
             self._used.add([row])
-        return self._unused.remove(row)
+        return guard.id not in self or self._unused.remove(row)
 
     def __contains__(self, relay_id: object) -> bool:
         """Whether the relay is in the guard sample, even if it is currently missing from the consensus."""

@@ -116,6 +116,10 @@ class PathSelector:
         earlier = filter(None, map(self.reachable_relay_by_id, sample.used_ids))
         return [*{one.id: one for one in (*earlier, *filterfalse(sample.is_unused, self.sample))}.values()]
 
+    @property
+    def has_recorded_guard_use(self) -> bool:
+        return bool(self._guard_sample.used_ids)
+
     def reload_guard_use(self, guard: Relay) -> None:
         self._guard_sample.reload_use(guard)
 

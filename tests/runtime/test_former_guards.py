@@ -1,0 +1,40 @@
+"""The list of seeding guards beside a home outlasts the home, and is safe in a folder that others share."""
+
+import shutil
+
+from lanternfish import system
+from lanternfish.runtime.former_guards import MAX_FORMER_GUARDS, FormerGuards
+
+IDS = [bytes([number]) * 16 for number in range(MAX_FORMER_GUARDS + 2)]
+
+
+def test_the_latest_guards_outlast_their_home_and_are_not_another_homes(tmp_path):
+    for name in "home", "other":
+        (tmp_path / name).mkdir()
+    for id in *IDS, IDS[-2]:
+        FormerGuards(tmp_path / "home").add(id)
+    shutil.rmtree(tmp_path / "home")
+    (tmp_path / "home").mkdir()
+    assert FormerGuards(tmp_path / "home").read() == IDS[2:]
+    assert not FormerGuards(tmp_path / "other").read()
+    assert [system.is_owner_only(one) for one in tmp_path.glob(".lanternfish*")] == [True]
+
+
+def test_a_torn_entry_spoils_no_other(tmp_path):
+    (home := tmp_path / "home").mkdir()
+    FormerGuards(home).add(IDS[0])
+    [file] = tmp_path.glob(".lanternfish*")
+    file.write_bytes(IDS[0] + b"torn")
+    FormerGuards(home).add(IDS[1])
+    assert FormerGuards(home).read() == IDS[:2]
+
+
+def test_nothing_is_written_through_a_planted_link(tmp_path):
+    (home := tmp_path / "home").mkdir()
+    FormerGuards(home).add(IDS[0])
+    [file] = tmp_path.glob(".lanternfish*")
+    file.unlink()
+    (target := tmp_path / "public").touch()
+    file.symlink_to(target)
+    FormerGuards(home).add(IDS[1])
+    assert not target.read_bytes()
