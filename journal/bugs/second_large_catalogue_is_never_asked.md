@@ -7,14 +7,16 @@ mirror for up to ten minutes. The first catalogue's publisher could also learn w
 
 **Cause.** A download asked the first stored catalogue that listed its link, even one that the home held only because a lasting link had once been opened.
 
-**Fix.** After a lasting link, only that link's catalogue is asked. A catalogue that was only cited is asked about no other link. The process remembers which catalogue
-resolved each link, and stores nothing, because that would be a record of what has been read. So after a restart, the link counts as an exact one.
+After that was mended, an exact link still asked the first followed catalogue that listed it, wherever the reader had found the link. Its publisher could thus learn that
+a follower reads another archive's link.
 
-**Open.** For an exact link, the first followed catalogue that lists it is still asked, wherever the reader found the link. Its publisher can thus learn that a follower
-reads another archive's link. Asking no catalogue would end that, but break P105: `catalogue search` prints exact links, and a later `get` cannot tell them from those of a
-letter. The strict expected failure below and `test_a_follower_gets_a_collection_that_has_not_been_announced` take the same steps, and expect opposite results. A fix
-needs searches, the page and mirrors to hand on the catalogue with each link, and a narrower P105. That was not built.
+**Fix.** Only the catalogue through which a link came is asked. A lasting link, the page's `look` from a catalogue's entry, a gateway and a mirror each note that. The
+process stores nothing, because that would be a record of what has been read. So after a restart, the link counts as a bare one. For a large catalogue, `catalogue search`
+prints lasting links, since a later `get` cannot tell an exact link from one in a letter.
 
-**Test.** `tests/client/test_asked_catalogues.py`, in which `test_a_publisher_does_not_learn_that_a_follower_reads_a_link_from_elsewhere` is the expected failure.
+**Test.** `tests/client/test_asked_catalogues.py`. The followers in `test_large_catalogues.py` now have their links through the catalogue.
 
-**Cost.** A reader who has only cited a catalogue waits for the announcements of its other collections, as one who does not know it would.
+**Cost.** A follower who has a bare link waits for that collection's own announcement, as any other reader does. So does a download that a restart has interrupted.
+
+**Rejected.** Noting every link that a search returns would need no new field. But the page lists a catalogue's first entries unasked, and a hostile publisher would put
+the links that it watches there.

@@ -13,6 +13,8 @@ import shlex
 from collections.abc import Callable
 
 from lab.benchmarks.emulated import LANTERNFISH, emulated, judge, resident_mib
+from lanternfish.archive.pointer import CatalogueUri
+from lanternfish.manifest.citation import ListedCollection
 
 AMPLE = {"count": 1, "up_mbit": 30, "down_mbit": 100}
 READERS = 4
@@ -68,6 +70,10 @@ def measure(net: judge.Network, options: argparse.Namespace) -> None:
     ]
     starts, net.agenda = net.agenda, []
     if not options.bare:
+        names_by_link = {link: name for name, link in net.links.items()}
+        for reader in readers:  # Only a lasting link leads to the catalogue's own seeders.
+            listed = ListedCollection(CatalogueUri.parse(catalogue).key, names_by_link[reader.argv[1]])
+            reader.argv[1] = str(listed)
         list(net.checker.map(lambda reader: net.ask(reader, "catalogue", "subscribe", catalogue), readers))
     net.wait(options.settle)
     if options.mirror:

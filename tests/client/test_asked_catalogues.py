@@ -1,15 +1,18 @@
 """A stalled download asks the seeders of the catalogue through which its link came, and of no other."""
 
-import pytest
+from functools import partial
 
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.archive.pointer import CatalogueUri
+from lanternfish.client.anthologies import AnthologySeeder
 from lanternfish.client.tasks.citations import resolve_link
+from lanternfish.daemon.reading_room import ReadingRoom
 from lanternfish.manifest.citation import Citation, ListedCollection
 from tests.client import test_large_catalogues as large
-from tests.client.test_large_catalogues import COUNT, can_get, publish, subscribe
+from tests.client.test_large_catalogues import COUNT, publish, subscribe
 
 small_is_large, backlog, looked_up = large.small_is_large, large.backlog, large.looked_up
+can_get = partial(large.can_get, is_from_catalogue=False)
 
 
 def seeders_of(catalogue):
@@ -38,7 +41,6 @@ def test_a_catalogue_that_was_only_cited_hears_of_no_other_link(owner, reader, b
     assert can_get(reader, links[0])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an exact link does not say where it was found")
 def test_a_publisher_does_not_learn_that_a_follower_reads_a_link_from_elsewhere(
     owner, reader, backlog, looked_up
 ):
@@ -46,3 +48,30 @@ def test_a_publisher_does_not_learn_that_a_follower_reads_a_link_from_elsewhere(
     subscribe(reader, catalogue)
     can_get(reader, links[0])
     assert seeders_of(catalogue) not in looked_up
+
+
+def test_a_search_that_shows_the_link_does_not_make_it_the_catalogues(owner, reader, backlog, looked_up):
+    catalogue, _, links = publish(owner)
+    subscribe(reader, catalogue)
+    assert reader.call("search")["matches"] == COUNT
+    reader.call("look", link=links[0], patience=0)
+    assert not can_get(reader, links[0]) and seeders_of(catalogue) not in looked_up
+
+
+def test_an_entry_that_is_opened_on_the_page_asks_its_catalogue(owner, reader, backlog):
+    catalogue, _, links = publish(owner)
+    subscribe(reader, catalogue)
+    reader.call("look", link=links[0], catalogue=catalogue, patience=0)
+    assert can_get(reader, links[0])
+
+
+def test_a_gateway_asks_the_catalogue_that_it_offers(owner, reader, backlog):
+    catalogue, _, links = publish(owner)
+    subscribe(reader, catalogue)
+    assert reader.run(ReadingRoom(reader.api, reader.client).fetch_manifest(links[0])).name == "box 0"
+
+
+def test_a_mirror_asks_its_catalogue_when_the_anthology_fails(owner, reader, backlog, monkeypatch):
+    read = AnthologySeeder.read_piece
+    monkeypatch.setattr(AnthologySeeder, "read_piece", lambda self, piece: b"?" * len(read(self, piece)))
+    assert large.mirror(reader, publish(owner)[0]) == large.FILES

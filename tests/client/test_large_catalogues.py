@@ -6,6 +6,7 @@ from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.archive import pointer
 from lanternfish.client import seeds
 from lanternfish.client.anthologies import AnthologyFetcher, AnthologySeeder
+from lanternfish.client.catalogue_finder import note_origin
 from lanternfish.manifest import ShareUri
 from lanternfish.rendezvous.client import SeederLookup
 from lanternfish.rendezvous.service import listener
@@ -54,7 +55,10 @@ def mirror(daemon, catalogue):
     return [{file.name: file.read_bytes() for file in box.iterdir()} for box in boxes]
 
 
-def can_get(reader, link):
+def can_get(reader, link, is_from_catalogue=True):
+    """By default the link has come through the catalogue that the reader follows."""
+    for catalogue in reader.client.choices.catalogues if is_from_catalogue else ():
+        note_origin(reader.client.library.database, catalogue, link)
     id = reader.call("get", link=link, to=str(reader.folder / "saved"))["id"]
     reader.sim.run(20)
     return reader.client.transfers[id].goal_reached

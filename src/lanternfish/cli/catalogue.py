@@ -131,8 +131,10 @@ def search(common: CommonOptions, words: tuple[str, ...], **options: str | None)
         if known.catalogue
     ]
     for subscription, places in found:
-        if places:
-            _show(common, subscription, places)
+        if places and (edition := subscription.catalogue):
+            # Only a lasting link lets `get` ask a large catalogue's own seeders.
+            is_large = bool(subscription.uri.seeders_topic(len(edition.collections)))
+            _show(common, subscription, places, cite=is_large)
     if not common.json and not any(places for _, places in found):
         print_notice(f"No collection has all of those {'values' if filters else 'words'}.")
 

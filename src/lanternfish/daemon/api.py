@@ -16,6 +16,7 @@ from msgspec.structs import asdict, replace
 
 from lanternfish.archive.mirror_policy import TARGET_SEEDER_COUNT
 from lanternfish.archive.pointer import CatalogueUri
+from lanternfish.client.catalogue_finder import note_origin
 from lanternfish.client.check_logs import open_fixity_log
 from lanternfish.client.client import Client
 from lanternfish.client.one_shot_requests import coroutine_for_request
@@ -95,6 +96,7 @@ class InspectLink(Request, tag="look", frozen=True):
 
     link: str
     patience: Annotated[float, msgspec.Meta(ge=0, le=30)] = 2
+    catalogue: str | None = None  # The catalogue in which the user found the link.
 
 
 class FindEarlierEdition(Request, tag="earlier_edition", frozen=True):
@@ -272,10 +274,7 @@ class Api:
         self.register_handler(_cite, CiteLink)
         self.register_handler(self._usage, ShowUsage, ExportDescriptions)
         self.register_handler(self._files, ListTransferFiles)
-        self.register_handler(
-            lambda query: self.player.describe_link(normalise_share_link(query.link), query.patience),
-            InspectLink,
-        )
+        self.register_handler(self._look, InspectLink)
         self.register_handler(lambda _: catalogues.describe_subscriptions(), ListCatalogues)
         self.register_handler(catalogues.search, SearchCatalogues)
         self.register_handler(lambda query: catalogues.count_seeders(_catalogue(query)), CountSeeders)
@@ -471,6 +470,12 @@ class Api:
             if earlier := await self._host.await_job_unless_silent(PathQueue("validating", folder), find):
                 return earlier._asdict()
         return None
+
+    async def _look(self, query: InspectLink) -> dict[str, Any]:
+        link = normalise_share_link(query.link)
+        if query.catalogue:
+            note_origin(self._client.library.database, normalise_catalogue_link(query.catalogue), link)
+        return await self.player.describe_link(link, query.patience)
 
     async def _resolve(self, query: ResolveLink) -> dict[str, Any]:
         return asdict(await resolve_link(self._client, parse_citation(query.link), UPDATE_TIMEOUT_S))

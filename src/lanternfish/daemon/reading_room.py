@@ -13,6 +13,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from lanternfish.client.catalogue_finder import note_origin
 from lanternfish.client.client import Client
 from lanternfish.daemon.api import Api, InspectLink, ListTransferFiles, decode_request
 from lanternfish.daemon.catalogues import SearchCatalogues, Shelves
@@ -136,11 +137,12 @@ class ReadingRoom:
     async def require_offered(self, link: str, manifest: Manifest | None = None) -> None:
         while link not in (listed := self._listed_links()):
             try:
-                asked = SearchCatalogues(link=str(ShareUri.parse(link)), limit=0)
+                asked = SearchCatalogues(link=str(ShareUri.parse(link)), limit=1)
             except ValueError:
                 raise NotOffered from None
-            if asked.link != link or not (await self._search(asked))["matches"]:
+            if asked.link != link or not (found := (await self._search(asked))["collections"]):
                 raise NotOffered
+            note_origin(self._client.library.database, found[0]["catalogue_link"], link)
             listed[link] = None
             evict_oldest_entries(listed, MAX_REMEMBERED_LINKS)
         if self._client.gate.why_withheld(self._as_copy(link, manifest), "visitors"):

@@ -88,18 +88,20 @@ class CatalogueMirror:
         make_room: Callable[[int], None] = lambda collections: None,
         shared_among: SharedCopyFinder | None = None,
         note_copy: Callable[[Path], None] = lambda staging: None,
+        note_origin: Callable[[str], None] = lambda link: None,
     ) -> None:
         """Collections whose links `is_private` accepts are neither downloaded nor seeded.
 
         Each manifest is shown to `has_private_file` before any of its pieces is seeded. `make_room` is given
         the length of each edition before it is followed, and may raise to end the mirror. `note_copy` is
-        given the staging folder of each saved copy, in a job.
+        given the staging folder of each saved copy, in a job, and `note_origin` each link before its fetch.
         """
         self.skipped: dict[str, str] = {}  # The names of those collections, by link.
         self._is_private = is_private
         self._has_private_file = has_private_file
         self._make_room = make_room
         self._note_copy = note_copy
+        self._note_origin = note_origin
         self.links: frozenset[str] = frozenset()  # The links of all collections in the current edition.
         self.title: str | None = None
         self.public = public
@@ -373,6 +375,7 @@ class CatalogueMirror:
                 # The curator has reserved only the size that the catalogue states, so a larger collection is
                 # refused.
                 largest = self._items[uri].bytes if self._curator else math.inf
+                self._note_origin(str(uri))
                 fetching = await AwaitableDownload.open_destination_and_start(
                     self._user,
                     uri,

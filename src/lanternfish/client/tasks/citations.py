@@ -5,7 +5,7 @@ import math
 from functools import partial
 
 from lanternfish.archive.pointer import CatalogueUri, format_version_date
-from lanternfish.client.catalogue_finder import note_citation
+from lanternfish.client.catalogue_finder import note_origin
 from lanternfish.client.events import LinkResolved
 from lanternfish.client.task import OneShotTask, TaskContext
 from lanternfish.client.tasks.one_shots import run_to_end
@@ -60,7 +60,7 @@ async def look_up_collection(cited: Citation, patience: float | None, one_shot: 
                 raise
             notice = f"The catalogue could not be brought up to date, so {_describe_held(held)}"
     meant, link = await job(partial(_find_listed, SubscriptionTable(database), uri, cited.readings(), notice))
-    note_citation(database, link, uri)
+    note_origin(database, str(uri), link)
     one_shot.emit_event(LinkResolved(link, meant.path, meant.start, notice=notice))
 
 

@@ -8,6 +8,7 @@ from weakref import WeakValueDictionary
 
 from lanternfish.archive.copies import MirrorFolder, mirrored_copy_folder
 from lanternfish.archive.pointer import CatalogueUri
+from lanternfish.client.catalogue_finder import note_origin
 from lanternfish.client.disks import find_disk
 from lanternfish.client.events import (
     Event,
@@ -130,6 +131,7 @@ class MirrorTask(TransferTask):
                 make_room=self._make_room,
                 shared_among=self._shared_among,
                 note_copy=partial(client.library.known_files.note_mirrored_copy, request.link),
+                note_origin=partial(note_origin, client.library.database, str(self._uri)),
             )
             with TaskGroup(self.host) as group:
                 group.spawn("counting", self._refresh_summary_periodically())

@@ -19,7 +19,7 @@ export const OTHER_FIELDS = ["publisher", "contributor", "coverage", "type", "fo
 export function useLook(link, catalogue) {
   // This is a long poll: the daemon delays its reply until the file list arrives, so repeat it immediately
   // until then.
-  const { result: answer, error } = useQuery(link && "look", { link }, { every: ({ name }) => (name === null ? 0 : POLL_MS) });
+  const { result: answer, error } = useQuery(link && "look", { link, catalogue }, { every: ({ name }) => (name === null ? 0 : POLL_MS) });
   const { result: found } = useQuery(link && "search", { link, catalogue, limit: 1 }, { every: null });
   return { looked: answer?.link === link ? answer : null, listed: found?.collections[0], error };
 }
