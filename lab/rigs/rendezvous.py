@@ -52,6 +52,7 @@ class Seeder(SimulatedUser):
         self._listen()
 
     def _listen(self) -> None:
+        self.node._hide_unless(self.public)
         self.circuits = self.node.circuit_manager(Side.SEED)
         self.secret = hashlib.sha256(self.machine.name.encode()).digest()
         self.listener = SeederListener(
