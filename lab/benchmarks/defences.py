@@ -11,7 +11,8 @@ from lab.rigs.lanes import mesh
 from lab.rigs.one_relay import without_sides
 from lab.rigs.onion import without_dummy_handshakes
 from lab.variants import play_variants
-from lanternfish.directory.client import PathSelector, lanes, path_selection
+from lanternfish.directory.client import PathSelector, lanes
+from lanternfish.onion import circuits
 from lanternfish.relay import admission, padding
 
 
@@ -57,7 +58,7 @@ WITHOUT = {
     "entries": without_lasting_guards,
     "padding": without_padding,
     "delay": lambda: patch.object(lanes, "MAX_SECRET_DELAY_S", 0),
-    "outbound-delay": lambda: patch.object(path_selection, "MAX_SECRET_DELAY_S", 0),
+    "outbound-delay": lambda: patch.object(circuits, "LEVELLED_RTT_S", 0),
     "timing": without_timing_defences,
     "rations": lambda: patch.object(admission, "MIN_UPLINK_CELLS_PER_S", 1e9),
 }

@@ -3,19 +3,20 @@
 from collections import Counter
 from dataclasses import replace
 from random import Random
+from statistics import quantiles
+from unittest.mock import Mock
 
 import pytest
 
 from lab import MBIT, Weather
 from lab.rigs.directory import Federation, directory_client, fake_outbound_relay, fake_relay, key_of, listing
 from lab.rigs.onion import CircuitAttempt
-from lab.rigs.rendezvous import Downloader
+from lab.rigs.rendezvous import Downloader, SimulatedUser
 from lab.weather import ROUGH
 from lab.world import Original, World
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import RelayList, Side, relay_id
 from lanternfish.directory.anchors import TARGET_ANCHOR_GUARDS_PER_RELAY, AnchorGuardAssignment
-from lanternfish.directory.client.lanes import MAX_SECRET_DELAY_S
 from lanternfish.directory.client.outbound_middles import OutboundMiddles
 from lanternfish.directory.client.weights import MIDDLE_TRAFFIC_FRACTION
 from lanternfish.directory.enrolment import as_outbound_only
@@ -27,8 +28,10 @@ from lanternfish.directory.versions import ProtocolVersionRange
 from lanternfish.link import links
 from lanternfish.link.outgoing import OutgoingLink
 from lanternfish.node.relay import RelayNode
+from lanternfish.onion.circuits import LEVELLED_RTT_S
 from lanternfish.relay.admission import PER_RELAY_CIRCUIT_LIMITS
 from lanternfish.relay.forwarding import ForwardingHop
+from lanternfish.rendezvous.client import RendezvousCircuit
 from lanternfish.rendezvous.messages import ServiceRequest
 
 TALK = Original.make("talk", [2_000_000])
@@ -488,13 +491,33 @@ def test_relays_whose_subnet_is_not_agreed_do_not_swell_the_share_of_the_others(
     assert drawn.count(slow) < 2 * len(drawn) * 2 / (20 * 1000) / MIDDLE_TRAFFIC_FRACTION
 
 
-def test_each_circuit_through_an_outbound_relay_gets_its_own_secret_delay():
+def test_every_circuit_through_an_outbound_relay_has_the_same_round_trip_beyond_its_guard():
     """Exact round trips would show a seeder which guard's anchored relays are the reader's middles."""
     world, _ = world_with_outbound_relays()
-    circuits = world.downloader(TALK).machine.node.circuit_manager(Side.DOWNLOAD)
-    build, built = circuits.build, []
-    circuits.build = lambda *arguments, **options: built.append(build(*arguments, **options)) or built[-1]
     world.sim.run(30)
-    delays = [circuit._secret_delay_s for circuit in built if circuit.path[1].outbound_only]
-    assert len(set(delays)) == len(delays) > 2 and 0 < min(delays) < max(delays) <= MAX_SECRET_DELAY_S
-    assert not any(circuit._secret_delay_s for circuit in built if not circuit.path[1].outbound_only)
+    user = SimulatedUser(world)
+    circuits, callbacks = (
+        user.node.circuit_manager(Side.DOWNLOAD),
+        dict.fromkeys(["on_ready", "on_failed"], Mock()),
+    )
+    world.sim.run(10)
+    built = [
+        RendezvousCircuit(user.host, circuits, world.sim.now, seed_side=False, **callbacks).circuit
+        for _ in range(30)
+    ]
+    world.sim.run(5)
+    beyond = {True: [], False: []}
+    for circuit in [one for one in built if one.is_open]:
+        times = [ping_time(world.sim, circuit) for _ in range(5)]
+        if circuit.is_open:
+            beyond[circuit.path[1].outbound_only].append(min(times) - circuit._link.rtt)
+    low, median, high = quantiles(beyond[True])
+    assert len(beyond[True]) > 20 and abs(median - LEVELLED_RTT_S) < 0.05 and high - low < 0.06
+    assert min(beyond[False]) < LEVELLED_RTT_S - 0.1
+
+
+def ping_time(sim, circuit):
+    began, answers = sim.now, []
+    circuit.confirm_to_last_hop(began, lambda _, now: answers.append(now - began))
+    sim.run(1)
+    return answers[0] if answers else 1

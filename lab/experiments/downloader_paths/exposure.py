@@ -61,6 +61,7 @@ class Victim:
             if path := paths.choose_path(
                 now, last=last, busy=Counter(hop.id for each in held for hop in each)
             ):
+                path = paths.with_known_middle(last is None, path, now + HOUR * number / count) or path
                 held.extend([path] if last is None else [])
                 yield hour + number / count, path
 
@@ -145,7 +146,7 @@ def hours_until_found(options) -> tuple[list[float], list[int]]:
         for victim in victims
     ]
     found, orders = [], []
-    for hour in range(max(HOURS.values())):
+    for hour in range(options.hours):
         listed = directory_client.current = RelayList(1_800_000_000 + 3600 * hour, [own, *honest])
         for hunter in list(hunters):
             if (at := hunter.hunt(hour, listed)) is not None:
@@ -167,13 +168,18 @@ def main() -> None:
         "--churn", type=float, default=0.05, help="the part of the relays that leave each hour"
     )
     parser.add_argument("--victims", type=int, default=300)
-    parser.add_argument("--middles", nargs="+", choices=MIDDLES, default=["fresh", "none", "lasting"])
+    parser.add_argument("--hours", type=int, default=max(HOURS.values()))
+    parser.add_argument(
+        "--middles", nargs="+", choices=MIDDLES, default=["limited", "fresh", "none", "lasting"]
+    )
     options = parser.parse_args()
     for name in options.middles:
         with MIDDLES[name]():
             hours, orders = hours_until_found(options)
         shares = (
-            f"{label} {statistics.mean(at <= limit for at in hours):.0%}" for label, limit in HOURS.items()
+            f"{label} {statistics.mean(at <= limit for at in hours):.0%}"
+            for label, limit in HOURS.items()
+            if limit <= options.hours
         )
         medians = f"median {statistics.median(hours):.1f} hours, {statistics.median(orders or [0]):g} orders"
         print(f"{name:8} found within {', '.join(shares)}; {medians}", flush=True)

@@ -74,7 +74,8 @@ def seeders_without_lanes() -> Iterator[None]:
 
 
 MIDDLES = {
-    "fresh": nullcontext,
+    "limited": nullcontext,
+    "fresh": partial(patch.object, PathSelector, "with_known_middle", lambda *_: None),
     "none": no_middle,
     "lasting": partial(mesh, Side.DOWNLOAD, padded=False),
     # If the middle relays are known, every round trip measures the distance to the guard, so all circuits

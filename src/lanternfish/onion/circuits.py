@@ -39,6 +39,8 @@ SHORT_LIVED_CIRCUIT_S = 1.0
 # The number of guards whose delay queues are cached for reuse. The least recently used queue is dropped from
 # the cache, but keeps serving its existing circuits.
 MAX_DELAYED_LINKS = 6
+# A levelled circuit's round trip beyond its guard is padded to this, which is two of the longest links.
+LEVELLED_RTT_S = 0.6
 
 
 class CircuitManager:
@@ -60,6 +62,7 @@ class CircuitManager:
         # For each open circuit, the time at which it opened and the value of `_turnover` at that time.
         self._open: dict[Circuit, tuple[float, float]] = {}
         self._delayed_links: dict[bytes, DelayedLink] = {}  # Keyed by the guard's id.
+        self._levelling: dict[Circuit, DelayedLink] = {}  # The levelled circuits that have not opened yet.
         # By first hop, the builds that have started since a circuit last opened there, with their times.
         self._unanswered_builds: dict[bytes, dict[Circuit, float]] = {}
         self.links = links
@@ -82,12 +85,16 @@ class CircuitManager:
         on_cell: Callable[[int, bytes, float], object],
         on_close: Callable[[CloseReason, float], object],
         padded: bool = False,
+        levelled: bool = False,
     ) -> Circuit:
         """Builds a circuit along `path`, and delivers `request` to the last hop.
 
         The request's first byte selects a service, whose reply is passed to `on_open`. A downloader sets
         `padded` when an attacker could have chosen the last hop. The guard then pads its round trip to the
         middle, so that timing does not identify the guard. A seeder relies on lanes instead.
+
+        A downloader sets `levelled` when its middle is one of few, so that many round trips could be matched
+        with them. Once the circuit is open, its whole round trip beyond the guard is then padded.
         """
         link = self.links.connect(path[0].address, path[0].key, now)
         if self.links.is_user:
@@ -96,6 +103,7 @@ class CircuitManager:
             growth = max(1, len(self._open) / MAX_STARTING_CIRCUITS)
             link.grant.create_spacing = CREATE_SPACING_S / growth**2
         low_retry = self.budget.is_backing_off(now)
+        levelling = DelayedLink(self._host, link, self.links.uplink, 0) if levelled else None
         circuit = Circuit(
             self._host,
             self,
@@ -108,8 +116,10 @@ class CircuitManager:
             on_close,
             padded=padded,
             low_retry=low_retry,
-            delayed_link=self._delayed_link_for(link, path),
+            delayed_link=levelling or self._delayed_link_for(link, path),
         )
+        if levelling:
+            self._levelling[circuit] = levelling
         self.budget.spend(now)
         self._unanswered_builds.setdefault(path[0].id, {})[circuit] = now
         self.circuits_per_relay.update(relay.id for relay in self._counted_hops(path))
@@ -121,6 +131,9 @@ class CircuitManager:
 
     def on_circuit_opened(self, circuit: Circuit, now: float) -> None:
         self._unanswered_builds.pop(circuit.path[0].id, None)
+        if levelling := self._levelling.pop(circuit, None):
+            levelling.lengthen(max(0, LEVELLED_RTT_S - circuit.rtt + levelling.link.rtt))
+            circuit.rtt += levelling.delay
         self._open[circuit] = now, self._turnover
         self.paths.on_circuit_opened(circuit.path, now)
         self.budget.on_circuit_opened(circuit.path[0].id, now)
@@ -133,6 +146,7 @@ class CircuitManager:
         builds = self._unanswered_builds.get(circuit.path[0].id, {})
         if builds.pop(circuit, None) is not None and not builds:
             del self._unanswered_builds[circuit.path[0].id]
+        self._levelling.pop(circuit, None)
         opened_at, turnover_then = self._open.pop(circuit, (now, 0))
         if why is None and now > opened_at + SHORT_LIVED_CIRCUIT_S:
             part = 1 / (1 + len(self._open))

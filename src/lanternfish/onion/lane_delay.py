@@ -1,8 +1,8 @@
 """Adds a secret delay to a circuit at its originator, so that a peer cannot measure the true round trip.
 
-Seeders delay their lanes, and downloaders delay circuits through outbound-only relays. Half of the delay is
-added in each direction. Delaying only incoming cells would be simpler, but a peer could then compare one-way
-times, by sending an introduction along one lane and timing the circuit that arrives along another.
+Seeders delay their lanes, and downloaders the circuits whose middle is one of few. Half of the delay is added
+in each direction. Delaying only incoming cells would be simpler, but a peer could then compare one-way times,
+by sending an introduction along one lane and timing the circuit that arrives along another.
 """
 
 from collections import deque
@@ -64,6 +64,10 @@ class DelayedLink(CellTransmitter):
         self.delay = delay  # The delay added to a round trip, in seconds.
         self._outward = _FixedDelayQueue(host, delay / 2, uplink)
         self._inward = _FixedDelayQueue(host, delay / 2)
+
+    def lengthen(self, extra_s: float) -> None:
+        self.delay += extra_s
+        self._outward._delay = self._inward._delay = self.delay / 2
 
     def transmit(self, head: int, body: bytes, now: float) -> None:
         self._outward.hold(self._transmit_now, head, body, now)

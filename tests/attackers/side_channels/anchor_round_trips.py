@@ -8,8 +8,7 @@ sends a little on each connection and then closes it, so that the reader builds 
 Like the other attacks, it is given the round trips between relays. Any user can measure those, since the
 reply to a CREATE reports them.
 
-Without the fix, the reader adds no secret delay to these circuits. With it, the attacker knows the range of
-the delays and allows for them, which takes many more connections.
+Without the fix, the reader does not pad these circuits' round trips.
 """
 
 from collections.abc import Iterator
@@ -24,8 +23,7 @@ from lab.rigs.rendezvous import SimulatedUser
 from lab.world import SHARED, Original
 from lanternfish.directory import Relay, Side
 from lanternfish.directory.anchors import AnchorGuardAssignment
-from lanternfish.directory.client import PathSelector
-from lanternfish.directory.client.lanes import MAX_SECRET_DELAY_S
+from lanternfish.onion import circuits
 from lanternfish.store import SharedPath
 from lanternfish.swarm.upload.seeding import Seeding
 from tests.attackers.side_channels.rig import Net, Result, Setting, get, running
@@ -123,7 +121,7 @@ def rank(
     beyond = np.array([trip - rtt(seeder.machine.name, net.machines[point].name) for point, trip in samples])
     behind = beyond[:, None] - np.array([to_outbound(point) for point, _ in samples])
     offsets = np.arange(*setting.weather.rtt, STEP * 2) + 0.015
-    delays = np.arange(0, MAX_SECRET_DELAY_S if setting.fixed else STEP, STEP)
+    delays = [0]
     unexplained = (
         np.arange(BINS)[:, None] * STEP - offsets
     )  # The secret delay and jitter that each bin implies.
@@ -151,9 +149,7 @@ def rank(
 
 
 def attack(setting: Setting) -> Result:
-    undelayed = (
-        nullcontext() if setting.fixed else patch.object(PathSelector, "secret_delay_s", lambda *_: None)
-    )
+    undelayed = nullcontext() if setting.fixed else patch.object(circuits, "LEVELLED_RTT_S", 0)
     with undelayed, reader_among_anchors(setting) as (net, reader):
         seeder, samples = collect(net, reader, setting.seconds)
         return rank(net, setting, seeder, reader, samples)

@@ -102,6 +102,7 @@ def round_trips(seed: int) -> str:
                 seed_side=False,
                 on_ready=ready,
                 on_failed=no_op_callback,
+                collection=victim.uri,
             )
             net.sim.run(6)
         rtt = partial(distance, net, setting)

@@ -50,7 +50,7 @@ class OutboundMiddles:
         for _ in range(MAX_OUTBOUND_MIDDLE_DRAWS):
             if not pool.capacity or random.random() >= self._share(guard, pool):
                 break
-            middle = pool.draw(random, lambda relay: not _shares_subnet(relay, (guard, last)))
+            middle = pool.draw(random, lambda relay: not shares_subnet(relay, (guard, last)))
             if middle and random.random() < weight_factor(middle):
                 return middle
         return None
@@ -70,7 +70,7 @@ class OutboundMiddles:
         )
 
 
-def _shares_subnet(outbound: Relay, others: Iterable[Relay]) -> bool:
+def shares_subnet(outbound: Relay, others: Iterable[Relay]) -> bool:
     seen_at = outbound.extensions.get(SUBNET_EXTENSION_TYPE)
     return any(
         provider_subnet(address, testing=False) == seen_at for other in others for address in other.addresses

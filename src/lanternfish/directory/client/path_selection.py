@@ -1,12 +1,12 @@
 """Path selection: chooses the guard and the other relays for a downloader's or a seeder's circuits.
 
-The first hop is always one of the role's guards. A downloader draws a new middle relay for each circuit. A
-seeder pairs each guard with one long-lived middle relay: see `lanes.py`. No two hops that the user chooses
-share a relay, a family or a subnet.
+The first hop is always one of the role's guards. A downloader draws a new middle relay for each circuit,
+within the limit in `middle_sets.py`. A seeder pairs each guard with one long-lived middle relay: see
+`lanes.py`. No two hops that the user chooses share a relay, a family or a subnet.
 """
 
 import math
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 from dataclasses import replace
 from functools import lru_cache, partial
 from itertools import filterfalse
@@ -18,7 +18,8 @@ from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.client.guard_sample import GuardSample
 from lanternfish.directory.client.guards import PRIMARY_GUARD_COUNT, GuardFault, Guards
 from lanternfish.directory.client.lanes import MAX_SECRET_DELAY_S, Lane, Lanes
-from lanternfish.directory.client.outbound_middles import OutboundMiddles
+from lanternfish.directory.client.middle_sets import MiddleSets
+from lanternfish.directory.client.outbound_middles import OutboundMiddles, shares_subnet
 from lanternfish.directory.client.path_bias import WARN_BELOW_SUCCESS_RATIO, PathBias
 from lanternfish.directory.client.tenure import ListTime
 from lanternfish.directory.client.weights import PathWeights, RelayPenalties, WeightedRelayPool
@@ -63,6 +64,7 @@ class PathSelector:
         self.guards = Guards()
         self._penalties = RelayPenalties()
         self._path_bias = PathBias()
+        self._middle_sets = MiddleSets(host.random)
         self._warned_at = -math.inf
         # The time until which each recently failed relay is avoided, by relay id.
         self._avoided_until: dict[bytes, float] = {}
@@ -227,17 +229,13 @@ class PathSelector:
         return [(guard, lane) for guard in due if (lane := self._lane(guard))]
 
     def secret_delay_s(self, path: Sequence[Relay]) -> float | None:
-        """Returns the secret delay to add to the round trip of a new circuit on this path, or None.
-
-        A lane has one lasting delay. A circuit through an outbound-only middle gets a delay of its own. Only
-        a few dozen such relays can follow each guard, so exact round trips would identify the guard.
-        """
+        """Returns the lasting secret delay of a seeder's lane, or None if the path has none."""
         if len(path) == 1:
             return None
         if lane := self._lane(path[0]):
             return lane.delay
         is_from_spare = self._lanes is not None
-        return self._random.uniform(0, MAX_SECRET_DELAY_S) if is_from_spare or path[1].outbound_only else None
+        return self._random.uniform(0, MAX_SECRET_DELAY_S) if is_from_spare else None
 
     def with_outbound_middle(self, path: Path, now: float) -> Path:
         """Returns the path, possibly with an outbound-only relay substituted as its middle hop.
@@ -256,6 +254,24 @@ class PathSelector:
             ),
         )
         return (guard, middle, last) if middle else path
+
+    def with_known_middle(
+        self, key: Hashable, path: Sequence[Relay], now: float, busy: Mapping[bytes, int] = NO_OPEN_CIRCUITS
+    ) -> Path | None:
+        """Returns the path with one of the earlier middles of `key`, or None if it may keep its own."""
+        if self._lanes is not None:
+            return None
+        guard, drawn, last = path
+
+        def weight(relay: Relay) -> float:
+            if self._related(relay, [guard, last]) or (
+                relay.outbound_only and shares_subnet(relay, (guard, last))
+            ):
+                return 0
+            return self._failure_weight_factor(relay, now) / (1 + busy.get(relay.id, 0)) ** 2
+
+        middle = self._middle_sets.substitute(key, guard, drawn, self._listed, weight, now)
+        return (guard, middle, last) if middle else None
 
     def pick_relay(self, now: float, *, side: Side | None, avoid: Iterable[Relay] = ()) -> Relay | None:
         self._directory_client.rounds.note_path_selection(now)

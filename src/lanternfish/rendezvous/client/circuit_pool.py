@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable
 
 from lanternfish.directory import Relay
 from lanternfish.host import Host, no_op_callback
+from lanternfish.manifest import ShareUri
 from lanternfish.onion import Circuit, CircuitManager
 from lanternfish.rendezvous.client.rendezvous_circuit import RendezvousCircuit
 from lanternfish.rendezvous.descriptors import SeederDescriptor
@@ -42,6 +43,7 @@ class CircuitPool:
     def __init__(self, host: Host, circuits: CircuitManager) -> None:
         self._host = host
         self._circuits = circuits
+        self.collection: ShareUri | None = None  # Set by the download that takes the pool.
         self.on_ready: Callable[[float], None] = no_op_callback
         # Called when a circuit fails after it has been taken from the pool.
         self.on_failed: Callable[[RendezvousCircuit, float], None] = no_op_callback
@@ -82,6 +84,7 @@ class CircuitPool:
                         seed_side=seed_side,
                         on_ready=self._became_ready,
                         on_failed=self._failed,
+                        collection=self.collection,
                     )
                     self._spares[rendezvous] = seed_side
 

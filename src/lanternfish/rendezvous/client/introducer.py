@@ -10,6 +10,7 @@ from functools import partial
 
 from lanternfish.directory import Relay
 from lanternfish.host import Host, no_op_callback
+from lanternfish.manifest import ShareUri
 from lanternfish.onion import Circuit, CircuitManager, CloseReason
 from lanternfish.rendezvous.descriptors import IntroCircuitAddress, SeederDescriptor
 from lanternfish.rendezvous.introduction import (
@@ -38,7 +39,14 @@ MAX_INTRODUCTION_BID = 2**13
 class Introducer:
     """Sends one introduction or bundle to a seeder, and retries while any of its invitations is pending."""
 
-    def __init__(self, host: Host, circuits: CircuitManager, descriptor: SeederDescriptor) -> None:
+    def __init__(
+        self,
+        host: Host,
+        circuits: CircuitManager,
+        descriptor: SeederDescriptor,
+        collection: ShareUri | None = None,
+    ) -> None:
+        self._collection = collection
         self.reached_intro_point = False
         self.is_seeder_listening = False  # Whether an introduction point still has a circuit to the seeder.
         self._host = host
@@ -148,7 +156,13 @@ class Introducer:
                 # The path is kept, because it may be the only one that suits a later introduction point.
                 self._warm_paths.append(self._warm_paths.pop(place))
                 return path
-        return paths.choose_path(now, last=point, busy=self._circuits.circuits_per_relay)
+        busy = self._circuits.circuits_per_relay
+        if (path := paths.choose_path(now, last=point, busy=busy)) and self._collection:
+            # An introduction point sees these middles, so they are not those of the connections.
+            return (
+                paths.with_known_middle((ServiceRequest.INTRODUCE, self._collection), path, now, busy) or path
+            )
+        return path
 
     def _on_reply(self, intro_circuit: IntroCircuitAddress, bid: int, reply: bytes, now: float) -> None:
         self._close_attempt(intro_circuit, now)
@@ -211,7 +225,11 @@ class IntroductionBatcher:
     """Groups the introductions that one download sends to the same seeder at the same time into bundles."""
 
     def __init__(
-        self, host: Host, circuits: CircuitManager, warm_paths: Callable[[], Sequence[Sequence[Relay]]] = list
+        self,
+        host: Host,
+        circuits: CircuitManager,
+        warm_paths: Callable[[], Sequence[Sequence[Relay]]] = list,
+        collection: ShareUri | None = None,
     ) -> None:
         """Creates the batcher for one download.
 
@@ -223,6 +241,7 @@ class IntroductionBatcher:
         self._host = host
         self._circuits = circuits
         self._warm_paths = warm_paths
+        self._collection = collection
         # The bundles that have not been sent yet, by the seeder's key.
         self._latest: dict[bytes, Introducer] = {}
 
@@ -235,7 +254,9 @@ class IntroductionBatcher:
     ) -> Introducer:
         self._latest = {key: each for key, each in self._latest.items() if each.has_room_for(introduction)}
         if descriptor.key not in self._latest:
-            self._latest[descriptor.key] = Introducer(self._host, self._circuits, descriptor)
+            self._latest[descriptor.key] = Introducer(
+                self._host, self._circuits, descriptor, self._collection
+            )
             self._latest[descriptor.key].start(self._warm_paths(), now)
         self._latest[descriptor.key].add(introduction, on_undeliverable)
         return self._latest[descriptor.key]

@@ -66,6 +66,9 @@ SEEDERS_IN_A_CROWD = 12
 class DescriptorLookup(Generic[DescriptorT]):
     """Watches the ring for one topic's descriptors, and reports the new ones to `on_descriptor`."""
 
+    # A lasting set of middles would let a ring relay follow somebody who watches a catalogue for days.
+    limits_middles = False
+
     def __init__(
         self,
         host: Host,
@@ -356,6 +359,9 @@ class _RingReader:
         self._is_full_read, self._at_overflow_replica = is_hot and is_due, is_hot and not is_due
         for relay in lookup._candidates(self._topic, self._at_overflow_replica, now):
             if path := circuits.paths.choose_path(now, last=relay, busy=circuits.circuits_per_relay):
+                if lookup.limits_middles:  # Introductions reuse these middles.
+                    key, busy = (ServiceRequest.INTRODUCE, lookup._uri), circuits.circuits_per_relay
+                    path = circuits.paths.with_known_middle(key, path, now, busy) or path
                 self.relay_id, self._built_at = relay.id, now
                 self._cursor, self._unanswered, self._rate_limited = 0, 0, False
                 self._signers.clear()

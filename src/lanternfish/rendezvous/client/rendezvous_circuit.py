@@ -59,7 +59,9 @@ class RendezvousCircuit:
         seed_side: bool,
         on_ready: Callable[["RendezvousCircuit", float], object],
         on_failed: Callable[["RendezvousCircuit", float], object],
+        collection: ShareUri | None = None,
     ) -> None:
+        """`collection` is the one for which the circuit is built, if that is known yet."""
         self._circuit: Circuit | None = None
         self.cause = "too few relays are usable"  # The reason for a failure, as a phrase to show to the user.
         self.begun_at = self.invited_at = now
@@ -88,14 +90,18 @@ class RendezvousCircuit:
             # Drawing the sample only at the invitation could fail that, and the seeder would be blamed.
             own_guards.paths.sampled_guards(now)
         path = circuits.paths.with_outbound_middle(path, now)
+        known = collection and circuits.paths.with_known_middle(
+            (ServiceRequest.WAIT, collection), path, now, circuits.circuits_per_relay
+        )
         request = bytes([ServiceRequest.WAIT]) + self._cookie
         self._circuit = circuits.build(
-            path,
+            known or path,
             request,
             now,
             on_open=self._on_circuit_open,
             on_cell=self._receive,
             on_close=self._on_circuit_failed,
+            levelled=bool(known) or path[1].outbound_only,
         )
         self.circuit.spare = True
         self.circuit.set_ping_interval(SPARE_PING_INTERVAL_S, now)
@@ -172,10 +178,10 @@ class RendezvousCircuit:
         self._deadline.set(now + INTRODUCTION_TIMEOUT_S)
         if via is None:
             self._retry.set(now + INTRODUCTION_RETRY_S)
-            introducers = introducers or IntroductionBatcher(self._host, self._circuits)
+            introducers = introducers or IntroductionBatcher(self._host, self._circuits, collection=uri)
             introducer = introducers.send(descriptor, introduction, self._on_undeliverable, now)
         else:
-            introducer = Introducer(self._host, self._circuits, descriptor)
+            introducer = Introducer(self._host, self._circuits, descriptor, uri)
             introducer.add(introduction, self._on_undeliverable)
             # Wait longer before resending, because a working connection retransmits lost messages itself.
             self._retry.set(now + 2 * INTRODUCTION_RETRY_S)

@@ -24,6 +24,8 @@ CatalogueFinder = Callable[[ShareUri, Callable[[ShareUri | None, float], None]],
 class SeederLookup(DescriptorLookup[SeederDescriptor]):
     """Looks up the seeders of a collection, skipping those that share no protocol version with this node."""
 
+    limits_middles = True
+
     def __init__(
         self,
         host: Host,

@@ -92,11 +92,12 @@ class Dialler:
         self._trials = TokenBucket(1)
         self._wants_trials = False
         self._dial_soon = host.timer(self._dial)
-        # Only the first introductions reuse the lookup circuits. Later ones use new middle relays, so that
+        # Only the first introductions reuse the lookup circuits. Later ones use other middle relays, so that
         # colluding seeders cannot recognise the download.
         self._introducers = IntroductionBatcher(
-            host, circuits, lambda: [] if connections else self.lookup.circuit_paths()
+            host, circuits, lambda: [] if connections else self.lookup.circuit_paths(), uri
         )
+        spares.collection = uri
         spares.on_ready, spares.on_failed = self._dial, self._on_unanswered
 
     def review(self, wants_data: bool, now: float) -> None:
