@@ -3,6 +3,8 @@
 from itertools import pairwise
 
 import pytest
+from click.testing import CliRunner
+from lanternfish.cli.home import home
 
 from lab import MBIT, Weather
 from lab.rigs.rendezvous import machine_of
@@ -12,6 +14,8 @@ from lanternfish.directory import Side
 from lanternfish.directory.client.guard_sample import GUARD_SAMPLE_SIZE, MAX_ADOPTED_SPARES
 from lanternfish.node.guard_recovery import NO_SPARE_LEFT_MESSAGE
 from lanternfish.relay.admission import CircuitRefusal
+from lanternfish.runtime import SavedState
+from lanternfish.runtime.other_commands import OtherCommandsInHome
 from tests.open_bugs import open_bug
 
 FILM = Original.make("film", [1_000_000])
@@ -151,3 +155,19 @@ def test_a_download_outlives_its_guards_and_all_their_spares():
     scene = Scene(Side.DOWNLOAD)
     scene.kill([*scene.paths.sample, *scene.paths.spare_guards(scene.sim.now)])
     scene.sim.run_until(lambda: scene.reader.saved_at, 120, step=1)
+
+
+def test_the_owner_can_allow_a_running_download_one_further_draw(tmp_path):
+    scene = Scene(Side.DOWNLOAD)
+    machine, asked = scene.reader.machine, set()
+    machine.host.other_commands = OtherCommandsInHome(SavedState(tmp_path / "user.db"))
+    scene.kill(dead := [*scene.paths.sample, *scene.paths.spare_guards(scene.sim.now)])
+    scene.sim.taps.append(lambda sender, to, *_: sender is machine and asked.add(to))
+    redraw = ["redraw", "download", "--home", str(tmp_path)]
+    assert CliRunner().invoke(home, redraw).exit_code
+    scene.sim.run(120)
+    assert sum(relay.address in asked for relay in scene.world.relays) == len(dead)
+    scene.sim.taps.clear()
+    assert not CliRunner().invoke(home, [*redraw, "--yes"]).exit_code
+    scene.sim.run_until(lambda: scene.reader.saved_at, 300, step=1)
+    machine.host.other_commands.close()

@@ -1,4 +1,4 @@
-"""The `home` commands, with which an owner looks at a copied or restored home, and confirms it."""
+"""The `home` commands, with which an owner looks at a copied or restored home, confirms it, or mends it."""
 
 import sys
 import time
@@ -47,6 +47,30 @@ def confirm(common: CommonOptions, yes: bool, up_to_date: bool) -> None:
         print_json(confirmed)
     else:
         print_notice("This home needs no confirmation." if summary["confirmed"] else "Confirmed.")
+
+
+@home.command()
+@click.argument("side", type=click.Choice(["download", "seed"]))
+@click.option("--yes", is_flag=True, help="Do not ask.")
+@common
+def redraw(common: CommonOptions, side: str, yes: bool) -> None:
+    """Try six more spare entry relays, if all of yours have gone.
+
+    Somebody who blocks your relays on purpose wants you to do this, because each new one may be theirs.
+    """
+    from lanternfish.directory import Side
+    from lanternfish.directory.client.path_selection import keys_of_spares
+
+    if not common.home.has_had_a_user():
+        raise Refused(f"There is no home at {common.home.path}. Name it with --home.")
+    question = "Each new entry relay sees your address, and may be an attacker's. Go on?"
+    if not (yes or (sys.stdin.isatty() and click.confirm(question, err=True))):
+        raise Refused("Nothing has been changed. Confirm at a terminal, or add --yes.")
+    saved = common.home.open_saved_state("user")
+    for key in sorted(saved.load().keys() & keys_of_spares(Side(side))):
+        if saved.compare_and_save(key, b"") != b"":
+            raise Refused(f"{common.home.path} could not be changed. Free some space there, and try again.")
+    print_notice("New spares will be tried within four minutes, if all your entry relays are still dead.")
 
 
 def _ask(common: CommonOptions, *, confirm: bool, up_to_date: bool = False) -> dict[str, Any]:

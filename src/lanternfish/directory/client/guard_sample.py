@@ -84,6 +84,12 @@ class GuardSample:
         """Loads the spares that the home's other commands have adopted, for the next update."""
         self._save_adopted(self._adopted())
 
+    def learn_of_changes(self) -> None:
+        """Loads the sample again if another command has changed it, or the owner has had it forgotten."""
+        if not self._host.save_shared_value(self._name, self._host.load_saved_value(self._name) or b""):
+            self._budget.paid_until = 0
+            self._restore()
+
     def is_unused(self, guard: Relay) -> bool:
         """Whether the home had never seeded through a guard, when the record was last read."""
         return self._unused is not None and self._row(guard.id) in self._unused

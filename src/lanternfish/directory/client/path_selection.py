@@ -46,6 +46,12 @@ NO_OPEN_CIRCUITS: Mapping[bytes, int] = MappingProxyType({})
 _weigh = lru_cache(maxsize=1)(PathWeights)
 
 
+def keys_of_spares(side: Side) -> list[str]:
+    """Returns the saved values that limit a side's draws of spares. Emptying them allows one more draw."""
+    kinds = "spares", "adopted-entries"
+    return [f"{kind}-{side.value}{version}" for kind in kinds for version in ("", "-ipv6")]
+
+
 def has_saved_guards(host: Host, side: Side) -> bool:
     """Whether the home has ever drawn guards on a side, in either IP version."""
     return any(host.load_saved_value(f"entries-{side.value}{version}") for version in ("", "-ipv6"))
@@ -131,6 +137,7 @@ class PathSelector:
     def spare_guards(self, now: float) -> list[Relay]:
         """Returns the relays that may be asked when every guard is dead. They are kept as guards are."""
         self._guard_sample.learn_of_adoptions()
+        self._spares.learn_of_changes()
         self._review_at = now
         self._review(now)
         candidates, pool = self._guard_candidates()
