@@ -53,9 +53,7 @@ def test_nor_do_they_shut_out_any_other_peer(refused, state):
     assert other in [peer for _, peer in made]
 
 
-@pytest.mark.parametrize(
-    "size", [18, 40, pytest.param(100, marks=open_bug("partial_newcomer_waits_in_a_large_swarm"))]
-)
+@pytest.mark.parametrize("size", [18, 40, 100, 250])
 def test_a_newcomer_with_a_part_is_soon_tried_in_a_large_swarm_that_delivers_nothing(refused, size):
     for key in range(size):
         refused.announce_seeder(key, visits=1, is_untried=False)

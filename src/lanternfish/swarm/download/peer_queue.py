@@ -26,8 +26,8 @@ FIRST_PATIENCE_S, PATIENCE_FACTOR_PER_VISIT = 16.0, 3.5
 # In a larger swarm, it also grows with the square of the size for a peer that has visited before, or has only
 # a part of the collection. A busy swarm is mostly such peers, so the more there are, the fewer are tried.
 SMALL_SWARM_PEERS = 9
-# While no piece is being verified, it stops at this for a peer that was never tried. Among more than so many
-# peers it does not, since trying them all would add to the overload that is the likelier cause.
+# While no piece is being verified, it stops at this for a peer that was never tried. It does not while more
+# than so many are untried, since trying them all would add to the overload that is the likelier cause.
 MAX_UNTRIED_PATIENCE_WHEN_STARVED_S, MAX_PEERS_TO_TRY_WHEN_STARVED = 48.0, 64
 # The patience grows up to this time for each known peer, or to the second time if that is longer.
 MAX_PATIENCE_PER_PEER_S, MAX_SMALL_SWARM_PATIENCE_S = 40.0, 180.0
@@ -105,8 +105,10 @@ class PeerQueue:
 
     def overdue(self, multiples: float, now: float) -> list[PeerState]:
         """Returns the peers that have waited this many multiples of their patience, the most first."""
+        untried = sum(peer.is_untried for peer in self.peers.values())
+        hurries = self.is_starved and untried <= MAX_PEERS_TO_TRY_WHEN_STARVED
         waited = {
-            peer: (now - peer.waiting_since) / self._patience_s(peer)
+            peer: (now - peer.waiting_since) / self._patience_s(peer, hurries)
             for peer in self.peers.values()
             if not (peer.connections or peer.invitations)
             and peer.is_available(False, now)
@@ -132,12 +134,12 @@ class PeerQueue:
         rested = (peer for peer in waiting if now >= peer.waiting_since + SEARCH_RETRY_S)
         return untried + [peer for peer in rested if not peer.is_untried]
 
-    def _patience_s(self, peer: PeerState) -> float:
+    def _patience_s(self, peer: PeerState, hurries: bool) -> float:
         known, visits = len(self.peers), 0 if peer.failures else peer.visits
         patience = FIRST_PATIENCE_S * (1 << peer.failures) * PATIENCE_FACTOR_PER_VISIT**visits
         if visits or not peer.descriptor.complete:
             patience *= max(1, known / SMALL_SWARM_PEERS) ** 2
-        if self.is_starved and peer.is_untried and known <= MAX_PEERS_TO_TRY_WHEN_STARVED:
+        if hurries and peer.is_untried:
             return min(patience, MAX_UNTRIED_PATIENCE_WHEN_STARVED_S)
         return min(patience, max(MAX_SMALL_SWARM_PATIENCE_S, MAX_PATIENCE_PER_PEER_S * known))
 
