@@ -4,12 +4,12 @@ from itertools import pairwise
 
 import pytest
 from click.testing import CliRunner
-from lanternfish.cli.home import home
 
 from lab import MBIT, Weather
 from lab.rigs.rendezvous import machine_of
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import Original, World
+from lanternfish.cli.home import home
 from lanternfish.directory import Side
 from lanternfish.directory.client.guard_sample import GUARD_SAMPLE_SIZE, MAX_ADOPTED_SPARES
 from lanternfish.node.guard_recovery import NO_SPARE_LEFT_MESSAGE

@@ -29,6 +29,7 @@ RELAYS = 3000
 # `draws`.
 RENDEZVOUS_CIRCUITS, INTRODUCTIONS = 580, 240
 OPEN_AT_ONCE = 8
+REUSES_THAT_END_AN_HOUR = 15
 HOURS = {"2 minutes": 1 / 30, "an hour": 1, "a day": 24, "a week": 168, "30 days": 720}
 
 Path = tuple[Relay, ...]
@@ -56,12 +57,16 @@ class Victim:
             deque[Path](maxlen=OPEN_AT_ONCE),
         )
         count = RENDEZVOUS_CIRCUITS + INTRODUCTIONS
+        reused = 0
         for number in range(count):
             last = self._random.choice(points) if self._random.random() < INTRODUCTIONS / count else None
             if path := paths.choose_path(
                 now, last=last, busy=Counter(hop.id for each in held for hop in each)
             ):
-                path = paths.with_known_middle(last is None, path, now + HOUR * number / count) or path
+                known = paths.with_known_middle(last is None, path, now + HOUR * number / count)
+                if (reused := reused + 1 if known else 0) > REUSES_THAT_END_AN_HOUR:
+                    return  # To save time, the hour's remaining draws are left to the next.
+                path = known or path
                 held.extend([path] if last is None else [])
                 yield hour + number / count, path
 
