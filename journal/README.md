@@ -99,6 +99,7 @@ If you read only a few entries, read these five:
 | [Side channels](side-channels.md) | How is a guard hidden from a peer who measures round trips and handshake times? |
 | [Dead guards](dead-guards.md) | How does a user recover when all of its guards are dead, without being herded? |
 | [Lanes](lanes.md) | Why does a seeder pair each guard with one fixed middle, and when are guards replaced? |
+| [Colluding seeders](colluding-seeders.md) | Can seeders tell that they serve one reader, and does a packing mark a release? |
 | [A downloader's middles](downloader-paths.md) | Should a downloader use fresh middles, long-lived ones, or none? |
 | [Cryptography review](cryptography-review.md) | What did a review of the cryptography find? |
 | [Keys](keys.md) | What can an attacker learn later from recorded traffic, and what does a forged cell do? |

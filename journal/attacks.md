@@ -65,7 +65,7 @@ against production code with 3,000 relays. [The entry on lanes](lanes.md#what-re
 | watches a middle's rate limit on answers to stray cells | a lane's round trip without its secret delay (5 of 5) | fixed |
 | knocks a few stable relays off one list, in a network with few stable relays | most of every seeder's guards and middles are chosen again (7 of 7) | fixed |
 | is a guard, and times the ring relays behind the middle | in half an hour, its user's collection is among the best three guesses of 2,000 listed ones: for 10 of 15 seeders' guards, and 4 of 15 downloaders' guards | **open**, and [we know of no remedy](../docs/threat-model.md#a-guard-that-has-the-link) |
-| seeds, runs no relay, and times a downloader whose middles are behind NAT (`anchor_round_trips`) | a downloader's guard in ten minutes, in 9 runs of 10 | **open**, but [now about ten times slower](../docs/threat-model.md#a-relay-behind-nat) |
+| seeds, runs no relay, and times a downloader whose middles are behind NAT (`anchor_round_trips`) | a downloader's guard in ten minutes, in 9 runs of 10 | [the reader pads those circuits](../docs/threat-model.md#a-relay-behind-nat) |
 | fills a middle's link table, and times which candidate's link survived | a seeder's guard in eleven minutes, in 9 runs of 9 | fixed, within [limits](../docs/threat-model.md#other-remaining-leaks) |
 | watches a middle's rate limit on retransmitted CREATEs | a lane's round trip without its secret delay (6 of 6) | fixed |
 

@@ -13,7 +13,7 @@ relay to be the middle, and to see the guard. So the middle may cost much and pr
 | `lasting` | Every middle is one of eight, which are kept as a seeder keeps its own |
 | `lasting-padded` | The same, and the guard [pads](side-channels.md#round-trips) every circuit, not only introductions |
 
-**The decision: nothing changes yet.** Four relays are faster, and give the guard away. Lasting middles hide the guard
+**The first decision was to change nothing.** [A limit on new middles](#a-limit-on-new-middles) came later. Four relays are faster, and give the guard away. Lasting middles hide the guard
 for weeks instead of hours, and cost little, but they give each reader a mark that any seeder can read in seconds. [The
 recommendation](#recommendation) is to build them without that mark.
 
@@ -135,6 +135,29 @@ then see only middles that belong to its own collection, and get a few draws for
 The bytes would take the paths of `lasting-padded`. The authorities' trials would have to be padded too, so as to go on
 looking like downloads. None of this is built or measured. Until it is, a long download from a hostile seeder with one
 relay shows it a guard, as [the threat model](../docs/threat-model.md#a-peer-who-also-runs-a-relay) says.
+
+## A limit on new middles
+
+What was built is simpler than that recommendation. A download draws middles as before until it has had 32 different ones, and then gets a new one every twenty minutes.
+Any other draw is replaced by one of those that it has had. Connections have one such set, and lookups and introductions another, since an introduction point sees those.
+Short downloads and networks of a few dozen relays are therefore unchanged, and a reader has no mark that outlasts one collection and one process.
+
+| guards seen, of 150 downloaders | 2 minutes | an hour | a day |
+|---|---|---|---|
+| 150 Mbit/s, `fresh` | 5% | 77% | 100% |
+| 150 Mbit/s, `limited` | 5% | 9% | 29% |
+| 20 Mbit/s, `fresh` | 0% | 17% | 99% |
+| 20 Mbit/s, `limited` | 0% | 1% | 7% |
+
+    python -m lab.experiments.downloader_paths.exposure relay --mbit 150 --victims 150 --hours 24 --middles fresh limited
+
+The first row is worse than in the older table. We did not trace which change of the weights caused that.
+
+Reused middles would bring back the attack on round trips. A guard can hold only about 1,400 cells, so the reader pads such a connection itself, to 600 ms beyond the guard.
+That costs a long download 220 ms of round trip on average, and more where relays are close together.
+
+At first only connections and introductions were limited. A download with no connection then still reached 24 middles in four minutes, where the test allowed six, because its
+introductions follow its lookups' paths. Watches of catalogues are not limited, since a ring relay could follow one watcher by its middles.
 
 ## Wrong guesses
 

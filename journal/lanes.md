@@ -169,13 +169,16 @@ us promise nothing more. The threat model says instead that a guard which has th
 A seeder knows each connection's rendezvous point and round trip. Behind one guard only a few dozen outbound-only relays can be the middle, so each
 candidate guard predicts a few dozen round trips, and only a true guard's predictions keep coming true.
 
+**The reader now pads these circuits to the longest round trip,** which is the second option below. In `tests/directory/test_outbound.py`, the middle half of 27 such
+circuits lay between 540 and 590 ms beyond the guard. What spread remains is the error of the hops' handshakes. The rest of this section is about the random delay that came first.
+
 | option | why not |
 |---|---|
 | The guard pads its link to the middle | The middle's link to the rendezvous point still identifies the middles, and so the guard |
 | The reader pads every such circuit to the longest possible round trip | This would close the leak, but adds 220 ms on average, and fails on links longer than we design for |
 | Only a download's first few dozen circuits use these relays | Long downloads would leave their capacity idle |
 | Ten times as many anchors | Ten times as many standing links on home lines, to slow the attack by about as much as the delay does |
-| **A secret delay of 0-220 ms for each circuit** | Chosen. It reuses the lanes' delay line, and changes nothing on the wire |
+| **A secret delay of 0-220 ms for each circuit** | Chosen at first. It reuses the lanes' delay line, and changes nothing on the wire |
 
 The delay blurs the predictions, and the attacker makes up for that with more connections. So the leak is slowed, and not closed. In a model where
 the attacker also knows the reader's round trips to its guards, these many runs of 20 had a true guard among the best three:

@@ -45,7 +45,7 @@ class MiddleSets:
         now: float,
     ) -> Relay | None:
         """Returns a member of the set to use in place of a middle that was drawn, or None to use that one."""
-        known = self._sets[key] = self._sets.pop(key, None) or _MiddleSet()
+        known = self._sets[key] = self._sets.pop(key, _MiddleSet())
         evict_oldest_entries(self._sets, MAX_MIDDLE_SETS)
         is_allowed = drawn.id in known.guards or known.draws.try_take(NEW_MIDDLES_PER_S, now)
         if not is_allowed and (members := _usable(known, guard, listed, weight)):

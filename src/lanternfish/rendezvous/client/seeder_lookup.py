@@ -60,7 +60,8 @@ class SeederLookup(DescriptorLookup[SeederDescriptor]):
                 self._wider = SeederLookup(
                     self._host, self._circuits, self._directory_client, topic, now, self._on_descriptor
                 )
-                self._wider.counts_as_download = False
+                # Every download from the catalogue has this topic, and common middles would link them.
+                self._wider.counts_as_download = self._wider.limits_middles = False
 
         content_at = ask_at = self._host.now
         while not self._closed:
