@@ -101,7 +101,7 @@ class RendezvousCircuit:
             on_open=self._on_circuit_open,
             on_cell=self._receive,
             on_close=self._on_circuit_failed,
-            levelled=bool(known) or path[1].outbound_only,
+            levelled=bool(known) or any(hop.outbound_only for hop in path),
         )
         self.circuit.spare = True
         self.circuit.set_ping_interval(SPARE_PING_INTERVAL_S, now)
