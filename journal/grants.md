@@ -42,7 +42,7 @@ The search builds 60 circuits a second in bursts, and each took 0.95 s instead o
 granted 1.5 times the uplink together, and the polls used that up while the uplink stood 60% idle. Cells that end at the relay no longer count, and the download keeps 86%.
 
 **A link that never got a grant [stayed at its starting rate](bugs/upgraded_seeder_crawls_beside_old_relays.md).** It may now send twice its recent average.
-That also replaced the rule by which 256 cells earned a grant.
+That cannot replace the rule by which 256 cells earn a grant: without it, 15 MB on gigabit lines took 3.9 s, where a test allows 3.5.
 
 ## Neighbours that ignore grants
 

@@ -15,4 +15,5 @@ down", because a user asks the directories only after its guards have been silen
 
 **Cost.** A seeder whose line is cut is told so after 18 s instead of 13 s, on six seeds in the simulator.
 
-**Failed attempts.** None.
+**Failed attempts.** Ten seconds were too few for the test's silence of 15 s. The verdict came after 13 s, and the test passed only if the seeder's
+check, every five seconds, had just missed it. It failed on 4 seeds of 20. Everybody now waits 13 s, and it fails on none, but a reader with a list is told 3 s later.

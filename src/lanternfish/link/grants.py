@@ -30,6 +30,8 @@ MIN_LINK_CELLS_PER_S, MIN_CIRCUIT_CELLS_PER_S = 8.0, 1.2  # No grant is lower th
 MAX_GRANT_GAIN = 4
 # While less than this fraction of the uplink's rate arrives, a user's grant depends only on what it sends.
 HIDDEN_LOAD_FRACTION = 0.5
+# A user's list may give this relay far less than its rate, so a user also earns a grant by this many cells.
+PERSISTENT_CELLS = 256
 # Users are granted no more than brings the cells to forward to the first multiple of the uplink's rate, since
 # more could only be dropped. Other relays' cells cannot lower that limit below the second multiple.
 USEFUL_UPLINKS, MIN_USERS_UPLINKS = 1.5, 0.7
@@ -140,6 +142,12 @@ class _Inflow:
         """Whether the link sends enough to be told of a limit, or of a change to the one that it has."""
         is_granted = now < self.granted_at + GRANT_LIFETIME_S
         return MAX_GRANT_GAIN * self.usage > (min(limit, self.grant) if is_granted else limit)
+
+    @property
+    def is_persistent(self) -> bool:
+        return (
+            2 * self.usage > MIN_STARTING_CELLS_PER_S and self.heard > self.heard_at_grant + PERSISTENT_CELLS
+        )
 
     def offer(self, rate: float, now: float) -> None:
         is_due = abs(rate / self.grant - 1) > MIN_GRANT_CHANGE or now > self.granted_at + GRANT_RENEWAL_S
@@ -313,7 +321,7 @@ class Grants:
         for inflow in self._inflows.values():
             if inflow.is_relay:
                 relayed += max(0.0, inflow.usage - inflow.excess(self._level))
-            elif inflow.is_near(max(2 * least, min(2 * ungranted, self._level)), now):
+            elif inflow.is_persistent or inflow.is_near(max(2 * least, min(2 * ungranted, self._level)), now):
                 users.append(inflow)
                 used += min(inflow.usage, inflow.grant)
                 unpaced += max(0.0, inflow.usage - inflow.grant)

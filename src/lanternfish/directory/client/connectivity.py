@@ -9,7 +9,8 @@ from lanternfish.host import Host
 from lanternfish.link import Links
 
 # The node reports that it is offline after requesting a consensus for this long without receiving any cell.
-ASSUME_OFFLINE_AFTER_S = 10.0
+# It notices a silence after about three seconds, and the two together outlast a relay's restart.
+ASSUME_OFFLINE_AFTER_S = 13.0
 SUSPECT_BLOCK_AFTER_S = 5.0  # A newcomer, who has never had an answer, is given the advice sooner.
 # On IPv4, both times are longer if the authorities have IPv6 addresses, which have yet to be tried.
 ASSUME_OFFLINE_WITH_IPV6_AFTER_S, SUSPECT_BLOCK_WITH_IPV6_AFTER_S = 16.5, 9.0

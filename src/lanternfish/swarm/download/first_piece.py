@@ -55,8 +55,10 @@ class FirstPiecePrefetch:
         is_head = partial_piece and partial_piece.size < manifest.parcel_size(
             number - manifest_parcel_count(manifest.uri)
         )
-        if partial_piece and not partial_piece.failed_verification and not is_head:
-            partial_piece.accept_either_form()  # A handshake cannot forbid packing.
+        # A handshake cannot forbid packing, so its share would only undo a fall back to the plain form.
+        has_fallen_back = partial_piece and partial_piece.is_plain_only and table.keeps_peers_apart
+        if partial_piece and not (partial_piece.failed_verification or is_head or has_fallen_back):
+            partial_piece.accept_either_form()
             useful = chunks & (partial_piece.missing | partial_piece.unasked_parity)
             if useful:
                 table.request_chunks(connection, partial_piece, useful, now)
