@@ -95,6 +95,7 @@ If you read only a few entries, read these five:
 | entry | the question that it answers |
 |---|---|
 | [The record of attacks](attacks.md) | Which experiments support the threat model, and what did each run give? |
+| [The network file names its past](network-file-names-its-past.md) | How does a new authority know whether it founds a network or joins one? |
 | [Users remember sides](users-remember-sides.md) | What stops a relay from changing sides after the authorities have lost their disks? |
 | [Side channels](side-channels.md) | How is a guard hidden from a peer who measures round trips and handshake times? |
 | [Dead guards](dead-guards.md) | How does a user recover when all of its guards are dead, without being herded? |

@@ -8,19 +8,15 @@ two took that for the sign of an existing network, and never signed a first list
 **Cause.** [The rule against founding a second network](sim_restored_directories_roll_the_list_back.md) believes one
 member's signature.
 
-**Fix.** Open. Two authorities with empty disks see exactly the same when the third is honest and the set really existed:
-one of them lost its disk, and the other replaces the set's last member. Founding would then fork a running network, which
-is worse than delaying a new one. The waiting authorities name the signer, so their operators can leave it out.
+**Fix.** Two authorities with empty disks see exactly the same when the third is honest and the set really existed, so the operator
+has to say which case it is. `network create` writes `replaces = []` into a new network's file. An authority with such a file, in a home
+where `directory keygen` was run, ignores other sets' lists. With a file that does not say, or after the loss of its disk, it waits as
+before, and names the signer. See [the decision](../network-file-names-its-past.md).
 
-No rule can do better without being told which case it is in. The two authorities have the same network file, the same empty
-disks and the same command in both cases, and the liar can invent the earlier set, its list and its relays. Whatever makes
-them found a network in the one case therefore makes them fork one in the other. Only a new flag or a mark in the network file
-could separate the cases, and the commands that found a network and that replace an authority must stay as they are.
-
-**Test.** `test_one_hostile_founder_cannot_prevent_the_founding`, an expected failure, and
+**Test.** `test_one_hostile_founder_cannot_prevent_the_founding`, and
 `test_waiting_founders_name_the_authority_that_signed_for_another_set`.
 
-**Cost.** None.
+**Cost.** The liar can still delay the founding by two hours, as an absent authority does.
 
 **Failed attempts.** The founders were made to ignore a list unless its set shared a majority with theirs, as it must to
 hand over. That passed the test, but a liar who put one founder's public key into its invented set blocked the founding as

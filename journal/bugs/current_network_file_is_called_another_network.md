@@ -7,8 +7,7 @@
 **Cause.** The file is compared only with the one that the home first saved.
 
 **Fix.** A file or an invitation is of the home's network if it matches any set of directories in the chain that the home's
-signed list has verified. A home that has been off through both changes cannot know that yet, and has to run once without the
-file.
+signed list has verified.
 
 **Test.** `test_a_home_knows_its_networks_file_after_any_number_of_changes` in `tests/runtime/test_network_file.py`.
 
@@ -16,5 +15,10 @@ file.
 
 **Failed attempts.** None.
 
-**Open.** An independent tester of the fix showed the refusal in a home that had been off. Only a newer list could tell its network from
-another, and the file is checked before any is fetched (`test_a_home_that_was_off_through_two_changes_accepts_the_current_file`).
+## A home that had been off
+
+An independent tester of the fix showed the refusal in such a home. A file that is made with `--replaces` now
+[names all the earlier sets](../network-file-names-its-past.md), and is of the home's network if any of them is. The home goes on trusting
+only its own file, so a forged history gains nothing. An invitation has no room for the history, and is still refused until the home has run once.
+
+**Test.** `test_a_home_that_was_off_through_two_changes_accepts_the_current_file`.

@@ -14,16 +14,13 @@ authority waits half a voting step for such signatures.
 Lists also stopped if c was merely down while d was being added to the three. An authority therefore signs a handover only
 if a majority of the new set have voted. After an attempt, the next list is an ordinary one.
 
-**Open.** When c is replaced by d, a hostile b can let a and c complete the handover, and then fall silent. To d, that looks
-like a handover that a has forged, so d must refuse it. Its operator is told to start d once with the earlier network file,
-after which lists resume. Two hostile authorities of five can do the same. So can one of three while a fourth is added, because
-two signatures bind the three but are no majority of the four.
+A hostile b could still let a and c complete the handover, and then fall silent. To d, that looked like a handover that a had forged.
+One of three could do the same while a fourth was added. The advised remedy, starting d with the earlier file, was refused by
+`directory run`, since d's key is not in that file. The new file now [names the set that it replaces](../network-file-names-its-past.md),
+and a new home starts from that set.
 
-**Test.** `test_lists_go_on_if_a_remaining_authority_fails_just_after_the_handover`, and the tests after it. Three expected
-failures in `tests/directory/test_handovers.py` show the open cases:
-`test_an_authority_that_withholds_its_signature_from_a_handover_cannot_stop_lists`,
-`test_an_authority_that_withholds_its_signature_while_a_fourth_is_added_cannot_stop_lists` and
-`test_lists_go_on_if_a_hostile_authority_leaves_its_signature_out_of_the_handover`.
+**Test.** `test_lists_go_on_if_a_remaining_authority_fails_just_after_the_handover`, and the tests after it.
+`test_the_retired_key_does_not_count_again_at_the_new_authority` covers the last of the failed attempts below.
 
 **Cost.** No format changes. A handover can be 15 s later, or two periods later if a signature is lost. The retiring
 authority can no longer stand in for a remaining one that is down.
@@ -45,4 +42,4 @@ The network file was given an optional list of the earlier set, which an authori
 failures then passed. But the file outlives the replacement, so the retired key counted again whenever d lost its disk. An hour after
 the handover, a hostile a and c's key gave a wiped d a forged handover to a set of their own, and d still followed that set an hour
 after b had returned. Without the list, d refused it. The test of two hostile authorities of four failed too. A key is often retired
-because it was stolen, so this was not kept. Starting d once with the earlier file gives the same trust, but only for that start.
+because it was stolen, so this was not kept. The fix gives that trust only to a home that has lost nothing.

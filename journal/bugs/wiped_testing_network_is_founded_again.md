@@ -36,5 +36,12 @@ time without it. Knocking after 1.25 probe intervals left one of the twelve. Kno
 then knocked 135 times in about two minutes, where they had never knocked. The knock only races the first list, so any lost datagram can bring the
 bug back. It was not kept.
 
-**Open.** `test_wiped_authorities_sign_no_empty_list_however_late_the_relays_knock` is the strict expected failure. Founding only on a flag
-would leave a network that has really lost everything without lists until its operators act, and was not built.
+## However late the relays knock
+
+The wait of a directory without the mark now begins at the first knock, since a list without relays is of no use to anybody. If that
+knock is a new relay's, and all the earlier relays stay silent throughout the wait, the network is founded again. It must be, if they
+have gone for good.
+
+**Test.** `test_wiped_authorities_sign_no_empty_list_however_late_the_relays_knock`.
+
+**Cost.** Directories that were only given their keys sign nothing until a relay runs, and say so.

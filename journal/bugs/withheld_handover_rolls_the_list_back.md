@@ -14,13 +14,15 @@ short of a majority, in b's hands.
 **Fix.** Whether to sign a handover depends only on the votes, so all honest authorities that take part sign it or none does.
 They are a majority, and complete it at once.
 
-**Open.** With two faults the signature is still left over: c takes no part in the attempt, and b is hostile, or is cut off just
-after it has received a's signature. One of two signers must sign last, and that one can wait. Everybody then gets an old list
-for a period. If the set was changed in another way meanwhile, those who get the late handover first get no more lists.
+With two faults the signature is still left over: c takes no part in the attempt, and b is hostile. One of two signers must sign
+last, and that one can wait. So a handover no longer supersedes anything by itself. It is ordered among its signers' other lists, and
+only a list of the new set ends the old set's power. A node that holds a withheld handover accepts the old set's later lists, and caches
+offer them. A node whose network file names only the new set never trusts the old one.
 
-**Test.** `test_a_handover_that_is_published_hours_late_takes_nobody_back`, whose second case is an expected failure.
+**Test.** `test_a_handover_that_is_published_hours_late_takes_nobody_back`, and the two tests after it.
 
-**Cost.** A hostile b can again stop lists during a replacement, until d is started once with the earlier network file.
+**Cost.** The old set keeps its power for one more period. No format changed. A node of 0.2.0 that is given a withheld handover still
+follows it, and then stays on that list until the same set really takes over.
 
 **Failed attempts.** An authority that had signed a handover was made to sign no ordinary list on the same base. That passed the
 open case. But when b then died and c returned, a and c had signed no list two hours later, though they were an honest majority.

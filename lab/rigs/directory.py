@@ -91,7 +91,7 @@ class Federation:
         self.sim = Simulator(seed, weather, public=True)
         self.machines = {name: self.sim.machine(name, up=100 * MBIT, down=100 * MBIT) for name in "abcd"}
         self.a, self.b, self.c, self.d = self.machines.values()
-        self.network = self.network_of("abc", testing)
+        self.network = self.network_of("abc", testing).replacing(None)
         self.relays: list[Machine] = []
         for name in "abc":
             self.start(name, self.network)

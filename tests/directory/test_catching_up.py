@@ -154,7 +154,7 @@ def test_a_testing_network_is_founded_at_once_only_from_the_homes_that_made_its_
     if home == "given a key":
         Home(tmp_path).load_or_create_secret("directory")
     assert not CliRunner().invoke(keygen, ["--home", str(tmp_path)]).exit_code
-    federation = Federation(relays=0)
+    federation = Federation(relays=1)
     for authority in federation.a, federation.b, federation.c:
         authority.wipe()
         authority.memory = Home(tmp_path).open_saved_state("directory").load()
@@ -366,7 +366,6 @@ def test_a_user_takes_the_first_lists_of_a_wholly_restored_network(disk):
     assert directory_client(user).consensus.serial > abandoned
 
 
-@open_bug("wiped_testing_network_is_founded_again")
 def test_wiped_authorities_sign_no_empty_list_however_late_the_relays_knock():
     federation = Federation().settled()
     for relay in federation.relays:

@@ -31,7 +31,8 @@ def found_a_network(folder, addresses, *flags):
 
         def publish(command, names):
             *argv, _, file = words(command, **values)
-            text = people["A"].run(*argv, *flags).stdout
+            with contextlib.chdir(people["A"].folder):
+                text = people["A"].run(*argv, *flags).stdout
             for name in names:
                 (people[name].folder / file).write_text(text)
 
@@ -50,12 +51,13 @@ def found_a_network(folder, addresses, *flags):
             relay.wait_for("ready")
         assert status("A").items() >= {"relays": 3, "vouched_for": 3, "caught_cheating": []}.items()
 
+        (people["A"].folder / "network.toml").rename(people["A"].folder / "earlier.toml")
         publish(REPLACE, "ABD")
         for authority in authorities.values():
             authority.terminate()
         authorities = {name: start(name, RUN) for name in "ABD"}
         authorities["D"].wait_for("ready")
-        wait_for(lambda: status("D")["relays"] == 3)
+        wait_for(lambda: status("D").items() >= {"relays": 3, "in_office": True}.items())
 
         # Both hold the old file, and now no list can be signed without the new key.
         authorities["A"].terminate()

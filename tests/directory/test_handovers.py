@@ -29,8 +29,10 @@ from tests.directory.test_attackers import serve
 RELAYS = [fake_relay(number) for number in range(3)]
 
 
-def replace_c(federation):
+def replace_c(federation, names_earlier_set=False):
     successors = federation.network_of("abd", testing=False)
+    if names_earlier_set:
+        successors = successors.replacing(federation.network)
     federation.c.kill()
     for name in "abd":
         federation.start(name, successors)
@@ -128,10 +130,7 @@ def keep_handovers_secret(hostile):
     return complete
 
 
-TWO_FAULTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="whoever signs last can wait")
-
-
-@pytest.mark.parametrize("c_still_runs", [True, pytest.param(False, marks=TWO_FAULTS)])
+@pytest.mark.parametrize("c_still_runs", [True, False])
 def test_a_handover_that_is_published_hours_late_takes_nobody_back(c_still_runs):
     federation = production_federation(relays=4)
     replace_c(federation)
@@ -144,6 +143,46 @@ def test_a_handover_that_is_published_hours_late_takes_nobody_back(c_still_runs)
     with suppress(Malformed):
         client.adopt_consensus(client.consensus.parse_and_verify_next(complete().encode_document()), 0)
     assert client.current.counter >= before
+
+
+@pytest.mark.parametrize("names", ["abd", "ace"], ids=["tried again", "b is replaced instead"])
+def test_a_newcomer_who_is_given_a_withheld_handover_goes_on_to_the_networks_lists(names):
+    federation = production_federation(relays=4)
+    sim, federation.machines["e"] = (
+        federation.sim,
+        federation.sim.machine("e", up=100 * MBIT, down=100 * MBIT),
+    )
+    replace_c(federation, names_earlier_set=True)
+    complete = keep_handovers_secret(federation.b)
+    sim.run(HOUR)
+    newcomers = [federation.user(), federation.relay()]
+    for newcomer in newcomers:
+        newcomer.cut()
+        directory_client(newcomer).receive_document(complete().encode_document(), sim.now)
+    federation.b.kill()
+    successors = federation.network_of(names, testing=False).replacing(federation.network)
+    for name in names:
+        federation.start(name, successors)
+    sim.run(30 * MINUTE)
+    for newcomer in newcomers:
+        newcomer.heal()
+    sim.run(30 * MINUTE)
+    held = directory_client(federation.a).consensus
+    for newcomer in newcomers:
+        ours = directory_client(newcomer).consensus
+        assert ours.header.network == successors and ours.serial > complete().serial + HOUR / 2
+        assert [one.header for one in ours.handovers] == [one.header for one in held.handovers]
+
+
+def test_a_handover_that_introduced_a_set_gives_no_power_to_its_signers():
+    successors = network_of("abd")
+    handover = consensus_of(RELAYS, 10, by="ab", successor=successors)
+    held = Consensus.empty(successors).parse_and_verify_next(handover.encode_document())
+    for successor in None, network_of("axy"), successors:
+        with pytest.raises(Malformed):
+            held.parse_and_verify_next(consensus_of([], 20, by="ac", successor=successor).encode_document())
+    again = consensus_of(RELAYS, 20, by="ab", successor=successors)
+    assert held.parse_and_verify_next(again.encode_document()).supersedes(held)
 
 
 def publish_without_own_signature(hostile):
@@ -166,11 +205,10 @@ def longest_wait_for_a_list(federation, duration):
     return max(later - earlier for earlier, later in pairwise([*times, sim.now]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one member's word cannot introduce a list")
 @pytest.mark.parametrize("c_has_the_new_file", [False, True])
 def test_an_authority_that_withholds_its_signature_from_a_handover_cannot_stop_lists(c_has_the_new_file):
     federation = production_federation(relays=4)
-    successors = replace_c(federation)
+    successors = replace_c(federation, names_earlier_set=True)
     federation.start("c", successors if c_has_the_new_file else federation.network)
     publish_without_own_signature(federation.b)
     assert longest_wait_for_a_list(federation, 2 * HOUR) < 32 * MINUTE
@@ -180,7 +218,7 @@ def test_an_authority_that_withholds_its_signature_from_a_handover_cannot_stop_l
 
 
 def add_d(federation):
-    enlarged = federation.network_of("abcd", testing=False)
+    enlarged = federation.network_of("abcd", testing=False).replacing(federation.network)
     for name in "abcd":
         federation.start(name, enlarged)
     return enlarged
@@ -196,7 +234,6 @@ def test_an_authority_that_is_down_while_a_fourth_is_added_does_not_stop_lists()
     assert directory_client(federation.a).network == enlarged and is_fresh(federation, federation.d)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two signatures of three bind the old set")
 def test_an_authority_that_withholds_its_signature_while_a_fourth_is_added_cannot_stop_lists():
     federation = production_federation(relays=4)
     add_d(federation)
@@ -236,10 +273,9 @@ def test_a_handover_introduces_a_set_only_if_a_majority_of_that_set_signed_it():
             Consensus.empty(successors).parse_and_verify_next(other.encode_document())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one member's word cannot introduce a list")
 def test_lists_go_on_if_a_hostile_authority_leaves_its_signature_out_of_the_handover():
     federation = production_federation(relays=4)
-    successors, held = replace_c(federation), directory_client(federation.a).consensus
+    successors, held = replace_c(federation, names_earlier_set=True), directory_client(federation.a).consensus
     federation.b.kill()
     handover = consensus_of(
         [], held.serial + 600, by="ac", network=federation.network, successor=successors, after=held
@@ -249,6 +285,53 @@ def test_lists_go_on_if_a_hostile_authority_leaves_its_signature_out_of_the_hand
     assert is_fresh(federation, federation.a)
 
 
+@pytest.mark.parametrize("d_was", ["restarted", "wiped"])
+def test_the_retired_key_does_not_count_again_at_the_new_authority(d_was):
+    federation = production_federation(relays=4)
+    sim, d, _ = federation.sim, federation.d, replace_c(federation, names_earlier_set=True)
+    sim.run(HOUR)
+    serial = directory_client(d).consensus.serial + 600
+    forged = consensus_of(RELAYS, serial, by="ac", network=federation.network, successor=network_of("axy"))
+    document = forged.encode_document()
+    serve(federation.a, lambda ask: [ConsensusPart(b"", serial, document_id(document), 1, 0, document)])
+    federation.b.cut()
+    if d_was == "wiped":
+        d.wipe()
+    d.restart()
+    sim.run(2 * MINUTE)
+    assert directory_client(d).consensus.header != forged.header
+
+
+def test_a_new_authority_says_when_it_is_in_office():
+    federation = production_federation(relays=4)
+    sim, d = federation.sim, federation.d
+    federation.start("d", successors := federation.network_of("abd", False).replacing(federation.network))
+    sim.run(30 * MINUTE)
+    assert not d.node.status(sim.now)["in_office"]
+    for name in "ab":
+        federation.start(name, successors)
+    sim.run(21 * MINUTE)
+    assert d.node.status(sim.now)["in_office"]
+
+
+def test_a_new_authority_whose_file_names_the_wrong_earlier_set_takes_office_all_the_same():
+    federation = production_federation(relays=4)
+    sim, d = federation.sim, federation.d
+    federation.start("d", replace_c(federation).replacing(network_of("abx")))
+    sim.run(30 * MINUTE)
+    d.restart()
+    assert d.node.status(sim.now)["in_office"] and is_fresh(federation, d)
+
+
+def test_a_replacement_whose_file_calls_the_network_new_goes_ahead_with_a_warning():
+    federation = production_federation(relays=4)
+    for name in "abd":
+        federation.start(name, federation.network_of("abd", testing=False).replacing(None))
+    federation.sim.run(30 * MINUTE)
+    assert "--replaces" in federation.a.reported("warning")[0]["message"]
+    assert len(directory_client(federation.d).current.relays) == 4
+
+
 def test_a_new_network_is_founded_without_an_authority_that_never_starts():
     federation = production_federation(relays=0)
     federation.c.kill()
@@ -256,21 +339,22 @@ def test_a_new_network_is_founded_without_an_authority_that_never_starts():
     federation.settled(3 * HOUR)
 
 
-def founding_with_a_liar():
+def founding_with_a_liar(file_says_new=True):
     federation = Federation()
+    for name in "" if file_says_new else "abc":
+        federation.start(name, federation.network_of("abc"))
     document = consensus_of([], by="cxy", network=network_of("cxy", testing=True)).encode_document()
     serve(federation.c, lambda ask: [ConsensusPart(b"", 1, document_id(document), 1, 0, document)])
     federation.sim.run(2 * MINUTE)
     return federation
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the forged list may be an earlier set's")
 def test_one_hostile_founder_cannot_prevent_the_founding():
     assert directory_client(founding_with_a_liar().a).current
 
 
 def test_waiting_founders_name_the_authority_that_signed_for_another_set():
-    federation = founding_with_a_liar()
+    federation = founding_with_a_liar(file_says_new=False)
     liar = federation.c.node.authority.voting._secret.public
     assert liar.as_text[:12] in federation.a.reported("waiting")[-1]["cause"]
 
@@ -302,13 +386,13 @@ def test_an_old_disk_and_the_replaced_authority_cannot_undo_a_handover(relays_an
         assert directory_client(authority).network == successors and is_fresh(federation, authority)
 
 
-def test_a_handover_supersedes_the_later_lists_of_its_signers_and_is_followed_only_once():
+def test_a_sets_lists_supersede_the_later_lists_of_its_predecessors_whose_handover_is_followed_once():
     successors = network_of("abd")
     handover = consensus_of(RELAYS, 10, successor=successors)
     fork = consensus_of(RELAYS, 99)
-    for genuine in handover, consensus_of(RELAYS, 20, by="ad", network=successors, after=handover):
-        assert fork.parse_and_verify_next(genuine.encode_document()).supersedes(fork)
-        assert not fork.supersedes(genuine)
+    genuine = consensus_of(RELAYS, 20, by="ad", network=successors, after=handover)
+    assert fork.parse_and_verify_next(genuine.encode_document()).supersedes(fork)
+    assert not fork.supersedes(genuine) and not handover.supersedes(fork)
     back = consensus_of(RELAYS, 30, by="ad", network=successors, successor=NETWORK, after=handover)
     held = Consensus.empty(NETWORK).parse_and_verify_next(back.encode_document())
     with pytest.raises(Malformed):

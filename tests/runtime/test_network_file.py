@@ -23,7 +23,6 @@ from lanternfish.runtime.network_file import (
     network_for_user,
     remember_network,
 )
-from tests.open_bugs import open_bug
 
 
 def network(members, testing=True):
@@ -173,8 +172,33 @@ def test_a_home_knows_its_networks_file_after_any_number_of_changes(tmp_path):
         network_for_user(home, network_of("axy"))
 
 
-@open_bug("current_network_file_is_called_another_network", Refused)
 def test_a_home_that_was_off_through_two_changes_accepts_the_current_file(tmp_path):
     remember_network(home := Home(tmp_path), NETWORK)
     save_list(home)
-    assert network_for_user(home, network_of("abde")) == NETWORK
+    current = network_of("abde").replacing(network_of("abd").replacing(NETWORK.replacing(None)))
+    assert network_for_user(home, Network.parse(current.to_toml())) == NETWORK
+
+
+def create_file(tmp_path, names, replaces=None):
+    options = [f"--directory={member}" for member in network_of(names).authorities]
+    if replaces is not None:
+        (tmp_path / "earlier.toml").write_text(replaces)
+        options += ["--replaces", str(tmp_path / "earlier.toml")]
+    command = [sys.executable, "-m", "lanternfish", "network", "create", "--home", tmp_path / "home"]
+    return subprocess.run([*command, *options], capture_output=True, text=True)
+
+
+def test_a_created_file_says_which_sets_it_replaces(tmp_path):
+    first = create_file(tmp_path, "abc").stdout
+    assert Network.parse(first).earlier == ()
+    third = create_file(tmp_path, "ade", create_file(tmp_path, "abd", first).stdout).stdout
+    assert Network.parse(third).earlier == (network_of("abd"), NETWORK)
+    for names, replaces, said in ("ade", first, "at a time"), ("abc", first, "already"), ("abd", "", "not a"):
+        refused = create_file(tmp_path, names, replaces)
+        assert refused.returncode and said in refused.stderr and not refused.stdout
+
+
+@pytest.mark.parametrize("value", ["1", "[1]", "[[1]]", "[[]]", '["x"]', '[["x"]]'])
+def test_a_file_whose_earlier_sets_are_mistyped_is_refused(value):
+    with pytest.raises(ValueError, match="director"):
+        Network.parse(f"{NETWORK.to_toml()}replaces = {value}")

@@ -23,7 +23,7 @@ from lanternfish.directory import Network, public_key_text
 from lanternfish.directory.keys import SAVED_SINCE_KEYGEN_KEY
 from lanternfish.directory.versions import OLDEST_COMPATIBLE_RELEASE, ReleaseVersion, UpgradeAdvice
 from lanternfish.runtime import Refused
-from lanternfish.runtime.network_file import require_network
+from lanternfish.runtime.network_file import load_network_file, require_network
 from lanternfish.wire import Address
 
 if TYPE_CHECKING:
@@ -130,11 +130,18 @@ def network() -> None:
 # 10.6 to 15.3 s (journal/relay-list.md). It is off because it allows private addresses, and ignores the
 # subnets that keep one operator's relays apart. Turn it on only for rehearsals and tests.
 @click.option("--testing", is_flag=True, help="Allow private addresses, and shorten waits to seconds.")
+@click.option(
+    "--replaces",
+    type=click.Path(dir_okay=False, path_type=Path),
+    metavar="FILE",
+    help="The network's present file. Without it, the new file founds a network.",
+)
 @common
-def create(common: CommonOptions, members: tuple[str, ...], testing: bool) -> None:
+def create(common: CommonOptions, members: tuple[str, ...], testing: bool, replaces: Path | None) -> None:
     """Print a network file, which every member, volunteer and reader needs a copy of."""
+    previous = load_network_file(common.home, replaces) if replaces else None
     try:
-        text = Network.create(members, testing).to_toml()
+        text = Network.create(members, testing).replacing(previous).to_toml()
     except ValueError as error:
         raise click.BadParameter(str(error), param_hint="'--directory'") from None
     if common.json:

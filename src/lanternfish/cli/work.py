@@ -18,6 +18,7 @@ from lanternfish.cli.options import CommonOptions
 from lanternfish.cli.output import print_notice
 from lanternfish.cli.process import NodeProcess, error_for_early_stop, note_signal
 from lanternfish.daemon.remote import DaemonClient
+from lanternfish.directory import Network
 from lanternfish.host import Event as Report
 from lanternfish.host import no_op_callback
 from lanternfish.runtime import Refused
@@ -73,7 +74,7 @@ def ensure_daemon_uses_same_network(common: CommonOptions, daemon: DaemonClient,
         from lanternfish.archive.invitation import Invitation
 
         daemon.change("join", text=str(Invitation.create("", common.require_network(), {})))
-    elif common.network_file and common.require_network().to_toml() != its_network:
+    elif common.network_file and common.require_network() != Network.parse(its_network):
         raise Refused("The daemon in this home is on another network. Use another home, with --home.")
 
 

@@ -4,13 +4,14 @@ A node trusts the authorities in its network file until a majority of them sign 
 successors. The header of such a consensus is called a handover. Handovers are sent with later consensuses, so
 old network files keep working.
 
-Consensuses are ordered by their handovers first, and then by a counter. Their serials are only dates, so a
-consensus that was signed under a wrong clock is superseded like any other.
+Consensuses are ordered by the set that signed them first, and then by a counter. A handover is therefore a
+consensus like any other until its successors have signed one, and publishing it late takes nobody back.
+Serials are only dates, so a consensus that was signed under a wrong clock is superseded like any other.
 """
 
 import hashlib
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from enum import IntEnum
 from functools import cached_property
 
@@ -199,6 +200,8 @@ class Consensus:
     records: EncodedRelayRecords = field(repr=False)
     # The signed headers that changed the set of authorities, oldest first, including this consensus's own.
     handovers: tuple[SignedHeader, ...] = ()
+    # Whether this is a handover that was accepted on the word of its successors, and not that of its signers.
+    is_introduction: bool = field(default=False, compare=False)
 
     @classmethod
     def empty(cls, network: Network) -> "Consensus":
@@ -226,11 +229,11 @@ class Consensus:
     def supersedes(self, held: "Consensus") -> bool:
         """Whether a node that holds the other consensus must replace it with this one.
 
-        A handover supersedes all else that its signers sign, before or after it, so it is never undone.
+        Whatever a set signs supersedes all that its predecessors sign, so a replacement is never undone.
         """
-        if self.next_signers != held.next_signers:
-            return any(signed.header.network == held.next_signers for signed in self.handovers)
-        return self.header.recency_key > held.header.recency_key
+        if held.serial and self.header.network != held.header.network:
+            return any(signed.header.network == held.header.network for signed in self.earlier_handovers)
+        return not held.serial or self.header.recency_key > held.header.recency_key
 
     def outlasts(self, other: "Consensus") -> bool:
         """Whether this consensus is dated hours after the other and all its predecessors.
@@ -239,7 +242,7 @@ class Consensus:
         authority and relay has lost its latest consensuses.
         """
         is_later = self.serial > other.header.furthest_serial + ABANDONED_AFTER_S
-        return is_later and self.next_signers == other.next_signers
+        return is_later and self.header.network == other.header.network
 
     def is_newer_for_user(self, held: "Consensus", unix_time: float) -> bool:
         """Like `supersedes`, but prefers the sequence that goes on, if the user's clock bears that out."""
@@ -253,6 +256,11 @@ class Consensus:
     def next_signers(self) -> Network:
         """The authorities that must sign the next consensus."""
         return self.header.successor or self.header.network
+
+    @property
+    def earlier_handovers(self) -> tuple[SignedHeader, ...]:
+        """The handovers that led to the set which signed this consensus."""
+        return self.handovers[:-1] if self.header.successor else self.handovers
 
     def is_of_network(self, named: Network) -> bool:
         """Whether a network file names any of the sets of authorities that have led to this consensus."""
@@ -278,6 +286,18 @@ class Consensus:
 
         The result may be older than this consensus.
         """
+        if self.header.successor and self._is_passed_over_in(read_signed_headers(Reader(document))):
+            trusted = self.next_signers if self.is_introduction else self.header.network
+            known = () if self.is_introduction else self.earlier_handovers
+            before = Consensus(Consensus.empty(trusted).signed, self.records, known)
+            return before._verify_next(document, takes_introduction=self.is_introduction)
+        return self._verify_next(document, takes_introduction=not self.serial)
+
+    def _is_passed_over_in(self, headers: list[SignedHeader]) -> bool:
+        """Whether this handover's signers went on without it, as they do if it was withheld from them."""
+        return any(one.header.network == self.header.network and one.header != self.header for one in headers)
+
+    def _verify_next(self, document: bytes, takes_introduction: bool) -> "Consensus":
         reader = Reader(document)
         *offered, signed = read_signed_headers(reader)
         trusted, handovers = self.next_signers, list[SignedHeader]()
@@ -291,7 +311,7 @@ class Consensus:
                 handovers.append(handover)
         # A node that joins with the new network file cannot check the old set, and takes the new set's word.
         is_introduction = (
-            not self.serial and signed.header.successor == trusted and signed.is_signed_by_successor
+            takes_introduction and signed.header.successor == trusted and signed.is_signed_by_successor
         )
         signed.verify_signatures(signed.header.network if is_introduction else trusted)
         if handovers and signed.header.recency_key[:2] <= handovers[-1].header.recency_key[:2]:
@@ -301,10 +321,9 @@ class Consensus:
         records = apply_records_diff(self.records if reader.uint(1) else (), reader)
         if digest_records(records) != signed.header.records_digest:
             raise Malformed("relay records do not match the digest in the signed header")
-        return (
-            self.build_successor(signed, records, tuple(handovers))
-            ._with_history(offered)
-            ._with_unnamed_history(offered)
+        verified = self.build_successor(signed, records, tuple(handovers))
+        return replace(
+            verified._with_history(offered)._with_unnamed_history(offered), is_introduction=is_introduction
         )
 
     def _with_history(self, offered: list[SignedHeader]) -> "Consensus":

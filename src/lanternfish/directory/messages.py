@@ -96,10 +96,10 @@ class ConsensusRequest:
         header = consensus.header
         if not consensus.serial or not self.serial:
             return bool(consensus.serial)
-        if not consensus.next_signers.digest.startswith(self.signers):
-            return any(
-                signed.header.network.digest.startswith(self.signers) for signed in consensus.handovers
-            )
+        if not consensus.next_signers.digest.startswith(self.signers) and any(
+            signed.header.network.digest.startswith(self.signers) for signed in consensus.earlier_handovers
+        ):
+            return True
         if self.digest == header.digest:
             return self.needs_all_handovers(consensus)
         may_outlast = header.serial > self.serial + ABANDONED_AFTER_S

@@ -3,9 +3,10 @@
 import hashlib
 import tomllib
 from collections.abc import Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from itertools import pairwise
+from typing import TypeGuard
 
 from lanternfish.crypto import KEY_SIZE
 from lanternfish.directory.addresses import (
@@ -23,6 +24,7 @@ from lanternfish.wire import Address, Malformed, Reader
 # require a new version.
 NETWORK_FILE_VERSION = 1
 MAX_AUTHORITIES = 9
+MAX_EARLIER_SETS = 32  # A network file names this many earlier sets of authorities, and forgets the oldest.
 
 
 @dataclass(frozen=True, slots=True)
@@ -71,6 +73,9 @@ class Network:
     # The authorities, sorted by signing key regardless of their order in the file.
     authorities: tuple[AuthorityInfo, ...]
     testing: bool = False
+    # The sets that these authorities have replaced, latest first. There are none if the network is new, and
+    # the value is None if the file does not say. Only a network file carries this, and nobody signs it.
+    earlier: "tuple[Network, ...] | None" = field(default=None, compare=False)
 
     @classmethod
     def create(cls, authorities: Iterable[str], testing: bool = False) -> "Network":
@@ -99,11 +104,30 @@ class Network:
         if version > NETWORK_FILE_VERSION:
             raise ValueError("this network file was made by a newer Lanternfish: upgrade to use it")
         authorities, testing = table.get("directories"), table.get("testing", False)
-        if not isinstance(authorities, list) or not all(isinstance(entry, str) for entry in authorities):
+        if not _is_list_of_text(authorities):
             raise ValueError("not a network file (it lists no directories): make one with `network create`")
         if not isinstance(testing, bool):
             raise ValueError("`testing` in the network file must be true or false")
-        return cls.create(authorities, testing)
+        network, earlier = cls.create(authorities, testing), table.get("replaces")
+        if earlier is None:
+            return network
+        if not isinstance(earlier, list) or not all(map(_is_list_of_text, earlier)):
+            raise ValueError("`replaces` in the network file must be a list of lists of directories")
+        return replace(network, earlier=tuple(cls.create(each, testing) for each in earlier))
+
+    def replacing(self, previous: "Network | None") -> "Network":
+        """Returns this set as the successor of `previous`, or as the founders of a new network."""
+        if previous is None:
+            return replace(self, earlier=())
+        earlier = (replace(previous, earlier=None), *(previous.earlier or ()))
+        if self in earlier:
+            raise ValueError("the network has had these directories already: change a key or a port")
+        if not can_succeed(self, previous):
+            raise ValueError(
+                "the remaining directories must be a majority of both files, which must both be for"
+                " --testing or neither: change or add one directory at a time"
+            )
+        return replace(self, earlier=earlier[:MAX_EARLIER_SETS])
 
     def to_toml(self) -> str:
         lines = [
@@ -114,6 +138,13 @@ class Network:
             *(f'    "{authority}",' for authority in self.authorities),
             "]",
         ]
+        if self.earlier == ():
+            lines += ["# This network is new.", "replaces = []"]
+        elif self.earlier:
+            lines += ["# The network's earlier sets of directories, latest first.", "replaces = ["]
+            for each in self.earlier:
+                lines += ["    [", *(f'        "{authority}",' for authority in each.authorities), "    ],"]
+            lines += ["]"]
         return "\n".join(lines) + "\n"
 
     @classmethod
@@ -143,9 +174,22 @@ class Network:
 
 
 def is_same_network(one: Network, other: Network) -> bool:
-    """Whether two files name one network, as they do before and after the replacement of a directory.
+    """Whether two files name one network, as they do before and after the replacement of directories."""
+    return any(
+        can_succeed(ours, theirs)
+        for ours in (one, *(one.earlier or ()))
+        for theirs in (other, *(other.earlier or ()))
+    )
+
+
+def can_succeed(new: Network, old: Network) -> bool:
+    """Whether enough authorities remain to be a majority of both sets.
 
     A directory is known by its keys, because it may move, or add an IPv6 address.
     """
-    shared = sum(other.authority_index(member.key) is not None for member in one.authorities)
-    return one.testing == other.testing and shared >= max(one.majority_size, other.majority_size)
+    shared = sum(old.authority_index(member.key) is not None for member in new.authorities)
+    return new.testing == old.testing and shared >= max(new.majority_size, old.majority_size)
+
+
+def _is_list_of_text(value: object) -> TypeGuard[list[str]]:
+    return isinstance(value, list) and all(isinstance(entry, str) for entry in value)

@@ -68,9 +68,10 @@ def remember_network(home: Home, network: Network, *, repair: bool = False) -> b
     A user's damaged file may have named another network, so it is replaced only if `repair` is set. The
     daemon sets it, because the daemon has been told to take the home's shares to `network` in any case.
     """
-    if (own := remembered_network(home)) == network:
+    own = remembered_network(home)
+    if own and own == network and network.earlier in (None, own.earlier):
         return True
-    is_kept = own or (not repair and (home.path / NETWORK_FILE_NAME).exists())
+    is_kept = own != network and (own or (not repair and (home.path / NETWORK_FILE_NAME).exists()))
     if is_kept and home.has_had_a_user() and not (own and adds_addresses(home, own, network)):
         return False
     home.write_file_atomically(NETWORK_FILE_NAME, network.to_toml())

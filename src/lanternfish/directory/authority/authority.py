@@ -2,7 +2,9 @@
 
 To replace an authority, the operators restart the other authorities with a new network file. Each authority
 remembers the network file that it first ran with, so that it can still verify its old consensuses, and votes
-for the new file until a majority has done so.
+for the new file until a majority has done so. The new authority starts from the set that the file replaces,
+so it needs nobody's cooperation to verify the handover. One that has lost its disk does not, because a
+retired key would then count again.
 """
 
 from typing import Any
@@ -13,8 +15,9 @@ from lanternfish.directory.authority.reachability import ReachabilityTester
 from lanternfish.directory.authority.voting import Voting
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.client.sources import AddressAndKey
-from lanternfish.directory.keys import AuthoritySecret
-from lanternfish.directory.network import AuthorityInfo, Network
+from lanternfish.directory.consensus import Consensus
+from lanternfish.directory.keys import SAVED_SINCE_KEYGEN_KEY, AuthoritySecret
+from lanternfish.directory.network import AuthorityInfo, Network, can_succeed
 from lanternfish.directory.relay.cache import DirectoryCache
 from lanternfish.directory.versions import UpgradeAdvice
 from lanternfish.host import SAVED_CONSENSUS_KEY, Host
@@ -22,6 +25,12 @@ from lanternfish.link import Links
 from lanternfish.wire import Address, Malformed, Reader
 
 SAVED_FIRST_NETWORK_KEY = "first-network"
+
+UNNAMED_REPLACEMENT_MESSAGE = (
+    "This directory's network file says that the network is new, but it changes the directories of one that"
+    " has lists. A dishonest directory could use that to mislead the new one. Make the file again with"
+    " `network create --replaces`, and start the new directory with that."
+)
 
 
 class Authority:
@@ -41,6 +50,7 @@ class Authority:
         self._configured_network = network
         self._reported_refusal: str | None = None
         self._key = secret.public
+        self._is_home_new = bool(host.load_saved_value(SAVED_SINCE_KEYGEN_KEY))
         self.directory_client = DirectoryClient(
             host, links, self._load_first_network(host), now, caches=None, authorities=self._other_authorities
         )
@@ -54,6 +64,9 @@ class Authority:
             now,
             colleagues=self._other_authorities,
             relays=self.reachability.reachable_relays,
+            first_knock_at=lambda: self.reachability.first_knock_at,
+            is_home_new=self._is_home_new,
+            is_network_new=network.earlier == (),
         )
         self.voting = Voting(
             host,
@@ -70,9 +83,15 @@ class Authority:
         self.gossip.on_heard = self.reachability.note_inbound_traffic
         self.directory_client.on_consensus.append(lambda consensus, now: self._report_refusal())
         self._report_refusal()
+        self.directory_client.on_unusable_document.append(self._start_from_own_set)
+        if network.earlier == () and self._successor():
+            host.report("warning", message=UNNAMED_REPLACEMENT_MESSAGE)
 
     def status(self, now: float) -> dict[str, Any]:
-        return self.directory_client.status(now) | self.reachability.status(now) | self.voting.status(now)
+        client = self.directory_client
+        in_office = client.current is not None and client.network.authority_index(self._key) is not None
+        own = self.reachability.status(now) | self.voting.status(now)
+        return client.status(now) | own | {"in_office": in_office}
 
     def _load_first_network(self, host: Host) -> Network:
         reader = Reader(host.load_saved_value(SAVED_FIRST_NETWORK_KEY) or b"")
@@ -85,9 +104,17 @@ class Authority:
             not host.load_saved_value(SAVED_CONSENSUS_KEY)
             or first.testing != self._configured_network.testing
         ):
-            first = self._configured_network
+            earlier = self._configured_network.earlier
+            first = earlier[0] if earlier and self._is_home_new else self._configured_network
         host.save_value(SAVED_FIRST_NETWORK_KEY, first.encode())
         return first
+
+    def _start_from_own_set(self, document: bytes) -> None:
+        """Takes a first consensus from the file's own set too, in case it names the wrong earlier one."""
+        if not self.directory_client.consensus.serial:
+            consensus = Consensus.empty(self._configured_network).parse_and_verify_next(document)
+            self._host.save_value(SAVED_FIRST_NETWORK_KEY, self._configured_network.encode())
+            self.directory_client.adopt_consensus(consensus, self._host.now)
 
     def _successor(self) -> Network | None:
         is_current = self._configured_network == self.directory_client.network
@@ -104,7 +131,7 @@ class Authority:
                 " undone, so the directory goes on with the current set. To bring a directory back, give it a"
                 " new key or port, and make a new file."
             )
-        if not _can_succeed(self._configured_network, consensus.next_signers):
+        if not can_succeed(self._configured_network, consensus.next_signers):
             return (
                 "This directory's network file changes too many directories at once, so the directory goes on"
                 " with the current set. Change one at a time. To found another network, use a new home and a"
@@ -129,12 +156,3 @@ class Authority:
         """
         seat = self._configured_network.authority_index(member.key) if self._successor() else None
         return member.address if seat is None else self._configured_network.authorities[seat].address
-
-
-def _can_succeed(new: Network, old: Network) -> bool:
-    """Whether enough authorities remain to be a majority of both the old and the new network.
-
-    That is required because new authorities do not have the old consensuses.
-    """
-    staying = sum(old.authority_index(member.key) is not None for member in new.authorities)
-    return new.testing == old.testing and staying >= max(new.majority_size, old.majority_size)

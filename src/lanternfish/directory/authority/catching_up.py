@@ -15,7 +15,6 @@ from collections.abc import Callable, Iterator
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.client.sources import AddressAndKey
 from lanternfish.directory.consensus import SignedHeader, read_signed_headers
-from lanternfish.directory.keys import SAVED_SINCE_KEYGEN_KEY
 from lanternfish.directory.messages import NO_DOCUMENT_ID, ConsensusPart, ConsensusRequest, MessageType
 from lanternfish.directory.network import AuthorityInfo
 from lanternfish.directory.relays import MIN_RELAYS_FOR_PUBLIC_SEEDERS
@@ -36,7 +35,7 @@ MAX_UNANSWERED_POLLS = 64  # When more sources than this have not answered, the 
 FOUNDING_TIMEOUT_PERIODS = 12
 # An empty authority first waits this long for the relays of an existing network to miss its probes and knock.
 FOUNDING_DELAY_PERIODS = 0.5
-# On a testing network that is too short for them, so one that has lost its state waits at least this long.
+# One that has lost its state counts that time from the first knock, and waits at least this long.
 FOUNDING_DELAY_AFTER_WIPE_S = 21.0
 
 
@@ -52,7 +51,11 @@ class CatchUp:
         *,
         colleagues: Callable[[], list[AddressAndKey]],
         relays: Callable[[], list[AddressAndKey]],
+        first_knock_at: Callable[[], float],
+        is_home_new: bool,
+        is_network_new: bool,
     ) -> None:
+        """`is_network_new` is the network file's word, which counts only in a home that has lost nothing."""
         self._host = host
         self._links = links
         self._directory_client = directory_client
@@ -61,9 +64,10 @@ class CatchUp:
         self._periods = directory_client.periods
         self._lifetime = ANSWER_LIFETIME_PROBES * self._periods.probe
         self._unanswered: dict[Link, AddressAndKey] = {}
-        self._found_at = now + FOUNDING_DELAY_PERIODS * self._periods.consensus
-        if not host.load_saved_value(SAVED_SINCE_KEYGEN_KEY):
-            self._found_at = max(self._found_at, now + FOUNDING_DELAY_AFTER_WIPE_S)
+        delay = FOUNDING_DELAY_PERIODS * self._periods.consensus
+        self._found_at: Callable[[], float] = lambda: (
+            now + delay if is_home_new else first_knock_at() + max(delay, FOUNDING_DELAY_AFTER_WIPE_S)
+        )
         self._found_without_all_at = now + FOUNDING_TIMEOUT_PERIODS * self._periods.consensus
         # One of this network's authorities that has signed a list as a member of another set.
         self._earlier_signer: AuthorityInfo | None = None
@@ -72,7 +76,8 @@ class CatchUp:
         self._timer = host.timer(self._poll, now)
         directory_client.rounds.catches_up_in_one_round = False
         directory_client.rounds.on_part.append(self._on_part)
-        directory_client.on_unusable_document.append(self._on_unusable_document)
+        if not (is_home_new and is_network_new):
+            directory_client.on_unusable_document.append(self._on_unusable_document)
 
     def _start_again(self, now: float) -> None:
         self._is_up_to_date = False
@@ -110,18 +115,20 @@ class CatchUp:
         if self._earlier_signer and not self._directory_client.consensus.serial:
             return (
                 "this network already has a list, signed by an earlier set of directories, which must hand"
-                " over to this set. If this directory goes on waiting, start"
-                " it with the earlier network file until `status` shows relays, and then with this one. If"
-                f" the network is new, make a file without directory {self._earlier_signer.key.as_text[:12]},"
-                " which signed that list"
+                " over to this set. If this directory goes on waiting, start it with the earlier network file"
+                " until `status` shows relays, and then with this one. A directory that is not in that file"
+                " needs one that was made with `network create --replaces`. If the network is new, make a"
+                f" file without directory {self._earlier_signer.key.as_text[:12]}, which signed that list"
             )
+        if self._found_at() == math.inf and not self._directory_client.consensus.serial:
+            return "this directory has only its key, and signs no list until a relay has knocked: start one"
         return (
             "too few directories and relays are answering to show that this directory is up to date;"
             " everybody keeps using the last list"
         )
 
     def _may_found(self, now: float) -> bool:
-        if now < self._found_at or self._earlier_signer or not self._is_confirmed(now):
+        if now < self._found_at() or self._earlier_signer or not self._is_confirmed(now):
             return False
         return self._all_confirm(now) or now >= self._found_without_all_at
 

@@ -122,6 +122,7 @@ class ReachabilityTester:
         bandwidth: float,
         now: float,
     ) -> None:
+        self.first_knock_at = math.inf
         self._heard_at = -math.inf
         self._answer_rate = 1.0
         self._host = host
@@ -252,6 +253,7 @@ class ReachabilityTester:
 
     def _on_knock(self, link: Link, reader: Reader, now: float) -> None:
         key, address = reader.take(KEY_SIZE), read_any_address(reader)
+        self.first_knock_at = min(self.first_knock_at, now)
         self.note_inbound_traffic(now)
         ruling = LISTING_RULINGS_BY_CODE.index(self._rule_on_request(key, address, link, now))
         addresses = encode_any_address(address) + encode_any_address(link.address)
