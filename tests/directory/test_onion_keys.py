@@ -81,6 +81,35 @@ def test_a_relay_seized_ten_days_later_opens_no_recorded_create(rotating, monkey
     assert opens(scene.relays[0], recorded) is not rotating
 
 
+@pytest.mark.parametrize("days_at_a_time", [1, 10])
+def test_a_relay_that_is_no_longer_listed_erases_its_keys_as_soon(days_at_a_time):
+    scene = Scene()
+    relay, recorded = scene.relays[0], scene.begin(scene.path).circuit._handshake.create
+    relay.node.publisher.request_delisting(scene.sim.now)
+    scene.sim.run_until(lambda: not listing(relay, relay), 120)
+    assert opens(relay, recorded)
+    for _ in range(10 // days_at_a_time):
+        scene.wait(days_at_a_time * DAY)
+        scene.sim.run(60)  # Nobody tells an unlisted relay of a new list.
+    assert not opens(relay, recorded)
+
+
+def test_an_authority_that_holds_back_the_next_key_does_not_keep_the_old_one_alive():
+    scene = Scene()
+    relay, recorded = scene.relays[0], scene.begin(scene.path).circuit._handshake.create
+    federation, listed = scene.federation, scene.path[0]
+    federation.c.kill()
+    records = directory_client(federation.b).consensus.records
+    federation.b.node.authority.voting._opinion = lambda now: records
+    scene.wait(ONION_KEY_LIFETIME_RANGE_S[1])
+    assert opens(relay, recorded)
+    scene.wait(OLD_KEY_GRACE_S)
+    assert scene.path[0].onion_key == listed.onion_key and not opens(relay, recorded)
+    federation.c.restart()
+    federation.periods(10)
+    assert scene.builds(scene.path)
+
+
 def test_an_older_list_builds_circuits_through_the_overlap_and_through_restarts():
     scene = Scene()
     old = scene.path

@@ -3,7 +3,8 @@
 Once a key is erased, recorded CREATE cells that used it can no longer be decrypted.
 
 Time is taken from the consensus, not from the relay's clock. While the authorities are down and users cannot
-learn of a new key, the listed key therefore stays valid.
+learn of a new key, the listed key therefore stays valid. While lists are signed, nothing that they say or
+leave out prolongs a key's life.
 """
 
 from collections.abc import Callable, Iterator
@@ -21,7 +22,7 @@ ONION_KEY_LIFETIME_RANGE_S = (
     5 * DAY,
     9 * DAY,
 )
-# The previous onion key stays valid for this long after the new key is listed, for users who have an older
+# The previous onion key stays valid for this long after the new key is made, for users who have an older
 # consensus.
 OLD_KEY_GRACE_S = DAY
 
@@ -36,8 +37,8 @@ class OnionKeys:
         self._identity = identity
         self._id = relay_id(identity.public)
         saved = host.load_saved_value(SAVED_ONION_KEYS_KEY) or b""
-        # The serial of the first consensus that listed the newest key, or 0 if none has yet.
-        self._listed_at = int.from_bytes(saved[:8])
+        # The serial at which the newest key's term began, or 0 if no consensus has come since it was made.
+        self._began_at = int.from_bytes(saved[:8])
         self._expires_at = int.from_bytes(saved[8:16])
         # The relay's valid onion keys, newest last.
         self._keys = [PrivateKey(secret) for secret in split_into_parts(saved[16:], KEY_SIZE)]
@@ -68,25 +69,32 @@ class OnionKeys:
         return relay.onion_key if relay else self._identity.public
 
     def _follow_the_list(self, serial: int) -> None:
-        if self._listed_key() != self.newest:
-            return
         # The key's term starts again if it was dated by authorities whose clocks were ahead.
-        if not self._listed_at or serial < self._listed_at:
-            self._listed_at = serial
-            self._expires_at = serial + self._host.random.randint(*ONION_KEY_LIFETIME_RANGE_S)
-            self._save()
-        if len(self._keys) > 1 and serial >= self._listed_at + OLD_KEY_GRACE_S:
-            del self._keys[0]
+        if not self._began_at or serial < self._began_at:
+            self._begin_term(serial)
+        if len(self._keys) > 1 and serial >= self._began_at + OLD_KEY_GRACE_S:
+            del self._keys[:-1]
             self._save()
         if serial >= self._expires_at:
+            # Nobody needs a key that the list does not name, so its grace does not wait for this list.
+            retired_at = serial if self._listed_key() == self.newest else self._expires_at
+            if serial >= retired_at + OLD_KEY_GRACE_S:
+                self._keys.clear()
+                retired_at = serial
             self._rotate()
+            self._begin_term(retired_at)
+
+    def _begin_term(self, serial: int) -> None:
+        self._began_at = serial
+        self._expires_at = serial + self._host.random.randint(*ONION_KEY_LIFETIME_RANGE_S)
+        self._save()
 
     def _rotate(self) -> None:
         self._keys.append(PrivateKey.generate(self._host.random))
-        self._listed_at = self._expires_at = 0
+        self._began_at = self._expires_at = 0
         self._save()
         self.on_change()
 
     def _save(self) -> None:
-        times = self._listed_at.to_bytes(8) + self._expires_at.to_bytes(8)
+        times = self._began_at.to_bytes(8) + self._expires_at.to_bytes(8)
         self._host.save_value(SAVED_ONION_KEYS_KEY, times + b"".join(key.secret for key in self._keys))
