@@ -8,23 +8,18 @@ than a 10 Mbit/s relay's whole uplink.
 
 **Cause.** Each source had its own allowance outside the lists' tenth of the uplink, and nothing limited their sum.
 
-**Fix.** The sources of one subnet together get 128 parts, and one more a second. Further updates wait in the queue. A
-limit for all subnets together was not added, because any stranger could watch it, and would again see when somebody
-else polled.
+**Fix.** A request for an update of up to 16 parts is answered with one part, from the source's own allowance alone, and a user sends one
+request for each part. The answers then cost a stranger as much as they cost the relay, like pings, so no shared limit is needed.
 
-Strangers in a user's subnet could watch that subnet's limit too: they got 125 answers instead of 128 if the user had
-polled. A source therefore first spends its own savings, which grow by one part every 40 seconds from its first poll, up
-to 16. A flood cannot push a source out of the table of savers. What savings do not cover still shows, above all a
-source's first poll, and every poll of a source that arrives while 4,704 others fill that table. That is open, because
-parts given to unknown sources without any shared limit are the bug itself.
+**Test.** `test_the_sources_of_one_provider_cannot_take_the_uplink_with_routine_updates`, `test_strangers_in_a_users_subnet_cannot_see_it_poll`,
+`test_a_users_first_poll_is_answered_whole_without_the_queue` and the test after it, in `tests/directory/test_cache.py`.
 
-**Test.** `test_the_sources_of_one_provider_cannot_take_the_uplink_with_routine_updates` in
-`tests/directory/test_cache.py`, and `test_strangers_in_a_users_subnet_cannot_see_it_poll`, whose case of a first poll is
-a strict expected failure.
+**Cost.** An update of two to four parts takes one more round trip, and one more cell upwards for each part. A node of 0.2.0 asks for several
+parts at once, and so waits half a second and a round trip for each further one. Longer differences pass through the queue, as whole lists do.
 
-**Cost.** All savings together add at most 118 parts a second, or 12% of a 10 Mbit/s uplink, and their table under 1 MiB. The
-sum still grows with the number of an attacker's subnets, by at most one part a second for each.
+**An earlier fix.** The sources of one subnet shared an allowance of 128 parts. Strangers there could watch it: they got 125 answers instead of 128
+if the user had polled. Each source then saved up parts of its own, which did not cover its first poll.
 
-**Failed attempts.** A source was given four saved parts at its first poll. One provider's sources then took 47% of the uplink instead of
+**Failed attempts.** Under that fix, a source was given four saved parts at its first poll. One provider's sources then took 47% of the uplink instead of
 under 11.5%, and a first poll still showed once strangers had filled the table. When a full table also gave up its oldest entry, the first poll
 was hidden, but those sources took 40% of the uplink for as long as they went on, where 22% is allowed. Neither was kept.

@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from random import Random
+from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
@@ -15,6 +16,7 @@ from lab.rigs.directory import (
     fake_relay,
     network_of,
 )
+from lanternfish.directory.client.request import DirectoryRequest
 from lanternfish.directory.consensus import Consensus
 from lanternfish.directory.messages import (
     NO_DOCUMENT_ID,
@@ -78,7 +80,8 @@ class Mirror:
         self.ask(asker, *request, parts=[0])
         self.run(1)
         first = asker.parts[0]
-        self.ask(asker, *request, first.name, range(1, first.count))
+        for number in range(1, first.count):
+            self.ask(asker, *request, first.name, [number])
         self.run(1)
         return held.parse_and_verify_next(b"".join(part.data for part in asker.parts)), first.count
 
@@ -220,16 +223,7 @@ def test_the_sources_of_one_provider_cannot_take_the_uplink_with_routine_updates
     assert 0.09 < sent / 20 / CELLS_PER_S < 0.115
 
 
-@pytest.mark.parametrize(
-    "has_polled_before",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has saved nothing yet"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_polled_before", [True, False])
 def test_strangers_in_a_users_subnet_cannot_see_it_poll(has_polled_before):
     def watch(user_polls):
         mirror, user, filler = Mirror(), Asker("30.1.9.9"), Asker("30.0.0.1")
@@ -253,7 +247,7 @@ def test_strangers_in_a_users_subnet_cannot_see_it_poll(has_polled_before):
     assert watch(True) == watch(False)
 
 
-def test_what_the_sources_of_one_provider_save_up_comes_to_a_small_part_of_the_uplink():
+def test_repeated_updates_for_the_sources_of_one_provider_come_to_a_small_part_of_the_uplink():
     mirror = Mirror()
     old, askers = mirror.lists[0], [Asker(f"2600:1:{number:x}::1") for number in range(6000)]
     mirror.ask(scout := Asker("30.0.0.1"), old.serial, old.header.digest, parts=[0])
@@ -261,3 +255,31 @@ def test_what_the_sources_of_one_provider_save_up_comes_to_a_small_part_of_the_u
         mirror.ask(asker, old.serial, old.header.digest, scout.parts[0].name, range(4))
         mirror.run(0.01)
     assert sum(len(asker.parts) for asker in askers) / 180 / CELLS_PER_S < 0.1 + 0.12
+
+
+@pytest.mark.parametrize("lists_behind", [0, 1, 10, 20])
+def test_a_users_first_poll_is_answered_whole_without_the_queue(lists_behind):
+    mirror, user, asks = Mirror(), Asker("30.1.9.9"), []
+    link = SimpleNamespace(is_open=True, rtt=0.1, send_message=lambda kind, body, now: asks.append(body))
+    held, links = mirror.lists[-1 - lists_behind], SimpleNamespace(connect=lambda *_, **__: link)
+    request, document = DirectoryRequest(links, user.address, b"", held, low_retry=False), None
+    with patch.object(part_queue.PartQueue, "_line_up", side_effect=AssertionError):
+        for _ in range(2):
+            if request.due <= 0:
+                request.request_missing_parts(0)
+            while asks:
+                mirror.links.message_handlers[MessageType.ASK](user, asks.pop(0), 0)
+                if user.parts[-1].count:
+                    document = request.receive(user.parts[-1], 0)
+    assert len(user.parts) == max(1, user.parts[0].count)
+    assert not lists_behind or held.parse_and_verify_next(document).header == mirror.lists[-1].header
+
+
+def test_updates_outside_the_queue_cost_the_asker_as_much_as_the_relay():
+    mirror = Mirror()
+    old, askers = mirror.lists[-20], [Asker(f"2600:{number:x}::1") for number in range(1, 500)]
+    mirror.ask(scout := Asker("30.0.0.1"), old.serial, old.header.digest, parts=[0])
+    for asker in askers:
+        mirror.ask(asker, old.serial, old.header.digest, scout.parts[0].name, range(16))
+    mirror.run(10)
+    assert scout.parts[0].count > 1 and all(len(asker.parts) == 1 for asker in askers)

@@ -17,6 +17,8 @@ MAX_PARTS_PER_REQUEST = 32
 # A first request asks for this many parts. That covers a hundred relays, and is cheap enough to request from
 # every authority at once.
 INITIAL_REQUEST_PARTS = 4
+# A difference of up to this many parts is requested one part at a time, which a relay answers at once.
+MAX_ROUTINE_UPDATE_PARTS = 16
 DOCUMENT_ID_SIZE = 8
 NO_DOCUMENT_ID = bytes(DOCUMENT_ID_SIZE)
 NETWORK_ID_SIZE = 8

@@ -2,6 +2,7 @@
 
 The parts in flight are limited by a window that doubles every round trip, like TCP's slow start. Each ASK
 message is triggered by arriving parts, so a cache never has more than one or two ASKs to answer at once.
+A routine update is the exception: each of its few parts has an ASK of its own.
 """
 
 from itertools import islice
@@ -10,6 +11,7 @@ from lanternfish.directory.consensus import Consensus
 from lanternfish.directory.messages import (
     INITIAL_REQUEST_PARTS,
     MAX_PARTS_PER_REQUEST,
+    MAX_ROUTINE_UPDATE_PARTS,
     NO_DOCUMENT_ID,
     ConsensusPart,
     ConsensusRequest,
@@ -54,7 +56,7 @@ class DirectoryRequest:
         """Asks for something newer than `held`. The source's earlier silence still counts against it."""
         self._held = held
         self._name = NO_DOCUMENT_ID
-        self._count = INITIAL_REQUEST_PARTS
+        self._count = 1 if held.serial else INITIAL_REQUEST_PARTS
         self._parts: dict[int, bytes] = {}
         # The numbers of the outstanding parts, in the order in which they were requested.
         self._in_flight: list[int] = []
@@ -93,16 +95,17 @@ class DirectoryRequest:
             # The request for the last missing parts is sent twice, because only a timeout could reveal its
             # loss.
             copies = 2
-        ask = ConsensusRequest.from_holder(
-            self._held, self._name, tuple(missing), self.wants_history
-        ).encode()
+        groups = [tuple(missing)]
+        if self._held.serial and self._count <= MAX_ROUTINE_UPDATE_PARTS:
+            groups, copies = [(number,) for number in missing], 1
         previous = self.link
         self.link = self._links.connect(self.address, self.key, now, low_retry=self._low_retry)
         # While the same link is still opening, the previous request is still queued on it, so no new request
         # is sent.
         if self.link.is_open or self.link is not previous:
-            for _ in range(copies):
-                self.link.send_message(MessageType.ASK, ask, now)
+            for parts in groups * copies:
+                ask = ConsensusRequest.from_holder(self._held, self._name, parts, self.wants_history)
+                self.link.send_message(MessageType.ASK, ask.encode(), now)
         self._in_flight += missing
         self._schedule_next_ask(now)
 

@@ -14,6 +14,7 @@ from lanternfish.directory.messages import (
     DOCUMENT_ID_SIZE,
     INITIAL_REQUEST_PARTS,
     MAX_PARTS_PER_REQUEST,
+    MAX_ROUTINE_UPDATE_PARTS,
     NO_DOCUMENT_ID,
     ConsensusPart,
     ConsensusRequest,
@@ -123,7 +124,8 @@ class DirectoryCache:
             numbers = numbers[-1:]
         count = len(parts)
         answer = (ConsensusPart(echo, serial, name, count, n, parts[n]) for n in numbers if n < count)
-        self._send(link, answer, now, is_update=self._base_of(ask) is not None)
+        is_update = self._base_of(ask) is not None and count <= MAX_ROUTINE_UPDATE_PARTS
+        self._send(link, answer, now, is_update=is_update)
 
     def _send(self, link: Link, parts: Iterable[ConsensusPart], now: float, *, is_update: bool) -> None:
         if not self._sheds_load:

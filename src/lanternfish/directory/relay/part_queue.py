@@ -10,7 +10,12 @@ more than an honest user needs all share one. A lasting flood therefore comes do
 from collections.abc import Iterable
 
 from lanternfish.directory.client.request import MAX_WINDOW_PARTS
-from lanternfish.directory.messages import MAX_PARTS_PER_REQUEST, ConsensusPart, MessageType
+from lanternfish.directory.messages import (
+    MAX_PARTS_PER_REQUEST,
+    MAX_ROUTINE_UPDATE_PARTS,
+    ConsensusPart,
+    MessageType,
+)
 from lanternfish.directory.periods import HOUR
 from lanternfish.host import Host, TokenBucket, budget
 from lanternfish.link import CELL_WIRE_BYTES, AllowancePerSource, Link, Links, Source, subnet_of
@@ -21,16 +26,11 @@ LIST_UPLINK_FRACTION = 0.1  # The most of a relay's uplink that the queue may us
 MAX_WAITING_PARTS = 512
 MAX_PART_WAIT_S = 5.0  # A part that has waited this long is dropped, since its asker has given up on it.
 
-# Each source gets this much of its routine updates without queueing. A stranger who keeps the queue full
-# could otherwise hold them up, and would see from the gaps in its own answers when somebody else had polled.
-UNQUEUED_UPDATE_PARTS, UNQUEUED_UPDATE_PARTS_PER_S = 16, 0.1
-# All the sources of one subnet together get this much, so that their number cannot multiply it at will.
-SUBNET_UPDATE_PARTS, SUBNET_UPDATE_PARTS_PER_S = 128, 1.0
+# This many of a source's requests for routine updates are answered at once, with one part each. No limit on
+# them is shared, because others could watch it, and see when somebody polled. None is needed, since each
+# answer costs the asker as much as it costs the relay.
+UNQUEUED_UPDATE_PARTS, UNQUEUED_UPDATE_PARTS_PER_S = MAX_ROUTINE_UPDATE_PARTS, 0.1
 MAX_UPDATING_SOURCES = budget.INCOMING_LINKS.max_entries  # Beyond this, the longest silent is forgotten.
-# Others in a subnet can watch its allowance, so a source first uses the parts that it has saved up since it
-# began to poll here. A full table of savers takes a new one only in place of one that has long been silent.
-SECONDS_PER_SAVED_PART = 40.0
-FORGET_SAVER_AFTER_S = 2 * HOUR
 
 # Beyond this allowance, which is about forty whole lists, a source gets one part for each request. A trickle
 # of requests could otherwise use up a relay's monthly quota.
@@ -60,20 +60,16 @@ class PartQueue:
         self._unqueued = AllowancePerSource(
             UNQUEUED_UPDATE_PARTS, UNQUEUED_UPDATE_PARTS_PER_S, MAX_UPDATING_SOURCES
         )
-        self._unqueued_in_subnet = AllowancePerSource(
-            SUBNET_UPDATE_PARTS, SUBNET_UPDATE_PARTS_PER_S, MAX_UPDATING_SOURCES
-        )
-        self._saving_since: dict[Source, float] = {}  # The source that asked longest ago is first.
         self._amplified = AllowancePerSource(AMPLIFIED_PARTS, AMPLIFIED_PARTS_PER_S, MAX_WAITING_PARTS)
         self._timer = host.timer(self._send_due_parts)
 
     def push(self, link: Link, parts: Iterable[ConsensusPart], now: float, *, is_update: bool) -> None:
-        """Takes the answer to one request. An update is a diff, or the word that there is nothing newer."""
+        """Takes the answer to one request. An update is a short diff, or the word that there is nothing newer."""
         for earlier, part in enumerate(parts):
             source = self._links.source_of(link)
-            if is_update and source not in self._waiting and self._may_skip_queue(source, now):
+            if is_update and not earlier and self._unqueued.try_take(source, now):
                 link.send_message(MessageType.PART, part.encode(), now)
-                continue
+                return
             is_full = len(self._waiting.get(source, ())) >= self._places_for(source, now)
             if is_full or (earlier and not self._amplified.try_take(source, now)):
                 self._host.drops["too many list requests"] += 1
@@ -82,22 +78,6 @@ class PartQueue:
                 self._line_up(source, {}, now)
             self._waiting[source].setdefault((link, part), now)
             self._send_due_parts(now)
-
-    def _may_skip_queue(self, source: Source, now: float) -> bool:
-        return self._unqueued.try_take(source, now) and (
-            self._take_saved_part(source, now) or self._unqueued_in_subnet.try_take(subnet_of(source), now)
-        )
-
-    def _take_saved_part(self, source: Source, now: float) -> bool:
-        savers = self._saving_since
-        since = max(savers.pop(source, now), now - UNQUEUED_UPDATE_PARTS * SECONDS_PER_SAVED_PART)
-        if len(savers) >= MAX_UPDATING_SOURCES:
-            if savers[oldest := next(iter(savers))] > now - FORGET_SAVER_AFTER_S:
-                return False
-            del savers[oldest]
-        has_part = now - since >= SECONDS_PER_SAVED_PART
-        savers[source] = since + has_part * SECONDS_PER_SAVED_PART
-        return has_part
 
     def _line_for(self, source: Source, now: float) -> Source:
         if source in self._line_of:
