@@ -33,7 +33,8 @@ from lanternfish.wire import NO_EXTENSIONS
 class Glutton:
     """Asks every authority for as much as it may, over eight links, without waiting to be served."""
 
-    def __init__(self, network, host, now):
+    def __init__(self, network, host, now, pause_s=0.1):
+        self._pause_s = pause_s
         self.host, self._network, self._tables = host, network, [Links(host) for _ in range(8)]
         self._ask = ConsensusRequest.from_holder(
             Consensus.empty(network), NO_DOCUMENT_ID, (0,) * MAX_PARTS_PER_REQUEST
@@ -50,7 +51,7 @@ class Glutton:
                 links.connect(member.address, member.key.link, now).send_message(
                     MessageType.ASK, self._ask, now
                 )
-        self._timer.set(now + 0.1)
+        self._timer.set(now + self._pause_s)
 
 
 def test_one_stranger_who_asks_without_end_shuts_no_newcomer_out():
@@ -63,6 +64,22 @@ def test_one_stranger_who_asks_without_end_shuts_no_newcomer_out():
     user, relay = federation.user(), federation.relay()
     sim.run_until(lambda: directory_client(user).current, 3)
     sim.run_until(lambda: listing(relay, federation.a), 15)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_twenty_strangers_who_ask_without_end_shut_no_newcomer_out(seed):
+    federation = Federation(seed)
+    for name in "abc":
+        federation.start(name, federation.network, bandwidth=10 * MBIT)
+    sim = federation.settled().sim
+    for number in range(20):
+        glutton = sim.machine(f"glutton{number}", up=5 * MBIT, down=50 * MBIT)
+        glutton.start(partial(Glutton, federation.network, pause_s=1))
+        sim.run(0.05)
+    sim.run(20)
+    for _ in range(5):
+        user = federation.user()
+        sim.run_until(lambda user=user: directory_client(user).current, 3)
 
 
 def rush(users, mbit, over_s, seed=1):

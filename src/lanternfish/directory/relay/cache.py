@@ -24,9 +24,14 @@ from lanternfish.directory.messages import (
     split_into_parts,
 )
 from lanternfish.directory.records import EncodedRelayRecords
-from lanternfish.directory.relay.part_queue import PartQueue
+from lanternfish.directory.relay.part_queue import (
+    MAX_UPDATING_SOURCES,
+    MODEST_PARTS,
+    MODEST_PARTS_PER_S,
+    PartQueue,
+)
 from lanternfish.host import Host, TokenBucket, budget, evict_oldest_entries
-from lanternfish.link import Link, Links
+from lanternfish.link import AllowancePerSource, Link, Links
 from lanternfish.wire import Reader
 
 # The cache keeps this many past consensuses to compute diffs from, and forgets the oldest. Consensuses share
@@ -46,6 +51,9 @@ DOCUMENT_BUILDS_PER_S, DOCUMENT_BUILD_BURST = 50, 8
 # BUSY costs about six. Both are well below a requester's timeout, so that requests are not repeated.
 REFUSE_LINKS_ABOVE_BACKLOG_S = 0.1
 BUSY_ABOVE_BACKLOG_S = 0.2
+# Those who have lately drawn more than an honest user needs are told BUSY above this lower limit, so they
+# cannot be what makes an authority refuse others. Subnets share no allowance, since strangers could watch it.
+HEAVY_ASKERS_BUSY_ABOVE_BACKLOG_S = 0.025
 MAX_CPU_LOAD = 0.9  # An authority also refuses new links while its processor load is above this fraction.
 
 
@@ -69,6 +77,7 @@ class DirectoryCache:
         self._names: dict[bytes | None, bytes] = {}
         self._builds = TokenBucket(DOCUMENT_BUILD_BURST)
         self._part_queue = PartQueue(host, links)
+        self._modest = AllowancePerSource(MODEST_PARTS, MODEST_PARTS_PER_S, MAX_UPDATING_SOURCES)
         self._queue_ends_at = self._began_at = 0.0
         self._keep(directory_client.consensus, 0)
         directory_client.on_consensus.append(self._keep)
@@ -111,7 +120,7 @@ class DirectoryCache:
         begins = len(parts) > INITIAL_REQUEST_PARTS and (
             ask.name != name or INITIAL_REQUEST_PARTS in ask.parts
         )
-        if begins and self._too_busy_for(link):
+        if self._too_busy_for(link, begins, now):
             self._host.drops["too busy for a whole list"] += 1
             link.send_message(MessageType.BUSY, bytes([self._estimate_wait(now)]), now)
             return
@@ -133,13 +142,18 @@ class DirectoryCache:
             return
         # An authority has no circuits to protect, so it gives its whole uplink to the consensus.
         for part in parts:
+            if part.count:
+                self._modest.try_take(self._links.source_of(link), now)
             link.send_message(MessageType.PART, part.encode(), now)
 
-    def _too_busy_for(self, asker: Link) -> bool:
-        is_authority = any(
-            asker.address == member.address for member in self._directory_client.network.authorities
-        )
-        return self._sheds_load and self._links.uplink.backlog_s > BUSY_ABOVE_BACKLOG_S and not is_authority
+    def _too_busy_for(self, asker: Link, begins_transfer: bool, now: float) -> bool:
+        members = self._directory_client.network.authorities
+        if not self._sheds_load or any(asker.address == member.address for member in members):
+            return False
+        source, backlog_s = self._links.source_of(asker), self._links.uplink.backlog_s
+        if self._modest.has_token(source, now):
+            return begins_transfer and backlog_s > BUSY_ABOVE_BACKLOG_S
+        return backlog_s > HEAVY_ASKERS_BUSY_ABOVE_BACKLOG_S
 
     def _estimate_wait(self, now: float) -> int:
         """Estimates the seconds until all refused clients can be served, from how often transfers begin."""
