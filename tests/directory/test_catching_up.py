@@ -318,7 +318,7 @@ def test_a_restored_authority_does_not_serve_on_the_word_of_a_restored_relay():
 
 
 @pytest.mark.parametrize(
-    "relays", [2, pytest.param(3, marks=open_bug("damaged_colleague_confirms_a_restored_directory"))]
+    "relays", [2, 3, pytest.param(4, marks=open_bug("damaged_colleague_confirms_a_restored_directory"))]
 )
 def test_a_restored_majority_waits_for_a_relay_that_was_not_restored_with_it(relays):
     federation = Federation(relays=6).settled()
