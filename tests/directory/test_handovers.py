@@ -4,6 +4,7 @@ from contextlib import suppress
 from dataclasses import replace
 from itertools import pairwise, product
 from operator import ne
+from random import Random
 from string import ascii_lowercase
 
 import pytest
@@ -20,9 +21,12 @@ from lab.rigs.directory import (
     run_to_second,
 )
 from lanternfish.directory.authority import succession
+from lanternfish.directory.client import DirectoryClient
 from lanternfish.directory.consensus import Consensus, SignatureSubject, SignedHeader
 from lanternfish.directory.messages import ConsensusPart, ConsensusRequest, MessageType, document_id
 from lanternfish.directory.periods import HOUR, MINUTE
+from lanternfish.host import Host
+from lanternfish.link import Links
 from lanternfish.wire import Malformed, Reader
 from tests.directory.test_attackers import serve
 
@@ -417,6 +421,16 @@ def test_authorities_that_lost_their_disks_learn_the_handover_again(d_hides_it):
     federation.b.kill()
     newcomer = federation.user()  # with the first network file
     sim.run_until(lambda: directory_client(newcomer).current, MINUTE)
+
+
+def test_earlier_handovers_are_learnt_from_a_source_that_is_a_list_behind():
+    successors, host = network_of("abd"), Host(Random(1), 0)
+    client = DirectoryClient(host, Links(host), successors, 0, caches=None)
+    handover = consensus_of(RELAYS, 10, by="ab", successor=successors)
+    for serial, after in (30, None), (20, handover):
+        listed = consensus_of(RELAYS, serial, by="ad", network=successors, after=after)
+        client.receive_document(listed.encode_document(), 0)
+    assert client.consensus.serial == 30 and client.consensus.handovers == handover.handovers
 
 
 def test_a_forged_history_is_not_kept():

@@ -326,6 +326,10 @@ class Consensus:
             verified._with_history(offered)._with_unnamed_history(offered), is_introduction=is_introduction
         )
 
+    def with_history_of(self, other: "Consensus") -> "Consensus":
+        """Adds the earliest handovers of another consensus, which may be older than this one."""
+        return self._with_unnamed_history(list(other.handovers))
+
     def _with_history(self, offered: list[SignedHeader]) -> "Consensus":
         """Adds the handovers that predate this node's network file, if the header vouches for them.
 
@@ -352,7 +356,7 @@ class Consensus:
             if is_previous and signed.is_signed_by_successor and len(handovers) < MAX_AUTHORITY_HANDOVERS:
                 signed.verify_signatures(signed.header.network)
                 handovers = (signed, *handovers)
-        return self if handovers is self.handovers else Consensus(self.signed, self.records, handovers)
+        return self if handovers is self.handovers else replace(self, handovers=handovers)
 
 
 def is_later_document(document: bytes, other: bytes, unix_time: float) -> bool:

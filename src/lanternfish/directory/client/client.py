@@ -142,6 +142,7 @@ class DirectoryClient:
             proof = [signed.encode().hex() for signed in (self.consensus.signed, consensus.signed)]
             self._host.report("equivocation", message=message, serial=consensus.serial, proof=proof)
         self.adopt_consensus(consensus, now)
+        self.adopt_consensus(self.consensus.with_history_of(consensus), now)
 
     def note_confirmation(self, source_key: bytes, now: float) -> None:
         """Starts using a stale first consensus once a majority of the authorities have nothing newer."""
