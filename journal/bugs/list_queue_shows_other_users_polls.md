@@ -30,3 +30,8 @@ relay after about the fortieth. From the third, it shares a turn with any flood.
 subnets who each wanted 20 parts, the last then got 8 in half a second instead of none, but the one in the middle got none
 instead of one. Either way the relay sent 79 parts, and one asker finished. No order can do much better: the askers look
 alike, the stranger chooses when to ask, and 79 parts satisfy at most three of them.
+
+Ordering the queue by proofs of work was worked out, and not built. A 10 Mbit/s relay sends 100 parts a second, so an attacker with *n* cores
+can bid *n*/100 seconds of work for each. A list of 200 parts then costs its reader 2*n* seconds of one core. Today, sixty subnets delay it by 122 s, for the five
+minutes until they count as heavy. Proofs would do better only against fewer than 61 cores, would never wear an attacker out, and would put
+readers of 0.2.0, who bid nothing, behind every flood.

@@ -41,3 +41,7 @@ relay that returns later no longer brings back the sides that were first seen af
 **Rejected unbuilt.** Letting users hand their list back would take the whole network to an old list whenever one returned.
 Raising the counter on a majority's vote would let a hostile authority and one fast clock sign a list that outranks all
 others for months, and keep it secret.
+
+A majority could safely raise the counter only by a bounded step. With a step of *k* periods for each list, a withheld list outranks the genuine
+ones for *k* periods, and a backup that is six hours old takes 36/*k* periods to pass. The two are equal at an hour each. That trades a rollback after two
+faults for a shorter wait after the loss of every node, and authorities of 0.2.0 would merge other lists, so it was not built either.

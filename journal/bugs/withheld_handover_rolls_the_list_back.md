@@ -24,6 +24,10 @@ offer them. A node whose network file names only the new set never trusts the ol
 **Cost.** The old set keeps its power for one more period. No format changed. A node of 0.2.0 that is given a withheld handover still
 follows it, and then stays on that list until the same set really takes over.
 
+A list of the new set still supersedes everything of the old. A hostile b could withhold such a list too, but only if it then got an honest
+c, which had never heard of the handover, to sign a later list of the old set. It could also sign one on a withheld handover together with a d whose
+file does not name the earlier set, if a relay of its own vouches for that handover.
+
 **Failed attempts.** An authority that had signed a handover was made to sign no ordinary list on the same base. That passed the
 open case. But when b then died and c returned, a and c had signed no list two hours later, though they were an honest majority.
 To be complete the rule would have to outlast restarts, and the operators would then have no way out. It was removed.

@@ -29,9 +29,11 @@ from lanternfish.host import REPLAY_PAGE_KEY_PREFIX, SAVED_ONION_KEYS_KEY, UNSYN
 from lanternfish.link import CellKind
 from lanternfish.onion import CloseReason
 from lanternfish.onion.handshake import HopHandshake
+from lanternfish.relay import replays
 from lanternfish.relay.replays import FINGERPRINTS_PER_PAGE, SAVED_PAGES, SAVED_REPLAY_PAGE_KEY, ReplayLog
 from lanternfish.runtime.saved_state import SavedState
 from lanternfish.wire import Extensions, Malformed
+from tests.open_bugs import open_bug
 
 
 class Scene:
@@ -289,3 +291,18 @@ def test_a_gap_shows_until_the_new_key_is_saved_although_the_reserve_takes_the_p
             key: value for key, value in saved if key.startswith(REPLAY_PAGE_KEY_PREFIX) or not is_full
         }
     assert not ReplayLog(Host(Random(1), 0, memory)).has_gap
+
+
+@open_bug("a_flood_flushes_the_replay_cache")
+def test_no_number_of_later_creates_lets_a_recorded_one_be_answered_again():
+    scene = Scene()
+    sim, relay, listed = scene.sim, scene.relays[0], scene.path[0]
+    recorded, table = scene.begin(scene.path).circuit._handshake.create, relay.node.circuit_table
+    sim.run(2)
+    for number in range(2 * replays.REPLAY_CACHE_ENTRIES_PER_GENERATION):
+        table._replays.add(b"\0" + number.to_bytes(8))
+    admitted = table.status()["circuits_admitted"]
+    link = scene.federation.user().node.links.connect(relay.address, listed.key, sim.now)
+    link.create_flow_queue(77).push(CellKind.CREATE, recorded, sim.now)
+    sim.run(2)
+    assert table.status()["circuits_admitted"] == admitted

@@ -64,7 +64,7 @@ class PartQueue:
         self._timer = host.timer(self._send_due_parts)
 
     def push(self, link: Link, parts: Iterable[ConsensusPart], now: float, *, is_update: bool) -> None:
-        """Takes the answer to one request. An update is a short diff, or the word that there is nothing newer."""
+        """Takes the answer to one request. An update is a short diff, or word that nothing is newer."""
         for earlier, part in enumerate(parts):
             source = self._links.source_of(link)
             if is_update and not earlier and self._unqueued.try_take(source, now):
