@@ -14,7 +14,7 @@ told why.
 **Cost.** None.
 
 **Failed attempts.** Three ways of drawing guards from the relays that listen on 443 were run with the real sampler, for 1,000 users
-(`python -m lab.experiments.guards_on_port_443`). The attacker has 5% of the relays, and all of them listen there. Each cell gives the
+(`python -m lab.experiments.guards_on_https_port`). The attacker has 5% of the relays, and all of them listen there. Each cell gives the
 share of users who are shut out, who have a hostile guard among their six, and whom a block leads to a hostile guard.
 
 | relays on 443 | today | two of six | one of six | one, if none was drawn |

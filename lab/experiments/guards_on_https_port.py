@@ -3,7 +3,7 @@
 The attacker has 5% of the relays, and all of them listen on 443. See
 journal/bugs/reader_with_only_port_443_may_have_no_guard.md.
 
-    python -m lab.experiments.guards_on_port_443
+    python -m lab.experiments.guards_on_https_port
 """
 
 from lab.rigs.directory import OfflineDirectoryClient, fake_relay
