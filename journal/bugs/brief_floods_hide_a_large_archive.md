@@ -40,13 +40,6 @@ second. It then regains the slot, or is refused and says so. A seeder that is no
 **Cost.** Full stores can double a large archive's announcements. A receipt's first byte can now be 2, which earlier releases read as
 "stored". Relays of earlier releases never send it.
 
-**Open.** The slot can still be evicted, and is then missing until that renewal, up to half a minute later, while the archive says `sharing`. The interval doubles beyond 31 exposed slots. An archive
-of 3,500 collections has about five at each of 3,000 relays, so flooding 100 relays makes it eight minutes, and flooding all makes it 80 again,
-which hides a collection for up to 100 minutes.
-The strict expected failures are `test_a_stranger_who_fills_the_whole_store_first_cannot_evict_a_reserved_slot` and
-`test_a_large_archive_is_soon_found_again_although_all_its_stores_were_flooded`. A relay cannot tell a stranger's slots from an archive's,
-so a full one must either refuse newcomers for as long as the stranger likes, or evict. The archive learns of an eviction only by asking.
-
 **Failed attempts.** An exposed slot was made to stop counting as stored 40 s after its receipt. The archive then no longer claimed a
 collection that was hidden. But with stores that were about a third full, and no attack, it called 95 of 100 collections unfindable, although
 all ten that we looked up were found.
@@ -55,3 +48,45 @@ Earlier, reserved slots were exempted from eviction from a full store. So that a
 all of it, only half could be reserved, and later seeders were quoted a price. A stranger without any link could then make
 every archive on the relay renew every 15 s, by reserving that half once in four hours. Ten collections that renew every
 80 minutes made 1,200 announcements in five minutes instead of 48, so the change was not kept.
+
+## Leases
+
+**How it showed.** The interval of exposed slots doubles beyond 31 of them. An archive of 3,500 collections has about five at each of 3,000 relays, so
+flooding all of them hid a collection for up to 100 minutes, while the archive said `sharing`.
+
+**Cause.** A relay could take back a slot at any time, and the archive learnt of it only by asking.
+
+**Fix.** A receipt states a lease, and nothing evicts the slot before it ends. The first quarter of a store is leased for whole lifetimes, again at every
+renewal. Other reserved slots get four hours until the store is half full, and then less, with the square of the free part. A full store therefore renews no such
+lease, and by calculation has 520 slots to sell a minute after it filled up. A seeder counts on an exposed or contested slot until its lease ends, or for 90 s,
+and then says that it is waiting. The false alarms of the failed attempt above need a store that is over two thirds full.
+
+**Test.** `test_no_slot_is_evicted_before_the_lease_on_its_receipt_ends`, `test_a_stranger_who_keeps_renewing_a_whole_store_cannot_keep_a_bidder_out` and
+`test_a_stranger_who_fills_the_whole_store_first_cannot_evict_a_reserved_slot` in `tests/rendezvous/relay/test_services.py`. In
+`tests/rendezvous/service/test_renewal.py`, `test_an_archive_that_is_slow_to_renew_is_found_for_as_long_as_its_leases` and
+`test_a_large_archive_is_soon_found_again_although_all_its_stores_were_flooded`.
+
+**Cost.** A receipt has two more bytes, which earlier releases ignore. Their relays state no lease, and are trusted as before. A store that has just been
+filled refuses bidders for some seconds. An archive may say that it is waiting although its slots are still there.
+
+**Not built.** Leases that depend on a slot's place in the store, and so are always renewed: by calculation, a hundred renewals a second would keep all but a
+hundred places from being sold. Sending refused seeders to the reserves: readers go there only if the replicas list nobody, which a stranger can prevent.
+
+**Open.** A stranger who has nearly filled the stores of hundreds of relays before the archive arrives can still hide its collections between their renewals,
+but the archive says so. The strict expected failure is `test_a_large_archive_stays_findable_although_all_its_stores_were_full_before_it_came`.
+
+## Descriptors from before a restart
+
+**How it showed.** A restarted archive said `sharing` of a collection whose four replicas had left the list, for up to 2.4 hours.
+
+**Cause.** It remembered until when a descriptor was stored, but not where. Only announced descriptors followed a new list.
+
+**Fix.** Its record marks the relays that stored the descriptor. At the start, and with every new list, it announces again if more than one replica is not among them.
+
+**Test.** `test_a_descriptor_whose_replicas_have_left_the_list_is_announced_again` and `test_records_of_an_earlier_release_are_recognised_but_not_relied_on` in
+`tests/rendezvous/service/test_standing.py`.
+
+**Cost.** A record has 32 more bytes. The first start after the upgrade announces every collection again.
+
+**Open.** If three replicas lose their slots but stay listed, as after a restore from backups, a large archive learns of it only at its next renewal, whether or not it has
+restarted. The strict expected failure is `test_a_large_archive_notices_that_its_replicas_have_lost_their_slots`.

@@ -55,14 +55,28 @@ replica that lists twelve different seeders stands in for that read. All 48 seed
 for a hot topic scaled to make them stand for 2,000, the four replicas had 354 visits in ten minutes instead of 202, and sent 344
 further pages instead of 32. With 64 seeders, they had 72 visits instead of 70. No format changed.
 
-## Open: a flood that never stops
+## A flood that never stops
 
-A stranger who goes on announcing evicts such a seeder soon after each of its announcements. At ten fakes a second at each
-replica, a slow download found 23 of 24 seeders within 200 s. At 64 a second, it found two of eight within 120 s. A stranger
-who lists twelve keys at the overflow replicas also passes for a crowd. Origins and public seeders announce at every overflow
-replica, and bid. The strict expected failure is
-`test_a_flood_that_never_stops_does_not_hide_a_seeder_that_has_finished_downloading`.
+**How it showed.** A stranger who goes on announcing evicts such a seeder soon after each of its announcements. At ten fakes a second at each
+replica, a slow download found 23 of 24 seeders within 200 s. At 64 a second, it found two of eight within 120 s. A stranger who bid hid it for good.
+
+**Cause.** Only origins and public seeders bid, and announce at every overflow replica.
+
+**Fix.** A whole copy does both in turns of two minutes, at most one in ten minutes (`rendezvous/service/copy_turns.py`). A turn begins when two replicas call the topic
+full, and it is hot, or has an alarm, or has refused the copy for long. A copy that readers keep reaching puts its turn off, by a random time of up to ten
+minutes, so a real crowd's turns do not coincide.
+
+**Test.** `test_a_flood_that_never_stops_does_not_hide_a_seeder_that_has_finished_downloading`, and the tests of copies in `tests/rendezvous/service/test_bidding.py`.
+
+**Cost.** A false alarm can make each finished seeder of a full topic use one core for a fifth of the time. By calculation, 2,000 finished seeders of a hot topic send each
+overflow replica about 9 announcements a second more than the 5 that they did. No format changed.
 
 **Failed attempts.** A hidden seeder that had finished was made to act as an origin. All eight were then found, but they made 958
 announcements instead of 301. A real crowd looks the same to a seeder: by calculation, 2,000 that had finished would send each
 overflow replica 67 announcements a second, where the slowest relays accept 45 circuits. It was not kept.
+
+Competing only while the copy has no readers was not built, because the stranger has the link, and can be that reader.
+
+**Open.** A stranger can make a copy spend its turn just before a reader comes. In the `siege` of `lab.rigs.floods` the reader then had nothing after 120 s, and by
+calculation waits for up to eight minutes, or eighteen if the stranger also reads. The strict expected failure is `test_a_copy_competes_as_soon_as_a_reader_needs_it`.
+Fakes that serve 4 kB/s still prevent the alarm, so a copy that they have outbid, like an origin, is listed only once in twenty minutes.

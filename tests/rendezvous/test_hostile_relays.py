@@ -18,7 +18,8 @@ from lanternfish.rendezvous.relay.descriptor_store import (
     DescriptorStore,
     _StoredTopic,
 )
-from lanternfish.rendezvous.service.announcer import HOT_TOPIC_EXTRA_REPLICAS, _Placement
+from lanternfish.rendezvous.service.announcer import HOT_TOPIC_EXTRA_REPLICAS
+from lanternfish.rendezvous.service.placement import Placement
 from lanternfish.rendezvous.topic import DESCRIPTOR_REPLICAS
 from tests.rendezvous.fakes import announce_fakes
 
@@ -198,7 +199,6 @@ def test_a_slow_download_spares_a_hot_topics_usual_replicas_if_the_crowd_is_real
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each announcement is evicted within a second")
 def test_a_flood_that_never_stops_does_not_hide_a_seeder_that_has_finished_downloading(stores, monkeypatch):
     world = World(1, LOSSY, relays=32)
     announce_fakes(world, stores, MAX_DESCRIPTORS_PER_TOPIC, 3600)
@@ -216,13 +216,13 @@ def test_a_seeder_that_joins_a_crowd_never_announces_at_every_overflow_replica(s
     world.settle()
     announce_fakes(world, stores, MAX_DESCRIPTORS_PER_TOPIC, 3600)
     monkeypatch.setattr(_StoredTopic, "is_hot", lambda *_, **__: True)
-    start, asked = _Placement.start, set()
+    start, asked = Placement.start, set()
 
     def record(placement, now):
         asked.add(placement.relay.id)
         return start(placement, now)
 
-    monkeypatch.setattr(_Placement, "start", record)
+    monkeypatch.setattr(Placement, "start", record)
     Seeder(world).offer(complete=False)
     world.sim.run(10)
     assert DESCRIPTOR_REPLICAS < len(asked) <= DESCRIPTOR_REPLICAS + HOT_TOPIC_EXTRA_REPLICAS

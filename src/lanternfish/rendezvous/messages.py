@@ -147,17 +147,21 @@ class AnnouncementReceipt:
     hot: bool  # The topic is so popular that readers are being sent to further relays.
     price: ProofOfWorkQuote  # The current bid for a slot. Its score is 0 while there are free slots.
     alarm: bool = False  # A downloader has recently reported that none of the announced seeders serves it.
-    # The relay's store is so full that a flood could evict this slot.
+    # The relay's store is so full that the slot is not saved, and can be evicted once its lease has ended.
     exposed: bool = False
+    # For this many seconds, nothing evicts the slot. Relays of earlier releases do not say.
+    lease_s: int | None = None
 
     def encode(self) -> bytes:
         outcome = _STORED_BUT_EXPOSED if self.stored and self.exposed else self.stored
-        return bytes([outcome, self.hot]) + self.price.encode() + bytes([self.alarm])
+        lease = b"" if self.lease_s is None else self.lease_s.to_bytes(2)
+        return bytes([outcome, self.hot]) + self.price.encode() + bytes([self.alarm]) + lease
 
     @classmethod
     def read(cls, reader: Reader) -> "AnnouncementReceipt":
         outcome, hot, price = reader.uint(1), bool(reader.uint(1)), ProofOfWorkQuote.read(reader)
-        return cls(bool(outcome), hot, price, bool(reader.uint(1)), outcome == _STORED_BUT_EXPOSED)
+        alarm, lease_s = bool(reader.uint(1)), reader.uint(2) if reader.remaining else None
+        return cls(bool(outcome), hot, price, alarm, outcome == _STORED_BUT_EXPOSED, lease_s)
 
 
 @dataclass(frozen=True, slots=True)

@@ -293,7 +293,7 @@ def test_a_large_seeder_soon_tries_again_for_a_collection_that_is_stored_nowhere
     world = World(1, relays=10)
     seeder = Seeder(world)
     with monkeypatch.context() as broken:
-        broken.setattr("lanternfish.rendezvous.service.announcer.AnnouncementReceipt.read", refuse_to_read)
+        broken.setattr("lanternfish.rendezvous.service.placement.AnnouncementReceipt.read", refuse_to_read)
         seeder.offer()
         world.sim.run(20)
     assert not seeder.findable

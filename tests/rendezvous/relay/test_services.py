@@ -1,3 +1,5 @@
+from random import Random
+
 import pytest
 
 from lanternfish.rendezvous import proof_of_work
@@ -9,11 +11,13 @@ from tests.rendezvous.services_rig import CLAIM, HERE, THERE, FakeCircuitEnd, Se
 
 
 @pytest.fixture
-def relay(monkeypatch):
+def relay(monkeypatch, stores):
     monkeypatch.setattr(
         proof_of_work, "proof_of_work_score", lambda subject, salt, nonce: int.from_bytes(nonce)
     )
-    return ServicesRig()
+    rig = ServicesRig()
+    rig.store = stores[rig.host]
+    return rig
 
 
 def delivered(end):
@@ -141,7 +145,6 @@ def test_a_flood_of_bids_in_a_full_store_displaces_itself_and_not_the_older_slot
     assert relay.announce(1, salt=relay.announce(1, position=THERE).price.salt, position=THERE).stored
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a full store evicts its newest slots")
 def test_a_stranger_who_fills_the_whole_store_first_cannot_evict_a_reserved_slot(relay, monkeypatch):
     monkeypatch.setattr(descriptor_store, "MAX_STORED_DESCRIPTORS", 100)
     for n in range(1000, 1099):
@@ -152,6 +155,34 @@ def test_a_stranger_who_fills_the_whole_store_first_cannot_evict_a_reserved_slot
     for n in range(2000, 3000):
         relay.announce(n, n, salt, position=n.to_bytes(32))
     assert relay.read_all() == [1]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_no_slot_is_evicted_before_the_lease_on_its_receipt_ends(relay, monkeypatch, seed):
+    monkeypatch.setattr(descriptor_store, "MAX_STORED_DESCRIPTORS", 200)
+    random, leases, salt = Random(seed), {}, proof_of_work.NO_POW_SALT
+    for step in range(3000):
+        who = random.randrange(600)
+        position = (who if who % 3 else 0).to_bytes(32)  # A third compete for one topic.
+        lifetime = random.choice([90, 600, 14_400])
+        receipt = relay.announce(who, 16 + step, salt, position, lifetime)
+        salt, leases[who] = receipt.price.salt, (position, relay.now + receipt.lease_s - 1)
+        relay.wait(random.choice([0, 0, 1]))
+        if step % 100 == 0:
+            topics = relay.store._topics
+            assert all(
+                n.to_bytes(16) in topics[at].slots for n, (at, end) in leases.items() if end > relay.now
+            )
+    assert relay.store.slot_count > 190 and any(end > relay.now for _, end in leases.values())
+
+
+def test_a_stranger_who_keeps_renewing_a_whole_store_cannot_keep_a_bidder_out(relay, monkeypatch):
+    monkeypatch.setattr(descriptor_store, "MAX_STORED_DESCRIPTORS", 1000)
+    for _ in range(4):
+        for n in range(1000):
+            salt = relay.announce(n, position=n.to_bytes(32), lifetime=14_400).price.salt
+        relay.wait(10)
+    assert sum(relay.announce(n, 64, salt, position=n.to_bytes(32)).stored for n in range(2000, 2010)) >= 8
 
 
 def test_readers_share_a_bounded_stream_of_pages_evenly(relay):

@@ -10,8 +10,10 @@ from lanternfish.rendezvous.messages import Announcement, AnnouncementReceipt
 from lanternfish.rendezvous.proof_of_work import ProofOfWork
 from lanternfish.rendezvous.relay import descriptor_store
 from lanternfish.rendezvous.service import announcer
+from lanternfish.rendezvous.service.placement import Placement
 from lanternfish.rendezvous.topic import ENCRYPTED_DESCRIPTOR_SIZE
 from lanternfish.wire import Reader
+from tests.open_bugs import open_bug
 from tests.rendezvous.fakes import announce_fakes
 
 
@@ -148,10 +150,10 @@ def test_full_stores_add_only_a_bounded_rate_to_a_large_archives_renewals(stores
     monkeypatch.setattr(announcer.Announcer, "reannounce_interval_s", 4800)
     world = World(1, relays=4, authorities=1)
     flood_whole_stores(world, stores, 500, bids=False)
-    seeder, start, sent = Seeder(world, public=True), announcer._Placement.start, []
+    seeder, start, sent = Seeder(world, public=True), Placement.start, []
     offers = [seeder.offer(uri_for(number)) for number in range(50)]
     world.sim.run(300)
-    monkeypatch.setattr(announcer._Placement, "start", lambda *args: sent.append(1) or start(*args))
+    monkeypatch.setattr(Placement, "start", lambda *args: sent.append(1) or start(*args))
     world.sim.run(600)
     assert 0 < len(sent) / 600 < 1.5 * announcer.REANNOUNCEMENTS_PER_S
     for offer in offers:
@@ -159,7 +161,6 @@ def test_full_stores_add_only_a_bounded_rate_to_a_large_archives_renewals(stores
     assert seeder.listener._announcer.exposed_count == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its renewals have a bounded rate")
 def test_a_large_archive_is_soon_found_again_although_all_its_stores_were_flooded(stores, monkeypatch):
     """The rate is scaled down, so that one collection stands for hundreds."""
     monkeypatch.setattr(descriptor_store, "MAX_STORED_DESCRIPTORS", 100)
@@ -170,6 +171,47 @@ def test_a_large_archive_is_soon_found_again_although_all_its_stores_were_floode
     world.sim.run(60)
     flood_whole_stores(world, stores, 1000, bids=True)
     world.sim.run(45)
+    assert is_found(world, URI) or offer.wait_reason
+
+
+@pytest.mark.parametrize("filled_first", [30, 60])
+def test_an_archive_that_is_slow_to_renew_is_found_for_as_long_as_its_leases(
+    filled_first, stores, monkeypatch
+):
+    monkeypatch.setattr(descriptor_store, "MAX_STORED_DESCRIPTORS", 100)
+    monkeypatch.setattr(announcer, "REANNOUNCEMENTS_PER_S", 0.001)
+    world = World(1, relays=4, authorities=1)
+    flood_whole_stores(world, stores, filled_first, bids=False)
+    offer = Seeder(world).offer(URI)
+    world.sim.run(20)
+    flood_whole_stores(world, stores, 3000, bids=True)
+    world.sim.run(100)
+    assert not offer.wait_reason and is_found(world, URI)
+
+
+@open_bug("brief_floods_hide_a_large_archive")
+def test_a_large_archive_stays_findable_although_all_its_stores_were_full_before_it_came(stores, monkeypatch):
+    monkeypatch.setattr(descriptor_store, "MAX_STORED_DESCRIPTORS", 100)
+    monkeypatch.setattr(announcer, "REANNOUNCEMENTS_PER_S", 0.001)
+    world = World(1, relays=4, authorities=1)
+    flood_whole_stores(world, stores, 99, bids=False)
+    Seeder(world).offer(URI)
+    world.sim.run(60)
+    flood_whole_stores(world, stores, 1000, bids=True)
+    world.sim.run(45)
+    assert is_found(world, URI)
+
+
+@open_bug("brief_floods_hide_a_large_archive")
+def test_a_large_archive_notices_that_its_replicas_have_lost_their_slots(stores, monkeypatch):
+    monkeypatch.setattr(announcer.Announcer, "reannounce_interval_s", 4800)
+    world = World(1, relays=4, authorities=1)
+    offer = Seeder(world).offer(URI)
+    world.sim.run(20)
+    for store in stores.values():
+        for slot in store._slots:
+            slot.expires_at = world.sim.now
+    world.sim.run(100)
     assert is_found(world, URI) or offer.wait_reason
 
 

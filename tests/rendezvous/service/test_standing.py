@@ -4,12 +4,13 @@ import re
 
 import pytest
 
-from lab.rigs.rendezvous import Downloader, Seeder, uri_for
+from lab.rigs.rendezvous import Downloader, Seeder, machine_of, ring_of, uri_for
 from lab.world import World
-from lanternfish.rendezvous.service import SeederListener, announcer, listener
+from lanternfish.rendezvous.service import SeederListener, announcer, listener, standing
 
 COLLECTIONS = [uri_for(number) for number in range(10)]
 WANTED = COLLECTIONS[7]
+DELISTING_S = 120
 
 
 @pytest.fixture
@@ -92,6 +93,52 @@ def test_repeated_restarts_do_not_let_the_descriptors_expire(scene):
         sim.run(2)
         renewed.update(announced(offers))
     assert renewed == set(COLLECTIONS)
+
+
+@pytest.mark.parametrize("restarts_first", [False, True])
+def test_a_descriptor_whose_replicas_have_left_the_list_is_announced_again(monkeypatch, restarts_first):
+    monkeypatch.setattr(announcer, "REANNOUNCEMENTS_PER_S", 0.001)
+    monkeypatch.setattr(listener, "ALWAYS_ANNOUNCED_OFFERS", 0)
+    world = World(1, relays=16, authorities=1)
+    world.settle()
+    seeder = Seeder(world)
+    offer = seeder.offer(WANTED)
+    world.sim.run(25)
+    replicas = ring_of(world, uri=WANTED)
+    points = {address.relay_id for address in offer.descriptor.intro_circuits}
+    assert sum(machine_of(world, point) in replicas for point in points) < 2
+    seeder.machine.kill()
+    if restarts_first:
+        seeder.restart()
+        offer = offer_all(seeder, [WANTED])[WANTED]
+        assert not offer.descriptor
+    for relay in replicas:
+        relay.kill()
+    world.sim.run(DELISTING_S)
+    if not restarts_first:
+        seeder.restart()
+        offer = seeder.offer(WANTED)
+    world.sim.run(40)
+    reader = Downloader(world, WANTED).search()
+    world.sim.run(15)
+    assert offer.is_findable and reader.peers
+
+
+def test_records_of_an_earlier_release_are_recognised_but_not_relied_on(scene):
+    sim, seeder, reader, descriptor, _ = scene
+    for key, rows in list(seeder.host._memory.items()):
+        if re.fullmatch(r"standing \w+ \d+h", key):
+            earlier = (
+                standing._ROW_WITHOUT_HOLDERS.pack(*row[:-1]) for row in standing._ROW.iter_unpack(rows)
+            )
+            seeder.host.save_value(key[:-1], b"".join(earlier))
+            seeder.host.save_value(key, b"")
+    sim.run(1)
+    seeder.restart()
+    assert len(announced(offer_all(seeder))) == len(COLLECTIONS)
+    reader.meet(descriptor)
+    sim.run(5)
+    assert seeder.host.drops["introduction from before a restart"]
 
 
 def test_expired_records_are_erased_at_the_next_start(scene):

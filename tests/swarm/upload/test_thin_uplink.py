@@ -4,7 +4,7 @@ import pytest
 
 from lab import MBIT, Weather
 from lab.world import Original, World
-from lanternfish.rendezvous.service import announcer
+from lanternfish.rendezvous.service import placement
 
 
 @pytest.mark.slow
@@ -13,7 +13,7 @@ from lanternfish.rendezvous.service import announcer
 )
 def test_a_thin_uplink_is_not_drowned_by_invitations_to_a_large_swarm(monkeypatch, size, cut_at):
     # Or the seeders' bidding for places on the ring would take minutes of real time.
-    monkeypatch.setattr(announcer, "MAX_SLOT_BID", announcer.MIN_SLOT_BID)
+    monkeypatch.setattr(placement, "MAX_SLOT_BID", placement.MIN_SLOT_BID)
     world = World(1, Weather((0.08, 0.3), (0.01, 0.05), 0.005), relays=30)
     maps = Original.make("maps", [size])
     for _ in range(100):

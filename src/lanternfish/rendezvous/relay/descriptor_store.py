@@ -39,13 +39,16 @@ from lanternfish.wire import Reader
 # Few enough that a downloader can try all the seeders at three ring relays within a minute.
 MAX_DESCRIPTORS_PER_TOPIC = 64
 # When the whole store is full, a new announcement must outbid the newest of this many slots, drawn at random.
-# A flood therefore displaces mostly itself, and hardly ever a slot that has been renewed for long. Yet a
-# newcomer can always buy a place, because no slot is exempt.
+# A flood therefore displaces mostly itself, and hardly ever a slot that has been renewed for long. If that
+# slot's lease has not ended, the draw is repeated, and after the last draw the announcement is refused.
 MAX_STORED_DESCRIPTORS = budget.ANNOUNCEMENTS.max_entries
-EVICTION_SAMPLE_SLOTS = 8
-# A slot that was stored or renewed while the store was no fuller than this is hardly ever the newest of such
-# a sample: it takes over 30 million bids to evict it. The seeders of other slots are told to renew them soon.
+EVICTION_SAMPLE_SLOTS, MAX_EVICTION_DRAWS = 8, 16
+# The slots in this first part of the store are saved, and are leased for their whole lifetime at every
+# renewal. The seeders of other slots are told to renew them soon.
 MAX_SAFE_STORE_FRACTION = 0.25
+# Once less than this much of the store is free, the leases of other slots shrink with the square of the free
+# part, down to none. Within a minute of filling up, a store therefore has hundreds of slots to sell.
+SHORTER_LEASES_BELOW_FREE_FRACTION = 0.5
 # This many of a topic's oldest descriptors cannot be evicted by newer announcements for the same topic.
 PROTECTED_OLDEST_SLOTS = 4
 # A seeder that asks for a longer lifetime than this renews too rarely to notice an eviction. If it was told
@@ -98,6 +101,7 @@ class _Slot:
     bid_expires_at: float = 0.0
     public: bool = False
     is_reserved: bool = False
+    leased_until: float = -math.inf  # A full store does not evict the slot before this time.
 
     def current_bid(self, now: float) -> int:
         return self.bid if now < self.bid_expires_at else 0
@@ -211,6 +215,7 @@ class DescriptorStore:
 
         topic = self._topic(position, now)
         has_room = len(topic.slots) < MAX_DESCRIPTORS_PER_TOPIC
+        free_slots, exposed, lease_s = self._capacity - self.slot_count, False, 0
         stored, price = self._make_room(topic, claim, bid, now)
         if not has_room:
             price = max(1, price)
@@ -222,14 +227,25 @@ class DescriptorStore:
             slot.expires_at = now + min(announcement.lifetime, MAX_SLOT_LIFETIME_S)
             slot.bid, slot.bid_expires_at, slot.public = bid, lapses_at, announcement.public
             slot.is_reserved = has_room and announcement.lifetime > MAX_UNRESERVED_LIFETIME_S
+            exposed = slot.index >= MAX_SAFE_STORE_FRACTION * self._capacity
+            self._lease(slot, exposed, free_slots, now)
+            if slot.is_reserved:  # Any other slot can be evicted from its topic.
+                lease_s = round(slot.leased_until - now)
         else:
             self._host.drops["announcement outbid"] += 1
             self._forget_if_unused(position)
         quote = proof_of_work.ProofOfWorkQuote(self._salts.current_salt(now), price)
-        exposed = self.slot_count > MAX_SAFE_STORE_FRACTION * self._capacity
         return AnnouncementReceipt(
-            stored, topic.is_hot(now), quote, now < topic.alarm_until, exposed
+            stored, topic.is_hot(now), quote, now < topic.alarm_until, exposed, lease_s
         ).encode()
+
+    def _lease(self, slot: _Slot, exposed: bool, free_slots: float, now: float) -> None:
+        """Extends a slot's lease as far as the store can afford."""
+        lease_s = 0.0 if exposed else math.inf
+        if exposed and slot.is_reserved:
+            plenty = max(0, free_slots) / (SHORTER_LEASES_BELOW_FREE_FRACTION * self._capacity)
+            lease_s = int(MAX_SLOT_LIFETIME_S * plenty**2)
+        slot.leased_until = min(slot.expires_at, max(slot.leased_until, now + lease_s))
 
     def handle_lookup(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes:
         """Replies to a lookup with the first page of descriptors.
@@ -301,8 +317,9 @@ class DescriptorStore:
             rival, price = topic.cheapest_slot(now), topic.median_evictable_bid(now)
             wins = bid > rival.current_bid(now) or not rival.current_bid(now)
         elif claim not in topic.slots and self.slot_count >= self._capacity:
-            sample = self._host.random.sample(self._slots, min(EVICTION_SAMPLE_SLOTS, self.slot_count))
-            rival = max(sample, key=lambda slot: (slot.created_at, slot.index))
+            if (unleased := self._draw_unleased_slot(now)) is None:
+                return False, 1
+            rival = unleased
             wins, price = bid > rival.current_bid(now), max(1, rival.current_bid(now))
         else:
             return True, 0
@@ -313,6 +330,13 @@ class DescriptorStore:
             if self._topics[rival.position] is not topic:
                 self._forget_if_unused(rival.position)
         return wins, price
+
+    def _draw_unleased_slot(self, now: float) -> _Slot | None:
+        for _ in range(MAX_EVICTION_DRAWS):
+            sample = self._host.random.sample(self._slots, min(EVICTION_SAMPLE_SLOTS, self.slot_count))
+            if (newest := max(sample, key=lambda slot: (slot.created_at, slot.index))).leased_until <= now:
+                return newest
+        return None
 
     def _remove(self, slot: _Slot, now: float) -> None:
         del self._topics[slot.position].slots[slot.claim]
@@ -351,6 +375,7 @@ class DescriptorStore:
             if (left := min(saved.expires_at_unix - self._host.unix_time(now), MAX_SLOT_LIFETIME_S)) > 0:
                 slot = self._write(saved.position, saved.claim, saved.sealed, now)
                 slot.expires_at, slot.public, slot.is_reserved = now + left, saved.public, saved.is_reserved
+                slot.leased_until = slot.expires_at
 
     def _reader_left(self, position: bytes, reader: "_ReaderSession", now: float) -> None:
         reader.close()

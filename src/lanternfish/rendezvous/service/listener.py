@@ -26,6 +26,7 @@ from lanternfish.rendezvous.introduction import (
     respond_to_handshake,
 )
 from lanternfish.rendezvous.service.announcer import Announcer, PublishedDescriptor
+from lanternfish.rendezvous.service.copy_turns import CopyTurns
 from lanternfish.rendezvous.service.expected import ExpectedCollections
 from lanternfish.rendezvous.service.intro_circuits import IntroCircuitSet, IntroPointClaim
 from lanternfish.rendezvous.service.join import RendezvousJoin
@@ -36,6 +37,7 @@ from lanternfish.rendezvous.service.standing import (
     StandingDescriptor,
     StandingDescriptors,
     abbreviate,
+    mark_holders,
 )
 from lanternfish.rendezvous.topic import plausible_times, topic_day_number
 from lanternfish.wire import Malformed, Reader
@@ -53,6 +55,8 @@ ALWAYS_ANNOUNCED_OFFERS = 4
 MIN_STANDING_LIFETIME_S = 600
 # A remembered descriptor is replaced after between these fractions of its lifetime.
 STANDING_RENEWAL_FRACTIONS = 0.25, 0.6
+# Remembered descriptors are compared with a new relay list at this rate, so that uploads do not stop.
+STANDING_REVIEWS_PER_S = 640
 # This many introductions are remembered in order to reject replays. The oldest are forgotten first. They
 # need not be saved, because a restarted seeder has new keys.
 REPLAY_CACHE_INTRODUCTIONS = 32_768
@@ -269,6 +273,9 @@ class SeederListener:
                 intro_circuits.follow_list(self._directory_client.current, now)
         for announcer in self._announcer, self._catalogue_announcer:
             announcer.follow_ring(now)
+        standing = (offer for offers in self._sets.values() for offer in offers if offer._standing)
+        for place, offer in enumerate(standing):
+            offer._timer.set_no_later_than(now + place / STANDING_REVIEWS_PER_S)
 
     def _answer(self, offer: "OfferedCollection", introduction: bytes, now: float) -> str | None:
         """Answers an introduction and returns None, or returns the reason for ignoring the introduction."""
@@ -327,6 +334,8 @@ class SeederListener:
     def _joined(self, join: RendezvousJoin, connection: Connection | None, now: float) -> None:
         offer = self._joins.pop(join)
         if connection is not None:
+            if offer._turns:
+                offer._turns.found_at = now
             offer._on_open(connection, now)
 
     def _withdraw(self, offer: "OfferedCollection", now: float) -> None:
@@ -373,6 +382,7 @@ class OfferedCollection:
         self._catalogue: OfferedCollection | None = None
         self._members: dict[OfferedCollection, None] = {}  # Only the offer of a whole catalogue has any.
         self._standing = standing  # The descriptor of an earlier offer, if that is still on the ring.
+        self._standing_list: int | None = None  # The serial of the list that has confirmed its replicas.
         self._is_awaited = False  # Whether a downloader has used that descriptor.
         self._is_edition = listing.is_edition
         self._announcer = listener._catalogue_announcer if listing.is_edition else listener._announcer
@@ -387,6 +397,7 @@ class OfferedCollection:
         self._announced: object = None
         self._closed = False
         self._is_origin = complete
+        self._turns: CopyTurns | None = None  # Made when a download that is not an origin has finished.
         self._timer = listener._host.timer(self._update, now)
 
     @cached_property
@@ -464,8 +475,8 @@ class OfferedCollection:
         # A public seeder that has completed the collection, such as a mirror, may bid for slots like an
         # original seeder.
         self._is_origin |= complete and self._listener._public
-        if self.descriptor:
-            self._published.origin = self._is_origin
+        if complete and not (self._is_origin or self._turns):
+            self._turns = CopyTurns(int.from_bytes(derive_key(self._nonce, b"turns", 2)) / 0xFFFF)
         if not self._closed:
             self._timer.set(now)
 
@@ -492,9 +503,18 @@ class OfferedCollection:
 
     def _standing_for_s(self, now: float) -> float:
         """Returns for how long the descriptor of an earlier offer can stand in for this offer's."""
-        if not (self._standing and self._standing.leads_to(self._intro_circuits.circuit_addresses)):
+        standing = self._standing if self._standing_list is not None else None
+        if not (standing and standing.leads_to(self._intro_circuits.circuit_addresses)):
             return 0
-        return max(0, self._standing.renew_at_unix - int(self._listener._host.unix_time(now)))
+        return max(0, standing.renew_at_unix - int(self._listener._host.unix_time(now)))
+
+    def _review_standing(self, now: float) -> None:
+        """Stops relying on the descriptor of an earlier offer if downloaders would look for it elsewhere."""
+        client = self._listener._directory_client
+        if self._standing and client.current and client.current.serial != self._standing_list:
+            self._standing_list = client.current.serial
+            if not self._standing.is_at_replicas(self._uri, client.current, client.clock.unix_time(now)):
+                self._standing = None
 
     def _begin_announcing(self, now: float) -> bool:
         """Returns whether the time has come for the first announcement. If not, it schedules another try."""
@@ -514,12 +534,17 @@ class OfferedCollection:
 
     def _update(self, now: float) -> None:
         intro_circuits, listener = self._intro_circuits.circuit_addresses, self._listener
+        self._review_standing(now)
+        if self._standing and self._standing_list is None:
+            return  # The first relay list will show whether an announcement is needed.
         # A new version of the descriptor is published after an outage even if its contents are unchanged,
         # because that prompts waiting downloaders to try again.
         state = intro_circuits, self._complete, max(1, self._intro_circuits.times_became_reachable)
         if intro_circuits and state != self._announced and (self.descriptor or self._begin_announcing(now)):
             self._announced = state
             self.descriptor = self._seeder_keys.sign(listener._public, self._complete, intro_circuits)
+            self._published.origin = self._is_origin
+            self._published.turns = self._turns if self._complete else None
             self._published.publish(self.descriptor, now)
         self._check_findable(now)
 
@@ -542,6 +567,7 @@ class OfferedCollection:
             abbreviate(self.descriptor.intro_circuits),
             int(time + lifetime * (least + (most - least) * int.from_bytes(label[:2]) / 0xFFFF)),
             int(time + lifetime),
+            mark_holders(self._published.holders),
         )
         records.put(self._uri, standing, now + STANDING_SAVE_DELAY_S)
 

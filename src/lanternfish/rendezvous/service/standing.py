@@ -2,24 +2,25 @@
 
 A seeder with thousands of collections needs many minutes to announce them all, so its slots last for hours.
 After a restart it listens at the introduction circuits that those descriptors name, and replaces each one
-when its renewal is due, or as soon as a downloader has used it.
+when its renewal is due, when its replicas have changed, or as soon as a downloader has used it.
 
 No key is saved. An introduction for an old descriptor is recognised by its label and is never decrypted or
 answered, so replays are refused whatever has happened to the disk. Losing these records costs only time.
 """
 
 import struct
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 from lanternfish.crypto import derive_key
-from lanternfish.directory import RELAY_ID_SIZE
+from lanternfish.directory import RELAY_ID_SIZE, RelayList
 from lanternfish.host import Host
 from lanternfish.manifest import ShareUri
 from lanternfish.rendezvous.descriptors import INTRO_CIRCUITS_PER_DESCRIPTOR, IntroCircuitAddress
 from lanternfish.rendezvous.introduction import COLLECTION_LABEL_SIZE
 from lanternfish.rendezvous.messages import CLAIM_SECRET_SIZE, MAX_SLOT_LIFETIME_S
 from lanternfish.rendezvous.service.intro_circuits import IntroPointClaim
+from lanternfish.rendezvous.topic import DESCRIPTOR_REPLICAS, Topic, topic_day_number
 
 # Records are saved in pages, so that each save writes little.
 STANDING_PAGES = 64
@@ -29,12 +30,16 @@ STANDING_SAVE_DELAY_S = 10.0
 NEW_LABEL_SAVE_DELAY_S = 1.0
 # A descriptor is replaced at once if the seeder has fewer than this many of its introduction circuits.
 MIN_STANDING_INTRO_CIRCUITS = 2
+# It is also replaced if more than this many of its replicas were not given it.
+MAX_NEW_REPLICAS = 1
+MAX_SAVED_HOLDERS = 2 * DESCRIPTOR_REPLICAS  # A descriptor may be stored for today and for tomorrow.
 
 _NAME_SIZE, _ID_PREFIX_SIZE = 8, 4
-_ROW = struct.Struct(
+_ROW_WITHOUT_HOLDERS = struct.Struct(  # Earlier releases saved these rows, in pages with other keys.
     f">{_NAME_SIZE}s{COLLECTION_LABEL_SIZE}s{COLLECTION_LABEL_SIZE}s"
     f"{INTRO_CIRCUITS_PER_DESCRIPTOR * _ID_PREFIX_SIZE}sqq"
 )
+_ROW = struct.Struct(f"{_ROW_WITHOUT_HOLDERS.format}{MAX_SAVED_HOLDERS * _ID_PREFIX_SIZE}s")
 _POINT = struct.Struct(f">B{RELAY_ID_SIZE}s{CLAIM_SECRET_SIZE}s")
 
 
@@ -46,6 +51,7 @@ class StandingDescriptor(NamedTuple):
     intro_circuits: bytes
     renew_at_unix: int
     expires_at_unix: int
+    holders: bytes = b""  # Marks of the ring relays that stored it, from `mark_holders`.
 
     @property
     def labels(self) -> tuple[bytes, bytes]:
@@ -54,6 +60,26 @@ class StandingDescriptor(NamedTuple):
     def leads_to(self, addresses: Sequence[IntroCircuitAddress]) -> bool:
         listed = sum(abbreviate([address]) in self.intro_circuits for address in addresses)
         return listed >= MIN_STANDING_INTRO_CIRCUITS
+
+    def is_at_replicas(self, uri: ShareUri, relays: RelayList, unix_time: float) -> bool:
+        """Whether the relays that downloaders ask, from now until its renewal, are those that stored it."""
+        if unix_time >= self.renew_at_unix:
+            return False
+        for day in {topic_day_number(uri, time) for time in (unix_time, self.renew_at_unix)}:
+            topic = Topic.for_day(uri, day)
+            replicas = relays.ring_successors(day, topic.position, DESCRIPTOR_REPLICAS)
+            holding = sum(_mark(topic, relay.id) in self.holders for relay in replicas)
+            if holding < max(1, len(replicas) - MAX_NEW_REPLICAS):
+                return False
+        return True
+
+
+def _mark(topic: Topic, relay_id: bytes) -> bytes:
+    return derive_key(topic.position, b"holder" + relay_id, _ID_PREFIX_SIZE)
+
+
+def mark_holders(holders: Iterable[tuple[Topic, bytes]]) -> bytes:
+    return b"".join(_mark(*holder) for holder in holders)[: MAX_SAVED_HOLDERS * _ID_PREFIX_SIZE]
 
 
 def abbreviate(addresses: Sequence[IntroCircuitAddress]) -> bytes:
@@ -70,12 +96,10 @@ class StandingDescriptors:
         self._secret = derive_key(secret, b"lanternfish standing")
         self._key = f"standing {derive_key(self._secret, b'key', 4).hex()}"
         self._list_points = list_points
-        self._pages = [
-            {name: StandingDescriptor(*rest) for name, *rest in _ROW.iter_unpack(self._load(page))}
-            for page in range(STANDING_PAGES)
-        ]
+        self._pages = [self._load_page(page) for page in range(STANDING_PAGES)]
         for page in range(STANDING_PAGES):  # An expired record would only show what was once seeded.
             self._save_page(page, host.now)
+            self._store(page, [])
         self._changed_pages: set[int] = set()
         self._timer = host.timer(self._save)
         points: dict[int, list[IntroPointClaim]] = {}
@@ -112,6 +136,10 @@ class StandingDescriptors:
     def _load(self, part: object) -> bytes:
         return self._host.load_saved_value(f"{self._key} {part}") or b""
 
+    def _load_page(self, page: int) -> dict[bytes, StandingDescriptor]:
+        rows = *_ROW.iter_unpack(self._load(f"{page}h")), *_ROW_WITHOUT_HOLDERS.iter_unpack(self._load(page))
+        return {name: StandingDescriptor(*rest) for name, *rest in rows}
+
     def _store(self, part: object, rows: list[bytes]) -> None:
         if (value := b"".join(rows)) != self._load(part):
             self._host.save_value(f"{self._key} {part}", value)
@@ -120,7 +148,7 @@ class StandingDescriptors:
         self._pages[page] = {
             name: each for name, each in self._pages[page].items() if self._is_current(each, now)
         }
-        self._store(page, [_ROW.pack(name, *each) for name, each in self._pages[page].items()])
+        self._store(f"{page}h", [_ROW.pack(name, *each) for name, each in self._pages[page].items()])
 
     def _save(self, now: float) -> None:
         for page in sorted(self._changed_pages):
