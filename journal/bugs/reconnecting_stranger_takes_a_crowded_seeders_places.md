@@ -13,10 +13,22 @@ they asked. Ten invitations a second are too few to make the introduction points
 finish in 5 to 6 s. A reader of a collection whose link the stranger has still competes by chance: of three runs, one took
 177 s and two over 240 s. A stranger with a second link can do the same to the other collections.
 
-**Test.** `test_a_stranger_that_keeps_reconnecting_does_not_take_every_place_on_a_crowded_uplink` in
-`tests/swarm/upload/test_full_seeder.py`. Its case of the same collection is a strict expected failure.
+Each allowance then became a fifth of the uplink, which is 2.5 replacements a second at 1 Mbit/s, and never less than before. The table is for a seeder that is really
+that slow (`python -m lab.experiments.crowded_seeder SCENE 1 FRACTION`, one seed, up to 240 s).
 
-**Cost.** A crowded seeder of several collections replaces up to one connection a second.
+| | one replacement in 2 s | a fifth of the uplink |
+|---|---|---|
+| six readers of 30 kB, beside the stranger | 94 s, and five unfinished | 71, 76, 135, 177, 198 s, and one unfinished |
+| six readers of 300 kB, beside the stranger | all unfinished | all unfinished |
+| the last of 120 honest readers of 100 kB | 197 s | 191 s |
+
+A reader now gets its first place sooner, but loses it sooner too, so its share of the uplink is still its share of the invitations. Admitting everybody into an idle line was not
+built: by calculation, the keepalives of 512 connections would take half of that uplink, and the stranger would fill the line as it does the places.
+
+**Test.** `test_a_stranger_that_keeps_reconnecting_does_not_take_every_place_on_a_crowded_uplink` in
+`tests/swarm/upload/test_full_seeder.py`. Its case of a very slow line is a strict expected failure.
+
+**Cost.** A crowded seeder spends up to a fifth of its uplink on replacing connections, or two fifths if it has several collections.
 
 **Failed attempts.** A waiting line by download token, with places for the first eight in it. If a token kept its position
 for 15 s after each invitation, the reader took 21 s against fresh tokens, and 112 to 122 s against a stranger that

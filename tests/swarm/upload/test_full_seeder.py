@@ -2,12 +2,13 @@
 
 import pytest
 
-from lab import Weather
+from lab import MBIT, Weather
 from lab.rigs.rendezvous import Downloader
 from lab.world import Original, World
 from lanternfish.swarm.messages import DownloaderHello, DownloaderMessage, encode_chunk_range_messages
 from lanternfish.swarm.upload import seeding
 from lanternfish.transport import Receiver
+from tests.open_bugs import open_bug
 
 KNOWN, OTHER = Original.make("known", [1000]), Original.make("other", [300_000])
 [ONE_CHUNK] = encode_chunk_range_messages(DownloaderMessage.WANT, [(1, 1)])
@@ -65,20 +66,26 @@ def test_a_newcomer_displaces_a_connection_from_a_crowded_uplink(monkeypatch):
 
 @pytest.mark.slow
 @pytest.mark.parametrize(
-    "wanted",
+    ("wanted", "rate"),
     [
-        OTHER,
+        (OTHER, None),
+        (KNOWN, None),
         pytest.param(
-            KNOWN, marks=pytest.mark.xfail(strict=True, raises=TimeoutError, reason="it asks more often")
+            KNOWN,
+            0.2 * MBIT,
+            marks=open_bug("reconnecting_stranger_takes_a_crowded_seeders_places", TimeoutError),
         ),
     ],
-    ids=["another collection", "the same collection"],
+    ids=["another collection", "the same collection", "the same collection, on a very slow line"],
 )
 def test_a_stranger_that_keeps_reconnecting_does_not_take_every_place_on_a_crowded_uplink(
-    wanted, monkeypatch
+    wanted, rate, monkeypatch
 ):
     world, seeder = stranger_holds(10_000, ONE_CHUNK, every_s=5, invites_every_s=0.1)
-    monkeypatch.setattr(seeder.machine.node._seeder, "_uplink", Crowded(seeder.machine.node.links.uplink))
+    uplink = Crowded(seeder.machine.node.links.uplink)
+    if rate:
+        uplink.rate = rate
+    monkeypatch.setattr(seeder.machine.node._seeder, "_uplink", uplink)
     readers = [world.downloader(wanted) for _ in range(4)]
     world.sim.run_until(lambda: all(reader.saved_at for reader in readers), 60, step=1)
 

@@ -8,7 +8,7 @@ from functools import partial
 from typing import Any
 
 from lanternfish.host import Host, TokenBucket, no_op_callback
-from lanternfish.link import Uplink
+from lanternfish.link import CELL_WIRE_BYTES, Uplink
 from lanternfish.manifest import ShareUri
 from lanternfish.onion.seed_guards import SEEDING_WAITS_MESSAGE, UNWRITABLE_HOME_MESSAGE
 from lanternfish.rendezvous import Connection
@@ -29,9 +29,11 @@ from lanternfish.wire.sizes import CHUNK_SIZE
 # replaces the oldest one of the busiest collection, so that nobody holds a place for good.
 MAX_UPLOAD_CONNECTIONS = 512
 EVICTABLE_AFTER_IDLE_S = 20.0
-# A crowded uplink has no room either. Handshakes would use it up, so connections are replaced only this
-# often for the busiest collection, and as often for all the others, whose readers a flood must not shut out.
-REPLACEMENTS_WHILE_CROWDED_PER_S = 0.5
+# A crowded uplink has no room either. Handshakes would use it up, so those that replace a connection get
+# this part of it for the busiest collection, and as much for the others, whose readers a flood must not
+# shut out. Even the slowest uplink allows the least rate.
+REPLACEMENTS_UPLINK_FRACTION, MIN_REPLACEMENTS_PER_S = 0.2, 0.5
+CELLS_PER_REPLACEMENT = 8  # About what a seeder sends to open one connection and close another.
 
 # One collection answers at most this many introductions that arrive over open connections.
 MAX_INTRODUCTIONS_PER_COLLECTION_PER_S, INTRODUCTION_BURST_PER_COLLECTION = 16.0, 128
@@ -100,7 +102,8 @@ class Seeder:
         crowds = Counter(self._connections.values())
         is_busiest = crowds[seeding] == max(crowds.values(), default=0)
         replacements = self._replacements_for_busiest if is_busiest else self._replacements_for_others
-        if replacements.available_tokens(REPLACEMENTS_WHILE_CROWDED_PER_S, now) < 1:
+        per_s = REPLACEMENTS_UPLINK_FRACTION * self._uplink.rate / (CELLS_PER_REPLACEMENT * CELL_WIRE_BYTES)
+        if replacements.available_tokens(max(per_s, MIN_REPLACEMENTS_PER_S), now) < 1:
             return False
         if leaver := self._eviction_candidate(token, now):
             replacements.spend()
