@@ -20,13 +20,17 @@ other /56s, so the heaviest is refused first. Households that hoard one after an
 Beside two, three or eight flooding households, a neighbour got 101, 76 and 28 of 120 circuits. It got 2 when a /48 had
 two sets of limits, of which the second served all but the /56 with the most recent handshakes.
 
-Three cases are open: one link from each of 4,704 subnets, a user who holds all that an IPv4 address or IPv6 /56 may
-have, and a flood or a hoard from a dozen or more /56s of one /48. The relay then sees exactly what it would see if these were honest
-users. Any rule that lets the newcomer in therefore also lets a stranger displace honest users by arriving.
+Two cases remained: one link from each of 4,704 subnets, and a botnet that displaced the users of
+the largest subnet. The relay sees there what it would see of honest users, so we had argued that a rule must either shut newcomers out or let a stranger displace users. That
+assumed one rule for the whole table. Now the earlier half of the users keep their links whoever arrives, and subnets are compared only within the later half, which
+also takes turns of about two minutes (`link/late_arrivals.py`). In the first scene of the failed attempts below, all 20 established users
+stay, and a newcomer gets a link once the flood pauses. Tickets from earlier visits were not built. They would let a guard link a user's addresses to each other, and a link's age
+protects the same users while they are connected.
 
-A fourth is the price of comparing subnets: once a botnet with one link in each of thousands of subnets has filled the
-table, each further link displaces one of the largest subnet, even if that is an honest provider's. The relay sees the same
-when one hoarder holds that subnet and the newcomers are honest, so a rule can only choose which of the two succeeds.
+Two cases are open. While a flood from thousands of subnets goes on, a newcomer competes with it by chance for the 20 turns that end in a second. Only a bid of work in
+the link's handshake could favour it. And a dozen or more /56s of one /48, or one user at a shared IPv4 address, can use up that source's share.
+Dividing a shared address's links in the same way was built, and let the neighbour in. But it also let a neighbour cut links that are in use, which
+`test_one_address_gets_only_so_many_links_and_cannot_evict_those_in_use` forbids, and the hoarder could still take all the circuits.
 
 **Test.** `test_in_a_full_link_table_the_largest_holder_gives_way_and_cannot_grow_back`,
 `test_a_newcomer_gets_a_link_although_each_is_held_by_another_source`,
@@ -37,12 +41,13 @@ and `test_a_household_cannot_spend_the_handshakes_of_its_neighbours`. For circui
 `test_a_user_gets_a_circuit_although_a_neighbour_in_the_same_source_floods`,
 `test_a_household_that_takes_its_sources_last_circuit_leaves_room_for_a_busy_neighbour` and
 `test_a_user_gets_its_share_of_the_handshakes_although_several_households_in_its_source_flood` in `tests/relay/test_circuit_table.py`.
-`test_a_newcomer_gets_a_link_although_nothing_sets_the_holders_apart`,
-`test_a_botnet_in_many_subnets_cannot_take_the_links_of_a_large_subnets_users` and
+For the two halves, see `test_a_newcomer_gets_a_link_although_nothing_sets_the_holders_apart`,
+`test_a_botnet_in_many_subnets_cannot_take_the_links_of_a_large_subnets_users` and `test_a_flood_displaces_no_earlier_user_and_leaves_each_late_arrival_its_turn`.
+The first of those behind one IPv4 address, `test_newcomers_get_links_at_once_while_a_flood_from_new_subnets_goes_on` and
 `test_a_user_gets_its_circuits_although_several_households_in_the_same_source_flood` are strict expected failures.
 
 **Cost.** In a full table, honest users can lose a link that carries circuits, if their address or their subnet holds
-the most. Whoever has filled a table can count the links of a subnet in which it has addresses. The owner of a whole /48
+the most, or if they are in the later half. Whoever has filled a table can count the links of a subnet in which it has addresses. The owner of a whole /48
 can have twice the circuits and link handshakes of an IPv4 address. The households of a /48 share one source's rate of
 circuit handshakes, and a relay keeps up to 2 MB of records about them.
 

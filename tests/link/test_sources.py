@@ -8,10 +8,11 @@ import pytest
 from lab import MBIT
 from lab.rigs.link import LinkCircuitEnd, LinkTestbed
 from lanternfish.crypto import hybrid
-from lanternfish.link import CellKind, Links, handshake, links, probe
+from lanternfish.link import CellKind, Links, handshake, late_arrivals, links, probe
 from lanternfish.link.outgoing import OutgoingLink
 from lanternfish.link.sources import AllowancePerSource, SharedRation, netblock_of, subnet_of
 from lanternfish.wire import sizes
+from tests.open_bugs import open_bug
 
 
 def test_ipv6_addresses_are_counted_by_subscriber():
@@ -238,12 +239,15 @@ def test_a_household_that_holds_a_sources_links_cannot_take_back_those_of_its_ne
     assert not relay.node.links._links_per_subnet
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the links look exactly like honest users'")
 @pytest.mark.parametrize(
     ("limit", "address"),
     [
         ("MAX_INCOMING_LINKS", lambda number: (f"30.{number}.0.1", 7000)),
-        ("MAX_INCOMING_LINKS_PER_NETBLOCK", lambda number: ("30.0.0.1", 7000 + number)),
+        pytest.param(
+            "MAX_INCOMING_LINKS_PER_NETBLOCK",
+            lambda number: ("30.0.0.1", 7000 + number),
+            marks=open_bug("sim_one_relay_fills_link_table"),
+        ),
     ],
     ids=["one link in each subnet", "behind the same IPv4 address"],
 )
@@ -277,7 +281,6 @@ def test_a_source_that_holds_links_cannot_take_the_only_link_of_a_user_in_a_larg
     assert addresses_with_links(relay) == {LISTED[0]: 3, "30.7.0.1": 3, "30.7.0.2": 3, "30.7.9.9": 1}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the subnet looks exactly like one hoarder's")
 def test_a_botnet_in_many_subnets_cannot_take_the_links_of_a_large_subnets_users(monkeypatch):
     monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 20)
     rig = LinkTestbed()
@@ -287,6 +290,37 @@ def test_a_botnet_in_many_subnets_cannot_take_the_links_of_a_large_subnets_users
         everybody.open((address, 7000))
         rig.run(1)
     assert set(users) <= addresses_with_links(relay).keys()
+
+
+def flood_from_new_subnets(monkeypatch, seconds):
+    """Twenty users have half of a table, and a stranger then opens four links a second from new subnets."""
+    monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 40)
+    monkeypatch.setattr(late_arrivals, "ENDED_TURNS_BURST", 2)
+    monkeypatch.setattr(links, "RECENTLY_HEARD_S", 1000)
+    rig = LinkTestbed()
+    everybody = Stranger(rig, relay := rig.relay(100))
+    users = [f"30.{number // 10}.{number}.1" for number in range(20)]
+    for address in users + [f"31.{number}.0.1" for number in range(4 * seconds)]:
+        everybody.open((address, 7000))
+        rig.run(0.25)
+    return everybody, relay, users
+
+
+def test_a_flood_displaces_no_earlier_user_and_leaves_each_late_arrival_its_turn(monkeypatch):
+    _, relay, users = flood_from_new_subnets(monkeypatch, 60)
+    held = addresses_with_links(relay).keys()
+    assert set(users) <= held
+    assert 8 <= sum(f"31.{number}.0.1" in held for number in range(20)) <= 12
+
+
+@open_bug("sim_one_relay_fills_link_table")
+def test_newcomers_get_links_at_once_while_a_flood_from_new_subnets_goes_on(monkeypatch):
+    everybody, relay, _ = flood_from_new_subnets(monkeypatch, 15)
+    newcomers = [f"32.{number}.0.1" for number in range(5)]
+    for address in newcomers:
+        everybody.open((address, 7000))
+    everybody.rig.run(5)
+    assert set(newcomers) <= addresses_with_links(relay).keys()
 
 
 def test_a_protected_link_does_not_shield_the_rest_of_its_subnet(monkeypatch):

@@ -14,6 +14,7 @@ from lanternfish.link.cell import CELL_WIRE_BYTES, SESSION_INDEX_SIZE, CellKind
 from lanternfish.link.grants import Grants
 from lanternfish.link.incoming import IncomingLink
 from lanternfish.link.intake import Intake
+from lanternfish.link.late_arrivals import LateArrivals
 from lanternfish.link.link import Link, LoopbackLink
 from lanternfish.link.meters import ReportReader
 from lanternfish.link.outgoing import DummyLink, OutgoingLink
@@ -118,6 +119,7 @@ class Links:
         self._incoming: dict[SealedLink, tuple[Address, Source, int]] = {}
         self._by_source: dict[Source, dict[SealedLink, None]] = {}
         self._links_per_subnet: Counter[Source] = Counter()  # Listed relays are not counted.
+        self._late_arrivals = LateArrivals()
         self._newest_by_address: dict[Address, SealedLink] = {}
         # The relays' links that are protected from eviction when the link table is full.
         self._protected: set[SealedLink] = set()
@@ -368,9 +370,9 @@ class Links:
         """Chooses the link that gives way to a source, if any does.
 
         The first choice is an idle link that has been silent for some time. The second is the least used link
-        of the source that holds the most. The third, only for a newcomer's first link, is one of the subnet
-        that holds the most. The last is any idle link of a source that holds more than the newcomer, in a
-        subnet that holds no fewer. No source therefore loses a link in use to one that holds as many.
+        of the source that holds the most. The third, only for a newcomer's first link, is a late arrival's
+        in the subnet that has the most of them. The next is any idle link of a source that holds more than
+        the newcomer, in a subnet that holds no fewer. The last is the late arrival's whose turn has ended.
         """
         held, held_nearby = (
             len(self._by_source.get(newcomer, ())),
@@ -390,9 +392,13 @@ class Links:
             return silent
         most = max(self._by_source.values(), key=len, default={})
         loser = self._least_used(most if len(most) > held + 1 else ())
-        if not loser and not held:
-            loser = self._loser_in_largest_subnet(held_nearby)
-        return loser or just_used
+        if loser or held:
+            return loser or just_used
+        return (
+            self._first_loser(self._late_arrivals.in_largest_subnet(self._by_source, newcomer))
+            or just_used
+            or self._first_loser(self._late_arrivals.at_end_of_turn(self._by_source, newcomer, now))
+        )
 
     def _silent_idle_link(self, now: float) -> SealedLink | None:
         """Searches the whole table for a long-silent idle link, unless such a search has just failed."""
@@ -404,14 +410,8 @@ class Links:
             self._may_search_table_at = now + FAILED_SEARCH_PAUSE_S
         return None
 
-    def _loser_in_largest_subnet(self, held: int) -> SealedLink | None:
-        """Chooses the latest arrival of the subnet that holds the most, if that clearly exceeds `held`."""
-        for subnet, count in self._links_per_subnet.most_common(1):
-            if count > held + 1:
-                for source, links in reversed(self._by_source.items()):
-                    if subnet_of(source) == subnet and (loser := self._least_used(links)):
-                        return loser
-        return None
+    def _first_loser(self, sources: Iterable[Source]) -> SealedLink | None:
+        return next(filter(None, (self._least_used(self._by_source[source]) for source in sources)), None)
 
     def _least_used(self, links: Iterable[SealedLink]) -> SealedLink | None:
         exposed = (link for link in links if not self._protect_from_eviction(link))
