@@ -1,13 +1,19 @@
 """One source cannot use up the answers that a relay gives to CREATE cells that are repeated or refused."""
 
 import itertools
+from random import Random
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
 from lab import MBIT
 from lab.rigs.onion import CircuitTestbed
+from lanternfish.host import Host
 from lanternfish.link import CellKind, FlowQueue
 from lanternfish.onion import CloseReason
+from lanternfish.relay.refusals import Refusals
+from tests.open_bugs import open_bug
 from tests.relay.test_circuit_table import neighbours
 
 
@@ -114,9 +120,14 @@ def test_the_answers_to_a_strangers_repeats_do_not_show_which_relay_carried_some
     assert probe(True) == probe(False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a limit for each relay would reveal guards")
-def test_a_relay_is_told_that_the_next_is_busy_although_another_relay_floods_it():
+@pytest.mark.parametrize(
+    "listed", [None, pytest.param(3000, marks=open_bug("one_source_spends_everybodys_answers"))]
+)
+def test_a_relay_is_told_that_the_next_is_busy_although_another_relay_floods_it(listed):
     bed = CircuitTestbed(upload=5 * MBIT)
+    if listed:
+        client = SimpleNamespace(current=SimpleNamespace(relays=range(listed)))
+        bed.machines[0].node.circuit_table._refusals._directory_client = client
     bed.build(path=(1, 0))
     bed.machines[0].node.circuit_table._admission.leaving = True
     bed.machines[0].node.links.is_relay = lambda address: True
@@ -149,3 +160,18 @@ def test_a_repeated_create_is_answered_although_another_relay_floods_with_new_ci
         if tick % 500 == 499:
             answered += table.allows_repeat(other, tick / 1000, earlier_repeats)
     assert answered == 20
+
+
+def test_lists_of_refusals_stay_within_the_ration_and_do_not_show_who_else_was_refused():
+    """A stranger probes through 200 of 200 relays, and the seeder's circuits come through the first."""
+    host, links = Host(Random(1)), Mock(message_handlers={}, source_of=lambda link: b"a relay")
+    links.uplink.rate = 5 * MBIT
+    refusals = Refusals(host, links, SimpleNamespace(current=SimpleNamespace(relays=range(200))))
+    flooder, *relays = [Mock(closed=False, circuits={}) for _ in range(200)]
+    for second in range(1000):
+        for circuit_id, link in enumerate([flooder] * 8 + relays[:1] * 5 + relays):
+            refusals.refuse(link, circuit_id, second)
+        host.timers.fire_due_timers(second + 0.5)
+    guards, *others = (link.send_message.call_count for link in relays)
+    assert min(others) < guards < max(others)
+    assert 0 < guards + sum(others) <= 1.05 * 1000 * refusals._single.replies_per_period

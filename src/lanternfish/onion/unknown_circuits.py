@@ -44,26 +44,27 @@ class UnknownCircuitResponder:
         if kind is not CellKind.DESTROY and not circuit_id & NO_DESTROY_REPLY_ID_BIT:
             self.answer(link, circuit_id, CellKind.DESTROY, b"", now)
 
-    def answer(self, link: Link, circuit_id: int, kind: CellKind, body: bytes, now: float) -> None:
+    @property
+    def replies_per_period(self) -> int:
+        size = self._links.uplink.rate * DESTROY_REPLY_UPLINK_FRACTION * DESTROY_REPLY_LIMIT_PERIOD_S
+        return int(
+            min(max(size / sizes.CELL_SIZE, MIN_DESTROY_REPLIES_PER_PERIOD), MAX_DESTROY_REPLIES_PER_PERIOD)
+        )
+
+    def answer(self, link: Link, circuit_id: int, kind: CellKind, body: bytes, now: float) -> bool:
+        """Returns whether the circuit has had an answer in this period."""
         if now >= self._period_ends:
-            cells = (
-                self._links.uplink.rate
-                * DESTROY_REPLY_UPLINK_FRACTION
-                * DESTROY_REPLY_LIMIT_PERIOD_S
-                / sizes.CELL_SIZE
-            )
-            self._allowed = int(
-                min(max(cells, MIN_DESTROY_REPLIES_PER_PERIOD), MAX_DESTROY_REPLIES_PER_PERIOD)
-            )
+            self._allowed = self.replies_per_period
             self._period_ends = now + DESTROY_REPLY_LIMIT_PERIOD_S
             self._answered.clear()
             self._taken.clear()
         left = self._allowed - len(self._answered)
         if left <= 0 or (link, circuit_id) in self._answered:
-            return
+            return (link, circuit_id) in self._answered
         if self._limits_each_netblock and isinstance(source := self._links.source_of(link), str):
             if self._taken[source] >= NETBLOCK_REPLIES_PER_REPLY_LEFT * left:
-                return
+                return False
             self._taken[source] += 1
         self._answered.add((link, circuit_id))
         link.create_flow_queue(circuit_id).push(kind, body, now)
+        return True

@@ -11,7 +11,7 @@ from lanternfish.directory.client import DirectoryClient
 from lanternfish.host import Host, budget
 from lanternfish.link import CellKind, Link, Links
 from lanternfish.onion import LastHopService
-from lanternfish.onion.handshake import HOPS_AFTER_GUARD, CreatedStatus, HopHandshake, HopVerdict
+from lanternfish.onion.handshake import HOPS_AFTER_GUARD, HopHandshake, HopVerdict
 from lanternfish.onion.outbound import NO_DESTROY_REPLY_ID_BIT
 from lanternfish.onion.unknown_circuits import UnknownCircuitResponder
 from lanternfish.relay.admission import AdmissionControl, CircuitRefusal
@@ -21,6 +21,7 @@ from lanternfish.relay.hop import Hop
 from lanternfish.relay.last_hop import LastHop
 from lanternfish.relay.next_hops import NextHopHandshake, NextHops
 from lanternfish.relay.padding import DelayLine, PaddedForwardingHop
+from lanternfish.relay.refusals import Refusals
 from lanternfish.relay.replays import ReplayLog
 from lanternfish.relay.waiting_creates import WaitingCreates
 from lanternfish.wire import Address, Malformed
@@ -60,9 +61,7 @@ class CircuitTable:
         self._next_hops = NextHops(links)
         self._delay_line = DelayLine(host)
         self._unknown_circuits = UnknownCircuitResponder(links)
-        # BUSY answers have their own rate limit, because they make users reduce their load and must not be
-        # crowded out.
-        self._refusals = UnknownCircuitResponder(links, limits_each_netblock=True)
+        self._refusals = Refusals(host, links, directory_client)
         self._admitted = 0
         self._refused: Counter[str] = Counter()
         self._sweeper = host.timer(self._sweep)
@@ -146,7 +145,7 @@ class CircuitTable:
         source = self._admission.admit_or_refuse(link, now)
         if isinstance(source, CircuitRefusal):
             self._refused[source.value] += 1
-            self._refusals.answer(link, circuit_id, CellKind.CREATED, CreatedStatus.BUSY.to_bytes(), now)
+            self._refusals.refuse(link, circuit_id, now)
             return
         self._waiting_creates.count_handshake()
         proposed = self._open(create)
