@@ -147,3 +147,37 @@ def test_bad_settings_are_refused(reader):
     with socket.create_server(("127.0.0.1", 0)) as taken:
         port = taken.getsockname()[1]
         assert "Choose another" in reader.refusal(*relay, *free_addresses(1), "--metrics-port", port)
+
+
+OUTGROWING_RELAY = """
+import os
+from lanternfish.cli import main
+from lanternfish.host import budget
+from lanternfish.operator import memory_usage
+
+memory_usage.RESTART_AFTER_S, kept = 3, []
+if "HAS_GROWN" in os.environ:
+    print('{"event": "second start"}', flush=True)
+else:
+    os.environ["HAS_GROWN"] = "1"
+    real = memory_usage.monitor_memory
+
+    def monitor_and_grow(node, now, *others):
+        real(node, now, *others)
+        node.host.timer(lambda now: kept.append(bytes([1]) * budget.MAX_RESIDENT_BYTES), now + 1)
+
+    memory_usage.monitor_memory = monitor_and_grow
+main()
+"""
+
+
+@pytest.mark.skipif(sys.platform == "win32", reason="Windows cannot restart a process in place")
+def test_a_relay_that_cannot_give_its_memory_back_starts_again_with_its_whole_limits(reader):
+    plain, reader.command = reader.command, [sys.executable, "-c", OUTGROWING_RELAY]
+    relay = start_relay(reader)
+    reader.command = plain
+    relay.wait_for("second start")
+    reader.wait_for(lambda: reader.ask("status").get("registration", {}).get("listed"))
+    status = reader.ask("status")
+    assert (status["memory_room"], status["pid"]) == (1, relay.process.pid)
+    assert relay.terminate() == 0

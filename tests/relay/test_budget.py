@@ -316,8 +316,26 @@ def test_a_process_that_has_outgrown_its_largest_size_shrinks_and_gets_its_limit
     assert list(map(float, rooms)) == [1 / budget.TABLE_SHRINK_STEPS, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bound on memory comes first")
-def test_limits_return_to_normal_after_the_process_has_outgrown_its_largest_size(thresholds, monkeypatch):
+@pytest.mark.parametrize(
+    ("excesses", "restarts"), [((-1, 1, 1, 1, 1), 1), ((-1, 1, -1, 1, -1), 0), ((1, 1, 1, 1, 1), 0)]
+)
+def test_a_relay_restarts_if_it_has_outgrown_its_largest_size_and_cannot_shrink(
+    excesses, restarts, thresholds, monkeypatch
+):
+    monkeypatch.setattr(gc, "collect", lambda *_: 0)
+    monkeypatch.setattr(memory_usage, "RESTART_AFTER_S", 15)
+    world, size, asked = World(1, relays=1), [], []
+    memory_usage.monitor_memory(world.relays[0].node, world.sim.now, lambda: size[-1], asked.append)
+    for excess in excesses:
+        size.append(budget.MAX_RESIDENT_BYTES + excess * MIB)
+        world.sim.run(10)
+    assert len(asked) == restarts
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Windows cannot restart a process in place")
+def test_limits_return_to_normal_without_a_restart_after_the_process_has_outgrown_its_largest_size(
+    thresholds, monkeypatch
+):
     monkeypatch.setattr(gc, "collect", lambda *_: 0)
     world = World(1, relays=1)
     memory_usage.monitor_memory(world.relays[0].node, world.sim.now, lambda: budget.MAX_RESIDENT_BYTES + MIB)

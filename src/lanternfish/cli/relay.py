@@ -4,6 +4,7 @@ import ipaddress
 
 import click
 
+from lanternfish import system
 from lanternfish.cli.full_disk import waits_for_room
 from lanternfish.cli.options import (
     ADDRESS_PARAM_TYPE,
@@ -20,7 +21,6 @@ from lanternfish.cli.tcp import listen_on_tcp, tcp_options
 from lanternfish.directory import Side
 from lanternfish.directory.addresses import is_public_address
 from lanternfish.runtime import Refused
-from lanternfish.system import resident_memory_bytes
 from lanternfish.wire import Address
 
 
@@ -130,12 +130,26 @@ def relay(
         streams = listen_on_tcp(driver, node.links, (listen, listen6), tcp, tcp_listen)
         volunteer = ManagedRelay(driver, common.home, node, monthly_quota)
         process.callback(volunteer.close)
-        monitor_memory(node, now, lambda: resident_memory_bytes() + streams.socket_memory_bytes)
+        is_restarting = False
+
+        def restart(now: float) -> None:
+            nonlocal is_restarting
+            is_restarting = True
+            volunteer.stop(process.schedule_shutdown, now)
+
+        monitor_memory(
+            node,
+            now,
+            lambda: system.resident_memory_bytes() + streams.socket_memory_bytes,
+            restart if system.CAN_RESTART_IN_PLACE else None,
+        )
         if mapping:
             volunteer.keep_port_mapped(mapping, now)
         if not common.json:
             print_notice(f"Asking the directories to list this relay, on UDP port {address[1]}.")
         process.run(volunteer, on_signal=lambda now: volunteer.stop(process.schedule_shutdown, now))
+    if is_restarting and not process.signalled:
+        system.restart_in_place()
 
 
 COMMANDS = (relay,)

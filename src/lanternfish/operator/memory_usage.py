@@ -32,6 +32,10 @@ RELEASE_MEMORY_INTERVAL_S = 60.0
 RESTORE_LIMITS_AFTER_S = 60.0
 REGROWTH_MARGIN_BYTES = budget.MIB
 
+# Above the largest size, the limits must stay low. A process that has shed its load, and has stayed that
+# large for this long although it kept asking the allocator, can get its memory back only by starting again.
+RESTART_AFTER_S = 600.0
+
 
 class _Restoration:
     """Decides when the memory that a relay has grown to no longer counts against its limits."""
@@ -39,7 +43,7 @@ class _Restoration:
     def __init__(self) -> None:
         self._accepted = 0
         self._wait_s = RESTORE_LIMITS_AFTER_S
-        self._due = self._release_at = math.inf
+        self._due = self._release_at = self._restart_at = math.inf
 
     def on_load_shed(self, now: float) -> None:
         self._due, self._release_at = now + self._wait_s, now + RELEASE_MEMORY_INTERVAL_S
@@ -49,6 +53,14 @@ class _Restoration:
             self._accepted, self._release_at = 0, now + RELEASE_MEMORY_INTERVAL_S
             release_free_memory()
 
+    def needs_restart(self, resident: int, now: float) -> bool:
+        """Returns True once if only a restart helps. It does not help a process that never was smaller."""
+        if resident <= budget.MAX_RESIDENT_BYTES:
+            self._restart_at = now + RESTART_AFTER_S
+        if is_due := now >= self._restart_at:
+            self._restart_at = math.inf
+        return is_due
+
     def size_that_counts(self, resident: int, now: float) -> int:
         if now >= self._due and resident <= budget.MAX_RESIDENT_BYTES:
             self._accepted = min(resident + REGROWTH_MARGIN_BYTES, budget.MAX_RESIDENT_BYTES)
@@ -56,7 +68,12 @@ class _Restoration:
         return resident if resident > self._accepted else min(resident, budget.MEMORY_WITH_FULL_TABLES_BYTES)
 
 
-def monitor_memory(node: RelayNode, now: float, weigh: Callable[[], int] = resident_memory_bytes) -> None:
+def monitor_memory(
+    node: RelayNode,
+    now: float,
+    weigh: Callable[[], int] = resident_memory_bytes,
+    restart: Callable[[float], object] | None = None,
+) -> None:
     def look(now: float) -> None:
         timer.set(now + MEMORY_CHECK_INTERVAL_S)
         if node.host.room < 1:
@@ -64,6 +81,9 @@ def monitor_memory(node: RelayNode, now: float, weigh: Callable[[], int] = resid
         before, resident = node.host.room, weigh()
         node.on_memory_measured(restoration.size_that_counts(resident, now), now)
         _keep_collections_short(resident)
+        if restart and restoration.needs_restart(resident, now):
+            log.warning("This relay cannot give back the memory that a flood took, so it is starting again.")
+            restart(now)
         if node.host.room < before:
             restoration.on_load_shed(now)
             log.warning(

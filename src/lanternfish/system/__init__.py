@@ -61,6 +61,8 @@ STOP_SIGNALS = _this.STOP_SIGNALS
 DETACHED_PROCESS_OPTIONS = _this.DETACHED_PROCESS_OPTIONS
 show_error_dialog = _this.show_error_dialog
 configure_encoding_and_limits = _this.configure_encoding_and_limits
+# On Windows, executing a program starts another process, which whatever started this one would not know.
+CAN_RESTART_IN_PLACE = sys.platform != "win32"
 resident_memory_bytes = _this.resident_memory_bytes
 release_free_memory = _this.release_free_memory
 major_page_faults = _this.major_page_faults
@@ -78,6 +80,14 @@ def wait_for_file_lock(path: Path, timeout: float) -> Callable[[], None]:
             return lock_file(path)
         time.sleep(LOCK_POLL_INTERVAL_S)
     return lock_file(path)
+
+
+def restart_in_place() -> None:
+    """Replaces this process with a new run of the same command, under the same process id."""
+    for stream in filter(None, (sys.stdout, sys.stderr)):
+        with contextlib.suppress(OSError):  # The log's disk may be full.
+            stream.flush()
+    os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
 
 
 def has_hidden_flag(found: os.stat_result) -> bool:
