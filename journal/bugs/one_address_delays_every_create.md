@@ -28,3 +28,20 @@ open parts are strict expected failures.
   Whoever sends junk through a candidate would so learn whether it is a seeder's guard, which is worse than the bug.
 - Serving the newest cell first removed the delay after a burst. But when the same cells were spread over 0.1 s, 17 of 20 circuits that
   arrived meanwhile gained 10 to 153 ms, where the present order adds at most 80.
+
+**The search was then run** (`python -m tests.attackers.side_channels.delayed_creates SEED 60 CREATE`). The attacker runs the rendezvous point, and is told when the seeder's CREATE
+would reach each candidate. It makes 24 trials of each, with 620 junk cells from 62 addresses, on an otherwise idle network. The table gives the ranks of the three true guards.
+
+| seed | candidates | junk CREATE cells | junk DESTROY cells, which never enter the queue |
+|---|---|---|---|
+| 1 | 17 | 1, 9, 14 | 1, 7, 12 |
+| 2 | 13 | 2, 3, 4 | 1, 7, 9 |
+| 3 | 14 | 1, 2, 9 | 3, 9, 14 |
+| 4 | 12 | 1, 2, 3 | 1, 2, 5 |
+| guards among the best three, where chance gives 2.6 | | 8 | 5 |
+
+Either kind of junk put a guard first in three runs of four, the second probably by filling the guard's downlink. No order of the queue therefore closes the leak, which is a
+case of [flooding the guards](../../docs/threat-model.md#flooding-the-guards-themselves-is-not-prevented). With six trials of 372 cells, no run of three put a guard first by its queue.
+
+Having the seeder finish each rendezvous at a fixed time after the introduction was not built. The delay arises after the seeder has sent its CREATE, and these runs time that
+cell's arrival at the attacker's own relay, so they would be the same. It would cost every connection up to 0.6 s, and hinder only an attacker who runs no relay.
