@@ -39,8 +39,10 @@ def test_the_command_shows_who_invites_and_joins_only_when_told_to(newcomer, arc
     assert newcomer.has("letters") == {"first.txt": b"Dear"}
 
     network = newcomer.home / "network.toml"
+    joined = network.read_text()
+    assert Network.parse(joined) == Network.parse((archivist.home / "network.toml").read_text())
     assert "another network" in newcomer.refusal("join", HOSTILE, "--yes")
-    assert network.read_text() == (archivist.home / "network.toml").read_text()
+    assert network.read_text() == joined
     newcomer.ask("join", HOSTILE, "--yes", "--leave-network")
     assert network.read_text() == ANOTHER_NETWORK.to_toml()
 

@@ -104,6 +104,16 @@ def test_a_reader_who_turned_to_ipv6_goes_on_trying_ipv4(relays_have_ipv6):
     assert user.host.has_ipv4 and network.builds_a_circuit(user)
 
 
+def test_a_reader_who_starts_without_ipv4_takes_its_guards_there_until_a_relay_has_ipv6():
+    """Its route may come a moment later, or be a proxy, and TCP is tried only to its guards."""
+    network = DualStack(relays_have_ipv6=False)
+    user, sim = network.user(has_ipv4=False), network.sim
+    sim.run(10)
+    assert user.node.circuit_manager(Side.DOWNLOAD).paths.sampled_guards(sim.now)
+    network.relay(side=Side.DOWNLOAD, address6=(f"2600:{len(sim.machines) + 1}::1", 7000))
+    sim.run_until(lambda: not user.host.has_ipv4, 120)
+
+
 @pytest.mark.parametrize("is_newcomer", [True, False])
 @pytest.mark.parametrize("has_ipv6", [True, False])
 def test_a_reader_is_told_that_udp_is_blocked_only_once_ipv6_has_failed_too(has_ipv6, is_newcomer):

@@ -50,7 +50,6 @@ class SourceChooser:
         self.is_user = caches is not None
         self.is_authority = authorities is not None
         self.sides_in_use: Callable[[], list[Side]] = lambda: [Side.DOWNLOAD]  # A user's node sets this.
-        self._has_had_ipv4 = False
         self._host = host
         self._held = held
         self._connectivity = connectivity
@@ -89,11 +88,10 @@ class SourceChooser:
 
     def choose_ip_version(self, asked: RoundSources, answered_by: list[Address]) -> None:
         host, listed = self._host, self._held.current
-        self._has_had_ipv4 |= host.has_ipv4
         if answered_by and asked.has_both_families:
             # Without a guard, IPv6 is of no use, whereas TCP may still reach the guards of IPv4.
             lacks_guards = listed is not None and not listed.sides_with_ipv6.issuperset(self.sides_in_use())
-            host.has_ipv4 = not all(map(is_ipv6, answered_by)) or (self._has_had_ipv4 and lacks_guards)
+            host.has_ipv4 = not all(map(is_ipv6, answered_by)) or lacks_guards
 
     def note_silent_authorities(self, now: float) -> None:
         backoff = 2.0 ** min(self._connectivity.silent_rounds, 16)
