@@ -6,12 +6,11 @@
 
 **Cause.** A repair's scratch folder is private, outlasts a failure, and has one name for all accounts.
 
-**Fix.** Open. The first account can repeat its repair, or delete `.lanternfish/repair-*`.
+**Fix.** A repair passes over a scratch folder that it may not enter, and numbers its own.
 
-**Test.** The expected failure of `test_only_the_permissions_of_the_collection_itself_stop_a_check` in
+**Test.** The last case of `test_only_the_permissions_of_the_collection_itself_stop_a_check` in
 `tests/archive/test_permissions.py`.
 
-**Cost.** None.
+**Cost.** The other account's pieces are fetched again, and its folder stays until that account repeats its repair.
 
-**Failed attempts.** None was built. Opening the folder would show private files to other accounts. Left to try: a folder for each
-account, which mirrors must learn to clear.
+**Failed attempts.** Opening the folder was rejected, since it would show private files to other accounts.

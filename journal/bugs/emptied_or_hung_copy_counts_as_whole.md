@@ -7,14 +7,12 @@ collection was not at risk.
 
 **Cause.** Their checks asked only whether each file exists.
 
-**Fix.** They compare its size too.
+**Fix.** They compare its size too. A share, a download or a mirror also ends its claim to a whole copy while [the
+watchdog](../hung-disks.md) says that the check of its files hangs.
 
-Open: a copy whose disk hangs still counts, since the check that would end its claim is the job that hangs.
+**Test.** `test_a_copy_with_an_emptied_file_counts_in_neither_home` and the two tests after it, in
+`tests/client/test_counting_copies.py`.
 
-**Test.** `test_a_copy_with_an_emptied_file_counts_in_neither_home` in `tests/client/test_counting_copies.py`.
-`test_a_share_whose_disk_hangs_is_no_copy` is the expected failure.
+**Cost.** A disk that takes over 15 s to answer has its collections announced twice more.
 
-**Cost.** None.
-
-**Failed attempts.** None was built. A timer on each check would make a large archive announce everything twice whenever one
-long read held up its disk's checks.
+**Failed attempts.** A timer on each check was rejected, since one long read would make a large archive announce everything twice.

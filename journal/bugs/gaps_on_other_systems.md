@@ -45,7 +45,9 @@ The first and third were also run by hand under Wine, before and after their fix
 **Cost.** One more `stat` for each file, at the end of a download that has empty files. A collection with short names that contain `~` has their
 folders listed at its end, and whenever damage is found.
 
-**Failed attempts.** None. These were not attempted:
+**Failed attempts.** For the first, we substituted the `~` of such names, as forbidden characters are. `LONGNA~1` then has a name of its own. But Windows
+allows such names, and old archives are full of them: a folder with a real `LETTER~1.TIF` could no longer be shared, since the file was sought under its
+substitute. These were not attempted:
 
 1. Saving both names, by creating the short ones first. NTFS draws a new alias at each rename, so that order would have to hold for every
    partial download, repair and update, and only real NTFS could show that it does.

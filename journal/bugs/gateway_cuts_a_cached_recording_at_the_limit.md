@@ -6,11 +6,10 @@
 
 **Cause.** The cache is used only if it has all the pieces that are read ahead too.
 
-**Fix.** Open.
+**Fix.** A cached piece is returned at once. It starts the reading ahead, but does not wait for it or fail with it.
 
-**Test.** `test_a_viewed_piece_is_shown_at_the_monthly_limit_although_the_next_is_absent` in `tests/daemon/test_player.py`, an
-expected failure.
+**Test.** `test_a_viewed_piece_is_shown_at_the_monthly_limit_although_the_next_is_absent` in `tests/daemon/test_player.py`.
 
 **Cost.** None.
 
-**Failed attempts.** None was built.
+**Failed attempts.** None.

@@ -6,10 +6,10 @@
 
 **Cause.** A running mirror's copies are read only once it seeds them.
 
-**Fix.** Open.
+**Fix.** Until a mirror has begun to follow an edition, its copies are read like a paused mirror's.
 
-**Test.** `test_a_mirrors_copy_is_read_after_a_restart_without_a_network` in `tests/daemon/test_player.py`, an expected failure.
+**Test.** `test_a_mirrors_copy_is_read_after_a_restart_without_a_network` in `tests/daemon/test_player.py`.
 
 **Cost.** None.
 
-**Failed attempts.** None was built.
+**Failed attempts.** None.

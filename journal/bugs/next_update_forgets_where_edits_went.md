@@ -6,11 +6,10 @@
 
 **Cause.** The untold notice goes with the transfer that the update replaces.
 
-**Fix.** Open. Nothing is lost.
+**Fix.** An update repeats the untold notices of the downloads that it replaces.
 
-**Test.** `test_the_next_update_says_where_the_unwatched_one_kept_an_edit` in `tests/client/test_download_reports.py`, an expected
-failure.
+**Test.** `test_the_next_update_says_where_the_unwatched_one_kept_an_edit` in `tests/client/test_download_reports.py`.
 
 **Cost.** None.
 
-**Failed attempts.** None was built.
+**Failed attempts.** None.

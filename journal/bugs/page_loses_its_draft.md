@@ -16,4 +16,5 @@
 independent tester of the page found that. It now returns only if no edition has been signed since
 (`test_a_draft_that_was_published_does_not_return_with_a_later_question`).
 
-**Still open.** That tester also lost a draft by typing in an older tab, and by a publication that failed without a question.
+That tester also lost a draft by typing in an older tab, and by a publication that failed without a question. The daemon now sends each change to
+the other tabs, and a failure brings the draft back as a question does (`test_a_draft_is_not_lost`).

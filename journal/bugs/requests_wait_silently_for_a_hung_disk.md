@@ -9,6 +9,9 @@
 **Fix.** [The watchdog](../hung-disks.md) tells them apart. A query that changes nothing fails after 20 s, and names the path. A request that changes
 something waits, and its command says for which disk. `list` names such disks, and does not wait for the home's. A hang counts against Python's patience.
 
+A tester then found commands that hung in their own process, while they checked their arguments. A command that is still running after 10 s now asks
+each disk that it names, on a thread of its own, and names one that does not answer in 10 s more (`cli/named_paths.py`, `tests/cli/test_named_paths.py`).
+
 **Open.** Python's patience does not cover the checking of a request's folder, and unverified chunks renew it without limit.
 
 **Test.** `tests/host/test_watchdog.py`, and `test_a_download_says_that_its_disk_hangs_and_its_files_are_not_awaited_for_ever`.

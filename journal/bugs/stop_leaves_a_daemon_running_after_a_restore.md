@@ -6,12 +6,12 @@
 
 **Cause.** The daemon's socket and lock went with the deleted folder.
 
-**Fix.** Open. The daemon serves nothing, but must be ended by its process id.
+**Fix.** A daemon holds the folder of its socket open, and stops within a second of that folder's deletion. It leaves a new
+folder's socket alone.
 
-**Test.** `test_a_daemon_whose_home_is_deleted_and_restored_can_be_stopped` in `tests/cli/test_restored_homes.py`, an expected
-failure.
+**Test.** `test_a_daemon_whose_home_is_deleted_and_restored_can_be_stopped` in `tests/cli/test_restored_homes.py`.
 
-**Cost.** None.
+**Cost.** One file descriptor.
 
 **Failed attempts.** Listening anew in whichever folder is at the path [took over a new
-home](old_daemon_takes_over_a_new_home.md). Left to try: a daemon ends once its lock's folder has gone.
+home](old_daemon_takes_over_a_new_home.md).

@@ -15,4 +15,5 @@ three tries, and advises another folder. Such a path still cannot be used.
 
 **Cost.** None.
 
-**Failed attempts.** None.
+**Failed attempts.** We tried three short names for a ledger in a folder of 520 bytes: a symbolic link, `/proc/self/fd/N`, and a relative path. SQLite 3.40
+resolves each to the real path first, and opened none. A ledger anywhere else would not move with its download.

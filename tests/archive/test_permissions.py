@@ -13,7 +13,6 @@ from lanternfish.runtime import Home
 from lanternfish.store import LOCAL_DISK
 from tests.archive.plans import EVERYTHING, plan_of
 from tests.archive.test_every_disk_operation import ONE, get, verify
-from tests.open_bugs import open_bug
 from tests.store.rig import linux_only, put, rot
 
 pytestmark = linux_only
@@ -51,11 +50,7 @@ except PermissionError:
         ("rot(maps / 'kept'); maps.parent.chmod(0o555)", "True"),
         ("rot(maps / 'kept'); (maps.parent / '.lanternfish').mkdir(0o555)", "True"),
         ("(maps / 'lost+found').mkdir(0); library = Library(Home(maps.parent / 'unshared'))", "True"),
-        pytest.param(
-            "rot(maps / 'kept'); scratch.mkdir(0, parents=True)",
-            "True",
-            marks=open_bug("colleagues_failed_repair_blocks_every_other"),
-        ),
+        ("rot(maps / 'kept'); scratch.mkdir(0, parents=True)", "True"),
     ],
 )
 def test_only_the_permissions_of_the_collection_itself_stop_a_check(tmp_path, change, outcome):

@@ -167,8 +167,8 @@ def button(page, name):
 
 def click(page, name):
     """Clicks the dialog's button of that name while a dialog is open, and otherwise the page's."""
-    dialog = page.get_by_role("dialog")
-    button(dialog if dialog.count() else page.locator("body"), name).first.click()
+    # One locator, which is resolved at each attempt, since a dialog may be about to open or close.
+    button(page.locator("dialog[open], body:not(:has(dialog[open]))"), name).first.click()
 
 
 def pick(page, path):

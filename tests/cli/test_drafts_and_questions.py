@@ -8,7 +8,6 @@ from playwright.sync_api import expect
 from tests.cli.browser import Calls, click, page, pick, visit  # noqa: F401
 from tests.cli.publishers import signed
 from tests.client.test_reconciling import INVALID_BAG
-from tests.open_bugs import open_bug
 from tests.store.rig import put, rot
 
 # ruff: noqa: F811
@@ -38,7 +37,6 @@ def test_a_draft_outlasts_its_tab_and_a_tiff_is_suggested_as_its_cover(page, arc
     expect(other.locator("#altered")).to_contain_text("Harbour maps")
 
 
-@open_bug("page_loses_its_draft", pytest.fail.Exception)
 @pytest.mark.parametrize("how", ["an older tab", "a failed publication"])
 def test_a_draft_is_not_lost(page, archivist, how):
     visit(page, archivist)
@@ -50,9 +48,7 @@ def test_a_draft_is_not_lost(page, archivist, how):
         archivist.transfer(kind="publish", state="failed")
     click(page, "Publish")
     expect(page.locator("#go")).to_be_visible()
-    page.wait_for_timeout(2000)
-    if not page.locator("#altered").filter(has_text="harbour-maps").count():
-        pytest.fail("the draft has gone")
+    expect(page.locator("#altered")).to_contain_text("harbour-maps")
 
 
 def test_a_preview_that_a_colleague_has_overtaken_is_not_published(page, archivist):

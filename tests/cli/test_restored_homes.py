@@ -6,7 +6,6 @@ import os
 import shutil
 import socket
 import stat
-import subprocess
 import sys
 import time
 
@@ -17,7 +16,6 @@ from lanternfish.runtime import ControlServer, Home, Refused, control_socket
 from tests.cli.browser import click, page, visit  # noqa: F401
 from tests.cli.conftest import TIMEOUT
 from tests.client.restoring import copy_of, put_back
-from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 # ruff: noqa: F811
@@ -99,10 +97,9 @@ def test_the_daemon_of_a_home_that_was_set_aside_stays_out_of_a_new_one(tmp_path
 
 
 @pytest.mark.skipif(sys.platform == "win32", reason="deletes a folder that is in use")
-@open_bug("stop_leaves_a_daemon_running_after_a_restore", subprocess.TimeoutExpired)
 def test_a_daemon_whose_home_is_deleted_and_restored_can_be_stopped(reader):
     daemon = reader.daemon()
     shutil.rmtree(reader.home / "run")
     (reader.home / "run").mkdir(0o700)
     reader.run("stop")
-    daemon.process.wait(3)
+    assert daemon.process.wait(TIMEOUT) == 0

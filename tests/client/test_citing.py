@@ -8,6 +8,7 @@ import pytest
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.client.tasks.announcing import POINTER_LOOKUP_GRACE_S
 from lanternfish.client.tasks.citations import resolve_link
+from lanternfish.daemon.reading_room import NotOffered
 from lanternfish.library.lineage import last_published_catalogue
 from lanternfish.library.usage import SAVED_USAGE_KEY, UsageTotals
 from lanternfish.manifest.citation import Citation
@@ -272,8 +273,23 @@ def test_a_reader_is_told_of_a_newer_edition_that_has_changed_one_of_its_names(o
     assert (reader.folder / folder / "notes").read_bytes() == b"right!"
 
 
-@open_bug("gateway_has_no_lasting_links", Refused)
 def test_a_visitor_can_open_a_lasting_link_into_a_catalogue_on_offer(owner, reader):
     catalogue, link = publish_papers(owner)
     cited = owner.call("cite", link=link, catalogue=catalogue, name="papers")
     assert reader.run(follow(reader, catalogue).answer("resolve", {"link": cited}))["link"] == link
+
+
+def test_a_visitors_lasting_link_reaches_nothing_that_is_not_on_offer(owner, reader):
+    catalogue, link = publish_papers(owner)
+    room = follow(reader, catalogue)
+    cited, absent = (
+        reader.run(room.answer("cite", {"link": link, "catalogue": catalogue, "name": name}))
+        for name in ("papers", "letters")
+    )
+    with pytest.raises(NotOffered):
+        reader.run(room.answer("resolve", {"link": absent}))
+    reader.call("unsubscribe", link=catalogue)
+    for text in cited, link, "nonsense":
+        with pytest.raises(NotOffered):
+            reader.run(room.answer("resolve", {"link": text}))
+    assert not reader.client.choices.catalogues

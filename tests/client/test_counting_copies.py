@@ -116,10 +116,20 @@ def test_a_copy_with_an_emptied_file_counts_in_neither_home(world, owner, reader
     assert counted(world, owner, published["id"]) == counted(world, reader, id) == (1, True)
 
 
-@open_bug("emptied_or_hung_copy_counts_as_whole")
 def test_a_share_whose_disk_hangs_is_no_copy(world, owner, reader, hang):  # noqa: F811
     owner.do("share", path=str(put(owner.folder / "nas/voices", FILES)))
     id = reader.do("share", path=str(put(reader.folder / "voices", FILES)))["id"]
     hang()
     world.sim.run(100)
     assert counted(world, reader, id) == (1, True)
+
+
+@pytest.mark.parametrize("kind", ["get", "mirror"])
+def test_nor_is_a_download_or_a_mirror_whose_disk_hangs(world, owner, reader, hang, kind):  # noqa: F811
+    published = reader.do("publish", paths=[str(put(reader.folder / "voices", FILES))], title="Harbour")
+    link = reader.client.choices.published_edition.listings[0].link
+    terms = {"link": link, "seed": True} if kind == "get" else {"link": published["link"]}
+    owner.do(kind, to=str(owner.folder / "nas/copies"), **terms)
+    hang()
+    world.sim.run(100)
+    assert counted(world, reader, published["id"]) == (1, True)

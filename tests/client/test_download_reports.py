@@ -4,7 +4,6 @@ import shutil
 
 import pytest
 
-from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 
@@ -53,7 +52,6 @@ def test_a_repeated_update_says_where_the_unwatched_one_kept_an_edit(owner, read
     assert update() == []
 
 
-@open_bug("next_update_forgets_where_edits_went")
 def test_the_next_update_says_where_the_unwatched_one_kept_an_edit(owner, reader):
     links = [
         share(owner, name, {"notes": b"as typed", name: b"scan"}) for name in ("first", "second", "third")

@@ -332,10 +332,25 @@ def test_a_log_that_hangs_during_a_check_does_not_stop_the_next_check(owner, han
     assert owner.stream("inspect", path=str(maps))
 
 
-@open_bug("hung_publish_blocks_every_later_one", TimeoutError)
 def test_a_publication_that_hangs_does_not_hold_up_one_from_another_disk(owner, hang):
     films, maps = (str(put(owner.folder / name, {"tape": name.encode()})) for name in ("nas/films", "maps"))
     hang()
     with pytest.raises(TimeoutError):
         owner.call("publish", paths=[films], title="Harbour")
     owner.do("publish", paths=[maps], title="Harbour")
+
+
+def test_a_publication_that_was_overtaken_is_refused_when_its_disk_answers(owner, hang, monkeypatch):
+    films, maps = (str(put(owner.folder / name, {"tape": name.encode()})) for name in ("nas/films", "maps"))
+    disk = {name: getattr(LocalDisk, name) for name in ("read", "stat", "resolve")}
+    hang()
+    with pytest.raises(TimeoutError):
+        owner.call("publish", paths=[films], title="Earlier")
+    owner.do("publish", paths=[maps], title="Later")
+    for name, call in disk.items():
+        monkeypatch.setattr(LocalDisk, name, call)
+    (hung,) = owner.client.host.watchdog.silent
+    owner.machine._finish_job(owner.machine._queues[hung])
+    owner.sim.run(60)
+    assert not owner.client.host.watchdog.silent
+    assert [one["name"] for one in owner.call("list")["transfers"]] == ["Later"]

@@ -164,7 +164,9 @@ def test_a_file_and_its_copies_are_withdrawn_while_another_paths_disk_hangs(
     real, meanwhile = Library.accept_requests, []
     # Everything that reads a collection's disk is inside this call.
     monkeypatch.setattr(
-        Library, "accept_requests", lambda *given: meanwhile.append(served(owner)) or real(*given)
+        Library,
+        "accept_requests",
+        lambda *given, **named: meanwhile.append(served(owner)) or real(*given, **named),
     )
     if method == "publish":
         owner.call("publish", keep=True, exclude=[f"{voices}/interviews/names.csv"])

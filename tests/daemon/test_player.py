@@ -23,7 +23,6 @@ from lanternfish.daemon.page.playback import (
 from lanternfish.daemon.viewers import FIRST_TURN_S, MAX_ON_DEMAND_FETCHERS, ON_DEMAND_FETCHER_IDLE_TIMEOUT_S
 from lanternfish.manifest import PIECE_SIZE, ShareUri
 from lanternfish.runtime import Refused
-from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 FILES = {"a.txt": b"side A", "b.pdf": os.urandom(300_000), "c.wav": os.urandom(300_000)}
@@ -419,7 +418,6 @@ def test_three_readers_who_fill_the_line_do_not_hold_up_a_fourth(owner, reader):
     assert len(reader.client.viewed_pieces.among(manifest.uri, range(120))) < 30
 
 
-@open_bug("gateway_restarted_offline_cannot_read_its_mirror", Refused)
 def test_a_mirrors_copy_is_read_after_a_restart_without_a_network(world, owner, reader, link):
     catalogue = owner.do("publish", paths=[str(owner.folder / "voices")], title="Harbour")["link"]
     reader.do("mirror", link=catalogue, to=str(reader.folder / "mirror"))
@@ -430,7 +428,6 @@ def test_a_mirrors_copy_is_read_after_a_restart_without_a_network(world, owner, 
     assert read(reader, link, 2) == FILES["c.wav"]
 
 
-@open_bug("gateway_cuts_a_cached_recording_at_the_limit", Refused)
 def test_a_viewed_piece_is_shown_at_the_monthly_limit_although_the_next_is_absent(owner, reader):
     film = put(owner.folder / "film", {"reel": Random(1).randbytes(12 * PIECE_SIZE)})
     manifest = reader.run(reader.api.player.fetch_manifest(owner.do("share", path=str(film))["link"]))

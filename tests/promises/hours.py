@@ -18,11 +18,12 @@ import urllib.request
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from http.client import HTTPException
+from http.client import HTTPException, IncompleteRead
 from pathlib import Path
 from random import Random
 from statistics import median
 from typing import Any
+from urllib.error import HTTPError
 
 from tests.promises.launcher import JsonLines, Launcher, found_network, own_loopback_address
 
@@ -116,9 +117,17 @@ class Hours:
     def read_at_the_gateway(self) -> None:
         listed = self.listed(self.scans)
         index = self.random.randrange(listed["files"])
-        assert (
-            self.visit(f"content/{listed['link']}/{index}") == (self.scans / f"{index:05}.tif").read_bytes()
-        )
+        while True:
+            try:
+                scan = self.visit(f"content/{listed['link']}/{index}")
+                break
+            except (IncompleteRead, HTTPError):
+                # A gateway must stop serving a link that is no longer listed. Nothing else excuses a failure.
+                ended, listed = listed["link"], self.listed(self.scans)
+                if listed["link"] == ended:
+                    raise
+                self.done["read again from a new edition"] += 1
+        assert scan == (self.scans / f"{index:05}.tif").read_bytes()
 
     def fetch_an_edition(self) -> None:
         listed, regular, folder = self.listed(self.scans), self.home("regular"), self.root / "small"

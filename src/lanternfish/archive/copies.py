@@ -349,7 +349,7 @@ class MirrorFolder:
             # A lock that is taken raises OSError, and so does another account's folder.
             with contextlib.suppress(OSError, StoreError), contextlib.ExitStack() as locks:
                 delete_working_files(disk, discarded)
-                download = scratch / STAGING_FOLDER / scratch.name.removeprefix(REPAIR_FOLDER_PREFIX)
+                download = scratch / STAGING_FOLDER / scratch.stem.removeprefix(REPAIR_FOLDER_PREFIX)
                 if disk.stat(download):
                     disk.lock(download / "lock")()  # Windows cannot rename a folder that has an open file.
                 for name in {*disk.list_folder(scratch)} - {STAGING_FOLDER}:

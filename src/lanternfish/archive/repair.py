@@ -8,6 +8,7 @@ files may be replaced. Every function here blocks.
 import contextlib
 import errno
 import hashlib
+import itertools
 import shutil
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
@@ -415,9 +416,12 @@ def _is_mounted_inside(root: Path, outer: Path) -> bool:
 
 
 def _scratch_of(collection: LocalCollection) -> Path:
-    return working_folder_of(collection.path) / (
-        REPAIR_FOLDER_PREFIX + staging_folder_name(collection.manifest.uri)
-    )
+    """Passes over a folder that another account's failed repair has left, since that one is private."""
+    name = REPAIR_FOLDER_PREFIX + staging_folder_name(collection.manifest.uri)
+    scratch, numbers = working_folder_of(collection.path) / name, itertools.count(2)
+    while LOCAL_DISK.stat(scratch) and not LOCAL_DISK.permits(scratch, writing=False):
+        scratch = scratch.with_name(f"{name}.{next(numbers)}")
+    return scratch
 
 
 def _uri_of(collection: LocalCollection | None) -> ShareUri | None:

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING
 import click
 
 from lanternfish.cli import publishing
+from lanternfish.cli.named_paths import WatchedPath
 from lanternfish.cli.options import (
     DURATION_PARAM_TYPE,
     SIZE_PARAM_TYPE,
@@ -161,7 +162,7 @@ def unsubscribe(common: CommonOptions, which: str) -> None:
 @click.argument("link", type=CATALOGUE_LINK_PARAM_TYPE)
 @click.option(
     "--to",
-    type=click.Path(file_okay=False, path_type=Path),
+    type=WatchedPath(file_okay=False, path_type=Path),
     default="mirror",
     show_default=True,
     help="The folder to fill.",

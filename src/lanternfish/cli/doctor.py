@@ -17,6 +17,7 @@ from typing import TYPE_CHECKING, Literal, NamedTuple
 import click
 
 from lanternfish import system
+from lanternfish.cli.named_paths import WatchedPath
 from lanternfish.cli.options import SECONDS_PARAM_TYPE, CommonOptions, common
 from lanternfish.cli.output import print_json, print_notice, print_result
 from lanternfish.cli.process import NodeProcess, error_for_early_stop
@@ -59,7 +60,7 @@ class DiagnosticResult(NamedTuple):
 
 
 @click.command()
-@click.option("--to", type=click.Path(path_type=Path), default=".", help="The folder you download to.")
+@click.option("--to", type=WatchedPath(path_type=Path), default=".", help="The folder you download to.")
 @click.option("--patience", type=SECONDS_PARAM_TYPE, default="20", help="How long to wait for the network.")
 @common
 def doctor(common: CommonOptions, to: Path, patience: float) -> None:

@@ -14,6 +14,7 @@ import click
 from click.core import ParameterSource
 
 from lanternfish.cli import full_disk
+from lanternfish.cli.named_paths import WatchedPath
 from lanternfish.cli.options import DURATION_PARAM_TYPE, CommonOptions, common, limits
 from lanternfish.cli.output import (
     EventPrinter,
@@ -54,7 +55,7 @@ CHANGE_DESCRIPTIONS = {
 
 
 @click.command()
-@click.argument("paths", metavar="PATH...", nargs=-1, required=True, type=click.Path(path_type=Path))
+@click.argument("paths", metavar="PATH...", nargs=-1, required=True, type=WatchedPath(path_type=Path))
 @click.option(
     "--repair/--no-repair",
     default=True,
@@ -86,7 +87,7 @@ CHANGE_DESCRIPTIONS = {
 # also accept an unwanted change (journal/deleting.md). Turn it on after checking the reported edits.
 @click.option("--accept", is_flag=True, help="Record your own edits as correct. Repairs nothing.")
 @click.option(
-    "--log", type=click.Path(dir_okay=False, path_type=Path), help="Instead of the home's fixity.log."
+    "--log", type=WatchedPath(dir_okay=False, path_type=Path), help="Instead of the home's fixity.log."
 )
 @common
 @limits
@@ -405,8 +406,8 @@ def _listing(lists: dict[str, list[str]]) -> list[str]:
 
 
 @click.command()
-@click.argument("path", type=click.Path(exists=True, path_type=Path))
-@click.option("--to", type=click.Path(path_type=Path), help="The bag to make. By default, PATH.bag.")
+@click.argument("path", type=WatchedPath(exists=True, path_type=Path))
+@click.option("--to", type=WatchedPath(path_type=Path), help="The bag to make. By default, PATH.bag.")
 @common
 def bag(common: CommonOptions, path: Path, to: Path | None) -> None:
     """Copy a finished download into a BagIt bag."""

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
+from lanternfish.cli.named_paths import WatchedPath, watched
 from lanternfish.cli.options import (
     CommonOptions,
     common,
@@ -47,7 +48,7 @@ if TYPE_CHECKING:
 
 @click.command()
 # Click is not asked to check these paths, because a missing or hung disk must not hold up an exclusion.
-@click.argument("paths", metavar="[PATH]...", nargs=-1)
+@click.argument("paths", metavar="[PATH]...", nargs=-1, type=watched)
 @click.option(
     "--subfolders", metavar="FOLDER", multiple=True, help="List each subfolder of FOLDER. Repeatable."
 )
@@ -55,7 +56,9 @@ if TYPE_CHECKING:
 # so that an edition lists only what the command names. Turn it on to add collections to an existing edition
 # (journal/bugs/keep_drops_every_collection.md).
 @click.option("--keep", is_flag=True, help="Also list every collection of the last edition.")
-@click.option("--without", metavar="PATH", multiple=True, help="Do not list this collection. Repeatable.")
+@click.option(
+    "--without", metavar="PATH", type=watched, multiple=True, help="Do not list this collection. Repeatable."
+)
 @click.option("--title", help="The catalogue's title. Needed the first time only.")
 @click.option("--publisher", help="The publisher's name to show to readers. Remembered.")
 # `--public` shortens the path: relays send 3.7 bytes for each byte served, instead of 6.3
@@ -64,7 +67,7 @@ if TYPE_CHECKING:
 @click.option("--public", is_flag=True, help="Faster, but does not hide this machine's address.")
 @click.option(
     "--describe",
-    type=(click.Path(), str),
+    type=(WatchedPath(), str),
     multiple=True,
     metavar="PATH TEXT",
     help="A collection's description. Remembered. Repeatable.",
@@ -72,14 +75,14 @@ if TYPE_CHECKING:
 @click.option(
     "--set",
     "elements",
-    type=(click.Path(), str, str),
+    type=(WatchedPath(), str, str),
     multiple=True,
     metavar="PATH FIELD TEXT",
     help="A title, creator, date, rights, language, subject, cover or other field. Remembered. Repeatable.",
 )
 @click.option(
     "--csv",
-    type=click.Path(readable=False),
+    type=WatchedPath(readable=False),
     metavar="FILE",
     help="Descriptions, with a row for each collection. Remembered.",
 )
@@ -92,7 +95,7 @@ if TYPE_CHECKING:
 @click.option("--end-edition", metavar="LINK", multiple=True, help="Undo an --allow-edition.")
 @click.option(
     "--cite-as",
-    type=(click.Path(), str),
+    type=(WatchedPath(), str),
     multiple=True,
     metavar="PATH NAME",
     help="The name in a collection's lasting link, such as its folder's old one. Remembered.",
@@ -308,7 +311,7 @@ def export(common: CommonOptions) -> None:
 
 
 @click.command()
-@click.argument("folder", type=click.Path(exists=True, file_okay=False))
+@click.argument("folder", type=WatchedPath(exists=True, file_okay=False))
 @common
 def backup(common: CommonOptions, folder: str) -> None:
     """Copy the catalogue's secret key into FOLDER, ideally on a disk that you can lock away."""
@@ -325,7 +328,7 @@ def backup(common: CommonOptions, folder: str) -> None:
 
 
 @click.command()
-@click.argument("lasting", metavar="FILE", type=click.Path(dir_okay=False, path_type=Path))
+@click.argument("lasting", metavar="FILE", type=WatchedPath(dir_okay=False, path_type=Path))
 @common
 def rekey(common: CommonOptions, lasting: Path) -> None:
     """Replace the key that signs editions, and keep the catalogue's link.

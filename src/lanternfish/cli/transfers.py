@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 
 import click
 
+from lanternfish.cli.named_paths import WatchedPath, watched
 from lanternfish.cli.options import (
     SECONDS_PARAM_TYPE,
     SHARE_LINK_PARAM_TYPE,
@@ -46,7 +47,7 @@ if TYPE_CHECKING:
 @click.argument("link", type=SHARE_LINK_PARAM_TYPE)
 @click.option(
     "--to",
-    type=click.Path(file_okay=False),
+    type=WatchedPath(file_okay=False),
     default=".",
     help="The folder in which to save the collection. By default, the current one.",
 )
@@ -163,7 +164,7 @@ def _resolve(common: CommonOptions, cited: "Citation", limits: "Limits") -> "tup
 
 @click.command()
 # Click is not asked to check these paths, because a missing or hung disk must not hold up an exclusion.
-@click.argument("paths", metavar="PATH...", nargs=-1, required=True)
+@click.argument("paths", metavar="PATH...", nargs=-1, required=True, type=watched)
 # `--public` shortens the path: relays send 3.7 bytes for each byte served, instead of 6.3
 # (journal/cheaper-bytes.md). It is off because it gives up the seeder's anonymity. Turn it on for an archive
 # whose address need not be secret.

@@ -23,6 +23,7 @@ from lanternfish.client.download_order import DownloadOrder
 from lanternfish.client.download_queue import MAX_ACTIVE_DOWNLOADS
 from lanternfish.client.events import Event, TaskFailed, WaitingEvent, event_from_json
 from lanternfish.client.newer_editions import NewerEditionWatcher
+from lanternfish.client.publication_line import PublicationLine
 from lanternfish.client.seeds import SeedManager
 from lanternfish.client.sides import SideChooser
 from lanternfish.client.silent_disks import report_silent_disks
@@ -145,6 +146,7 @@ class Client:
         # The tasks that are not allowed to run, each with the `stage` of its `WaitingEvent` event.
         self._wait_stages: dict[Task, str] = {}
         self._order = DownloadOrder()
+        self._publications = PublicationLine(host)
         self._timer = host.timer(self._periodic_reconcile, now)
         self._sync_tasks_with_choices(now)
         if network:
@@ -201,7 +203,8 @@ class Client:
         self, request: requests.TransferRequest, *more: requests.TransferRequest
     ) -> list[tuple[TransferTask, int]]:
         """Stores requests, and returns the task of each, with the round that its `outcome_of` takes."""
-        return self._retry_transfers(*await store_requests(self, [request, *more], self._by_subject))
+        rounds = await store_requests(self, [request, *more], self._by_subject, self._publications)
+        return self._retry_transfers(*rounds)
 
     async def change_transfer(self, request: requests.TransferChange) -> tuple[TransferTask, int]:
         if (task := self.transfers.get(request.id)) is None:

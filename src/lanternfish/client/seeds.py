@@ -135,7 +135,9 @@ class Seed:
                 seeds.anthology.add(seeding, host.now)
             seeds.notify_path_watchers(self.offer.root)
             while True:
-                health = await host.await_blocking_job(self.check_queue, check_files)
+                health = await host.await_job_noting_silence(
+                    self.check_queue, check_files, partial(seeding.note_lost_files, True)
+                )
                 self.intact_bytes, file_warning = health
                 seeding.note_lost_files(file_warning is not None)
                 if file_warning != self.file_warning:

@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 from functools import partial
 
+from lanternfish.client.publication_line import PublicationLine
 from lanternfish.client.task import TaskContext, TransferTask
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.host import PathQueue
@@ -17,6 +18,7 @@ async def store_requests(
     client: TaskContext,
     wanted: Sequence[requests.TransferRequest],
     tasks_by_subject: Mapping[str, Sequence[TransferTask]],
+    publications: PublicationLine,
 ) -> Sequence[tuple[str, int]]:
     """Commits requests together, and returns the id and round of each one's transfer."""
     # Validating a request reads the disk. Each path gets its own job queue, so that one hung disk does
@@ -25,7 +27,7 @@ async def store_requests(
         case requests.DownloadRequest():
             request = with_exact_link(request)
             uri = ShareUri.parse(link := request.link)
-            queue: str = disk_job_queue_name(uri, absolute_path(request.to))
+            queue: str | None = disk_job_queue_name(uri, absolute_path(request.to))
             await wait_for_disk_jobs(client.host, uri)  # A download of it may have just been removed.
             for task in [*tasks_by_subject.get(link, ())] if request.only else ():
                 if isinstance(task, DownloadTask):
@@ -35,10 +37,13 @@ async def store_requests(
         case requests.MirrorCatalogueRequest():
             queue = PathQueue("validating", request.to)
         case _:
-            queue = f"validating {type(request).__name__}"
+            queue = None
     withdrawn = await _withdraw_before_reading(client, wanted)
     try:
-        return await client.host.await_blocking_job(queue, partial(client.library.accept_requests, *wanted))
+        accept = partial(client.library.accept_requests, *wanted)
+        if queue is None:
+            return await publications.commit(lambda check: accept(last_check=check))
+        return await client.host.await_blocking_job(queue, accept)
     except Refused as refusal:
         client.reconcile_tasks(client.host.now)  # Even a refused request may have withdrawn a file.
         raise refusal_after_withdrawal(refusal, withdrawn) from None

@@ -271,7 +271,7 @@ class Api:
         self.register_handler(self._show, ShowTransfer)
         self.register_handler(self._earlier_edition, FindEarlierEdition)
         self.register_handler(self._resolve, ResolveLink)
-        self.register_handler(_cite, CiteLink)
+        self.register_handler(cite_link, CiteLink)
         self.register_handler(self._usage, ShowUsage, ExportDescriptions)
         self.register_handler(self._files, ListTransferFiles)
         self.register_handler(self._look, InspectLink)
@@ -548,7 +548,7 @@ def decode_request(kind: type[Request], params: dict[str, Any]) -> Any:
         raise Refused(f"Bad parameters for {kind.__struct_config__.tag!r}: {error}.") from None
 
 
-async def _cite(query: CiteLink) -> str:
+async def cite_link(query: CiteLink) -> str:
     collection = parse_citation(query.link).collection
     for name in filter(None, [query.name, *(query.path or "").split("/")]):
         if fault := invalid_name_reason(name):

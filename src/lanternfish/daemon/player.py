@@ -194,9 +194,12 @@ class PlaybackPieceReader:
         viewed = [self._client.viewed_pieces.get(manifest.uri, piece) for piece in coming]
         if None not in viewed:  # No seeder need be sought, or told that the collection is being read again.
             return viewed[0]
-        return await self._viewers.ask(
-            link, manifest, lambda viewer, patience: viewer.fetch_piece(coming, patience), PATIENCE_S
-        )
+        ask = partial(self._viewers.ask, link, manifest, lambda one, left: one.fetch_piece(coming, left))
+        if viewed[0] is None:
+            return await ask(PATIENCE_S)
+        with contextlib.suppress(Refused):  # A piece that is at hand does not depend on the reading ahead.
+            await ask(0)
+        return viewed[0]
 
     def _with_others(self, uri: ShareUri, coming: list[int]) -> list[int]:
         """A download has one list of urgent pieces, so that must have the next few of every reader."""

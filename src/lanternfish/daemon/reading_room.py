@@ -1,4 +1,4 @@
-"""All that a gateway's visitors can ask of the daemon: four read-only methods, and the listed collections.
+"""All that a gateway's visitors can ask of the daemon: six read-only methods, and the listed collections.
 
 This is an allow-list. A method that is added to the API, or a field that is added to a description of the
 operator's subscriptions or transfers, does not reach visitors unless it is named here too.
@@ -7,22 +7,35 @@ The operator may withdraw something while an answer is being worked out, so the 
 """
 
 import contextlib
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
 
+from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.client.catalogue_finder import note_origin
 from lanternfish.client.client import Client
-from lanternfish.daemon.api import Api, InspectLink, ListTransferFiles, decode_request
+from lanternfish.client.tasks.citations import find_listed
+from lanternfish.daemon.api import (
+    Api,
+    CiteLink,
+    InspectLink,
+    ListTransferFiles,
+    ResolveLink,
+    cite_link,
+    decode_request,
+)
 from lanternfish.daemon.catalogues import SearchCatalogues, Shelves
 from lanternfish.daemon.edition_watch import EditionWatch
 from lanternfish.daemon.views import TransferSnapshot, list_files
 from lanternfish.host import TaskGroup
 from lanternfish.host.bounds import evict_oldest_entries
 from lanternfish.library.gate import CopiedCollection, Edition
+from lanternfish.library.subscriptions import SubscriptionTable
+from lanternfish.library.validation import parse_citation
 from lanternfish.manifest import Manifest, ShareUri
+from lanternfish.manifest.citation import ListedCollection
 from lanternfish.runtime.errors import Refused
 
 # The catalogues are looked up afresh this often, in case the relays that are being watched withhold news.
@@ -87,7 +100,26 @@ class ReadingRoom:
                 files = await self._host.await_blocking_job("visitors", listing)
                 await self.require_offered(query.id, manifest)
                 return files
+            case "cite":  # The answer holds only what the visitor has sent.
+                return await _unless_refused(cite_link(_decode(CiteLink, params)))
+            case "resolve":
+                return await _unless_refused(self._resolve(_decode(ResolveLink, params).link))
         raise NotOffered
+
+    async def _resolve(self, text: str) -> dict[str, Any]:
+        """Reads only an edition that is held and on offer, so that a visitor can start no lookup."""
+        cited = parse_citation(text)
+        link = str(cited.collection)
+        if isinstance(cited.collection, ListedCollection):
+            if str(uri := CatalogueUri(cited.collection.catalogue_key)) not in self.offered_catalogues():
+                raise NotOffered
+            table = SubscriptionTable(self._client.library.database)
+            find = partial(find_listed, table, uri, cited.readings(), None)
+            cited, link = await self._host.await_blocking_job("visitors' citations", find)
+            if str(uri) not in self.offered_catalogues():
+                raise NotOffered
+        await self.require_offered(link)
+        return {"link": link, "path": cited.path, "start": cited.start}
 
     async def fetch_manifest(self, link: str) -> Manifest:
         """Refuses a collection that is not listed, or that holds a file which the operator has excluded."""
@@ -188,6 +220,14 @@ class ReadingRoom:
     def _without_own(self, catalogues: Iterable[str]) -> list[str]:
         own = self._client.choices.published_edition
         return [link for link in catalogues if not own or link != own.link]
+
+
+async def _unless_refused(answer: Awaitable[Any]) -> Any:
+    """A collection that is withheld must look like one that was never listed."""
+    try:
+        return await answer
+    except Refused:
+        raise NotOffered from None
 
 
 def _decode(kind: Any, params: Any) -> Any:

@@ -1,4 +1,4 @@
-"""Reads the copies of mirrors that are not running, so that their files can be viewed without the network."""
+"""Reads the copies of mirrors that are stopped, or wait to begin, so that viewing them needs no network."""
 
 import contextlib
 from functools import partial
@@ -7,7 +7,6 @@ from typing import NamedTuple
 
 from lanternfish.archive.copies import mirrored_copy_folder
 from lanternfish.client.client import Client
-from lanternfish.client.tasks.catalogue_mirror import job_queue_of
 from lanternfish.client.tasks.mirror import MirrorTask
 from lanternfish.host import ConditionVariable
 from lanternfish.host.bounds import evict_oldest_entries
@@ -51,10 +50,10 @@ class StoppedMirrors:
             evict_oldest_entries(self._found, MAX_REMEMBERED_SEARCHES)
             self._news.notify()
 
-        host, folder, queue = self._host, mirror.path, job_queue_of(mirror.path)
+        host, folder, queue = self._host, mirror.path, mirror.job_queue
         self._found = {key: one for key, one in self._found.items() if host.now < one[1] + SEARCH_LIFETIME_S}
         while (folder, link) not in self._found:
-            if mirror.is_running:
+            if mirror.opens_its_copies:
                 return None
             if folder not in self._busy_since:
                 self._busy_since[folder] = host.now

@@ -219,6 +219,18 @@ class Host:
         require_moving()
         return await self._await_job(queue, work, no_op_callback, wait)
 
+    async def await_job_noting_silence(
+        self, queue: str, work: Callable[[], ResultT], note_silence: Callable[[], object]
+    ) -> ResultT:
+        """Awaits work for as long as it takes, and calls `note_silence` while its queue does not move."""
+
+        async def wait() -> None:
+            if queue in self.watchdog.silent:
+                note_silence()
+            await self.watchdog.news.wait()
+
+        return await self._await_job(queue, work, no_op_callback, wait)
+
     async def _await_job(
         self,
         queue: str,

@@ -147,13 +147,16 @@ class Library:
     def add_transfers(self, *requests: TransferRequest) -> list[str]:
         return [id for id, _ in self.accept_requests(*requests)]
 
-    def accept_requests(self, *requests: TransferRequest) -> list[tuple[str, int]]:
+    def accept_requests(
+        self, *requests: TransferRequest, last_check: Callable[[], object] = bool
+    ) -> list[tuple[str, int]]:
         """Stores requests atomically, and returns the id of each one's transfer, with its round.
 
-        A refusal changes nothing, except that it never holds up the withdrawal of a file.
+        A refusal changes nothing, except that it never holds up the withdrawal of a file. `last_check` may
+        refuse them just before they are committed.
         """
         try:
-            return self._add_transfers(requests)
+            return self._add_transfers(requests, last_check)
         except Refused as refusal:
             withdrawals = [self._withdraw_despite_refusal(request) for request in requests]
             for request in requests:
@@ -203,7 +206,9 @@ class Library:
                 return True
         return False
 
-    def _add_transfers(self, requests: Sequence[TransferRequest]) -> list[tuple[str, int]]:
+    def _add_transfers(
+        self, requests: Sequence[TransferRequest], last_check: Callable[[], object]
+    ) -> list[tuple[str, int]]:
         with errors_as_refusals(), contextlib.ExitStack() as stack:
             validated = [self._validated(request) for request in requests]
             review = self._require_shareable(validated) if any(one.roots for one in validated) else None
@@ -214,6 +219,7 @@ class Library:
                 for one in validated
             ]
             with self.database.transaction(transfers_only=review is None) as draft:
+                last_check()
                 if review and review.following:
                     add_exclusions(self.database, draft, {**review.following})
                 added = [self._add(draft, *pair) for pair in zip(validated, staged, strict=True)]

@@ -64,6 +64,7 @@ class ControlServer:
         self._path = home.ensure_folder("run") / f"{name}.sock"
         self._folder = self._path.parent.stat()
         self._replacing = threading.Lock()
+        self._held = contextlib.ExitStack()
         try:
             self._listen()
         except OSError as error:
@@ -76,13 +77,21 @@ class ControlServer:
             ) from None
         threading.Thread(target=self._accept, daemon=True).start()
         if self._path == daemon_socket_path(home):
-            threading.Thread(target=self._stay_reachable, args=(home,), daemon=True).start()
+            is_deleted = self._held.enter_context(system.watch_for_deletion(self._path.parent))
+            threading.Thread(target=self._stay_reachable, args=(home, is_deleted), daemon=True).start()
 
     def close(self) -> None:
         with self._replacing:
             self._closed = True
-        self._path.unlink(missing_ok=True)
+        if self._is_in_own_folder():
+            self._path.unlink(missing_ok=True)
+        self._held.close()
         self._listener.close()
+
+    def _is_in_own_folder(self) -> bool:
+        with contextlib.suppress(OSError):
+            return os.path.samestat(self._path.parent.stat(), self._folder)
+        return False
 
     def _listen(self) -> None:
         # `running_command_statuses` deletes sockets that refuse connections, so the socket gets its final
@@ -95,15 +104,19 @@ class ControlServer:
             self._listener, self._identity = listener, _identity(self._path)
             undo.pop_all()
 
-    def _stay_reachable(self, home: Home) -> None:
+    def _stay_reachable(self, home: Home, is_deleted: Callable[[], bool]) -> None:
         """Listens anew if the socket's file has been replaced, as by a backup copied over the home.
 
-        A new folder at the same path belongs to another home, whose lock this daemon does not hold.
+        A new folder at the same path belongs to another home, whose lock this daemon does not hold. Once its
+        own folder has been deleted, nobody could ever reach it again, so it stops.
         """
         while not self._closed:
             time.sleep(SOCKET_CHECK_INTERVAL_S)
             with contextlib.suppress(OSError):
-                is_own = os.path.samestat(self._path.parent.stat(), self._folder)
+                if is_deleted() and not self._closed:
+                    self._answer("stop", {})
+                    return
+                is_own = self._is_in_own_folder()
                 if is_own and _identity(self._path) != self._identity and not is_daemon_listening(home):
                     with self._replacing:
                         if not self._closed:

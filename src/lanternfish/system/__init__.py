@@ -42,6 +42,7 @@ remove_file_or_empty_folder = _this.remove_file_or_empty_folder
 lock_file = _this.lock_file
 hold_file = _this.hold_file
 may_be_held = _this.may_be_held
+watch_for_deletion = _this.watch_for_deletion
 lock_name = _this.lock_name
 is_name_locked = _this.is_name_locked
 name_this_process = _this.name_this_process

@@ -260,6 +260,16 @@ def may_be_held(path: Path) -> bool:
     return True
 
 
+@contextlib.contextmanager
+def watch_for_deletion(folder: Path) -> Iterator[Callable[[], bool]]:
+    """Yields a function that says whether this very folder has been deleted, and not merely moved."""
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        yield lambda: os.fstat(descriptor).st_nlink == 0
+    finally:
+        os.close(descriptor)
+
+
 def lock_name(file: BinaryIO, name: bytes) -> Callable[[], None]:
     """Locks a name within an open file, until the returned function is called or the file is closed.
 

@@ -18,7 +18,7 @@ import stat
 import sys
 import time
 import urllib.parse
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from ctypes import byref
 from ctypes.wintypes import DWORD
 from pathlib import Path
@@ -235,6 +235,11 @@ def hold_file(path: Path) -> Callable[[], None]:
 
 def may_be_held(path: Path) -> bool:
     return True
+
+
+@contextlib.contextmanager
+def watch_for_deletion(folder: Path) -> Iterator[Callable[[], bool]]:
+    yield lambda: False  # A folder that holds an open lock cannot be deleted.
 
 
 def lock_name(file: BinaryIO, name: bytes) -> Callable[[], None]:

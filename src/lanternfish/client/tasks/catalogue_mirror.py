@@ -345,6 +345,10 @@ class CatalogueMirror:
             too_slow = turn.has_expired(fetching.download.verified_bytes, host.now)
             return slots.has_waiters and (too_slow or fetching.idle_s() > MIRROR_STALL_TIMEOUT_S)
 
+        def note_lost_files(has_lost_files: bool) -> None:
+            if seed := fetching.download.seeding:
+                seed.note_lost_files(has_lost_files)
+
         def former_links() -> Collection[str]:
             with contextlib.suppress(OSError, Refused):  # The copy does not depend on the home's disk.
                 return self._subscriptions.find_earlier_editions(str(uri))
@@ -416,12 +420,13 @@ class CatalogueMirror:
                     files = [(looked_at + step) % len(copy.files) for step in range(count)]
                     looked_at += count
                     look = partial(find_gone_and_resized, self._disk, copy, files)
-                    gone, resized = await host.await_blocking_job(self.job_queue, look)
+                    gone, resized = await host.await_job_noting_silence(
+                        self.job_queue, look, partial(note_lost_files, True)
+                    )
                     if gone:
                         return False  # Some of the copy has been deleted, or its disk has gone.
                     wrong_sized = wrong_sized.difference(files).union(resized)
-                    if download.seeding:
-                        download.seeding.note_lost_files(bool(wrong_sized))
+                    note_lost_files(bool(wrong_sized))
                 del self.saved[uri], self.stores[uri]
                 self._unchecked.add(uri)
                 await fetching.news.wait_until(lambda: download.closed or download.saved or is_incomplete())

@@ -59,7 +59,7 @@ async def look_up_collection(cited: Citation, patience: float | None, one_shot: 
             if not (held := await job(held_version)):
                 raise
             notice = f"The catalogue could not be brought up to date, so {_describe_held(held)}"
-    meant, link = await job(partial(_find_listed, SubscriptionTable(database), uri, cited.readings(), notice))
+    meant, link = await job(partial(find_listed, SubscriptionTable(database), uri, cited.readings(), notice))
     note_origin(database, str(uri), link)
     one_shot.emit_event(LinkResolved(link, meant.path, meant.start, notice=notice))
 
@@ -73,7 +73,7 @@ def _describe_held(version: int) -> str:
     return f"its edition of {format_version_date(version)} is used. There may be a newer one."
 
 
-def _find_listed(
+def find_listed(
     table: SubscriptionTable, uri: CatalogueUri, readings: list[Citation], notice: str | None
 ) -> tuple[Citation, str]:
     """Returns the one reading of a link that the catalogue lists, and the exact link that it lists for it."""

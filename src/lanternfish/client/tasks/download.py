@@ -248,6 +248,9 @@ class DownloadTask(TransferTask):
         if request.files and not set(chosen) <= set(request.files):
             await self._amend(partial(rounds.with_matches, chosen))
         if (superseded := self._superseded(path)) or request.replace:
+            for task in superseded:  # Nobody could hear from these later where they have kept an edit.
+                for kept_at, message in task.resume_data.untold:
+                    self._report_kept_files(kept_at, message)
             if not request.seed and any(seeder_visibility_of(task.request) for task in superseded):
                 notice = "The earlier edition is no longer seeded. To seed this one, get it with --seed."
                 self.update_resume_data(notice=" ".join(filter(None, [self.resume_data.notice, notice])))
@@ -286,8 +289,11 @@ class DownloadTask(TransferTask):
                 f". Some may be incomplete, because tidying up failed: {user_message_for_error(kept.error)}."
                 " To try again, repeat this download"
             )
+        self._report_kept_files(str(kept.path), message)
+
+    def _report_kept_files(self, path: str, message: str) -> None:
         earlier = self.resume_data.notice
-        self.emit_event(events.FileMovedAside(self.request.link, str(kept.path), message))
+        self.emit_event(events.FileMovedAside(self.request.link, path, message))
         if earlier and message not in earlier:
             self.update_resume_data(notice=f"{earlier.removesuffix('.')}. {message}")
 
@@ -338,6 +344,8 @@ class DownloadTask(TransferTask):
             known, transfers = self.resume_data, len(self.client.transfers)
             saved = known.saved if self.goal_reached else None
             self._copy.check(saved, self.request.files, known.mount, transfers, now)
+        if self._copy.awaited_queue in self.host.watchdog.silent and self.download and self.download.seeding:
+            self.download.seeding.note_lost_files(True)
 
     def _on_copy_checked(self, before: SavedCopy) -> None:
         if not self._copy.has_looked:  # Only `Client.wait_for_ledgers` waits for a check.

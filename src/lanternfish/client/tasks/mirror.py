@@ -283,6 +283,15 @@ class MirrorTask(TransferTask):
     def seeded_links(self) -> Collection[str]:
         return [*map(str, self._places)] if self._outcome else []
 
+    @property
+    def opens_its_copies(self) -> bool:
+        """A mirror leaves its copies alone until it has asked the network for the newest edition."""
+        return bool(self.is_running and self._mirror and self._mirror.title is not None)
+
+    @property
+    def job_queue(self) -> str:
+        return job_queue_of(self._real_folder)
+
     def store_of(self, uri: ShareUri) -> PieceStore | None:
         """Returns the store of a complete copy that is being seeded."""
         return self._mirror.stores.get(uri) if self._mirror and self.is_running else None
@@ -291,7 +300,7 @@ class MirrorTask(TransferTask):
         return disk_job_queue_name(uri, mirrored_copy_folder(uri, Path(self.path)))
 
     def watched_queues(self) -> Iterable[str | None]:
-        return *self.awaited_queues(), job_queue_of(self._real_folder), self._editions_queue
+        return *self.awaited_queues(), self.job_queue, self._editions_queue
 
     def why_withheld(self) -> str | None:
         # A mirror must run to fetch a newer edition than its home's own.

@@ -5,14 +5,14 @@ program holds the port after the daemon has stopped. For the same reason the dae
 remembers where the Back button leads: `static/navigation.js` is the other half.
 
 A tab sends `{"id", "method", "params"}`, and receives `{"id", "result"}` or `{"id", "error"}`. It sends
-`{"key", "route"}` to have a route remembered, and `{"draft"}` for the next edition's draft. The daemon's
-first message is `{"token", "link", "routes", "draft"}`.
+`{"key", "route"}` to have a route remembered, and `{"draft"}`, the next edition's draft, which the other tabs
+then receive. The daemon's first message is `{"token", "link", "routes", "draft"}`.
 """
 
 import asyncio
 import contextlib
 import json
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any
 
 from aiohttp import WSMsgType, web
@@ -38,7 +38,7 @@ class Tabs:
 
     def __init__(self, call: CallHandler) -> None:
         self._call = call
-        self._transports: list[asyncio.Transport] = []  # The oldest tab's comes first.
+        self._tabs: dict[web.WebSocketResponse, asyncio.Transport] = {}  # The oldest comes first.
         self._routes: dict[str, Any] = {}
         self._draft: Any = None
         self._calls: set[asyncio.Task[None]] = set()  # A call completes even if its tab is closed.
@@ -49,8 +49,8 @@ class Tabs:
         await socket.prepare(request)
         if not (transport := request.transport):
             return socket
-        self._transports.append(transport)
-        for oldest in self._transports[:-MAX_TABS]:
+        self._tabs[socket] = transport
+        for oldest in [*self._tabs.values()][:-MAX_TABS]:
             oldest.abort()
         try:
             await _send(socket, admission._asdict() | {"routes": self._routes, "draft": self._draft})
@@ -58,7 +58,7 @@ class Tabs:
                 if message.type is WSMsgType.TEXT:
                     self._receive(socket, message.data)
         finally:
-            self._transports.remove(transport)
+            del self._tabs[socket]
         return socket
 
     def _receive(self, socket: web.WebSocketResponse, text: str) -> None:
@@ -69,10 +69,14 @@ class Tabs:
                 evict_oldest_entries(self._routes, MAX_ROUTES)
             case {"draft": draft} if len(text) <= MAX_REQUEST_BYTES:
                 self._draft = draft
+                for other in self._tabs.keys() - {socket}:
+                    self._start(_send(other, {"draft": draft}))
             case {"id": id, "method": str(method), "params": params}:
-                call = asyncio.create_task(self._answer(socket, id, method, params, len(text)))
-                self._calls.add(call)
-                call.add_done_callback(self._calls.discard)
+                self._start(self._answer(socket, id, method, params, len(text)))
+
+    def _start(self, work: Coroutine[None, None, None]) -> None:
+        self._calls.add(call := asyncio.create_task(work))
+        call.add_done_callback(self._calls.discard)
 
     async def _answer(
         self, socket: web.WebSocketResponse, id: object, method: str, params: object, size: int

@@ -161,7 +161,7 @@ export function Contents({ looked: { link, content, file_count, yours }, listed,
       ${file && html`
         <${Viewer} link=${link} file=${file} files=${root.files} address=${address} waiting=${waiting}
           onTurn=${(other) => updateRoute({ file: other.path })} onClose=${close}>
-          ${download && html`<${Cite} link=${link} listed=${listed} file=${file} start=${() => placeIn(link, file)} />`}
+          <${Cite} link=${link} listed=${listed} file=${file} start=${() => placeIn(link, file)} />
           ${canDownload && html`<${DownloadOne} key=${file.index} link=${link} file=${file} download=${download} />`}
           ${!download && html`<a class="button" href=${address(file)} download=${nameOf(file)}>${t("gateway.save")}</a>`}
         <//>`}

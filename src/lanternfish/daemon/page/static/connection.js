@@ -23,8 +23,9 @@ function leaveAddress(sentence) {
   location.replace(URL.createObjectURL(new Blob([notice.documentElement.outerHTML], { type: "text/html;charset=utf-8" })));
 }
 
-// Connects, and resolves to the daemon's greeting. Calls `onEnd` with a sentence when the tab ends.
-export function connect(onEnd) {
+// Connects, and resolves to the daemon's greeting. Calls `onEnd` with a sentence when the tab ends, and `onDraft` with
+// the next edition's draft, at first and whenever another tab changes it.
+export function connect(onEnd, onDraft) {
   // The token in the address is spent by this connection. The one that replaces it serves for a reload.
   // A browser writes session storage to disk, so that token is stored only as the tab ends, and then soon expires.
   let own = sessionStorage.getItem("token");
@@ -52,8 +53,9 @@ export function connect(onEnd) {
   return new Promise((greet) => {
     socket.onmessage = ({ data }) => {
       const message = JSON.parse(data);
+      if ("draft" in message) onDraft(message.draft);
       if (isAdmitted) {
-        replies.get(message.id)(message);
+        replies.get(message.id)?.(message);
         return replies.delete(message.id);
       }
       isAdmitted = true;

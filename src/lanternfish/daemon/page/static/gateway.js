@@ -1,6 +1,7 @@
 // The shell that a gateway's visitors get in place of main.js: the library and its collections, read-only.
 
 import { useQuery } from "./api.js";
+import { Cite } from "./cite.js";
 import { Contents, Description, useLook } from "./collection.js";
 import { keepFocusNearby } from "./focus.js";
 import { LibraryPage } from "./library.js";
@@ -16,10 +17,11 @@ function CollectionPage({ here }) {
   return html`
     <${Description} title=${listed?.title ?? t("collection.untitled")} listed=${listed}>
       ${listed && html`<small>${filesAndSize(listed.files, listed.bytes)}</small>`}
+      <${Cite} link=${here.link} listed=${listed} />
     <//>
     ${error && html`<${Notice} bad>${error}<//>`}
     ${looked?.name
-      ? html`<${Contents} looked=${looked} here=${here} waiting=${waiting} />`
+      ? html`<${Contents} looked=${looked} listed=${listed} here=${here} waiting=${waiting} />`
       : !error && html`<${Busy}>${t("collection.fetching")} ${waiting && waiting.stage !== "transfer" && waitingFor(waiting)}<//>`}`;
 }
 

@@ -129,7 +129,7 @@ function CollectionSearch({ here: { words = "", filters = {}, news = false, scar
         <p><strong>${t("news.title")}</strong> ${joinWithDots(...changeCounts)}</p>
         <${Check} label=${t("news.only")} checked=${news} onChange=${() => narrow({ news: !news })} />
       <//>`}
-    <form role="search" class="stack tight" onSubmit=${act(() => !IS_GATEWAY && isLink(words) && follow(words))}>
+    <form role="search" class="stack tight" onSubmit=${act(() => isLink(words) && follow(words))}>
       <input id="words" type="search" value=${words} aria-label=${t("library.search")} placeholder=${t("library.search")}
         autocomplete="off" spellcheck=${false} dir="auto" onInput=${({ target }) => narrow({ words: target.value })} />
       <div class="filters">${FACETS.map(facet)}</div>

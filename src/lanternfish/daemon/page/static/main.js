@@ -8,7 +8,7 @@ import { UnconfirmedHome } from "./home.js";
 import { LibraryPage } from "./library.js";
 import { LinkPage, WelcomePage } from "./links.js";
 import { currentRoute, open, watchRoute } from "./navigation.js";
-import { PublishPage, recallDraft, SharePage } from "./publish.js";
+import { adoptDraft, PublishPage, SharePage } from "./publish.js";
 import { NowPlaying } from "./recording.js";
 import { SettingsPage } from "./settings.js";
 import { TransfersPage } from "./transfers.js";
@@ -79,7 +79,6 @@ keepFocusNearby();
 const greeting = await connect((why) => {
   ending = why;
   draw();
-});
-recallDraft(greeting);
+}, adoptDraft);
 watchRoute(greeting, draw);
 draw();

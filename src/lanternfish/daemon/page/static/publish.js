@@ -4,7 +4,7 @@
 import { call, useAction, useQuery } from "./api.js";
 import { OTHER_FIELDS } from "./collection.js";
 import { send } from "./connection.js";
-import { go, open, updateRoute, useRetainedState } from "./navigation.js";
+import { go, open, updateRoute } from "./navigation.js";
 import { Status } from "./transfers.js";
 import { html, useLayoutEffect, useRef, useState } from "./vendor/preact.js";
 import { Busy, Check, Collapsible, CopyButton, DefinitionList, Dialog, Field, FolderPicker, Notice } from "./widgets.js";
@@ -82,34 +82,43 @@ function useQuestions(preview) {
   return { questions, confirm: given.join("-") || null, isUnanswered: given.length < asked.length };
 }
 
-// The daemon keeps the draft of an edition, so that it outlasts the tab.
-let recalled;
-export const recallDraft = (greeting) => (recalled = greeting.draft);
+// The daemon keeps the draft of an edition, so that it outlasts the tab, and is the same in every tab.
+let drafted = { draft: {}, heading: {} };
+let showDraft;
+export function adoptDraft(next) {
+  drafted = next ?? drafted;
+  showDraft?.({});
+}
 
 // Returns the `draft`, its `heading`, and a function that changes them. What was last `sent` becomes the draft again if
-// the daemon has a question about it, and no edition has been signed since.
-function useDraft(question) {
-  const [state, setState] = useRetainedState("draft", null, recalled ?? { draft: {}, heading: {} });
-  const update = (edit) => setState((old) => {
-    const next = { ...old, ...edit(old) };
-    send({ draft: next });
-    return next;
-  });
+// the publication has failed or has a question, and no edition has been signed since.
+function useDraft(publication) {
+  const [, redraw] = useState();
+  useLayoutEffect(() => ((showDraft = redraw), () => (showDraft = null)), []);
+  function update(edit) {
+    adoptDraft({ ...drafted, ...edit(drafted) });
+    send({ draft: drafted });
+  }
+  const hasStopped = (one, sent) => (one?.question ? one.question.code !== sent.answered : one?.state === "failed");
+  async function restore() {
+    // What is shown may be from before the draft was sent.
+    const { sent } = drafted;
+    if (!hasStopped((await call("list", { kind: "publish" })).transfers[0], sent)) return;
+    const number = (await call("key"))?.has_edition ? (await call("preview_edition", { keep: true })).kept_from[0] : 0;
+    if (sent !== drafted.sent) return;
+    update(({ draft, heading }) =>
+      sent.follows === number ? { draft: { ...sent.draft, ...draft }, heading: { ...sent.heading, ...heading }, sent: null } : { sent: null });
+  }
   useLayoutEffect(() => {
-    if (!question || !state.sent || state.sent.answered === question.code) return;
-    const restore = (number) => update(({ draft, heading, sent }) =>
-      sent && sent.follows === number ? { draft: { ...sent.draft, ...draft }, heading: { ...sent.heading, ...heading }, sent: null } : { sent: null });
-    call("key")
-      .then((key) => (key?.has_edition ? call("preview_edition", { keep: true }).then(({ kept_from }) => kept_from[0]) : 0))
-      .then(restore, () => {}); // The edition's own preview shows any error.
-  }, [question?.code, state.sent]);
-  return { ...state, update };
+    if (drafted.sent && hasStopped(publication, drafted.sent)) restore().catch(() => {}); // The edition's own preview shows any error.
+  }, [publication, drafted.sent]);
+  return { ...drafted, update };
 }
 
 // The editor for the catalogue's next edition. Its draft holds only the user's changes, as parameters for
 // `publish`.
 function Edition({ publication, hasEdition }) {
-  const { draft, heading, update } = useDraft(publication?.question);
+  const { draft, heading, update } = useDraft(publication);
   const setDraft = (edit) => update((old) => ({ draft: edit(old.draft) }));
   const setHeading = (heading) => update(() => ({ heading }));
   const [dialog, setDialog] = useState(null);

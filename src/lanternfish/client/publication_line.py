@@ -1,0 +1,37 @@
+"""Commits publications in the order of their requests, without waiting for one whose disk hangs."""
+
+from collections.abc import Callable
+from typing import TypeVar
+
+from lanternfish.host import Host, Semaphore, SilentDiskError, no_op_callback
+from lanternfish.runtime.errors import Refused
+
+ResultT = TypeVar("ResultT")
+
+
+class PublicationLine:
+    """A publication that hangs is overtaken by the next, and is refused if its disk ever answers."""
+
+    def __init__(self, host: Host) -> None:
+        self._host = host
+        self._turn = Semaphore(host, 1)
+        self._overtaken = 0
+
+    async def commit(self, work: Callable[[Callable[[], None]], ResultT]) -> ResultT:
+        """Runs `work` in its turn. It must call its argument inside the transaction that commits it."""
+
+        def require_not_overtaken() -> None:
+            if self._overtaken != earlier:
+                raise Refused("A later publication went ahead while this one's disk did not answer.")
+
+        with await self._turn.acquire():
+            try:
+                await self._host.await_job_unless_silent(self._queue, no_op_callback)
+            except SilentDiskError:
+                self._overtaken += 1
+        earlier = self._overtaken
+        return await self._host.await_blocking_job(self._queue, lambda: work(require_not_overtaken))
+
+    @property
+    def _queue(self) -> str:
+        return f"validating publications {self._overtaken}"
