@@ -19,6 +19,7 @@ from lanternfish.library.database import Database
 from lanternfish.runtime import Home, Refused
 from tests.cli.browser import (
     PHONE_WIDTH,
+    allow_clipboard,
     button,
     click,
     look,
@@ -262,3 +263,17 @@ def test_opening_the_operators_page_does_not_offer_a_catalogue_that_was_only_cit
     assert [one.is_only_cited for one in Database(Home(reader.home)).read_snapshot().catalogues.values()] == [
         True
     ]
+
+
+def test_a_visitor_copies_a_lasting_link_and_opens_it(page, reader, archivist):
+    allow_clipboard(page)
+    page.goto(serve(reader, archivist, {"papers": {"notes.txt": b"Carried"}})[1])
+    click(page, "papers")
+    page.get_by_text("notes.txt").click()
+    expect(page.get_by_text("Carried", exact=True)).to_be_visible()
+    button(page, "Copy lasting link").last.click()
+    expect(button(page, "Copied")).to_be_visible()
+    click(page, "Library")
+    page.locator("#words").fill(page.evaluate("navigator.clipboard.readText()"))
+    page.locator("#words").press("Enter")
+    expect(page.get_by_text("Carried", exact=True)).to_be_visible()

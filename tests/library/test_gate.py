@@ -53,7 +53,14 @@ def test_every_way_to_peers_is_listed_and_asks_the_gate():
 
 def test_every_way_to_visitors_is_among_those_that_the_next_test_tries():
     cases = nodes("daemon/reading_room.py", ast.MatchValue)
-    assert {case.value.value for case in cases} == {"catalogues", "search", "look", "files"}
+    assert {case.value.value for case in cases} == {
+        "catalogues",
+        "search",
+        "look",
+        "files",
+        "cite",
+        "resolve",
+    }
     calls = nodes("daemon/page/gateway.py", ast.Call)
     routes = [call for call in calls if ast.unparse(call.func).startswith("web.") and len(call.args) > 1]
     assert {ast.unparse(route.args[-1]) for route in routes} == {"self._api", "self._content"}
@@ -75,10 +82,13 @@ def test_a_closed_gate_lets_nothing_out(world, owner, reader, monkeypatch):
         assert all(seeding.closed for seeding in daemon.client.user_node._seedings.values())
     room = ReadingRoom(reader.api, reader.client)
     assert reader.run(room.answer("catalogues", {})) == listed(reader, room) == []
+    named = {"link": link, "catalogue": catalogue, "name": "papers"}
     for asking in (
         room.answer("look", {"link": link}),
         room.answer("files", {"id": link}),
         room.fetch_manifest(link),
+        room.answer("resolve", {"link": link}),
+        room.answer("resolve", {"link": reader.run(room.answer("cite", named))}),
     ):
         with pytest.raises(NotOffered):
             reader.run(asking)
