@@ -11,8 +11,9 @@ from lanternfish.client.tasks.fixity_check import FixityCheck
 from lanternfish.library import links
 from lanternfish.library.damage import hashes_of_latest_link
 from lanternfish.library.library import Library
+from lanternfish.library.records import hashed_record_key
 from lanternfish.library.requests import ExcludeFiles, FixityCheckOptions, RemoveTransfer, ShareRequest
-from lanternfish.runtime import Home
+from lanternfish.runtime import Home, Refused
 from tests.client.test_reconciling import voices  # noqa: F401
 from tests.client.test_saved_downloads import checked, folder, get, later_edition  # noqa: F401
 from tests.store.rig import link, linux_only, put, rot
@@ -304,3 +305,77 @@ def test_a_mirrors_earlier_edition_is_repaired_from_the_current_link(owner, read
     monkeypatch.setattr(os, "stat", stat)
     reader.stream("inspect", path=str(earlier), patience=30)
     assert (earlier / "tape").read_bytes() == b"tape"
+
+
+class LinkedShelf(Shelf):
+    """It is named through a symbolic link, which can be pointed at another disk."""
+
+    def __init__(self, root: Path) -> None:
+        super().__init__(root / "first")
+        self.library, self.root = Library(Home(root / "home")), root
+        self.path = root / "holdings/voices"
+        self.point_at("first")
+
+    def point_at(self, disk):
+        self.path.parent.unlink(missing_ok=True)
+        self.path.parent.symlink_to(self.root / disk)
+        self.library = Library(self.library.home)
+
+    def copy_to(self, disk):
+        shutil.copytree(self.path, self.root / disk / "voices", dirs_exist_ok=True)
+        self.point_at(disk)
+
+    @property
+    def record(self):
+        return self.library.database.choices.paths[hashed_record_key(str(self.path.resolve()))]
+
+
+@linux_only
+def test_earlier_links_follow_a_symbolic_link_to_a_new_disk(tmp_path):
+    (shelf := LinkedShelf(tmp_path)).share()
+    shelf.share({"photo": b"photo"})
+    issued = shelf.record.issued_links()
+    shelf.copy_to("second")
+    shelf.share()
+    assert len(issued) == 2 and shelf.record.issued_links() == issued
+
+
+@linux_only
+def test_the_preview_of_a_new_disk_does_not_count_as_the_move(tmp_path):
+    (shelf := LinkedShelf(tmp_path)).share()
+    shelf.copy_to("second")
+    shelf.library.review_files_to_share(ShareRequest(str(shelf.path)))
+    shelf.point_at("first")
+    shelf.share({"names": b"names", "photo": b"photo"}, exclude=("names",))
+    shelf.copy_to("second")
+    (shelf.path / "photo").unlink()
+    assert shelf.unsound() == ["photo"]
+    shelf.share()
+    assert shelf.record.rules.exclude == ("names",) and shelf.unsound() == ["photo"]
+
+
+@linux_only
+def test_a_restores_hold_follows_a_symbolic_link_to_a_new_disk(tmp_path):
+    (shelf := LinkedShelf(tmp_path)).share()
+    held = replace(shelf.record, copy_hold="found", held_by_restore="restore")
+    with shelf.library.database.transaction() as draft:
+        draft.paths[hashed_record_key(held.root)] = held
+    shelf.copy_to("second")
+    with pytest.raises(Refused, match="--confirm"):
+        shelf.share()
+
+
+@linux_only
+def test_a_second_move_takes_the_record_of_the_second_place(tmp_path):
+    shelf = Shelf(archive := tmp_path / "archive")
+    shelf.library = Library(Home(tmp_path / "home"))
+    shelf.share()
+    assert not shelf.unsound()
+    archive.symlink_to(archive.rename(tmp_path / "first"))
+    shelf.share({"photo": b"photo"})
+    archive.unlink()
+    archive.symlink_to((tmp_path / "first").rename(tmp_path / "second"))
+    put(shelf.path, {"photo": b"cut"})
+    assert shelf.unsound() == ["photo"]
+    shelf.share()
+    assert shelf.unsound() == ["photo"]

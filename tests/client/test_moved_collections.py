@@ -7,9 +7,10 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from lanternfish.client.tasks.fixity_check import FixityCheck
 from lanternfish.library.lineage import last_published_catalogue
 from lanternfish.library.records import SINGLE_ROW_KEY, hashed_record_key
-from lanternfish.library.requests import CollectionDescription
+from lanternfish.library.requests import CollectionDescription, FixityCheckOptions
 from lanternfish.runtime import Refused
 from tests.client.test_reconciling import confirm, settle
 from tests.store.rig import put
@@ -353,3 +354,49 @@ def test_a_namesake_that_has_stayed_in_its_place_shifts_no_exclusion(owner, top)
     (top / "box-1").rename(top / "box-3").joinpath("raw/README").unlink()
     publish(owner, top, all_new_files=True)
     assert {name.rpartition("/")[2] for name in settle(owner) if name.endswith(".txt")} == {"a.txt"}
+
+
+def test_a_common_licence_brings_no_exclusion_to_a_new_collection(owner, top):
+    put(top / "box-1", {"LICENSE": b"free", "witness.flac": b"private"})
+    owner.call("exclude", path=str(top / "box-1"), exclude=["*.flac"])
+    publish(owner, top, all_new_files=True)
+    put(top / "songs", {"LICENSE": b"free", "a.flac": b"a", "b.flac": b"b"})
+    publish(owner, top, all_new_files=True)
+    assert {name for name in settle(owner) if name.endswith(".flac")} == {"a.flac", "b.flac"}
+
+
+def test_a_part_that_is_copied_into_a_listed_collection_gets_its_exclusions(owner, top):
+    put(top / "box-1", {"tapes/a.flac": b"a", "tapes/names.csv": b"private"})
+    owner.call("exclude", path=str(top / "box-1"), exclude=["tapes/names.csv"])
+    publish(owner, top, all_new_files=True)
+    shutil.copytree(top / "box-1/tapes", top / "box-2/tapes")
+    publish(owner, top, all_new_files=True)
+    assert settle(owner) == {*INTERVIEWS, *MAPS, "a.flac"}
+
+
+@pytest.mark.parametrize("keeps_dates", [True, False])
+def test_a_split_is_followed_although_its_scans_have_namesakes_of_their_size(owner, top, keeps_dates):
+    scans = {f"{n}.tif": b"face %d" % n for n in range(8)} | {
+        f"backs/{n}.tif": b"back %d" % n for n in range(4)
+    }
+    publish(owner, top, all_new_files=True)
+    owner.call("exclude", path=str(put(top / "cards", scans)), exclude=["backs/3.tif"])
+    publish(owner, top, all_new_files=True)
+    backs = (top / "cards/backs").rename(top / "backs")
+    for scan in () if keeps_dates else backs.iterdir():
+        os.utime(scan, (1, 1))
+    publish(owner, top, all_new_files=True)
+    assert entries(owner)["backs"].files == 3
+
+
+def test_what_was_accepted_at_a_new_place_stays_accepted_when_a_script_publishes_it(owner, top):
+    def check(**options):
+        entry = FixityCheck(owner.client.library, box, FixityCheckOptions(**options)).verify_and_log()
+        return sorted(entry["damaged"] + entry["missing"])
+
+    box = (top / "box-1").rename(top / "box-3")
+    check()
+    (put(box, {"1.wav": b"the first voice, cleaned"}) / "3.wav").unlink()
+    check(accept=True)
+    publish(owner, top, all_new_files=True, unattended=True)
+    assert not check()

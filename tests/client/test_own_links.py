@@ -3,13 +3,18 @@
 import pytest
 
 from lanternfish.directory import Side
+from lanternfish.runtime import Refused
 from tests.daemon.test_reading_room import FILES, publish
 
 
 @pytest.mark.parametrize("is_serving", [True, False])
-@pytest.mark.parametrize("question", ["files", "update", "the page's update", "lasting link"])
+@pytest.mark.parametrize(
+    "question", ["files", "update", "the page's update", "lasting link", "count", "withdrawn link"]
+)
 def test_asking_about_ones_own_publication_contacts_no_download_relay(world, owner, question, is_serving):
     catalogue, link = publish(owner)
+    if question == "withdrawn link":
+        owner.do("publish", keep=True, exclude=["members.txt"])
     if not is_serving:
         owner.call("pause", id="Harbour")
     listed, reached = owner.client.user_node.directory_client.current.relays, set()
@@ -22,6 +27,12 @@ def test_asking_about_ones_own_publication_contacts_no_download_relay(world, own
     elif question == "lasting link":
         cited = owner.call("cite", link=link, catalogue=catalogue, name="papers")
         assert owner.call("resolve", link=cited)["link"] == link
+    elif question == "count":
+        owner.call("count_seeders", catalogue=catalogue)
+    elif question == "withdrawn link":
+        assert owner.call("look", link=link, patience=5)["yours"]
+        with pytest.raises(Refused, match="no longer serves it"):
+            owner.stream("list_files", link=link)
     else:
         owner.call("subscribe", link=catalogue, only_followed=True)
     world.sim.run(30)

@@ -45,6 +45,7 @@ class Notes(NamedTuple):
     download: str | None  # The link that was downloaded to the path. The baseline stands in for its manifest.
     settled: str | None  # The path's latest link at the last `verify --accept`.
     added: frozenset[tuple[str, ...]] = frozenset()  # The files that the user added to a downloaded folder.
+    accepted: frozenset[str] = frozenset()  # The files whose changes `verify --accept` has recorded here.
 
 
 def files_of(manifest: Manifest, indexes: Iterable[int] | None = None) -> Files:

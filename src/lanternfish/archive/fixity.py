@@ -127,8 +127,10 @@ def load_expected_collection(
     elif download and notes:  # A newer edition was downloaded. Keep checking the files that the user added.
         own = {k: v for k, v in files_of(load_baseline(record)).items() if tuple(k.split("/")) in notes.added}
         changes.insert(0, Amendment("", [], own))
+    accepted = notes.accepted if notes else frozenset()
     if accept:
-        stored, manifest = None, _accepted_baseline(path, record, cache, changes, rules, before_accepting)
+        manifest, changed = _accepted_baseline(path, record, cache, changes, rules, before_accepting)
+        stored, accepted = None, accepted.union(changed)
     else:
         stored = None if download else _own_baseline(path, record)
         before = (
@@ -155,6 +157,7 @@ def load_expected_collection(
         staging_folder_name(saved.manifest.uri) if saved else None,
         latest if accept or (stored and not notes) else settled,
         frozenset(file.path for file in manifest.files if saved and file.path not in downloaded),
+        accepted,
     )
     if new_notes != notes:
         save_notes(record, new_notes)
@@ -217,8 +220,8 @@ def _accepted_baseline(
     changes: Sequence[Amendment],
     rules: FileSelectionRules | None,
     vet: Callable[[SharedPath, list[str]], object],
-) -> Manifest:
-    """Returns a baseline of a path's present contents, once `vet` has passed the names of the changed files.
+) -> tuple[Manifest, list[str]]:
+    """Returns a baseline of a path's present contents, and the changed files, once `vet` has passed those.
 
     `changes` are those that the stored baseline lacks.
     """
@@ -226,11 +229,12 @@ def _accepted_baseline(
     before = amended(files_of(old.manifest, old.files if old.downloaded else None) if old else {}, changes)
     found = _hash_provisionally(path, cache, rules)
     files = files_of(found.manifest) | (_left_out_as_they_are(found.path, before, rules) if rules else {})
-    vet(found, sorted(name or found.manifest.name for name in before if files.get(name) != before[name]))
+    changed = [name for name in before if files.get(name) != before[name]]
+    vet(found, sorted(name or found.manifest.name for name in changed))
     found.save_hashes()
     with contextlib.suppress(BadManifest):
-        return manifest_of(found.manifest.name, files)
-    return found.manifest
+        return manifest_of(found.manifest.name, files), changed
+    return found.manifest, changed
 
 
 def _own_baseline(path: Path, record: Path) -> Manifest | None:

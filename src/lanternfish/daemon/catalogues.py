@@ -234,6 +234,8 @@ class CatalogueService:
         The whole catalogue is counted because counting only a search's results would reveal the search to
         relays.
         """
+        if (own := self._client.choices.published_edition) and own.link == catalogue and not own.public:
+            catalogue = None
         if catalogue:
             listed = partial(self._with_index, partial(self._links_in, catalogue))
             side, links = Side.DOWNLOAD, await self._host.await_blocking_job(SEARCH_INDEX_JOB_QUEUE, listed)

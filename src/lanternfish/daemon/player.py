@@ -19,7 +19,7 @@ from lanternfish.client.tasks.one_shots import OnDemandPieceFetcher
 from lanternfish.daemon.stopped_mirrors import StoppedMirrors
 from lanternfish.daemon.viewers import POLL_INTERVAL_S, Viewers
 from lanternfish.host import PathQueue
-from lanternfish.library.own_links import is_issued_anonymously
+from lanternfish.library.own_links import has_ended_anonymous_link, is_issued_anonymously
 from lanternfish.manifest import PIECE_SIZE, Manifest, ShareUri, verify_piece
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import (
@@ -228,6 +228,7 @@ class PlaybackPieceReader:
                 for listing in (choices.published_edition.listings if choices.published_edition else ())
             )
             or any(issued.link == link for path in choices.paths.values() for issued in path.links)
+            or has_ended_anonymous_link(choices, link)
             or any(not isinstance(task, DownloadTask) for task in self.transfers_of_link(link))
         )
 

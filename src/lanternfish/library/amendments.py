@@ -75,8 +75,12 @@ def propose(
         history = load_amendments(database, origin)
         checked = _checked_files(database, Path(origin.root), history, None)
         inherited = checked or amended({}, outstanding(history, None))
-        # What was published from this path before was another collection, or is outdated.
-        expected = inherited if any(one.listed for one in path.links) else own | inherited
+        if any(one.listed for one in path.links):  # That was another collection, or is outdated.
+            expected = inherited
+        else:
+            settled = _accepted_files(database, found.path)
+            inherited = {name: one for name, one in inherited.items() if name not in settled}
+            expected = own | inherited
     differing = {name for name in expected if now.get(name) != expected[name]}
     omitted = {name for name in differing - now.keys() if name and rules.omits_path(tuple(name.split("/")))}
     differing -= {name for name in omitted if _may_exist(found.path, name)}
@@ -151,6 +155,14 @@ def _checked_files(
         if record and (notes := baseline.load_notes(record)) and notes.download == saved:
             return amended(files_of(baseline.load_baseline(record)), outstanding(amendments, notes))
     return None
+
+
+def _accepted_files(database: Database, root: Path) -> frozenset[str]:
+    with contextlib.suppress(OSError, StoreError):
+        record = baseline.find_record(root, database.home.path / "fixity")
+        if record and (notes := baseline.load_notes(record)):
+            return notes.accepted
+    return frozenset()
 
 
 def _may_exist(root: Path, name: str) -> bool:

@@ -117,15 +117,29 @@ def find_copied_parts(
         yield from ((path, key) for key in sorted(found))
 
 
-def find_shifts(
-    hashes: HashesByPath, files: Mapping[PathComponents, FileStat]
-) -> set[tuple[PathComponents, PathComponents]]:
+def find_shifts(hashes: HashesByPath, folder: Folder) -> set[tuple[PathComponents, PathComponents]]:
     """Returns the old and the new place of each subfolder that may have moved, as far as its files show."""
-    places = defaultdict[tuple[str, int], tuple[list[PathComponents], ...]](lambda: ([], []))
+    namesakes = defaultdict[tuple[str, int], list[str]](list)
     for name, file in hashes.items():
-        places[_stamp(name, file)[:2]][0].append(tuple(name.split("/")))
-    for parts, stat in files.items():
-        places[_stamp("/".join(parts), stat)[:2]][1].append(parts)
+        namesakes[_stamp(name, file)[:2]].append(name)
+    # Namesakes of one size are told apart by their dates, or else by the contents of the first few.
+    places = defaultdict[object, tuple[list[PathComponents], ...]](lambda: ([], []))
+    for name, file in hashes.items():
+        for kind in _stamp(name, file)[:2], (*_stamp(name, file)[:2], file.piece_hashes):
+            places[kind][0].append(tuple(name.split("/")))
+    reads = 0
+    for parts, stat in folder.files.items():
+        trait = _stamp("/".join(parts), stat)[:2]
+        places[trait][1].append(parts)
+        if len({hashes[name].piece_hashes for name in namesakes.get(trait, ())}) > 1:
+            alike = {hashes[name] for name in namesakes[trait] if hashes[name].modified == stat.modified}
+            if len(alike) != 1 and (reads := reads + 1) <= MAX_FILES_SOUGHT:
+                content = read_content(join_manifest_path(Path(folder.root), *parts), stat)
+                alike = {
+                    hashes[name] for name in namesakes[trait] if content_of_hashed(hashes[name]) == content
+                }
+            if len(contents := {one.piece_hashes for one in alike}) == 1:
+                places[*trait, *contents][1].append(parts)
     shifts, moved = set(), (({*old} - {*new}, {*new} - {*old}) for old, new in places.values())
     for old, new in (one for pair in moved if min(map(len, pair)) == 1 for one in product(*pair)):
         while old and old[-1:] == new[-1:]:

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from lanternfish.archive.downloads import names_of
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
 from lanternfish.library.exclusion_rules import combine_rules_strictly
@@ -18,12 +19,12 @@ from lanternfish.store import LOCAL_DISK, join_manifest_path
 def follow_moves(database: Database, roots: Mapping[str, str]) -> None:
     """Copies a shared path's exclusions and links to its new target, if a symbolic link now redirects it.
 
+    A preview or a refused request does this too, after which the link may be pointed back. So it is repeated
+    at each review, until a link has been issued at the new place.
+
     `roots` has the real path of each path in a request. Accessing a disk may hang, so only the recorded
     paths above, at or inside these are examined, and those to which one of them used to lead.
     """
-    # Imported here, so that downloads start faster.
-    from lanternfish.library.succession import patterns_leaving
-
     choices = database.read_snapshot()
     aliases = choices.roots_by_alias()
     targets = {aliases[path]: root for path, root in roots.items() if aliases.get(path, root) != root}
@@ -32,31 +33,68 @@ def follow_moves(database: Database, roots: Mapping[str, str]) -> None:
         if not ((path := choices.paths.get(key := hashed_record_key(old))) and path.root and path.rules):
             continue
         leads_to = roots.get(old) or str(LOCAL_DISK.resolve(Path(old)))
-        place = targets.get(old, leads_to)
-        if place not in (path.root, path.moved_to):
-            if place != leads_to:  # Only an alias has changed, which may now name another collection.
-                kept = path if _has_moved_to(database, path, Path(place)) else SharedPathRecord()
-                patterns = tuple(sorted({*patterns_leaving(choices, old, place)})) or None
-                strict = dataclasses.replace(path.rules, hidden=None, exclude=patterns)
-                path = SharedPathRecord(rules=strict, given_out=kept.given_out, amendments=kept.amendments)
-            with database.transaction() as draft:
-                new = draft.paths.get(hashed_record_key(place), replace(path, waived=(), aliases=()))
-                rules = (
-                    new.rules
-                    and path.rules
-                    and combine_rules_strictly(new.with_root_path(place).rules or new.rules, path.rules)
-                )
-                draft.paths[hashed_record_key(place)] = replace(
-                    new, root=place, rules=rules, proposal=None, moved_to=None
-                )
-                draft.paths[key] = replace(draft.paths[key], moved_to=place)
+        place, successor = targets.get(old, leads_to), _successor_of(choices, path)
+        if place == path.root or (successor and (place == path.moved_to or path.moved_to in targets)):
+            continue
+        if place != leads_to:
+            path = _behind_another_alias(database, choices, path, place)
+        with database.transaction() as draft:
+            new = _arrived(path, draft.paths.get(hashed_record_key(place)), place)
+            draft.paths[hashed_record_key(place)] = new
+            draft.paths[key] = replace(draft.paths[key], moved_to=place)
 
 
-def record_before_move(database: Database, alias: Path) -> SharedPathRecord:
-    """Returns the record of the place to which a path used to lead, if the collection has come from there."""
-    choices = database.choices
-    path = choices.paths.get(hashed_record_key(choices.roots_by_alias().get(str(alias), alias)))
-    return path if path and _has_moved_to(database, path, alias) else SharedPathRecord()
+def _successor_of(choices: LibrarySnapshot, path: SharedPathRecord) -> SharedPathRecord | None:
+    """Returns the record that has replaced this one, by issuing a link at the place to which it has moved."""
+    new = choices.paths.get(hashed_record_key(path.moved_to)) if path.moved_to else None
+    return new if new and not new.arrival else None
+
+
+def _behind_another_alias(
+    database: Database, choices: LibrarySnapshot, path: SharedPathRecord, place: str
+) -> SharedPathRecord:
+    """Only an alias has changed, and it may now name another collection, which gets only the restrictions."""
+    # Imported here, so that downloads start faster.
+    from lanternfish.library.succession import patterns_leaving
+
+    assert path.root and path.rules
+    patterns = tuple(sorted({*patterns_leaving(choices, path.root, place)})) or None
+    strict = dataclasses.replace(path.rules, hidden=None, exclude=patterns)
+    if _has_moved_to(database, path, Path(place)):
+        return replace(path, rules=strict)
+    return SharedPathRecord(rules=strict, copy_hold=path.copy_hold, held_by_restore=path.held_by_restore)
+
+
+def _arrived(path: SharedPathRecord, here: SharedPathRecord | None, place: str) -> SharedPathRecord:
+    """Returns the record of a place to which a path has come. The restrictions of both apply."""
+    if here is None:
+        return replace(
+            path, root=place, waived=(), aliases=(), proposal=None, moved_to=None, arrival="copied"
+        )
+    if here.arrival == "copied":
+        here = replace(here, amendments=path.amendments)
+    elif not here.arrival:
+        here = replace(here, proposal=None, arrival="merged")
+    rules = here.with_root_path(place).rules
+    return replace(
+        here,
+        root=place,
+        rules=rules and path.rules and combine_rules_strictly(rules, path.rules),
+        moved_to=None,
+        copy_hold=here.copy_hold or path.copy_hold,
+        held_by_restore=here.held_by_restore if here.copy_hold else path.held_by_restore,
+    )
+
+
+def latest_record_of(database: Database, path: Path) -> SharedPathRecord:
+    """Returns the record of the collection at a path, even if that has come from another place since."""
+    choices, names = database.choices, names_of(path)
+    found = (choices.paths.get(hashed_record_key(name)) for name in reversed(names))
+    record = next(filter(None, found), None)
+    if record and record.arrival != "copied" and (record.root == str(names[-1]) or not record.moved_to):
+        return record
+    before = choices.paths.get(hashed_record_key(choices.roots_by_alias().get(str(path), path)))
+    return before if before and _has_moved_to(database, before, path) else record or SharedPathRecord()
 
 
 def _has_moved_to(database: Database, path: SharedPathRecord, place: Path) -> bool:

@@ -6,7 +6,7 @@ A lookup would go through guards on the downloading side, which could then ident
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
 from lanternfish.library.issued_links import load_issued_link
-from lanternfish.library.records import IssuedLink
+from lanternfish.library.records import IssuedLink, hashed_record_key
 from lanternfish.manifest import Manifest
 from lanternfish.runtime.errors import Refused
 
@@ -24,7 +24,20 @@ def load_anonymous_manifest(database: Database, link: str) -> Manifest | None:
                 if shared := load_issued_link(database, root, issued.document):
                     return shared.manifest
                 raise Refused("That link is this home's own, and its record is damaged. Share it again.")
+    if has_ended_anonymous_link(database.choices, link):
+        raise Refused(
+            "That link is this home's own, and the home no longer serves it. Looking for other copies could"
+            " show that you published it, so do that from another --home."
+        )
     return None
+
+
+def has_ended_anonymous_link(choices: LibrarySnapshot, link: str) -> bool:
+    """Whether the home may have issued this link anonymously, and has since withdrawn or forgotten it."""
+    key, paths = hashed_record_key(link), choices.paths.values()
+    return any(one.has_been_anonymous and key in one.past_links for one in paths) and not any(
+        link in one.issued_links() for one in paths
+    )
 
 
 def holds_own_edition(choices: LibrarySnapshot, catalogue: str) -> bool:

@@ -82,6 +82,7 @@ def match_folders(
     for one in known.listed:
         if (path := matcher.place_of(one)) and (folders[path].root, one.link) in unchanged:
             matcher.settle(one, path)
+    changed = folders.keys() - matcher.matches.keys()
     if not choices.published_edition:
         matcher.match_by_totals(known.listed)
     matcher.match_by_files(known.listed, known.retired)
@@ -91,7 +92,7 @@ def match_folders(
     # A restored home knows its later collections only by their places, which may be on a former disk.
     matcher.match_by_name(unread := [one for one in known.retired if one.id and not one.link])
     matcher.hand_entries_to_twins(known.listed)
-    sources = matcher.find_sources(known.listed)
+    sources = matcher.find_sources(known.listed, changed)
     # A takedown is remembered by path, and would miss a collection that has since taken another's place.
     doubts, places = matcher.describe_doubts(), {one.path for one in known.listed}
     unwanted = {one.key for one in known.listed if one.root in choices.current_settings.taken_back}
@@ -225,11 +226,13 @@ class _Matcher:
                 self._taken.remove(self.matches.pop(bare[one.link]).key)
                 self.settle(one, bare[one.link])
 
-    def find_sources(self, listed: Collection[PublishedCollection]) -> dict[str, list[PublishedCollection]]:
+    def find_sources(
+        self, listed: Collection[PublishedCollection], changed: Collection[str]
+    ) -> dict[str, list[PublishedCollection]]:
         """Also doubts each part of a described collection that has been split, if no part continues it."""
         sources: dict[str, list[PublishedCollection]] = {}
-        for path, one in *self._traces, *self._copies_of_restricted(listed):
-            if self.matches.get(path) is not one:
+        for path, one in *self._traces, *self._copies_of_restricted(listed, changed):
+            if self.matches.get(path) is not one and one not in sources.get(path, ()):
                 sources.setdefault(path, []).append(one)
         parts = [
             (path, one)
@@ -258,16 +261,20 @@ class _Matcher:
                 )
         return tuple(doubts)
 
+    def _new_files_in(self, path: str) -> Folder:
+        folder, known = (
+            self._folders[path],
+            self._files_of(self.matches[path]) if path in self.matches else {},
+        )
+        return folder._replace(files={k: v for k, v in folder.files.items() if "/".join(k) not in known})
+
     def _copies_of_restricted(
-        self, listed: Collection[PublishedCollection]
+        self, listed: Collection[PublishedCollection], changed: Collection[str]
     ) -> Iterator[tuple[str, PublishedCollection]]:
         """The match itself does not seek a collection that is still in its place."""
-        new = {path: one for path, one in self._folders.items() if path not in self.matches}
-        by_link = (
-            {one.link: one for one in listed if one.root}
-            if new and self._choices.exclusion_rules_by_path
-            else {}
-        )
+        paths = sorted(changed) if self._choices.exclusion_rules_by_path else ()
+        new = {path: folder for path in paths if (folder := self._new_files_in(path)).files}
+        by_link = {one.link: one for one in listed if one.root} if new else {}
         if restricted := [
             link for link, one in by_link.items() if any(patterns_leaving(self._choices, one.root, one.root))
         ]:
@@ -309,8 +316,14 @@ def rules_that_follow(
         patterns = set[str]()
         for origin in origins:
             leaving = {*patterns_leaving(choices, origin.root, root)}
-            shifts = find_shifts(files_of(origin), files) if leaving else ()
+            shifts = find_shifts(files_of(origin), folders[path]) if leaving else ()
             leaving |= {one for shift in shifts for pattern in leaving for one in _shifted(pattern, *shift)}
+            if (
+                leaving
+                and origin is not before
+                and _merely_overlaps(files_of(origin), origin, files, leaving)
+            ):
+                continue
             if leaving and before and origin is not before:
                 # Another collection's exclusions concern only the files that have just arrived.
                 rules, own = FileSelectionRules(exclude=tuple(leaving)), files_of(before)
@@ -323,6 +336,23 @@ def rules_that_follow(
         if patterns or hidden is False:
             added[root] = FileSelectionRules(hidden, tuple(sorted(patterns)) or None)
     return added
+
+
+def _merely_overlaps(
+    hashes: HashesByPath, origin: PublishedCollection, files: Collection[PathComponents], patterns: set[str]
+) -> bool:
+    """Whether a folder has only a few files, such as a licence, in common with a collection that is intact.
+
+    Nothing has then been moved from there, and whatever was copied still has its namesake there.
+    """
+    there = {name for _, _, names in os.walk(origin.root) for name in names}
+    rules = FileSelectionRules(exclude=tuple(patterns))
+    common = [parts for parts in files if parts and parts[-1] in there]
+    return (
+        2 * len(common) < len(files)
+        and not any(map(rules.excludes, common))
+        and all(os.path.lexists(os.path.join(origin.root, name)) for name in hashes)
+    )
 
 
 def patterns_leaving(choices: LibrarySnapshot, origin: str, root: str) -> Iterator[str]:

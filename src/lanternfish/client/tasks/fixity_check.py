@@ -12,7 +12,7 @@ from lanternfish.archive.bags import require_valid_bags
 from lanternfish.archive.baseline import baseline_version
 from lanternfish.archive.consent import RepairConsent, withdraw_consent_to_repair
 from lanternfish.archive.copies import other_mirrored_editions
-from lanternfish.archive.downloads import as_spelled_on_disk, download_reached_by, names_of, record_folder_of
+from lanternfish.archive.downloads import as_spelled_on_disk, download_reached_by, record_folder_of
 from lanternfish.archive.fixity import (
     check_fixity,
     corrupted_added_files,
@@ -62,8 +62,7 @@ from lanternfish.library.issued_links import (
     latest_links_overlapping,
 )
 from lanternfish.library.library import Library
-from lanternfish.library.moves import record_before_move
-from lanternfish.library.records import hashed_record_key
+from lanternfish.library.moves import latest_record_of
 from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.manifest import Manifest, shown
 from lanternfish.store import (
@@ -146,10 +145,7 @@ class FixityCheck:
         first = not (options.accept or has_fixity_record(path, baselines))
         shared, rules = last_shared_manifest_and_rules(self._library, as_spelled_on_disk(path))
         self._rules = rules
-        saved, known = self._saved_download(), self._library.database.choices.paths
-        # A folder that was moved, and replaced by a symbolic link, keeps its record until it is shared again.
-        records = (known.get(hashed_record_key(name)) for name in reversed(names_of(path)))
-        record = next(filter(None, records), None) or record_before_move(self._library.database, path)
+        saved, record = self._saved_download(), latest_record_of(self._library.database, path)
         amendments, issued = load_amendments(self._library.database, record), record.links
         # A link says nothing about the present files if a download or a removed share has come since.
         is_outdated = record.removed_document or (saved and issued and issued[0].download != _link_of(saved))
