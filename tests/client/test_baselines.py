@@ -379,3 +379,33 @@ def test_a_second_move_takes_the_record_of_the_second_place(tmp_path):
     assert shelf.unsound() == ["photo"]
     shelf.share()
     assert shelf.unsound() == ["photo"]
+
+
+@linux_only
+def test_a_subfolder_that_is_shared_first_from_a_new_disk_has_its_parents_exclusion(tmp_path):
+    (shelf := LinkedShelf(tmp_path)).share({"inner/a": b"a", "inner/names": b"names"}, exclude=("names",))
+    shelf.copy_to("second")
+    shelf.path /= "inner"
+    shelf.share()
+    database = shelf.library.database
+    assert [*hashes_of_latest_link(database, database.choices, shelf.record.root)] == ["a"]
+
+
+@linux_only
+def test_a_common_licence_brings_no_baseline_through_a_symbolic_link(tmp_path):
+    (shelf := LinkedShelf(tmp_path)).share({"LICENSE": b"free"})
+    put(tmp_path / "second/voices", {"LICENSE": b"free", "north": b"north", "south": b"south"})
+    shelf.point_at("second")
+    shelf.share()
+    assert not shelf.unsound()
+
+
+@linux_only
+def test_accepting_through_a_repointed_symbolic_link_leaves_the_other_folder_its_baseline(tmp_path):
+    shelf = LinkedShelf(tmp_path)
+    assert not shelf.unsound()
+    put(tmp_path / "second/voices", {"map": b"map"})
+    shelf.point_at("second")
+    assert not shelf.unsound(accept=True)
+    shelf.path = put(tmp_path / "first/voices", {"tape": b"cut"})
+    assert shelf.unsound() == ["tape"]

@@ -400,3 +400,35 @@ def test_what_was_accepted_at_a_new_place_stays_accepted_when_a_script_publishes
     check(accept=True)
     publish(owner, top, all_new_files=True, unattended=True)
     assert not check()
+
+
+def test_a_second_copy_gets_the_exclusions_too(owner, top):
+    owner.call("exclude", path=str(put(top / "box-1", {"names.csv": b"private"})), exclude=["names.csv"])
+    for language in "pt", "fr":
+        publish(owner, top, all_new_files=True)
+        put(shutil.copytree(top / "box-1", top / language), {"notes": language.encode()})
+    publish(owner, top, all_new_files=True)
+    assert "names.csv" not in settle(owner)
+
+
+def test_a_takedown_can_be_repeated_beside_a_folder_that_is_always_left_out(owner, top):
+    staff = str(put(top / "staff", {"rota": b"private"}))
+    publish(owner, top, without=[staff])
+    shutil.rmtree(top / "box-1")
+    for _ in range(2):
+        assert [*publish(owner, top, keep=True, without=[staff, str(top / "box-1")])] == ["box-2"]
+
+
+def test_a_renamed_collection_is_not_offered_as_an_update_of_its_old_folder(owner, reader, top):
+    shelf, catalogue = str(reader.folder / "shelf"), owner.client.choices.published_edition.link
+    reader.stream("update_catalogues", links=[catalogue])
+    for name in "box-1", "box-2":
+        reader.do("get", link=entries(owner)[name].link, to=shelf)
+    new = (top / "box-1").rename(top / "voices")
+    put(top / "box-2", {"east.tif": b"east"})
+    publish(owner, top, lasting_names={str(new): "box-1"})
+    reader.stream("update_catalogues", links=[catalogue])
+    renamed, extended = (
+        reader.call("earlier_edition", link=entries(owner)[one].link) for one in ("box-1", "box-2")
+    )
+    assert renamed is None and extended["name"] == "box-2"

@@ -552,3 +552,9 @@ def test_a_resting_relay_counts_the_connections_that_it_turns_away(bench):
     bench.stranger("127.0.0.1", bytes(5000))
     bench.run(0.1)
     assert bench.udp.received_bytes > 5000 and bench.udp.sent_bytes
+
+
+def test_a_daemons_own_proxy_does_not_outrank_the_commands(monkeypatch):
+    monkeypatch.setenv(PROXY_VARIABLE, "http://127.0.0.1:1")
+    ways, _ = dialler._find_ways(("30.1.0.1", 443), bytes(32), {"https_proxy": "http://127.0.0.1:2"})
+    assert [way[1] for way in ways[:2]] == [("127.0.0.1", 2), ("127.0.0.1", 1)]

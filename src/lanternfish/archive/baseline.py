@@ -5,6 +5,7 @@ that. Each link's effect is fixed when the link is issued, as an `Amendment` tha
 does not depend on which links remain or on when checks run. Every function here blocks.
 """
 
+import contextlib
 import hashlib
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -143,6 +144,28 @@ def note_alias(root: Path, record: Path) -> None:
     alias = (real := _key(root, record.parent)).with_suffix(".alias")
     if real != record and not LOCAL_DISK.stat(alias):
         LOCAL_DISK.write(alias, 0, record.name.encode(), len(record.name))
+
+
+def leave_copy_behind(root: Path, record: Path) -> None:
+    """Gives the folder to which a symbolic link used to lead its own copy of the baseline of that link.
+
+    Call this before the baseline changes. `root` is the real path to which the link leads now.
+    """
+    note, real = record.with_suffix(".real"), _key(root, record.parent)
+    last = read_or_empty_if_damaged(LOCAL_DISK, note, 0, HASH_SIZE)
+    if last == real.name.encode() or not (last or real != record):
+        return
+    if (
+        last.isalnum()
+        and LOCAL_DISK.stat(record)
+        and not LOCAL_DISK.stat(own := record.with_name(last.decode()))
+    ):
+        with contextlib.suppress(StoreError):  # A damaged baseline is of no use there.
+            manifest = load_baseline(record)
+            if notes := load_notes(record):
+                save_notes(own, notes)
+            save_baseline(own, manifest)
+    LOCAL_DISK.write(note, 0, real.name.encode(), len(real.name))
 
 
 def _key(path: Path, baselines: Path) -> Path:

@@ -18,6 +18,7 @@ from lanternfish.archive.baseline import (
     Notes,
     amended,
     files_of,
+    leave_copy_behind,
     load_baseline,
     load_notes,
     manifest_of,
@@ -149,6 +150,7 @@ def load_expected_collection(
             found.save_hashes()
             manifest = found.manifest
         after_amending(sorted({name or manifest.name for one in changes for name in one.dropped}))
+    leave_copy_behind(LOCAL_DISK.resolve(path), record)
     if not stored or manifest.uri != stored.uri:
         save_baseline(record, manifest)
     downloaded = {file.path for file in saved.manifest.files} if saved else set()

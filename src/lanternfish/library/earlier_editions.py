@@ -31,14 +31,16 @@ class EarlierEdition(NamedTuple):
 def find_earlier_edition(database: Database, link: str, folder: Path) -> EarlierEdition | None:
     """Returns the download in a folder that the catalogues have replaced with this link.
 
-    An update replaces everything of that name, so there is none if another collection shares the name.
+    An update replaces everything of that name, so there is none if another collection shares the name. Nor is
+    there if the collection has been renamed, since the new edition then has a folder of its own.
     """
-    if not (earlier := SubscriptionTable(database).find_earlier_editions(link)):
+    if not (earlier := (table := SubscriptionTable(database)).find_earlier_editions(link)):
         return None
     saved, drafts = _saved_in(folder), drafts_in_folder(LOCAL_DISK, folder)
     links = {str(one.manifest.uri): one.manifest.name for one in [*saved, *drafts]}
     for name in sorted({links[one] for one in earlier & links.keys()}):
-        if all(one in earlier or one == link for one in links if links[one] == name):
+        is_alone = all(one in earlier or one == link for one in links if links[one] == name)
+        if is_alone and table.may_be_named(link, name):
             return EarlierEdition(str(folder), name, name in _names(saved))
     return None
 

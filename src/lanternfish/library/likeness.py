@@ -14,6 +14,7 @@ from lanternfish.store.selection import PathComponents
 
 # If names and dates do not show where a collection is, only this many of its files are sought by content.
 MAX_FILES_SOUGHT = 15
+MAX_COPIES = 15  # A file that more collections have is taken for a common one, such as a licence.
 
 # A file's size, with its name or its date. A copy keeps the name, and a renaming keeps the date.
 _Trait = tuple[int, str | int]
@@ -91,15 +92,19 @@ def has_any_of(hashes: HashesByPath, folder: Folder) -> bool:
 def find_copied_parts(
     collections: Mapping[str, HashesByPath], sought: Iterable[str], folders: Mapping[str, Folder]
 ) -> Iterator[tuple[str, str]]:
-    """Yields each path with each `sought` collection from which it has a file that no other has."""
-    holders = Counter(
-        one for hashes in collections.values() for one in {file.piece_hashes for file in hashes.values()}
-    )
+    """Yields each path with each `sought` collection from which it has a file that only a few of those have.
+
+    Earlier copies are among the sought ones, since they have got the same exclusions.
+    """
+    holders, sought = defaultdict[bytes, set[str]](set), {*sought}
+    for key, hashes in collections.items():
+        for file in hashes.values():
+            holders[file.piece_hashes].add(key)
     own = {
         (*_stamp(name, file)[:2], key): file
         for key in sought
         for name, file in collections[key].items()
-        if file.size and holders[file.piece_hashes] == 1
+        if file.size and len(having := holders[file.piece_hashes]) <= MAX_COPIES and having <= sought
     }
     keys = defaultdict[tuple[str, int], list[str]](list)
     for name, size, key in own:

@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import os
 from collections.abc import Collection, Mapping
+from itertools import islice
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from lanternfish.archive.downloads import names_of
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
 from lanternfish.library.exclusion_rules import combine_rules_strictly
+from lanternfish.library.path_table import parents
 from lanternfish.library.records import SharedPathRecord, hashed_record_key
 from lanternfish.store import LOCAL_DISK, join_manifest_path
 
@@ -27,7 +29,16 @@ def follow_moves(database: Database, roots: Mapping[str, str]) -> None:
     """
     choices = database.read_snapshot()
     aliases = choices.roots_by_alias()
-    targets = {aliases[path]: root for path, root in roots.items() if aliases.get(path, root) != root}
+    above = {parent for path in roots for parent in parents(path)}
+    near = (
+        alias
+        for alias, root in aliases.items()
+        if alias != root
+        and alias not in roots
+        and (alias in above or not roots.keys().isdisjoint(parents(alias)))
+    )
+    leading = {alias: str(LOCAL_DISK.resolve(Path(alias))) for alias in near} | dict(roots)
+    targets = {aliases[path]: root for path, root in leading.items() if aliases.get(path, root) != root}
     redirected = [path for path, root in roots.items() if path != root]
     for old in sorted({*roots, *targets}.union(*map(choices.related_paths, redirected))):
         if not ((path := choices.paths.get(key := hashed_record_key(old))) and path.root and path.rules):
@@ -98,13 +109,16 @@ def latest_record_of(database: Database, path: Path) -> SharedPathRecord:
 
 
 def _has_moved_to(database: Database, path: SharedPathRecord, place: Path) -> bool:
-    """Whether a place has a file with the name and size of one in a path's latest link."""
+    """Whether a place has most of the files of a path's latest link, or little else, by names and sizes."""
     document = path.links[0].document if path.links else path.removed_document
-    for name, file in database.file_hashes_of_link(document).items() if document else ():
+    linked, found = database.file_hashes_of_link(document) if document else {}, 0
+    for name, file in linked.items():
         with contextlib.suppress(OSError):
-            if join_manifest_path(place, *filter(None, name.split("/"))).stat().st_size == file.size:
-                return True
-    return False
+            found += join_manifest_path(place, *filter(None, name.split("/"))).stat().st_size == file.size
+        if 2 * found > len(linked):
+            return True
+    present = (name for _, _, names in os.walk(place) for name in names if not name.startswith("."))
+    return found > 0 and len([*islice(present, 2 * found + 1)]) <= 2 * found
 
 
 def note_aliases(draft: LibrarySnapshot, roots: Mapping[str, str]) -> None:

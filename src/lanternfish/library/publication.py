@@ -84,7 +84,8 @@ def interpret_publication(
     for root in map(_root_of, request.without) if named else ():
         if any(one.listed for one in choices.issued_links_of_path(str(root))):
             gone.add(root)
-    gone = gone if {*named} <= {*listed} else set()  # A new path may be that very collection.
+    if {*map(_root_of, {*named} - {*listed})} - {*map(_root_of, request.without)}:
+        gone = set()  # A new path may be that very collection.
     by_root = {root: by_root[root] for root in _without(request.without, by_root, known | gone)}
 
     def listed_as(path: str) -> str:

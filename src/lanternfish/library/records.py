@@ -343,6 +343,7 @@ class SubscriptionRecord(StoredRecord, frozen=True):
     # its entry has now, or to None if the entry has gone.
     former_links: dict[str, str | None] = {}
     dropped_names: dict[str, str] = {}  # For those whose entry has gone, a hash of its lasting name.
+    successors_names: dict[str, str] = {}  # The folder's name of each link that has replaced one of them.
 
 
 class FixityCheckSchedule(StoredRecord, frozen=True):

@@ -25,6 +25,7 @@ from lanternfish.host import evict_oldest_entries
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
 from lanternfish.library.records import SubscriptionRecord
+from lanternfish.manifest.names import composed
 from lanternfish.wire import Malformed
 
 # The catalogues that are in use, by their documents' digests. One can take 100 MB, so its users share it.
@@ -178,6 +179,11 @@ class SubscriptionTable:
         former = {old for record in followed for old, now in record.former_links.items() if now == link}
         return {*self.find_newer_editions(former)}
 
+    def may_be_named(self, link: str, name: str) -> bool:
+        """Whether a link that has replaced another has this name, as far as the catalogues say."""
+        followed = self._database.read_snapshot().catalogues.values()
+        return all(composed(one.successors_names.get(link, name)) == composed(name) for one in followed)
+
     def load_edition(self, digest: str | None) -> Catalogue | None:
         """Returns a stored edition, or None if it is damaged. A daemon must not hold on to it."""
         if digest and (document := self._database.load_document(digest)):
@@ -204,7 +210,9 @@ def _with_former_links(record: SubscriptionRecord, held: Catalogue, new: Catalog
             former[link] = listed.get(names)
         if not former[link] and (names := names or were_listed.get(record.former_links.get(link) or link)):
             dropped[link] = names
-    return replace(record, former_links=former, dropped_names=dropped)
+    successors = {*former.values()}
+    named = {one.link: one.name for one in new.collections if one.link in successors}
+    return replace(record, former_links=former, dropped_names=dropped, successors_names=named)
 
 
 def _hash_of_name(entry: CatalogueEntry) -> str:

@@ -66,7 +66,7 @@ def _find_ways(address: Address, key: bytes, variables: dict[str, str]) -> tuple
     targets = dict.fromkeys([address, (address[0], HTTPS_PORT)] if is_public_address(address) else [address])
     ways = [_Way((False, at != address), at, partial(Framing.dial, at, key)) for at in targets]
     proxies, failure = [], DialFailure()
-    for environment in [os.environ | variables, os.environ] if variables else [os.environ]:
+    for environment in [variables, os.environ] if variables else [os.environ]:
         try:
             proxies.append(find_proxy(address, environment))
         except Malformed as error:

@@ -1,0 +1,17 @@
+# Listing a withdrawn link showed its hidden publisher
+
+**Found by.** An independent tester of the core.
+
+**How it showed.** `files` looked it up through the downloading side, for good.
+
+**Cause.** A home recognised only the links that it could still serve.
+
+**Fix.** A path's record says whether it has issued a link anonymously. Its ended links are then not looked up by `files`, the
+page or a gateway.
+
+**Test.** The case `withdrawn link` in `tests/client/test_own_links.py`.
+
+**Cost.** Their owner must use another home to look for other copies. A path is marked only once it has issued a link with this
+release.
+
+**Failed attempts.** None.
