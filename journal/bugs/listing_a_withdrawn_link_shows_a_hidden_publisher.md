@@ -2,7 +2,7 @@
 
 **Found by.** An independent tester of the core.
 
-**How it showed.** `files` looked it up through the downloading side, for good.
+**How it showed.** `files` looked it up through the downloading side, for good. So did an open tab, as a tester of the clients found.
 
 **Cause.** A home recognised only the links that it could still serve.
 

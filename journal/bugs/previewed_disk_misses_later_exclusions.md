@@ -4,12 +4,14 @@
 
 **How it showed.** The symbolic link was pointed back, and a file was excluded. After the real move, that file went out.
 
-**Cause.** A record was copied only once.
+**Cause.** Any review copied the record, and only once.
 
-**Fix.** It is copied at each review, until a link has been issued at the new place.
+**Fix.** A review only takes a move for made. It is stored with the request, in one transaction.
 
-**Test.** `test_the_preview_of_a_new_disk_does_not_count_as_the_move` in `tests/client/test_baselines.py`.
+**Test.** `test_the_preview_of_a_new_disk_does_not_count_as_the_move` and
+`test_a_preview_through_a_repointed_symbolic_link_stores_nothing` in `tests/client/test_baselines.py`.
 
 **Cost.** None.
 
-**Failed attempts.** None.
+**Failed attempts.** At first, each review copied the record again until a link had been issued. The same tester then showed that
+a preview's copy could stop the new place's own share.

@@ -409,3 +409,21 @@ def test_accepting_through_a_repointed_symbolic_link_leaves_the_other_folder_its
     assert not shelf.unsound(accept=True)
     shelf.path = put(tmp_path / "first/voices", {"tape": b"cut"})
     assert shelf.unsound() == ["tape"]
+
+
+@linux_only
+def test_a_preview_through_a_repointed_symbolic_link_stores_nothing(tmp_path):
+    (shelf := LinkedShelf(tmp_path)).share(exclude=("notes",))
+    shelf.copy_to("second")
+    before = shelf.library.database.read_snapshot().paths
+    [selected] = shelf.library.review_files_to_share(ShareRequest(str(shelf.path))).selections.values()
+    assert [*selected.selection.files] == [("tape",)]
+    assert shelf.library.database.read_snapshot().paths == before
+
+
+@linux_only
+def test_a_move_that_cuts_every_file_short_is_noticed(tmp_path):
+    (shelf := LinkedShelf(tmp_path)).share()
+    shelf.copy_to("second")
+    shelf.share({"tape": b"t", "notes": b"n"})
+    assert shelf.unsound() == ["notes", "tape"]

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfish.client.tasks.fixity_check import FixityCheck
+from lanternfish.library.issued_links import earlier_manifests
 from lanternfish.library.lineage import last_published_catalogue
 from lanternfish.library.records import SINGLE_ROW_KEY, hashed_record_key
 from lanternfish.library.requests import CollectionDescription, FixityCheckOptions
@@ -432,3 +433,25 @@ def test_a_renamed_collection_is_not_offered_as_an_update_of_its_old_folder(owne
         reader.call("earlier_edition", link=entries(owner)[one].link) for one in ("box-1", "box-2")
     )
     assert renamed is None and extended["name"] == "box-2"
+
+
+def test_a_repair_also_asks_for_the_links_from_before_a_move(owner, top):
+    before = entries(owner)["box-1"].link
+    box = (top.rename(new := owner.folder / "new disk")) / "box-1"
+    (box / "3.wav").unlink()
+    publish(owner, new, all_new_files=True, unattended=True)
+    assert before in [str(one.uri) for one in earlier_manifests(owner.client.library, box)]
+
+
+def test_a_collection_that_only_a_restores_record_knows_follows_its_symbolic_link(owner):
+    disk = put(owner.folder / "first", {"maps/north": b"north", "voices/tape": b"tape", "voices/names": b"n"})
+    (top := owner.folder / "holdings").symlink_to(disk)
+    publish(owner, top, exclude=[str(top / "voices/names")])
+    publish(owner, top, without=[str(top / "voices")])
+    with owner.client.library.database.transaction() as draft:  # That record has no aliases.
+        for key, path in [*draft.paths.items()]:
+            draft.paths[key] = replace(path, aliases=())
+    top.unlink()
+    top.symlink_to(disk.rename(owner.folder / "second"))
+    publish(owner, top, paths=[str(top / "voices")], all_new_files=True)
+    assert settle(owner) == {"north", "tape"}

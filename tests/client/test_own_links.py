@@ -9,7 +9,8 @@ from tests.daemon.test_reading_room import FILES, publish
 
 @pytest.mark.parametrize("is_serving", [True, False])
 @pytest.mark.parametrize(
-    "question", ["files", "update", "the page's update", "lasting link", "count", "withdrawn link"]
+    "question",
+    ["files", "update", "the page's update", "lasting link", "count", "withdrawn link", "subscribe"],
 )
 def test_asking_about_ones_own_publication_contacts_no_download_relay(world, owner, question, is_serving):
     catalogue, link = publish(owner)
@@ -34,7 +35,7 @@ def test_asking_about_ones_own_publication_contacts_no_download_relay(world, own
         with pytest.raises(Refused, match="no longer serves it"):
             owner.stream("list_files", link=link)
     else:
-        owner.call("subscribe", link=catalogue, only_followed=True)
+        owner.call("subscribe", link=catalogue, only_followed=question != "subscribe")
     world.sim.run(30)
     assert reached.isdisjoint(relay.address for relay in listed if relay.side is Side.DOWNLOAD)
 

@@ -15,6 +15,7 @@ from lab import MBIT
 from lab.rigs.link import LinkCircuitEnd, Neighbour
 from lanternfish.crypto import PrivateKey
 from lanternfish.host import Host, no_op_callback
+from lanternfish.host.streams import HostStreams
 from lanternfish.link import CELL_WIRE_BYTES, CellKind
 from lanternfish.link.streams import StreamAddress
 from lanternfish.link.uplink import CellTransmitter, FlowQueue
@@ -556,5 +557,8 @@ def test_a_resting_relay_counts_the_connections_that_it_turns_away(bench):
 
 def test_a_daemons_own_proxy_does_not_outrank_the_commands(monkeypatch):
     monkeypatch.setenv(PROXY_VARIABLE, "http://127.0.0.1:1")
-    ways, _ = dialler._find_ways(("30.1.0.1", 443), bytes(32), {"https_proxy": "http://127.0.0.1:2"})
-    assert [way[1] for way in ways[:2]] == [("127.0.0.1", 2), ("127.0.0.1", 1)]
+    streams = HostStreams()
+    for port in 3, 2:
+        streams.add_proxy_settings({"https_proxy": f"http://127.0.0.1:{port}"})
+    ways, _ = dialler._find_ways(("30.1.0.1", 443), bytes(32), streams.proxy_settings)
+    assert [way[1][1] for way in ways[:3]] == [2, 3, 1]

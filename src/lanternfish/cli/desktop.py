@@ -94,6 +94,7 @@ def open_(
         _start_daemon(common, remote, subcommand_argv("daemon", common.home))
     elif common.network_file:
         ensure_daemon_uses_same_network(common, remote, network)
+    remote.pass_on_proxy()
     url = remote.call("page", **({"link": str(link)} if link else {}))["url"]
     if common.json:
         print_json({"url": url})

@@ -174,7 +174,7 @@ class CatalogueService:
         if not request.only_followed:
             change = partial(self._client.library.change_subscription, request)
             await self._client.run_library_transaction(change)
-        self._begin_update(link, even_own=not request.only_followed)
+        self._begin_update(link)
         return {"link": link}
 
     def require_update_capacity(self, links: Sequence[str]) -> None:
@@ -265,7 +265,7 @@ class CatalogueService:
         wait = RECOUNT_SEEDERS_AFTER_S if counts.get(link) else RECOUNT_NO_SEEDERS_AFTER_S
         return self._host.now >= self._counted_at.get((side, link), -math.inf) + wait
 
-    def _begin_update(self, link: str, patience: float | None = None, *, even_own: bool = False) -> None:
+    def _begin_update(self, link: str, patience: float | None = None) -> None:
         # An update that has outlasted its timeout is receiving an edition, which a restart would discard.
         earlier = self._unfinished_updates().get(link)
         if earlier and not earlier.error and self._host.now > self._update_began_at[link] + UPDATE_TIMEOUT_S:
@@ -273,7 +273,7 @@ class CatalogueService:
         self._end_update(link)
         self._update_began_at[link] = self._host.now
         patience = patience or UPDATE_TIMEOUT_S
-        update = partial(update_catalogues, [link], patience, purpose="update", even_own=even_own)
+        update = partial(update_catalogues, [link], patience, purpose="update")
         self._updates[link] = self._client.start_one_shot(
             partial(update, makes_do=patience <= UPDATE_TIMEOUT_S), None
         )

@@ -145,6 +145,7 @@ class DaemonClient:
         from lanternfish.client.events import WaitingEvent, event_from_json
 
         latest: dict[type, Event] = {}
+        has_been_away = False
         # A daemon may be away for days, so a check that is resumed must not accept any edit.
         # Nor may the checks of the same command's further paths.
         resumed = params | {"seen": []} if method == "inspect" else params
@@ -156,6 +157,10 @@ class DaemonClient:
             told = dict(latest)
             cause = None if method == "follow" else "it has stopped, or too many commands are waiting for it"
             try:
+                if has_been_away:
+                    call_api_method(self._path, "network")
+                    self.pass_on_proxy()  # A daemon that has restarted has forgotten it.
+                    has_been_away = False
                 with contextlib.closing(call_streaming_api_method(self._path, method, params)) as lines:
                     for line in lines:
                         if "over" in line:
@@ -168,6 +173,7 @@ class DaemonClient:
                 if not waits:
                     raise DaemonSilentError from None
                 cause, params = "it has stopped, and will carry on when it is started again", resumed
+                has_been_away = True
             self._has_resumed = params is resumed
             if cause and latest.get(WaitingEvent) != (
                 notice := WaitingEvent("daemon", cause, RECONNECT_DELAY_S)

@@ -56,7 +56,7 @@ class ApiServer:
             if client.is_connected:
                 client.user_node.tcp_fallback.use_proxy_settings(asked.variables)
             else:
-                driver.host.streams.proxy_variables = asked.variables
+                driver.host.streams.add_proxy_settings(asked.variables)
 
         self.api = api
         self.bridge = ThreadBridge(driver, "The daemon has stopped.")

@@ -8,6 +8,7 @@ from lanternfish.wire import Address
 PROXY_VARIABLE = "LANTERNFISH_PROXY"
 # The variables that name a proxy, and those that list exceptions to the system's. The first set counts.
 PROXY_VARIABLES, NO_PROXY_VARIABLES = (PROXY_VARIABLE, "https_proxy", "HTTPS_PROXY"), ("no_proxy", "NO_PROXY")
+MAX_PROXY_SETTINGS = 4
 
 
 class HostStreams:
@@ -18,7 +19,12 @@ class HostStreams:
         self.open: dict[Address, Any] = {}
         # How long TCP held up the datagram that is being delivered. It is zero for UDP, and only then.
         self.lag_s = 0.0
-        self.proxy_variables: dict[str, str] = {}  # In a daemon, those of the latest command that had any.
+        self.proxy_settings: list[dict[str, str]] = []  # In a daemon, commands' variables, the latest first.
         # A driver that can open streams sets these. The first takes the node's `TcpFallback`.
         self.start_dialler: Callable[[Any], object] | None = None
         self.count_arrivals: Callable[[], int] = lambda: 0
+
+    def add_proxy_settings(self, variables: dict[str, str]) -> None:
+        """Earlier commands' settings are kept too, since a download may depend on one of them."""
+        others = [one for one in self.proxy_settings if one != variables]
+        self.proxy_settings = [variables, *others][:MAX_PROXY_SETTINGS]

@@ -190,7 +190,8 @@ class LibrarySnapshot:
 
     def roots_by_alias(self) -> dict[str, str]:
         """Returns the real path to which each path through a symbolic link led when it was last named."""
-        roots = {one.path: one.root for edition in self.editions.values() for one in edition.listings}
+        known = (one for last in self.editions.values() for one in (*(last.retired or ()), *last.listings))
+        roots = {one.path: one.root for one in known if one.root}
         for transfer in self.derived.select(self.transfers, Transfer.has_redirected_path).values():
             roots |= transfer.roots  # Up to format 4, only these and the listings knew.
         for path in self.derived.select(self.paths, SharedPathRecord.has_aliases).values():

@@ -18,7 +18,7 @@ from lanternfish.library.link_documents import (
     make_issued_link_record,
     rebuild_legacy_link,
 )
-from lanternfish.library.records import IssuedLink, hashed_record_key
+from lanternfish.library.records import IssuedLink, SharedPathRecord, hashed_record_key
 from lanternfish.manifest import Manifest, shown
 from lanternfish.store import (
     KEEP_STORED_RULES,
@@ -77,9 +77,10 @@ def last_shared_manifest_and_rules(
 
 
 def earlier_manifests(library: Library, path: Path) -> Iterator[Manifest]:
-    """Yields the manifests of a path's links other than the latest, newest first."""
+    """Yields the manifests of a path's links other than the latest, and of those from before a move."""
     root = str(LOCAL_DISK.resolve(path))
-    for issued in library.database.choices.issued_links_of_path(root)[1:]:
+    record = library.database.choices.paths.get(hashed_record_key(root), SharedPathRecord())
+    for issued in record.links[1:] + record.brought_links:
         if shared_path := load_issued_link(library.database, root, issued.document):
             yield shared_path.manifest
 

@@ -22,7 +22,7 @@ from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
 from lanternfish.library.earlier_editions import edition_replaced_by, with_earlier_edition
 from lanternfish.library.known_files import KnownFiles
-from lanternfish.library.moves import follow_moves, locate_inner_paths, note_aliases
+from lanternfish.library.moves import find_moves, follow_moves, locate_inner_paths, note_aliases
 from lanternfish.library.path_rules import (
     add_exclusions,
     propose_rules_of,
@@ -220,6 +220,8 @@ class Library:
             ]
             with self.database.transaction(transfers_only=review is None) as draft:
                 last_check()
+                if review:
+                    follow_moves(draft, review.moves)
                 if review and review.following:
                     add_exclusions(self.database, draft, {**review.following})
                 added = [self._add(draft, *pair) for pair in zip(validated, staged, strict=True)]
@@ -240,9 +242,14 @@ class Library:
             self._commit_exclusions([share], self.review_files_to_share(share, only_excluding=True))
 
     def _commit_exclusions(self, shares: Sequence[ShareRequest], review: "SharingReview") -> None:
-        roots = {root: share.selection_rules for share in shares for root in _roots_of(share).values()}
+        places = [(share, _roots_of(share)) for share in shares]
+        roots = {root: share.selection_rules for share, its in places for root in its.values()}
+        named = {path: root for _, its in places for path, root in its.items()}
         with self.database.transaction() as draft:
+            follow_moves(draft, review.moves)
             add_exclusions(self.database, draft, roots)
+            if review.moves:
+                note_aliases(draft, named)
             review.record_exclusions(self.database, draft)
 
     def review_files_to_share(
@@ -256,9 +263,11 @@ class Library:
 
         transfers = [Transfer(request, roots=_roots_of(request)) for request in requests]
         roots = {path: root for transfer in transfers for path, root in transfer.roots.items()}
-        follow_moves(self.database, roots)
         locate_inner_paths(self.database, roots.values())
-        before = before_first_withdrawal(self.database.read_snapshot(), transfers)
+        moves, stored = find_moves(self.database, roots), self.database.read_snapshot()
+        if moves:
+            follow_moves(stored := stored.copy(), moves)
+        before = before_first_withdrawal(stored, transfers)
 
         def review_with(following: dict[str, FileSelectionRules]) -> "SharingReview":
             draft, ids = before.copy(), dict[str, str]()
@@ -270,7 +279,7 @@ class Library:
                 ids |= dict.fromkeys(transfer.roots.values(), id)
             return review_files_to_share(
                 self.database, before, draft, ids, can_ask=self.can_ask, only_excluding=only_excluding
-            )._replace(following=following)
+            )._replace(following=following, moves=moves)
 
         review = review_with({})
         if not review.succession.listed:

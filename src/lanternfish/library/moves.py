@@ -6,6 +6,7 @@ import os
 from collections.abc import Collection, Mapping
 from itertools import islice
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -18,11 +19,17 @@ from lanternfish.library.records import SharedPathRecord, hashed_record_key
 from lanternfish.store import LOCAL_DISK, join_manifest_path
 
 
-def follow_moves(database: Database, roots: Mapping[str, str]) -> None:
-    """Copies a shared path's exclusions and links to its new target, if a symbolic link now redirects it.
+class Move(NamedTuple):
+    """A recorded path that a symbolic link now redirects to another place."""
 
-    A preview or a refused request does this too, after which the link may be pointed back. So it is repeated
-    at each review, until a link has been issued at the new place.
+    old: str
+    place: str
+    # Set if only an alias has changed, which may now name another collection: whether it does.
+    is_stranger: bool | None = None
+
+
+def find_moves(database: Database, roots: Mapping[str, str]) -> list[Move]:
+    """Finds the moves that a request would bring about. It stores nothing, since it may be only a preview.
 
     `roots` has the real path of each path in a request. Accessing a disk may hang, so only the recorded
     paths above, at or inside these are examined, and those to which one of them used to lead.
@@ -40,61 +47,42 @@ def follow_moves(database: Database, roots: Mapping[str, str]) -> None:
     leading = {alias: str(LOCAL_DISK.resolve(Path(alias))) for alias in near} | dict(roots)
     targets = {aliases[path]: root for path, root in leading.items() if aliases.get(path, root) != root}
     redirected = [path for path, root in roots.items() if path != root]
+    moves = []
     for old in sorted({*roots, *targets}.union(*map(choices.related_paths, redirected))):
-        if not ((path := choices.paths.get(key := hashed_record_key(old))) and path.root and path.rules):
-            continue
-        leads_to = roots.get(old) or str(LOCAL_DISK.resolve(Path(old)))
-        place, successor = targets.get(old, leads_to), _successor_of(choices, path)
-        if place == path.root or (successor and (place == path.moved_to or path.moved_to in targets)):
-            continue
-        if place != leads_to:
-            path = _behind_another_alias(database, choices, path, place)
-        with database.transaction() as draft:
-            new = _arrived(path, draft.paths.get(hashed_record_key(place)), place)
-            draft.paths[hashed_record_key(place)] = new
-            draft.paths[key] = replace(draft.paths[key], moved_to=place)
+        if (path := choices.paths.get(hashed_record_key(old))) and path.root and path.rules:
+            leads_to = roots.get(old) or str(LOCAL_DISK.resolve(Path(old)))
+            place = targets.get(old, leads_to)
+            if place not in (path.root, path.moved_to) and path.moved_to not in targets:
+                is_stranger = None if place == leads_to else not _has_moved_to(database, path, Path(place))
+                moves.append(Move(old, place, is_stranger))
+    return moves
 
 
-def _successor_of(choices: LibrarySnapshot, path: SharedPathRecord) -> SharedPathRecord | None:
-    """Returns the record that has replaced this one, by issuing a link at the place to which it has moved."""
-    new = choices.paths.get(hashed_record_key(path.moved_to)) if path.moved_to else None
-    return new if new and not new.arrival else None
-
-
-def _behind_another_alias(
-    database: Database, choices: LibrarySnapshot, path: SharedPathRecord, place: str
-) -> SharedPathRecord:
-    """Only an alias has changed, and it may now name another collection, which gets only the restrictions."""
+def follow_moves(draft: LibrarySnapshot, moves: Collection[Move]) -> None:
+    """Copies each path's record to its new place. Another collection there gets only the restrictions."""
     # Imported here, so that downloads start faster.
     from lanternfish.library.succession import patterns_leaving
 
-    assert path.root and path.rules
-    patterns = tuple(sorted({*patterns_leaving(choices, path.root, place)})) or None
-    strict = dataclasses.replace(path.rules, hidden=None, exclude=patterns)
-    if _has_moved_to(database, path, Path(place)):
-        return replace(path, rules=strict)
-    return SharedPathRecord(rules=strict, copy_hold=path.copy_hold, held_by_restore=path.held_by_restore)
-
-
-def _arrived(path: SharedPathRecord, here: SharedPathRecord | None, place: str) -> SharedPathRecord:
-    """Returns the record of a place to which a path has come. The restrictions of both apply."""
-    if here is None:
-        return replace(
-            path, root=place, waived=(), aliases=(), proposal=None, moved_to=None, arrival="copied"
+    before = draft.copy() if moves else draft
+    for old, place, is_stranger in moves:
+        if not ((path := before.paths.get(key := hashed_record_key(old))) and (rules := path.rules)):
+            continue
+        if is_stranger is not None:  # Hidden files go out only from a place for which they were asked.
+            patterns = tuple(sorted({*patterns_leaving(before, old, place)})) or None
+            rules = dataclasses.replace(rules, hidden=None, exclude=patterns)
+        brought = SharedPathRecord() if is_stranger else replace(path, waived=(), aliases=())
+        here = draft.paths.get(hashed_record_key(place), replace(brought, rules=rules))
+        draft.paths[hashed_record_key(place)] = replace(
+            here,
+            root=place,
+            rules=here.rules
+            and combine_rules_strictly(here.with_root_path(place).rules or here.rules, rules),
+            proposal=None,
+            moved_to=None,
+            copy_hold=here.copy_hold or path.copy_hold,
+            held_by_restore=here.held_by_restore or path.held_by_restore,
         )
-    if here.arrival == "copied":
-        here = replace(here, amendments=path.amendments)
-    elif not here.arrival:
-        here = replace(here, proposal=None, arrival="merged")
-    rules = here.with_root_path(place).rules
-    return replace(
-        here,
-        root=place,
-        rules=rules and path.rules and combine_rules_strictly(rules, path.rules),
-        moved_to=None,
-        copy_hold=here.copy_hold or path.copy_hold,
-        held_by_restore=here.held_by_restore if here.copy_hold else path.held_by_restore,
-    )
+        draft.paths[key] = replace(draft.paths[key], moved_to=place)
 
 
 def latest_record_of(database: Database, path: Path) -> SharedPathRecord:
@@ -102,19 +90,24 @@ def latest_record_of(database: Database, path: Path) -> SharedPathRecord:
     choices, names = database.choices, names_of(path)
     found = (choices.paths.get(hashed_record_key(name)) for name in reversed(names))
     record = next(filter(None, found), None)
-    if record and record.arrival != "copied" and (record.root == str(names[-1]) or not record.moved_to):
+    if record and (record.root == str(names[-1]) or not record.moved_to):
         return record
     before = choices.paths.get(hashed_record_key(choices.roots_by_alias().get(str(path), path)))
     return before if before and _has_moved_to(database, before, path) else record or SharedPathRecord()
 
 
 def _has_moved_to(database: Database, path: SharedPathRecord, place: Path) -> bool:
-    """Whether a place has most of the files of a path's latest link, or little else, by names and sizes."""
+    """Whether a place has most of the files of a path's latest link, or little else.
+
+    Their sizes must agree too, unless the place has the path's own name. A move may have cut them short.
+    """
     document = path.links[0].document if path.links else path.removed_document
     linked, found = database.file_hashes_of_link(document) if document else {}, 0
+    has_name = LOCAL_DISK.resolve(place).name == os.path.basename(path.root or "")
     for name, file in linked.items():
         with contextlib.suppress(OSError):
-            found += join_manifest_path(place, *filter(None, name.split("/"))).stat().st_size == file.size
+            size = join_manifest_path(place, *filter(None, name.split("/"))).stat().st_size
+            found += has_name or size == file.size
         if 2 * found > len(linked):
             return True
     present = (name for _, _, names in os.walk(place) for name in names if not name.startswith("."))

@@ -219,8 +219,6 @@ class SharedPathRecord(StoredRecord, frozen=True):
     # What was listed for its collection before that moved here. These may be allowed, but are never served.
     brought_links: tuple[IssuedLink, ...] = ()
     aliases: tuple[str, ...] = ()  # The paths through symbolic links that led here when they were last named.
-    # Whether it has followed a symbolic link here, and no link has been issued since. See `moves.py`.
-    arrival: Literal["copied", "merged"] | None = None
     has_been_anonymous: bool = False  # Whether any of the `past_links` may identify a hidden publisher.
 
     def has_aliases(self) -> bool:

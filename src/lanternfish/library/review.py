@@ -37,6 +37,7 @@ from lanternfish.library.database import Database
 from lanternfish.library.exclusion_rules import EffectiveExclusionRules
 from lanternfish.library.keys import refuse_to_share_secrets
 from lanternfish.library.likeness import Folder
+from lanternfish.library.moves import Move
 from lanternfish.library.path_rules import rules_including_pending
 from lanternfish.library.questions import (
     CODE_SEPARATOR,
@@ -121,6 +122,7 @@ class SharingReview(NamedTuple):
     following: Mapping[
         str, FileSelectionRules
     ] = {}  # The restrictions that follow its folders, by real path.
+    moves: Sequence[Move] = ()  # The review takes these for made. They are stored with its requests.
 
     def questions_as_json(self) -> dict[str, dict[str, str] | None]:
         """Returns the fields in which a preview has the questions."""

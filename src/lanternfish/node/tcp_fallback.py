@@ -201,9 +201,9 @@ class TcpFallback:
 
     def use_proxy_settings(self, variables: dict[str, str]) -> None:
         """Has later calls try the proxy of a command's environment, before this process's own."""
-        if variables != self._host.streams.proxy_variables:
-            self._host.streams.proxy_variables = variables
+        if variables not in self._host.streams.proxy_settings:
             self._failures.clear()
+        self._host.streams.add_proxy_settings(variables)
 
     def _note_tried(self, address: Address, now: float) -> None:
         self._tried_at[address] = now

@@ -472,17 +472,16 @@ async def update_catalogues(
     one_shot: OneShotTask,
     *,
     purpose: FetchPurpose,
-    even_own: bool = False,
     makes_do: bool = True,
 ) -> None:
     """Downloads the newest edition of each catalogue, using a temporary folder inside the home folder.
 
     It gives up once it has lasted for `patience` seconds, and no edition's data has arrived for as long.
-    An update leaves out the home's own edition, unless `even_own` is set.
+    An update leaves out the home's own edition.
     With `makes_do`, it gives up sooner on a stalled edition if the home has an older one.
     """
     host, library = one_shot.host, one_shot.client.library
-    if purpose == "update" and not even_own:
+    if purpose == "update":
         for own in [*filter(partial(holds_own_edition, library.database.choices), links)]:
             one_shot.emit_event(NodeNotice({"event": "warning", "message": OWN_CATALOGUE_NOTICE}))
             links = [link for link in links if link != own]

@@ -54,7 +54,9 @@ class _Call:
     failure: DialFailure = field(default_factory=DialFailure)
 
 
-def _find_ways(address: Address, key: bytes, variables: dict[str, str]) -> tuple[list[_Way], DialFailure]:
+def _find_ways(
+    address: Address, key: bytes, settings: list[dict[str, str]]
+) -> tuple[list[_Way], DialFailure]:
     """Returns the ways to a node, and what is wrong with the proxy's setting. Blocks."""
     from lanternfish.runtime.streams.framing import Framing
     from lanternfish.runtime.streams.proxy import Proxy, Tunnel, find_proxy
@@ -66,7 +68,7 @@ def _find_ways(address: Address, key: bytes, variables: dict[str, str]) -> tuple
     targets = dict.fromkeys([address, (address[0], HTTPS_PORT)] if is_public_address(address) else [address])
     ways = [_Way((False, at != address), at, partial(Framing.dial, at, key)) for at in targets]
     proxies, failure = [], DialFailure()
-    for environment in [variables, os.environ] if variables else [os.environ]:
+    for environment in *settings, os.environ:
         try:
             proxies.append(find_proxy(address, environment))
         except Malformed as error:
@@ -124,7 +126,7 @@ class StreamDialler(StreamCarrier):
         call = self._calls[address] = _Call()
         self._host.run(
             "streams",
-            partial(_find_ways, address, key, self._host.streams.proxy_variables),
+            partial(_find_ways, address, key, self._host.streams.proxy_settings),
             found,
             lambda error, now: found(([], DialFailure(text=str(error))), now),
         )
