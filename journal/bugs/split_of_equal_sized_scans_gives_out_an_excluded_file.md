@@ -2,7 +2,7 @@
 
 **Found by.** An independent tester of the operator's tools.
 
-**How it showed.** `backs/3.tif` was excluded, and went out once `backs` was a collection.
+**How it showed.** `backs/3.tif` was excluded, and went out once `backs` was a collection. Numbered boxes of equal scans did the same.
 
 **Cause.** `0.tif` of the new folder was taken for `0.tif` at the top of the old one.
 

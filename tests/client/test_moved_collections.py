@@ -455,3 +455,13 @@ def test_a_collection_that_only_a_restores_record_knows_follows_its_symbolic_lin
     top.symlink_to(disk.rename(owner.folder / "second"))
     publish(owner, top, paths=[str(top / "voices")], all_new_files=True)
     assert settle(owner) == {"north", "tape"}
+
+
+@pytest.mark.parametrize(("on_disk", "typed"), [("Tapes", "tapes"), ("Canc\u0327o", "Can\u00e7o")])
+def test_a_split_keeps_an_exclusion_that_spells_its_folder_otherwise(owner, top, on_disk, typed):
+    put(top / "box-1" / on_disk, {"a.flac": b"a", "names.csv": b"private"})
+    owner.call("exclude", path=str(top / "box-1"), exclude=[f"{typed}/names.csv"])
+    publish(owner, top, all_new_files=True)
+    (top / "box-1" / on_disk).rename(top / "audio")
+    publish(owner, top, all_new_files=True)
+    assert settle(owner) == {*INTERVIEWS, *MAPS, "a.flac"}

@@ -11,7 +11,7 @@ from collections import Counter
 from collections.abc import Collection, Iterator, Mapping
 from functools import cache
 from itertools import groupby
-from pathlib import Path, PurePath
+from pathlib import PurePath
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -31,7 +31,8 @@ from lanternfish.library.lineage import last_published_catalogue
 from lanternfish.library.records import IssuedLink, PublishedCollection, SharedPathRecord, hashed_record_key
 from lanternfish.manifest import shown
 from lanternfish.store import KEEP_STORED_RULES, FileSelectionRules
-from lanternfish.store.exclusions import interpret_without_reading
+from lanternfish.store.disk import to_manifest_names
+from lanternfish.store.exclusions import patterns_within
 from lanternfish.store.hashes import HashesByPath
 from lanternfish.store.selection import ROOT_ANCHORED_PATTERN_PREFIX, PathComponents
 
@@ -365,21 +366,17 @@ def patterns_leaving(choices: LibrarySnapshot, origin: str, root: str) -> Iterat
                 inner = glob.escape(PurePath(other).relative_to(origin).as_posix())
                 yield f"{ROOT_ANCHORED_PATTERN_PREFIX}{inner}/{'**/' * is_name}{rest}"
             elif not is_name:
-                whole = os.path.join(other, rest)
-                yield from interpret_without_reading([Path(origin)], whole, None, is_named=False)
+                below = to_manifest_names(PurePath(origin).parts[len(PurePath(other).parts) :])
+                yield from (ROOT_ANCHORED_PATTERN_PREFIX + one for one in patterns_within(below, rest))
             elif not PurePath(root).is_relative_to(other):
                 yield pattern
 
 
 def _shifted(pattern: str, old: PathComponents, new: PathComponents) -> Iterator[str]:
     """Yields what an exclusion by path becomes once the subfolder `old` is at `new`. The top is ()."""
-    (rest, is_name), top = _split_pattern(pattern), Path(os.path.abspath(os.sep))
-    for one in (
-        ()
-        if is_name
-        else interpret_without_reading([top.joinpath(*old)], str(top / rest), None, is_named=False)
-    ):
-        yield ROOT_ANCHORED_PATTERN_PREFIX + "/".join((*map(glob.escape, new), _split_pattern(one)[0]))
+    rest, is_name = _split_pattern(pattern)
+    for one in () if is_name else patterns_within(old, rest):
+        yield ROOT_ANCHORED_PATTERN_PREFIX + "/".join((*map(glob.escape, new), one))
 
 
 def _split_pattern(pattern: str) -> tuple[str, bool]:

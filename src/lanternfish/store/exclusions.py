@@ -13,6 +13,7 @@ from fnmatch import fnmatchcase
 from pathlib import Path
 
 from lanternfish.manifest import shown
+from lanternfish.manifest.names import file_name_collision_key
 from lanternfish.store.disk import LOCAL_DISK, EntryKind, to_manifest_names
 from lanternfish.store.selection import ROOT_ANCHORED_PATTERN_PREFIX, FileSelectionRules, PathComponents
 from lanternfish.store.source import StoreError
@@ -75,6 +76,13 @@ def interpret_without_reading(
     if is_named:
         inner.discard(pattern.removeprefix("./").rstrip("/"))
     return [pattern] * is_named + [ROOT_ANCHORED_PATTERN_PREFIX + rest for rest in sorted(inner)]
+
+
+def patterns_within(folder: PathComponents, pattern: str) -> list[str]:
+    """Returns what a stored exclusion by path says of a subfolder, comparing names as it does."""
+    parts, names = tuple(pattern.split("/")), tuple(map(file_name_collision_key, folder))
+    rests = _remainders(tuple(map(file_name_collision_key, parts)), names)
+    return ["/".join(parts[-len(rest) :]) for rest in rests if rest]
 
 
 def _cwd_for_unnamed(pattern: str, cwd: Path | None) -> Path | None:
