@@ -6,7 +6,7 @@
 
 **Cause.** A daemon's `subscribe` looked up even the home's own edition.
 
-**Fix.** It no longer does.
+**Fix.** It no longer does, and nor does `join`.
 
 **Test.** The case `subscribe` in `tests/client/test_own_links.py`.
 

@@ -2,7 +2,7 @@
 
 **Found by.** An independent tester of the operator's tools.
 
-**How it showed.** An unattended publication gave out the file.
+**How it showed.** An unattended publication gave out the file. So it did after a merge with new dates.
 
 **Cause.** Only new collections were searched for copies.
 

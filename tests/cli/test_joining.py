@@ -148,3 +148,12 @@ def test_only_the_daemon_replaces_a_damaged_network_file(archivist, network_file
     assert path.read_bytes() == b"\0"
     archivist.daemon()
     archivist.wait_for(lambda: path.read_text() == network_file.read_text())
+
+
+def test_a_publisher_who_tries_its_own_invitation_does_not_look_its_catalogue_up(archivist):
+    archivist.daemon()
+    link = archivist.ask("catalogue", "publish", put(archivist.folder / "maps", {"a": b"a"}), "--title=T")[
+        "link"
+    ]
+    invitation = archivist.ask("network", "invite", "--name", "Harbour", link)["link"]
+    assert archivist.ask("join", invitation, "--yes")["event"] == "joined"

@@ -14,6 +14,7 @@ from lanternfish.library.library import Library
 from lanternfish.library.records import hashed_record_key
 from lanternfish.library.requests import ExcludeFiles, FixityCheckOptions, RemoveTransfer, ShareRequest
 from lanternfish.runtime import Home, Refused
+from lanternfish.store import StoreError
 from tests.client.test_reconciling import voices  # noqa: F401
 from tests.client.test_saved_downloads import checked, folder, get, later_edition  # noqa: F401
 from tests.store.rig import link, linux_only, put, rot
@@ -427,3 +428,16 @@ def test_a_move_that_cuts_every_file_short_is_noticed(tmp_path):
     shelf.copy_to("second")
     shelf.share({"tape": b"t", "notes": b"n"})
     assert shelf.unsound() == ["notes", "tape"]
+
+
+@linux_only
+def test_a_check_of_a_new_disk_that_is_still_empty_undoes_no_acceptance(tmp_path):
+    (shelf := LinkedShelf(tmp_path)).share()
+    (shelf.path / "notes").unlink()
+    assert not shelf.unsound(accept=True)
+    (tmp_path / "second/voices").mkdir(parents=True)
+    shelf.point_at("second")
+    with pytest.raises(StoreError, match="none of the collection's files"):
+        shelf.unsound()
+    shutil.copytree(tmp_path / "first", tmp_path / "second", dirs_exist_ok=True)
+    assert not shelf.unsound()

@@ -465,3 +465,10 @@ def test_a_split_keeps_an_exclusion_that_spells_its_folder_otherwise(owner, top,
     (top / "box-1" / on_disk).rename(top / "audio")
     publish(owner, top, all_new_files=True)
     assert settle(owner) == {*INTERVIEWS, *MAPS, "a.flac"}
+
+
+def test_a_new_folder_in_a_moved_collections_place_does_not_miss_its_files(owner, top):
+    (top / "box-1").rename(top / "box-3")
+    box = put(top / "box-1", {"photo.tif": b"photo"})
+    publish(owner, top, all_new_files=True, unattended=True)
+    assert not FixityCheck(owner.client.library, box, FixityCheckOptions()).verify_and_log()["missing"]

@@ -391,3 +391,16 @@ def test_the_operators_edit_of_a_download_does_not_keep_visitors_from_the_origin
     put(reader.folder / "papers", {"minutes.txt": b"My own note"})
     manifest = reader.run(room.fetch_manifest(link))
     assert FILES["minutes.txt"] in reader.run(room.fetch_piece(manifest, 1, [0], 30))
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_shared_copy_that_has_gone_keeps_no_visitor_from_the_collection(owner, reader, restarts):
+    catalogue, link = publish(owner)
+    room, copy = follow(reader, catalogue), put(reader.folder / "usb/papers", FILES)
+    assert reader.do("share", path=str(copy), public=True)["link"] == link
+    copy.parent.rename(reader.folder / "unplugged")
+    if restarts:
+        reader.start()
+        room = ReadingRoom(reader.api, reader.client)
+    reader.sim.run(10)
+    assert reader.run(room.fetch_piece(reader.run(room.fetch_manifest(link)), 0, [0], 60))

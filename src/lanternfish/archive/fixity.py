@@ -155,7 +155,8 @@ def load_expected_collection(
         save_baseline(record, manifest)
     downloaded = {file.path for file in saved.manifest.files} if saved else set()
     new_notes = Notes(
-        tuple(one.id for one in amendments),
+        # While a new disk is empty, a check may be given another record's amendments, or none.
+        tuple(dict.fromkeys([*(notes.amendments if notes else ()), *(one.id for one in amendments)])),
         staging_folder_name(saved.manifest.uri) if saved else None,
         latest if accept or (stored and not notes) else settled,
         frozenset(file.path for file in manifest.files if saved and file.path not in downloaded),

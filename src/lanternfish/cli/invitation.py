@@ -49,6 +49,7 @@ def join(
     from lanternfish.archive.invitation import Invitation
     from lanternfish.library import joining
     from lanternfish.library.library import Library
+    from lanternfish.library.own_links import holds_own_edition
     from lanternfish.library.requests import JoinByInvitation
 
     invitation = joining.open_invitation(read_link_argument(source))
@@ -81,10 +82,11 @@ def join(
         print_json({"event": "joined", "name": invitation.name, "fingerprint": invitation.fingerprint})
     else:
         print_notice("Joined. Browse with `lanternfish open`.")
-    if invitation.catalogues:
+    choices = Library(common.home).database.read_snapshot()
+    if others := [uri for uri in invitation.catalogues if not holds_own_edition(choices, str(uri))]:
         # Make a new options object, because the old one has cached the network from before joining.
         joined = CommonOptions(common.home, None, common.json)
-        fetch_newest_editions(joined, [*invitation.catalogues], patience, limits)
+        fetch_newest_editions(joined, others, patience, limits)
 
 
 def _present(invitation: "Invitation") -> None:

@@ -68,6 +68,11 @@ class Seed:
         return bool(self.seeding and self.seeding.findable)
 
     @property
+    def is_cut_off(self) -> bool:
+        """Whether it was announced, but cannot be found at present."""
+        return bool(self.seeding and self.seeding.findable and not self.seeding.is_findable_now)
+
+    @property
     def check_queue(self) -> str:
         """The job queue for work that looks at this link's files."""
         return PathQueue("share checks", self.offer.root, self._disk)

@@ -96,7 +96,7 @@ class PlaybackPieceReader:
     ) -> bytes:
         """Waits for the first piece in `coming`, verifies it and returns it. The rest are read ahead.
 
-        With `shows_damage`, a download's altered piece is an error, so that its owner learns of it.
+        With `shows_damage`, an altered piece on this disk is an error, so that its owner learns of it.
         """
         self._awaited.append(awaited := (manifest.uri, coming))
         try:
@@ -162,10 +162,15 @@ class PlaybackPieceReader:
         self, manifest: Manifest, file: int, coming: list[int], shows_damage: bool
     ) -> bytes | None:
         link = str(manifest.uri)
+        failure: Exception | None = None
         if shared_path := self._client.seeds.served_files(link):
-            return await self._host.await_blocking_job(
-                f"playback {id(shared_path)}", partial(shared_path.read_piece, coming[0])
-            )
+            try:
+                read = partial(shared_path.read_piece, coming[0])
+                return await self._host.await_job_unless_silent(f"playback {id(shared_path)}", read)
+            except (DamagedPiecesError, StoreError, OSError) as error:
+                if shows_damage:
+                    raise
+                failure = error
         for store, queue in self._mirrored_stores(link):
             # The store is closed on this queue. A piece that the mirror has lost is fetched like any other.
             with contextlib.suppress(DamagedPiecesError, StoreError, OSError):
@@ -189,7 +194,9 @@ class PlaybackPieceReader:
                         PathQueue("playback", task.path), look
                     ):
                         raise
-        if not self._may_look_up(link):
+        if not self._may_look_up(link, has_failed=bool(failure)):
+            if failure:
+                raise failure
             return None
         viewed = [self._client.viewed_pieces.get(manifest.uri, piece) for piece in coming]
         if None not in viewed:  # No seeder need be sought, or told that the collection is being read again.
@@ -207,13 +214,14 @@ class PlaybackPieceReader:
         shares = (pieces[: SHARED_LEAD_PIECES if others else None] for pieces in (coming, *others))
         return [*dict.fromkeys(piece for turn in zip_longest(*shares) for piece in turn if piece is not None)]
 
-    def _may_look_up(self, link: str) -> bool:
+    def _may_look_up(self, link: str, *, has_failed: bool = False) -> bool:
         """Whether the network may be asked for a collection. That could identify its hidden publisher.
 
         A home has nothing to hide about a link that it gave out publicly, or that it first downloaded.
         """
-        if self._client.seeds.roots_of(link):  # It is about to be served from here.
-            return False
+        seeds = (self._client.seeds.get(root, link) for root in self._client.seeds.roots_of(link))
+        if not has_failed and any(seed and not seed.refusal for seed in seeds):
+            return False  # It is about to be served from here.
         issued = [
             one for path in self._client.choices.paths.values() for one in path.links if one.link == link
         ]

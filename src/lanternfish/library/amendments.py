@@ -56,12 +56,14 @@ def propose(
     replaced: HashesByPath | None,
     confirmed: Iterable[str],
     origin: SharedPathRecord | None,
+    is_vacated: bool,
 ) -> Proposal:
     """Compares a scanned path with its baseline.
 
     `replaced` has the files of the edition or link that a person is replacing, and is None for a script.
     `confirmed` names the files in doubt that their owner has called edits, in answer to that question.
-    A collection brings along the baseline of the `origin` from which it has moved.
+    A collection brings along the baseline of the `origin` from which it has moved. A place that it
+    has left `is_vacated`, and no longer misses its files.
     """
     amendments, now = load_amendments(database, path), files_of(found.manifest)
     downloaded = files_of(download.manifest, download.files) if download else {}
@@ -81,6 +83,8 @@ def propose(
             settled = _accepted_files(database, found.path)
             inherited = {name: one for name, one in inherited.items() if name not in settled}
             expected = own | inherited
+    elif is_vacated and not download:
+        expected = {name: one for name, one in own.items() if name in now}
     differing = {name for name in expected if now.get(name) != expected[name]}
     omitted = {name for name in differing - now.keys() if name and rules.omits_path(tuple(name.split("/")))}
     differing -= {name for name in omitted if _may_exist(found.path, name)}

@@ -240,8 +240,9 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
     replaced = _files_replaced_by(library, choices, transfer, root, origin) if is_attended else None
     record = choices.paths.get(hashed_record_key(root), SharedPathRecord())
     former = choices.paths.get(hashed_record_key(origin.root)) if origin else None
+    is_vacated = _has_left(choices, transfer, path)
     amendment, changes, is_open = amendments.propose(
-        library.database, record, shared_path, rules, download, replaced, vouched, former
+        library.database, record, shared_path, rules, download, replaced, vouched, former, is_vacated
     )
     notice, damage = " ".join(remarks + warning + changes) or None, KnownDamage(shared_path)
     # Whether an earlier link is whole may depend on hidden files, whose state the listing lacks.
@@ -262,6 +263,14 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
         amendment=amendment,
         is_attended=is_attended and bool(amendment.dropped),
     )
+
+
+def _has_left(choices: LibrarySnapshot, transfer: Transfer, path: str) -> bool:
+    """Whether a path is a new collection, in the place of one that another of the request's continues."""
+    continued, edition = transfer.predecessors or {}, choices.published_edition
+    if path in continued or not (continued and edition):
+        return False
+    return any(one.root == transfer.roots[path] and one.key in continued.values() for one in edition.listings)
 
 
 def _collection_continued_by(

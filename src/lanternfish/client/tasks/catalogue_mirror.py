@@ -22,6 +22,7 @@ from lanternfish.client.events import (
     Event,
     MirrorFollowsNewEdition,
     MirrorUpToDate,
+    WaitingEvent,
 )
 from lanternfish.client.task import close_on_exit
 from lanternfish.client.tasks.curator import MirrorCurator, SharedCopyFinder
@@ -59,6 +60,7 @@ COPY_PRESENCE_CHECK_INTERVAL_S = 30.0  # The interval between checks that each s
 MAX_FILES_PER_PRESENCE_CHECK = 15_000  # Among all copies. With more, each file is looked for in its turn.
 # A mirrored catalogue's title is truncated to this length, because its publisher is not trusted.
 MAX_TITLE_CHARS = 200
+UNANNOUNCED_CAUSE = "everything is saved, but readers cannot find this mirror yet. Seeding needs UDP"
 
 
 def job_queue_of(folder: Path | str) -> str:
@@ -262,8 +264,11 @@ class CatalogueMirror:
                 return False
             return len(self.saved) == len(self._wanted) and self.knows_what_it_wants
 
+        def stands_in() -> bool:
+            return is_complete() and self.is_current and self._subscriber.is_announced
+
         def may_report() -> bool:
-            return is_replaced() or (is_complete() and self.is_current)
+            return is_replaced() or stands_in()
 
         self._make_room(sum(1 + len(item.earlier or ()) for item in catalogue.collections))
         self._earlier = await self._earlier_editions_held(catalogue)
@@ -283,11 +288,15 @@ class CatalogueMirror:
         await self._news.wait_until(lambda: is_replaced() or is_complete())
         # A mirror that was away serves its edition at once, but must not pass it off as the newest.
         while not is_replaced():
-            if is_complete() and self.is_current:
+            if stands_in():
                 self._report_up_to_date(version)
                 await self._news.wait_until(lambda: is_replaced() or not self.is_current)
-            elif not (await self._news.wait_until(may_report, MIRROR_REVIEW_INTERVAL_S) or self.is_current):
+            elif await self._news.wait_until(may_report, MIRROR_REVIEW_INTERVAL_S):
+                continue
+            elif not self.is_current:
                 self._report(self._subscriber.make_waiting_event(MIRROR_REVIEW_INTERVAL_S, self._link))
+            elif is_complete():
+                self._report(WaitingEvent("announcing", UNANNOUNCED_CAUSE, None, self._link))
 
     async def _earlier_editions_held(self, catalogue: Catalogue) -> dict[ShareUri, CatalogueEntry]:
         """Returns the earlier editions that the catalogue allows, and of which this mirror has a copy."""

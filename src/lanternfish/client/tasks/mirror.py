@@ -352,6 +352,7 @@ class MirrorTask(TransferTask):
             # Once there is an edition, only a wait that blocks the node or the disk is shown. Any other may
             # concern a single collection while the rest are downloading.
             "waiting": wait.summary_fields()
-            if isinstance(wait, WaitingEvent) and (wait.stage in ("blocked", "disk") or not following)
+            if isinstance(wait, WaitingEvent)
+            and (wait.stage in ("blocked", "disk", "announcing") or not following)
             else None,
         }

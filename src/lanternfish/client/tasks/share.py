@@ -34,6 +34,7 @@ from lanternfish.store.selection import join_truncated
 
 # A report examines every seed of the task, so changes are batched for this long for each hundred paths.
 REPORT_DELAY_PER_100_PATHS_S = 0.015
+CUT_OFF_REVIEW_INTERVAL_S = 1
 # A commit costs as much as the home is large, so shares gather for this long for each hundred transfers.
 COMMIT_DELAY_PER_100_TRANSFERS_S = 0.03
 
@@ -197,18 +198,20 @@ class SeedingTask(TransferTask):
                 self.emit_event(TaskFailed(self.link, error))
             reported_notice, reported_error = notice, error
             in_doubt = self._paths_in_doubt()
-            for seed in (one for one in self._seeds() if one.offer.root not in in_doubt):
+            # A request that finds its seeds running must not succeed on the word of an earlier one.
+            cut_off = [] if self._outcome else [one for one in self._seeds() if one.is_cut_off]
+            for seed in (one for one in self._seeds() if one.offer.root not in in_doubt and not cut_off):
                 if seed.shared_path and seed.is_announced and seed.offer.link not in findable:
                     findable.add(seed.offer.link)
                     self.emit_event(ShareAnnounced(seed.shared_path.manifest.name, seed.offer.link))
             if in_doubt and (wait := self._wait_for_repairs(in_doubt)) != self._latest.get(WaitingEvent):
                 self.emit_event(wait)
-            if (outcome := None if in_doubt else self._current_outcome()) != self._outcome:
+            if (outcome := None if in_doubt or cut_off else self._current_outcome()) != self._outcome:
                 self._outcome = outcome
                 if outcome and not isinstance(outcome, ShareAnnounced):
                     self.emit_event(outcome)
                 self.client.news.notify()
-            await self.news.wait()
+            await (self.host.sleep(CUT_OFF_REVIEW_INTERVAL_S) if cut_off else self.news.wait())
             if hundreds := len(self.transfer.roots) // 100:
                 await self.host.sleep(hundreds * REPORT_DELAY_PER_100_PATHS_S)
 

@@ -119,6 +119,7 @@ class CatalogueSubscriber:
         self._storage_error: str | None = None
         self._requested: SignedEditionPointer | None = None
         self._seeded: SignedEditionPointer | None = None
+        self.is_announced = False  # Whether readers have been able to find the edition that is seeded.
         self._fallback: SignedEditionPointer | None = None  # The older edition that was last tried.
         self._tried: set[int] = set()  # The versions that have had their turn as the fallback.
         self._fell_back_at = math.inf  # Since when an older edition has stood in for the newest.
@@ -387,11 +388,11 @@ class CatalogueSubscriber:
                             self._storing -= 1
                         if not self._seed:
                             return
-                        self._seeded = pointer
+                        self._seeded, self.is_announced = pointer, False
                         self.news.notify()
                         editions.cancel_all_except([pointer, self._requested])
                         with close_on_exit(
-                            host, CataloguePointerAnnouncer(self._user, pointer, host.now, no_op_callback)
+                            host, CataloguePointerAnnouncer(self._user, pointer, host.now, self._on_announced)
                         ):
                             await fetching.news.wait_until(lambda: fetching.download.closed)
             except Malformed:
@@ -404,6 +405,10 @@ class CatalogueSubscriber:
             except (StoreError, OSError) as error:
                 self._report(event_for_disk_error(error, str(uri), EDITION_RETRY_S))
             await host.sleep(EDITION_RETRY_S)
+
+    def _on_announced(self, now: float) -> None:
+        self.is_announced = True
+        self.news.notify()
 
     def _read(self, path: Path) -> bytes:
         try:

@@ -1,0 +1,38 @@
+"""No request succeeds on the strength of a seeding that readers cannot find."""
+
+import pytest
+
+from lanternfish.directory import Side
+from tests.daemon.test_reading_room import FILES, publish
+from tests.store.rig import put
+
+
+def cut_off_from_seeding(world, daemon):
+    """Returns the addresses that the daemon cannot reach. Clear them to end the outage."""
+    listed = daemon.client.user_node.directory_client.current.relays
+    blocked = {relay.address for relay in listed if relay.side is Side.SEED}
+    world.sim.taps.append(lambda sender, to, *_: sender is not daemon.machine or to not in blocked)
+    return blocked
+
+
+def test_a_repeated_share_waits_until_it_can_be_found_again(world, owner):
+    owner.do("share", path=(path := str(put(owner.folder / "papers", FILES))))
+    blocked = cut_off_from_seeding(world, owner)
+    world.sim.run(90)
+    id = owner.call("share", path=path)["id"]
+    with pytest.raises(TimeoutError):
+        owner.follow(id, timeout=30)
+    blocked.clear()
+    assert owner.follow(id, timeout=300)[-1]["event"] == "sharing"
+
+
+def test_a_mirror_that_can_only_download_does_not_say_mirrored(world, owner, reader):
+    catalogue, _ = publish(owner)
+    blocked = cut_off_from_seeding(world, reader)
+    id = reader.call("mirror", link=catalogue, to=str(reader.folder / "mirror"))["id"]
+    with pytest.raises(TimeoutError):
+        reader.follow(id, timeout=90)
+    assert [*reader.folder.glob("mirror/*/papers")]
+    assert reader.call("summary", id=id)["waiting"]["stage"] == "announcing"
+    blocked.clear()
+    assert reader.follow(id, timeout=300)[-1]["event"] == "mirrored"
