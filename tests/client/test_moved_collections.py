@@ -395,6 +395,8 @@ def test_what_was_accepted_at_a_new_place_stays_accepted_when_a_script_publishes
         entry = FixityCheck(owner.client.library, box, FixityCheckOptions(**options)).verify_and_log()
         return sorted(entry["damaged"] + entry["missing"])
 
+    put(top / "box-1", {f"{n}.wav": b"voice %d" % n for n in range(4, 8)})
+    publish(owner, top)
     box = (top / "box-1").rename(top / "box-3")
     check()
     (put(box, {"1.wav": b"the first voice, cleaned"}) / "3.wav").unlink()
