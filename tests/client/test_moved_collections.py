@@ -474,3 +474,13 @@ def test_a_new_folder_in_a_moved_collections_place_does_not_miss_its_files(owner
     box = put(top / "box-1", {"photo.tif": b"photo"})
     publish(owner, top, all_new_files=True, unattended=True)
     assert not FixityCheck(owner.client.library, box, FixityCheckOptions()).verify_and_log()["missing"]
+
+
+def test_an_excluded_file_that_replaces_its_namesake_in_a_merge_stays_excluded(owner, top):
+    put(top, {"box-1/index.csv": b"real names", "box-2/index.csv": b"captions"})
+    publish(owner, top, exclude=[str(top / "box-1/index.csv")], all_new_files=True)
+    for file in [*(top / "box-1").iterdir()]:
+        file.replace(top / "box-2" / file.name)
+    (top / "box-1").rmdir()
+    publish(owner, top, all_new_files=True)
+    assert settle(owner) == {*INTERVIEWS, *MAPS}

@@ -153,3 +153,10 @@ def test_excluding_a_downloads_drafts_leaves_the_identical_final_copies(owner, r
     reader.do("get", link=publish(owner)[1], to=str(reader.folder / "copies"))
     reader.do("share", path=str(reader.folder / "copies/papers"), exclude=["drafts"])
     assert served(reader) == {*FILES}
+
+
+def test_ones_own_copy_of_a_downloads_withdrawn_file_is_asked_about(owner, reader):
+    reader.do("get", link=publish(owner)[1], to=str(reader.folder / "copies"), seed=True)
+    papers = put(reader.folder / "copies/papers", {"members - Copy.txt": FILES["members.txt"]})
+    with pytest.raises(Refused, match="members - Copy"):
+        reader.do("share", path=str(papers), exclude=["members.txt"])

@@ -50,12 +50,16 @@ def newly_excluded_contents(
 ) -> set[ContentId]:
     """These count as having been given out, since nothing records whether a copy was ever seeded.
 
-    As in `find_withdrawals`, content that the request keeps under another name is not withdrawn.
+    As in `find_withdrawals`, content that the request keeps under another of the download's names is not
+    withdrawn.
     """
     known = path.copied if (path := choices.paths.get(hashed_record_key(root))) else ()
     contents = {file.content for file in files.difference(known) if file.content}
     sizes = {*map(size_of, contents)}
-    alike = ((parts, stat) for parts, stat in selection.files.items() if stat.size in sizes)
+    copies, top = _copies_near(Path(root), selection) if contents else (), components(root)
+    names = {components(str(copy.path)) + file.path for copy, _ in copies for file in copy.manifest.files}
+    kept = selection.files.items()
+    alike = ((parts, stat) for parts, stat in kept if stat.size in sizes and top + parts in names)
     return contents.difference(
         read_content(join_manifest_path(Path(root), *parts), stat) for parts, stat in alike
     )

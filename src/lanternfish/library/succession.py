@@ -5,6 +5,7 @@ the rules, the allowed editions, the lasting link and the usage all follow this 
 the request is reviewed. Where the evidence is unclear, the owner is asked. Every function here blocks.
 """
 
+import contextlib
 import glob
 import os
 from collections import Counter
@@ -31,9 +32,9 @@ from lanternfish.library.lineage import last_published_catalogue
 from lanternfish.library.records import IssuedLink, PublishedCollection, SharedPathRecord, hashed_record_key
 from lanternfish.manifest import shown
 from lanternfish.store import KEEP_STORED_RULES, FileSelectionRules
-from lanternfish.store.disk import to_manifest_names
+from lanternfish.store.disk import FileStat, to_manifest_names
 from lanternfish.store.exclusions import patterns_within
-from lanternfish.store.hashes import HashesByPath
+from lanternfish.store.hashes import HashedFile, HashesByPath
 from lanternfish.store.selection import ROOT_ANCHORED_PATTERN_PREFIX, PathComponents
 
 
@@ -328,7 +329,10 @@ def rules_that_follow(
             if leaving and before and origin is not before:
                 # Another collection's exclusions concern only the files that have just arrived.
                 rules, own = FileSelectionRules(exclude=tuple(leaving)), files_of(before)
-                names = {"/".join(parts) for parts in files if rules.excludes(parts)} - own.keys()
+                matching = {"/".join(parts): stat for parts, stat in files.items() if rules.excludes(parts)}
+                names = {
+                    name for name, stat in matching.items() if _may_be_from(origin, name, stat, own.get(name))
+                }
                 leaving = {ROOT_ANCHORED_PATTERN_PREFIX + glob.escape(name) for name in names}
             patterns |= leaving
         patterns -= choices.own_exclusion_patterns(root)
@@ -337,6 +341,15 @@ def rules_that_follow(
         if patterns or hidden is False:
             added[root] = FileSelectionRules(hidden, tuple(sorted(patterns)) or None)
     return added
+
+
+def _may_be_from(origin: PublishedCollection, name: str, now: FileStat, listed: HashedFile | None) -> bool:
+    """Whether a file is new, or has changed, and so may have been replaced by that collection's namesake."""
+    if not listed or (listed.size, listed.modified) == (now.size, now.modified):
+        return not listed
+    with contextlib.suppress(OSError):
+        return os.path.getsize(os.path.join(origin.root, name)) == now.size
+    return True
 
 
 def _merely_overlaps(
