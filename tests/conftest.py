@@ -4,7 +4,12 @@ To look for new failures with other examples, run `pytest --hypothesis-profile=e
 """
 
 import gc
+import os
+import re
+import tempfile
+from pathlib import Path
 
+import pytest
 from hypothesis import HealthCheck, settings
 
 from lanternfish.compiled import COMPILED
@@ -25,3 +30,22 @@ def pytest_collection_finish():
     """With Python's defaults, the collector takes up to a fifth of a large simulation's time."""
     gc.freeze()
     gc.set_threshold(10_000, 10, 10)
+
+
+# Words in the names of the slow tests that kill processes or fill disks, for which a sync must take its time.
+NEEDS_A_DISK = re.compile("kill|crash|full_disk|test_processes|test_updating")
+
+
+@pytest.fixture(autouse=True)
+def real_disk(request):
+    """`.ci/run` keeps the slow tests' files in memory, and names a real disk for those that need one."""
+    disk = os.environ.get("DISK_TMPDIR") if NEEDS_A_DISK.search(request.node.nodeid) else None
+    with pytest.MonkeyPatch.context() as patch:
+        if disk:
+            patch.setattr(tempfile, "tempdir", disk)
+        yield disk
+
+
+@pytest.fixture
+def tmp_path(tmp_path, real_disk):
+    return Path(tempfile.mkdtemp(dir=real_disk)) if real_disk else tmp_path

@@ -41,6 +41,7 @@ _CREATE_NEW, _OPEN_EXISTING, _OPEN_ALWAYS = 1, 3, 4
 _MAY_BE_A_FOLDER = 0x02000000  # FILE_FLAG_BACKUP_SEMANTICS, which Windows requires for opening a folder.
 _NO_FOLLOW = 0x00200000  # FILE_FLAG_OPEN_REPARSE_POINT.
 _READ_ATTRIBUTES, _FILE_BASIC_INFO = 0x80, 0
+_FILE_STANDARD_INFO = 1
 _REPLACE_EXISTING, _WRITE_THROUGH = 1, 8
 _SET_SPARSE = 0x900C4
 _NAME_RANGE_BYTES = 1 << 14
@@ -223,7 +224,10 @@ def lock_file(path: Path) -> Callable[[], None]:
                     errno.EAGAIN, "the file is locked by another process", str(path)
                 ) from None
             raise
-        if not to_long_path_form(path).exists():
+        # A third process may already have made a new file of that name.
+        info = (ctypes.c_uint8 * 24)()  # FILE_STANDARD_INFO, whose byte 20 says that it has been deleted.
+        win32.GetFileInformationByHandleEx(file, _FILE_STANDARD_INFO, info, ctypes.sizeof(info))
+        if info[20] or not to_long_path_form(path).exists():
             raise BlockingIOError(errno.EAGAIN, "the lock file has just been removed by its last owner")
         return held.pop_all().close
 
