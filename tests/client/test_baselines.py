@@ -441,3 +441,16 @@ def test_a_check_of_a_new_disk_that_is_still_empty_undoes_no_acceptance(tmp_path
         shelf.unsound()
     shutil.copytree(tmp_path / "first", tmp_path / "second", dirs_exist_ok=True)
     assert not shelf.unsound()
+
+
+@linux_only
+@pytest.mark.parametrize("is_shared_first", [False, True])
+def test_a_baseline_that_was_made_by_the_real_path_follows_a_symbolic_link(tmp_path, is_shared_first):
+    (shelf := LinkedShelf(tmp_path)).share()
+    real = put(tmp_path / "first/voices", {"photo": b"photo"})
+    FixityCheck(shelf.library, real, FixityCheckOptions(accept=True)).verify_and_log()
+    shelf.copy_to("second")
+    (shelf.path / "photo").unlink()
+    if is_shared_first:
+        shelf.share()
+    assert shelf.unsound() == ["photo"]

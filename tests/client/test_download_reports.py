@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 
@@ -63,3 +64,14 @@ def test_the_next_update_says_where_the_unwatched_one_kept_an_edit(owner, reader
     told = reader.follow(reader.call("get", link=links[2], to=str(shelf), update=True)["id"])
     [kept] = (one for one in shelf.glob(".lanternfish/replaced/*/scans/notes") if one.read_bytes() == edit)
     assert kept.parts[-3] in str(told)
+
+
+@open_bug("update_of_a_part_sets_aside_files_never_chosen")
+def test_an_update_of_a_part_keeps_no_file_that_was_never_chosen(owner, reader):
+    shelf = reader.folder / "shelf"
+    first = share(owner, "first", {"index": b"index", "witnesses": b"names"})
+    reader.do("get", link=first, to=str(shelf), only=["index"])
+    reader.do(
+        "get", link=share(owner, "second", {"index": b"new"}), to=str(shelf), only=["index"], update=True
+    )
+    assert not [*shelf.glob(".lanternfish/replaced/**/witnesses")]

@@ -484,3 +484,12 @@ def test_an_excluded_file_that_replaces_its_namesake_in_a_merge_stays_excluded(o
     (top / "box-1").rmdir()
     publish(owner, top, all_new_files=True)
     assert settle(owner) == {*INTERVIEWS, *MAPS}
+
+
+def test_a_copy_gets_the_exclusions_that_its_original_has_from_a_folder_above(owner, top):
+    put(top, {"box-1/names.csv": b"private"})
+    owner.call("exclude", path=str(top), exclude=["names.csv"])
+    publish(owner, top, all_new_files=True)
+    copy = put(shutil.copytree(top / "box-1", owner.folder / "exhibit"), {"panel.txt": b"panel"})
+    publish(owner, top, paths=[str(copy)], all_new_files=True)
+    assert "names.csv" not in settle(owner)

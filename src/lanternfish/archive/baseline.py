@@ -155,17 +155,24 @@ def leave_copy_behind(root: Path, record: Path) -> None:
     last = read_or_empty_if_damaged(LOCAL_DISK, note, 0, HASH_SIZE)
     if last == real.name.encode() or not (last or real != record):
         return
-    if (
-        last.isalnum()
-        and LOCAL_DISK.stat(record)
-        and not LOCAL_DISK.stat(own := record.with_name(last.decode()))
-    ):
-        with contextlib.suppress(StoreError):  # A damaged baseline is of no use there.
+    if last.isalnum() and LOCAL_DISK.stat(record):
+        _copy_unless_present(record, record.with_name(last.decode()))
+    LOCAL_DISK.write(note, 0, real.name.encode(), len(real.name))
+
+
+def bring_along(former: Path, root: Path, baselines: Path) -> None:
+    """Gives a real path that has no baseline a copy of the one of the place from which it has moved."""
+    if record := find_record(former, baselines):
+        _copy_unless_present(record, _key(root, baselines))
+
+
+def _copy_unless_present(record: Path, copy: Path) -> None:
+    with contextlib.suppress(StoreError):  # A damaged baseline is of no use elsewhere.
+        if not LOCAL_DISK.stat(copy):
             manifest = load_baseline(record)
             if notes := load_notes(record):
-                save_notes(own, notes)
-            save_baseline(own, manifest)
-    LOCAL_DISK.write(note, 0, real.name.encode(), len(real.name))
+                save_notes(copy, notes)
+            save_baseline(copy, manifest)
 
 
 def _key(path: Path, baselines: Path) -> Path:

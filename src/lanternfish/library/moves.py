@@ -96,6 +96,15 @@ def latest_record_of(database: Database, path: Path) -> SharedPathRecord:
     return before if before and _has_moved_to(database, before, path) else record or SharedPathRecord()
 
 
+def former_place_of(choices: LibrarySnapshot, record: SharedPathRecord, root: Path) -> Path | None:
+    """Returns the place from which the collection that has this record has followed a symbolic link."""
+    if record.root != str(root):
+        return Path(record.root) if record.root else None
+    left = (one for one in choices.paths.values() if one.moved_to == record.root)
+    same = (one.root for one in left if not {*one.past_links}.isdisjoint(record.past_links))
+    return next(map(Path, filter(None, same)), None)
+
+
 def _has_moved_to(database: Database, path: SharedPathRecord, place: Path) -> bool:
     """Whether a place has most of the files of a path's latest link, or little else.
 

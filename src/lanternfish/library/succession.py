@@ -278,7 +278,7 @@ class _Matcher:
         new = {path: folder for path in paths if (folder := self._new_files_in(path)).files}
         by_link = {one.link: one for one in listed if one.root} if new else {}
         if restricted := [
-            link for link, one in by_link.items() if any(patterns_leaving(self._choices, one.root, one.root))
+            link for link, one in by_link.items() if any(patterns_leaving(self._choices, one.root, ""))
         ]:
             files = {link: self._files_of(one) for link, one in by_link.items()}
             yield from ((path, by_link[link]) for path, link in find_copied_parts(files, restricted, new))

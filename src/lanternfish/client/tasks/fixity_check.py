@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish.archive.bags import require_valid_bags
-from lanternfish.archive.baseline import baseline_version
+from lanternfish.archive.baseline import baseline_version, bring_along
 from lanternfish.archive.consent import RepairConsent, withdraw_consent_to_repair
 from lanternfish.archive.copies import other_mirrored_editions
 from lanternfish.archive.downloads import as_spelled_on_disk, download_reached_by, record_folder_of
@@ -62,7 +62,7 @@ from lanternfish.library.issued_links import (
     latest_links_overlapping,
 )
 from lanternfish.library.library import Library
-from lanternfish.library.moves import latest_record_of
+from lanternfish.library.moves import former_place_of, latest_record_of
 from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.manifest import Manifest, shown
 from lanternfish.store import (
@@ -142,10 +142,13 @@ class FixityCheck:
             settle_places_in(place.parent)
         if options.confirm and options.repair and not options.accept:
             self._consent = RepairConsent(root)
+        saved, record = self._saved_download(), latest_record_of(self._library.database, path)
+        is_unchecked = not (saved or has_fixity_record(path, baselines))
+        if is_unchecked and (former := former_place_of(self._library.database.choices, record, root)):
+            bring_along(former, root, baselines)
         first = not (options.accept or has_fixity_record(path, baselines))
         shared, rules = last_shared_manifest_and_rules(self._library, as_spelled_on_disk(path))
         self._rules = rules
-        saved, record = self._saved_download(), latest_record_of(self._library.database, path)
         amendments, issued = load_amendments(self._library.database, record), record.links
         # A link says nothing about the present files if a download or a removed share has come since.
         is_outdated = record.removed_document or (saved and issued and issued[0].download != _link_of(saved))
