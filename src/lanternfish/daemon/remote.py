@@ -157,14 +157,13 @@ class DaemonClient:
             told = dict(latest)
             cause = None if method == "follow" else "it has stopped, or too many commands are waiting for it"
             try:
-                if has_been_away:
-                    call_api_method(self._path, "network")
-                    self.pass_on_proxy()  # A daemon that has restarted has forgotten it.
-                    has_been_away = False
                 with contextlib.closing(call_streaming_api_method(self._path, method, params)) as lines:
                     for line in lines:
                         if "over" in line:
                             return
+                        if has_been_away:
+                            self.pass_on_proxy()  # A daemon that has restarted has forgotten it.
+                            has_been_away = False
                         event, params = event_from_json(line), resumed
                         latest[type(event)] = event
                         if told.pop(type(event), None) != event:
