@@ -10,6 +10,7 @@ from lanternfish.client.catalogue_finder import note_origin
 from lanternfish.manifest import ShareUri
 from lanternfish.rendezvous.client import SeederLookup
 from lanternfish.rendezvous.service import listener
+from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 COUNT = 6
@@ -146,3 +147,10 @@ def test_a_mirror_refuses_a_false_anthology_and_fetches_each_collection(owner, r
     monkeypatch.setattr(AnthologySeeder, "read_piece", lambda self, piece: read(self, piece)[:-1] + b"?")
     assert mirror(reader, publish(owner)[0]) == FILES
     assert reader.client.host.drops["lying seeder"]
+
+
+@open_bug("limited_mirror_skips_most_of_a_large_catalogue", TimeoutError)
+@pytest.mark.usefixtures("backlog")
+def test_a_limited_mirror_takes_collections_that_only_the_catalogues_seeders_offer(owner, reader):
+    reader.do("mirror", link=publish(owner)[0], to=str(reader.folder / "mirror"), disk=100_000_000)
+    assert len([*reader.folder.glob("mirror/*/box *")]) == COUNT

@@ -46,3 +46,12 @@ def test_an_update_does_not_wait_for_the_homes_own_public_catalogue(world, owner
     world.sim.run(200)
     [said] = owner.stream("update_catalogues", links=[catalogue], only_followed=True)
     assert "own catalogue is not looked up" in said["message"]
+
+
+def test_a_publisher_that_has_unsubscribed_does_not_look_its_own_lasting_link_up(owner):
+    catalogue, link = publish(owner)
+    cited = owner.call("cite", link=link, catalogue=catalogue, name="papers")
+    owner.call("remove", id="Harbour")
+    owner.call("unsubscribe", link=catalogue)
+    with pytest.raises(Refused, match="own catalogue is not looked up"):
+        owner.call("resolve", link=cited)

@@ -47,6 +47,8 @@ async def look_up_collection(cited: Citation, patience: float | None, one_shot: 
     own, held = database.choices.published_edition, await job(held_version)
     if own and own.link == str(uri) and _is_announcing_own_edition(one_shot.client):
         pass  # The publication itself watches for a newer edition.
+    elif own and own.link == str(uri) and not (own.public or held):
+        raise Refused(OWN_CATALOGUE_NOTICE)
     elif held and own and not own.public and holds_own_edition(database.choices, str(uri)):
         # A lookup could identify a hidden publisher.
         notice = f"{OWN_CATALOGUE_NOTICE} Until then, {_describe_held(held)}"
