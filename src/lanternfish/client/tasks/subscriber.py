@@ -157,7 +157,8 @@ class CatalogueSubscriber:
         if (
             not self.newest_on_ring
             or not self.subscription
-            or now < max(self._first_pointer_at, self._whole_answer_at) + POINTER_LOOKUP_GRACE_S
+            or not self._has_asked_ring
+            or now < self._first_pointer_at + POINTER_LOOKUP_GRACE_S
         ):
             return False
         if self.refusal:
@@ -241,6 +242,8 @@ class CatalogueSubscriber:
                 await self._host.sleep(UPDATE_POLL_INTERVAL_S)
             self._whole_answer_at = self._host.now
             await self._host.sleep(POINTER_LOOKUP_GRACE_S)
+            while not lookup.has_heard_enough(self._host.now):
+                await self._host.sleep(UPDATE_POLL_INTERVAL_S)
             self._has_asked_ring = True
             self.news.notify()
 

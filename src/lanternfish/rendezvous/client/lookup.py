@@ -1,5 +1,6 @@
 """A downloader's search for seeders, which reads descriptors from three ring relays in parallel."""
 
+import math
 from collections.abc import Callable
 from typing import Any, Generic
 
@@ -27,6 +28,8 @@ from lanternfish.rendezvous.topic import (
 from lanternfish.wire import Malformed, Reader
 
 PARALLEL_RING_READERS = 3
+# An owner that concludes something from what is missing waits this long for so many of the replicas to answer.
+QUORUM_PATIENCE_S = 25.0
 # The intervals between polls of a ring relay, when more seeders are wanted and when they are not. Relays push
 # changes without being asked, so polls serve to recover lost pages and to check that the circuit is alive.
 FAST_POLL_INTERVAL_S = 4.0
@@ -95,6 +98,8 @@ class DescriptorLookup(Generic[DescriptorT]):
         self._on_descriptor = on_descriptor
         self._wants_more_seeders = True
         self._closed = False
+        self._first_answer_at = math.inf
+        self._answerers: set[bytes] = set()  # The replicas that have given a whole answer.
         self._avoided_until: dict[bytes, float] = {}
         self._said_hot_until: dict[bytes, float] = {}  # The last few relays that called the topic hot.
         self._full_read_due_at = now + HOT_TOPIC_FULL_READ_INTERVAL_S
@@ -135,6 +140,22 @@ class DescriptorLookup(Generic[DescriptorT]):
     def has_read_everything(self) -> bool:
         """Whether each reader has read a different relay's descriptors to their end."""
         return all(reader.is_up_to_date for reader in self._readers)
+
+    def has_heard_enough(self, now: float) -> bool:
+        """Whether the answers cover every stored descriptor, or the other replicas have had their time.
+
+        A replica that was cut off has missed what was announced meanwhile, and does not know it.
+        """
+        if now >= self._first_answer_at + QUORUM_PATIENCE_S:
+            return True
+        replicas = self._ring(self._topic(now), DESCRIPTOR_REPLICAS)
+        return self.answered and len(self._answerers) >= min(PARALLEL_RING_READERS, len(replicas))
+
+    def _note_whole_answer(self, relay_id: bytes, topic: Topic, now: float) -> None:
+        self.answered, self._first_answer_at = True, min(self._first_answer_at, now)
+        is_counting = self.needs_whole_answer and len(self._answerers) < PARALLEL_RING_READERS
+        if is_counting and any(relay.id == relay_id for relay in self._ring(topic, DESCRIPTOR_REPLICAS)):
+            self._answerers.add(relay_id)
 
     @property
     def poll_interval_s(self) -> float:
@@ -399,7 +420,8 @@ class _RingReader:
             self._leave(LOOKUP_RETRY_PAUSE_S, now)
             return
         self._first = False
-        lookup.answered |= not (page.refilling and lookup.needs_whole_answer)
+        if not (page.refilling and lookup.needs_whole_answer):
+            lookup._note_whole_answer(self.relay_id, self._topic, now)
         self._unanswered, self._polled_at = 0, now
         # While the relay is rate-limited, pages are accepted only in order. Otherwise a stream of new
         # descriptors could use up the limit, and the older ones would never be read.
