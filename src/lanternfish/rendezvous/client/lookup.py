@@ -28,7 +28,7 @@ from lanternfish.rendezvous.topic import (
 from lanternfish.wire import Malformed, Reader
 
 PARALLEL_RING_READERS = 3
-# An owner that concludes something from what is missing waits this long for so many of the replicas to answer.
+# An owner that concludes something from what is missing waits this long for that many replicas to answer.
 QUORUM_PATIENCE_S = 25.0
 # The intervals between polls of a ring relay, when more seeders are wanted and when they are not. Relays push
 # changes without being asked, so polls serve to recover lost pages and to check that the circuit is alive.
