@@ -13,4 +13,5 @@
 
 **Cost.** None.
 
-**Failed attempts.** None.
+**Failed attempts.** At first, that copy outlived later acceptances through the link, as a second tester showed. They now reach it
+(`test_an_acceptance_through_a_symbolic_link_holds_for_a_folder_that_has_been_away`).

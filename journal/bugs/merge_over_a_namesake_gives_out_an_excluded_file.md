@@ -6,11 +6,12 @@
 
 **Cause.** A collection's own files were spared from another's exclusions by their names.
 
-**Fix.** They are spared only if they are unchanged, or the other's namesake is still there with another size.
+**Fix.** They are spared only if they are unchanged, or the other collection is intact and has no excluded file of that name and
+size.
 
-**Test.** `test_an_excluded_file_that_replaces_its_namesake_in_a_merge_stays_excluded` in
-`tests/client/test_moved_collections.py`.
+**Test.** `test_an_excluded_file_that_replaces_its_namesake_in_a_merge_stays_excluded` and
+`test_a_subfolders_excluded_file_that_replaces_a_namesake_stays_excluded` in `tests/client/test_moved_collections.py`.
 
-**Cost.** A file that is edited just as part of another collection arrives may be excluded too.
+**Cost.** A file that is edited just as part of another collection is moved in may be excluded too.
 
-**Failed attempts.** None.
+**Failed attempts.** Looking for the namesake at the same path missed one from a subfolder, as a second tester showed.

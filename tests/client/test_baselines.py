@@ -14,7 +14,7 @@ from lanternfish.library.library import Library
 from lanternfish.library.records import hashed_record_key
 from lanternfish.library.requests import ExcludeFiles, FixityCheckOptions, RemoveTransfer, ShareRequest
 from lanternfish.runtime import Home, Refused
-from lanternfish.store import StoreError
+from lanternfish.store import KEEP_STORED_RULES, StoreError
 from tests.client.test_reconciling import voices  # noqa: F401
 from tests.client.test_saved_downloads import checked, folder, get, later_edition  # noqa: F401
 from tests.store.rig import link, linux_only, put, rot
@@ -454,3 +454,42 @@ def test_a_baseline_that_was_made_by_the_real_path_follows_a_symbolic_link(tmp_p
     if is_shared_first:
         shelf.share()
     assert shelf.unsound() == ["photo"]
+
+
+@linux_only
+def test_another_years_folder_of_the_same_name_brings_no_baseline(tmp_path):
+    (shelf := LinkedShelf(tmp_path)).share()
+    put(tmp_path / "second/voices", {"tape": b"a longer tape", "notes": b"n"})
+    shelf.point_at("second")
+    shelf.share()
+    assert not shelf.unsound()
+
+
+@linux_only
+def test_an_acceptance_through_a_symbolic_link_holds_for_a_folder_that_has_been_away(tmp_path):
+    shelf = LinkedShelf(tmp_path)
+    assert not shelf.unsound()
+    shelf.copy_to("second")
+    assert not shelf.unsound()
+    shelf.point_at("first")
+    put(shelf.path, {"notes": b"corrected"})
+    assert not shelf.unsound(accept=True)
+    shelf.path = shelf.path.resolve()
+    assert not shelf.unsound()
+
+
+@linux_only
+def test_a_second_move_brings_back_no_exclusion_that_was_lifted(tmp_path):
+    shelf = Shelf(archive := tmp_path / "archive")
+    shelf.library = Library(Home(tmp_path / "home"))
+    shelf.share(exclude=("notes",))
+    archive.symlink_to(archive.rename(tmp_path / "first"))
+    shelf.share()
+    with shelf.library.database.transaction() as draft:
+        key = hashed_record_key(str(shelf.path.resolve()))
+        draft.paths[key] = replace(draft.paths[key], rules=KEEP_STORED_RULES)
+    archive.unlink()
+    archive.symlink_to((tmp_path / "first").rename(tmp_path / "second"))
+    for _ in range(2):
+        shelf.share()
+        assert not shelf.library.database.choices.own_exclusion_patterns(str(shelf.path.resolve()))

@@ -14,6 +14,7 @@ from lanternfish.library.records import SINGLE_ROW_KEY, hashed_record_key
 from lanternfish.library.requests import CollectionDescription, FixityCheckOptions
 from lanternfish.runtime import Refused
 from tests.client.test_reconciling import confirm, settle
+from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 INTERVIEWS = {"1.wav": b"first voice", "2.wav": b"second voice", "3.wav": b"third voice"}
@@ -493,3 +494,40 @@ def test_a_copy_gets_the_exclusions_that_its_original_has_from_a_folder_above(ow
     copy = put(shutil.copytree(top / "box-1", owner.folder / "exhibit"), {"panel.txt": b"panel"})
     publish(owner, top, paths=[str(copy)], all_new_files=True)
     assert "names.csv" not in settle(owner)
+
+
+def test_an_excluded_file_that_is_moved_beside_copies_of_public_ones_stays_excluded(owner, top):
+    owner.call("exclude", path=str(put(top / "box-1", {"names.csv": b"private"})), exclude=["names.csv"])
+    publish(owner, top, all_new_files=True)
+    new = put(top / "exhibit", {"1.wav": INTERVIEWS["1.wav"], "a": b"a", "b": b"b", "c": b"c"})
+    (top / "box-1/names.csv").rename(new / "names.csv")
+    publish(owner, top, all_new_files=True)
+    assert "names.csv" not in settle(owner)
+
+
+def test_a_listed_collection_that_gets_the_common_licence_keeps_its_own_files(owner, top):
+    put(top, {"box-1/LICENSE": b"free", "box-1/01.flac": b"private", "box-2/02.flac": b"song"})
+    publish(owner, top, exclude=[str(top / "box-1/*.flac")], all_new_files=True)
+    put(top / "box-2", {"LICENSE": b"free", "01.flac": b"a song", "02.flac": b"song, cleaned"})
+    publish(owner, top, all_new_files=True)
+    assert entries(owner)["box-2"].files == len(MAPS) + 3
+
+
+def test_a_subfolders_excluded_file_that_replaces_a_namesake_stays_excluded(owner, top):
+    put(top, {"box-1/in/index.csv": b"real names", "box-1/in/a": b"a", "box-1/index.csv": b"list"})
+    put(top, {"box-2/index.csv": b"captions"})
+    publish(owner, top, exclude=[str(top / "box-1/in/index.csv")], all_new_files=True)
+    for file in [*(top / "box-1/in").iterdir()]:
+        file.replace(top / "box-2" / file.name)
+    publish(owner, top, all_new_files=True)
+    assert entries(owner)["box-2"].files == len(MAPS) + 1
+
+
+@open_bug("common_licence_withdraws_a_new_collections_files")
+def test_two_common_files_bring_no_exclusion_either(owner, top):
+    common = {"LICENSE": b"free", "README": b"read"}
+    owner.call("exclude", path=str(put(top / "box-1", common | {"w.flac": b"private"})), exclude=["*.flac"])
+    publish(owner, top, all_new_files=True)
+    put(top / "songs", common | {"a.flac": b"a", "b.flac": b"b"})
+    publish(owner, top, all_new_files=True)
+    assert entries(owner)["songs"].files == 4

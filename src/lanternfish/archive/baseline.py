@@ -166,13 +166,23 @@ def bring_along(former: Path, root: Path, baselines: Path) -> None:
         _copy_unless_present(record, _key(root, baselines))
 
 
+def pass_on_acceptance(root: Path, record: Path) -> None:
+    """What was accepted through a symbolic link also holds for its real path, if that has a baseline too."""
+    if (own := _key(root, record.parent)) != record and LOCAL_DISK.stat(own):
+        _copy(record, own)
+
+
 def _copy_unless_present(record: Path, copy: Path) -> None:
     with contextlib.suppress(StoreError):  # A damaged baseline is of no use elsewhere.
         if not LOCAL_DISK.stat(copy):
-            manifest = load_baseline(record)
-            if notes := load_notes(record):
-                save_notes(copy, notes)
-            save_baseline(copy, manifest)
+            _copy(record, copy)
+
+
+def _copy(record: Path, copy: Path) -> None:
+    manifest = load_baseline(record)
+    if notes := load_notes(record):
+        save_notes(copy, notes)
+    save_baseline(copy, manifest)
 
 
 def _key(path: Path, baselines: Path) -> Path:

@@ -24,6 +24,7 @@ from lanternfish.archive.baseline import (
     manifest_of,
     note_alias,
     outstanding,
+    pass_on_acceptance,
     record_of,
     save_baseline,
     save_notes,
@@ -166,6 +167,8 @@ def load_expected_collection(
         save_notes(record, new_notes)
     collection = LocalCollection(LOCAL_DISK.resolve(path), manifest, range(len(manifest.files)))
     note_alias(collection.path, record)
+    if accept:
+        pass_on_acceptance(collection.path, record)
     # A folder with none of its files may be the mount point of a disconnected disk. A repair would then fill
     # the disk underneath, so only a person who names the files may say that it `may_be_empty`.
     if not (may_be_empty or any(LOCAL_DISK.stat(collection.path_of(file)) for file in collection.files)):

@@ -1,5 +1,7 @@
 """Finds the folders that hold most of an earlier collection's files. Everything here blocks."""
 
+import contextlib
+import os
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from itertools import product
@@ -7,8 +9,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from lanternfish.library.contents import ContentId, content_of_hashed, read_content
-from lanternfish.store import join_manifest_path
-from lanternfish.store.disk import FileStat
+from lanternfish.store import FileSelectionRules, join_manifest_path
+from lanternfish.store.disk import FileStat, to_manifest_names
 from lanternfish.store.hashes import HashedFile, HashesByPath
 from lanternfish.store.selection import PathComponents
 
@@ -120,6 +122,45 @@ def find_copied_parts(
                 content = read_content(join_manifest_path(Path(root), *parts), stat)
                 found.update(key for key in likely if content == content_of_hashed(own[*trait, key]))
         yield from ((path, key) for key in sorted(found))
+
+
+def files_brought_from(
+    origin: str,
+    hashes: HashesByPath,
+    rules: FileSelectionRules,
+    files: Mapping[PathComponents, FileStat],
+    own: HashesByPath,
+) -> list[str] | None:
+    """Returns those of a folder's `files` that another collection's `rules` exclude, and that may be from it.
+
+    That collection had `hashes`, and the folder had its `own`. Returns None if the two merely have one file,
+    such as a licence, in common.
+    """
+    private = _excluded_files_if_intact(origin, hashes, rules)
+    matching = {"/".join(parts): stat for parts, stat in files.items() if rules.excludes(parts)}
+    copies = {name for name, stat in matching.items() if not private or _stamp(name, stat)[:2] in private}
+    published = {_stamp(name, file)[:2] for name, file in hashes.items()}
+    common = sum(_stamp("/".join(parts), stat)[:2] in published for parts, stat in files.items())
+    if private and not copies and common <= 1:
+        return None
+    return [
+        name
+        for name, stat in matching.items()
+        if name not in own or (name in copies and _stamp(name, stat) != _stamp(name, own[name]))
+    ]
+
+
+def _excluded_files_if_intact(
+    root: str, hashes: HashesByPath, rules: FileSelectionRules
+) -> set[tuple[str, int]]:
+    """Returns their names and sizes, or none if anything may have been moved away from the collection."""
+    found = set()
+    with contextlib.suppress(OSError):
+        if all(os.path.lexists(os.path.join(root, name)) for name in hashes):
+            for path in (Path(folder, name) for folder, _, names in os.walk(root) for name in names):
+                if rules.excludes(parts := to_manifest_names(path.relative_to(root).parts)):
+                    found.add((parts[-1], path.lstat().st_size))
+    return found
 
 
 def find_shifts(hashes: HashesByPath, folder: Folder) -> set[tuple[PathComponents, PathComponents]]:

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import os
+from collections import Counter
 from collections.abc import Collection, Mapping
 from itertools import islice
 from pathlib import Path
@@ -52,10 +53,19 @@ def find_moves(database: Database, roots: Mapping[str, str]) -> list[Move]:
         if (path := choices.paths.get(hashed_record_key(old))) and path.root and path.rules:
             leads_to = roots.get(old) or str(LOCAL_DISK.resolve(Path(old)))
             place = targets.get(old, leads_to)
-            if place not in (path.root, path.moved_to) and path.moved_to not in targets:
+            later = _later_places_of(choices, path)
+            if place != path.root and place not in later and later.isdisjoint(targets):
                 is_stranger = None if place == leads_to else not _has_moved_to(database, path, Path(place))
                 moves.append(Move(old, place, is_stranger))
     return moves
+
+
+def _later_places_of(choices: LibrarySnapshot, path: SharedPathRecord) -> set[str]:
+    places = set[str]()
+    while path.moved_to and path.moved_to not in places:
+        places.add(path.moved_to)
+        path = choices.paths.get(hashed_record_key(path.moved_to), SharedPathRecord())
+    return places
 
 
 def follow_moves(draft: LibrarySnapshot, moves: Collection[Move]) -> None:
@@ -108,17 +118,19 @@ def former_place_of(choices: LibrarySnapshot, record: SharedPathRecord, root: Pa
 def _has_moved_to(database: Database, path: SharedPathRecord, place: Path) -> bool:
     """Whether a place has most of the files of a path's latest link, or little else.
 
-    Their sizes must agree too, unless the place has the path's own name. A move may have cut them short.
+    Their sizes must agree too. In a place that has the path's own name, a move may have cut them short.
     """
     document = path.links[0].document if path.links else path.removed_document
-    linked, found = database.file_hashes_of_link(document) if document else {}, 0
-    has_name = LOCAL_DISK.resolve(place).name == os.path.basename(path.root or "")
+    linked, sizes = database.file_hashes_of_link(document) if document else {}, Counter[str]()
     for name, file in linked.items():
         with contextlib.suppress(OSError):
             size = join_manifest_path(place, *filter(None, name.split("/"))).stat().st_size
-            found += has_name or size == file.size
-        if 2 * found > len(linked):
+            sizes["equal" if size == file.size else "shorter" if size < file.size else "longer"] += 1
+        if 2 * sizes["equal"] > len(linked):
             return True
+    is_cut = LOCAL_DISK.resolve(place).name == os.path.basename(path.root or "") and not sizes["longer"]
+    if 2 * (found := sizes["equal"] + sizes["shorter"] * is_cut) > len(linked):
+        return True
     present = (name for _, _, names in os.walk(place) for name in names if not name.startswith("."))
     return found > 0 and len([*islice(present, 2 * found + 1)]) <= 2 * found
 

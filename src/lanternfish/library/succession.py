@@ -5,7 +5,6 @@ the rules, the allowed editions, the lasting link and the usage all follow this 
 the request is reviewed. Where the evidence is unclear, the owner is asked. Every function here blocks.
 """
 
-import contextlib
 import glob
 import os
 from collections import Counter
@@ -23,6 +22,7 @@ from lanternfish.library.database import Database
 from lanternfish.library.likeness import (
     Folder,
     Likeness,
+    files_brought_from,
     find_copied_parts,
     find_likenesses,
     find_shifts,
@@ -32,9 +32,9 @@ from lanternfish.library.lineage import last_published_catalogue
 from lanternfish.library.records import IssuedLink, PublishedCollection, SharedPathRecord, hashed_record_key
 from lanternfish.manifest import shown
 from lanternfish.store import KEEP_STORED_RULES, FileSelectionRules
-from lanternfish.store.disk import FileStat, to_manifest_names
+from lanternfish.store.disk import to_manifest_names
 from lanternfish.store.exclusions import patterns_within
-from lanternfish.store.hashes import HashedFile, HashesByPath
+from lanternfish.store.hashes import HashesByPath
 from lanternfish.store.selection import ROOT_ANCHORED_PATTERN_PREFIX, PathComponents
 
 
@@ -320,20 +320,12 @@ def rules_that_follow(
             leaving = {*patterns_leaving(choices, origin.root, root)}
             shifts = find_shifts(files_of(origin), folders[path]) if leaving else ()
             leaving |= {one for shift in shifts for pattern in leaving for one in _shifted(pattern, *shift)}
-            if (
-                leaving
-                and origin is not before
-                and _merely_overlaps(files_of(origin), origin, files, leaving)
-            ):
-                continue
-            if leaving and before and origin is not before:
-                # Another collection's exclusions concern only the files that have just arrived.
-                rules, own = FileSelectionRules(exclude=tuple(leaving)), files_of(before)
-                matching = {"/".join(parts): stat for parts, stat in files.items() if rules.excludes(parts)}
-                names = {
-                    name for name, stat in matching.items() if _may_be_from(origin, name, stat, own.get(name))
-                }
-                leaving = {ROOT_ANCHORED_PATTERN_PREFIX + glob.escape(name) for name in names}
+            if leaving and origin is not before:
+                rules = FileSelectionRules(exclude=tuple(leaving))
+                own = files_of(before) if before else {}
+                brought = files_brought_from(origin.root, files_of(origin), rules, files, own)
+                if before or brought is None:  # Only the files that have just arrived are concerned.
+                    leaving = {ROOT_ANCHORED_PATTERN_PREFIX + glob.escape(name) for name in brought or ()}
             patterns |= leaving
         patterns -= choices.own_exclusion_patterns(root)
         is_strangers = has_moved and not stored(before.root).hidden if before else root in occupied
@@ -341,32 +333,6 @@ def rules_that_follow(
         if patterns or hidden is False:
             added[root] = FileSelectionRules(hidden, tuple(sorted(patterns)) or None)
     return added
-
-
-def _may_be_from(origin: PublishedCollection, name: str, now: FileStat, listed: HashedFile | None) -> bool:
-    """Whether a file is new, or has changed, and so may have been replaced by that collection's namesake."""
-    if not listed or (listed.size, listed.modified) == (now.size, now.modified):
-        return not listed
-    with contextlib.suppress(OSError):
-        return os.path.getsize(os.path.join(origin.root, name)) == now.size
-    return True
-
-
-def _merely_overlaps(
-    hashes: HashesByPath, origin: PublishedCollection, files: Collection[PathComponents], patterns: set[str]
-) -> bool:
-    """Whether a folder has only a few files, such as a licence, in common with a collection that is intact.
-
-    Nothing has then been moved from there, and whatever was copied still has its namesake there.
-    """
-    there = {name for _, _, names in os.walk(origin.root) for name in names}
-    rules = FileSelectionRules(exclude=tuple(patterns))
-    common = [parts for parts in files if parts and parts[-1] in there]
-    return (
-        2 * len(common) < len(files)
-        and not any(map(rules.excludes, common))
-        and all(os.path.lexists(os.path.join(origin.root, name)) for name in hashes)
-    )
 
 
 def patterns_leaving(choices: LibrarySnapshot, origin: str, root: str) -> Iterator[str]:
