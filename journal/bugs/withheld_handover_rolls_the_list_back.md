@@ -17,16 +17,16 @@ They are a majority, and complete it at once.
 With two faults the signature is still left over: c takes no part in the attempt, and b is hostile. One of two signers must sign
 last, and that one can wait. So a handover no longer supersedes anything by itself. It is ordered among its signers' other lists, and
 only a list of the new set ends the old set's power. A node that holds a withheld handover accepts the old set's later lists, and caches
-offer them. A node whose network file names only the new set never trusts the old one.
+offer them. A node whose network file names only the new set never trusts the old one. But an authority that has such a file does not vote on a
+handover once it has seen a later list of the old set. Without that, b and d signed a list on the withheld handover, and a relay's counter fell from 7 to 3.
 
-**Test.** `test_a_handover_that_is_published_hours_late_takes_nobody_back`, and the two tests after it.
+**Test.** `test_a_handover_that_is_published_hours_late_takes_nobody_back`, and the three tests after it.
 
 **Cost.** The old set keeps its power for one more period. No format changed. A node of 0.2.0 that is given a withheld handover still
 follows it, and then stays on that list until the same set really takes over.
 
 A list of the new set still supersedes everything of the old. A hostile b could withhold such a list too, but only if it then got an honest
-c, which had never heard of the handover, to sign a later list of the old set. It could also sign one on a withheld handover together with a d whose
-file does not name the earlier set, if a relay of its own vouches for that handover.
+c, which had never heard of the handover, to sign a later list of the old set.
 
 **Failed attempts.** An authority that had signed a handover was made to sign no ordinary list on the same base. That passed the
 open case. But when b then died and c returned, a and c had signed no list two hours later, though they were an honest majority.

@@ -178,6 +178,25 @@ def test_a_newcomer_who_is_given_a_withheld_handover_goes_on_to_the_networks_lis
         assert [one.header for one in ours.handovers] == [one.header for one in held.handovers]
 
 
+@pytest.mark.parametrize("d_knows_the_earlier_set", [True, False])
+def test_the_new_authority_signs_nothing_on_top_of_a_withheld_handover(d_knows_the_earlier_set):
+    federation = production_federation(relays=4)
+    sim, b, d = federation.sim, federation.b, federation.d
+    replace_c(federation, names_earlier_set=d_knows_the_earlier_set)
+    complete = keep_handovers_secret(b)
+    sim.run(2 * HOUR)
+    withheld, client = complete(), directory_client(federation.relays[0])
+    directory_client(b).consensus, before = withheld, client.current.counter
+    directory_client(b).receive_document = lambda *_: None
+    b.node.authority.voting._catch_up.may_vote = lambda now: True
+    serve(federation.relays[1], lambda ask: [ConsensusPart(b"", ask.serial)])  # The hostile operator's relay.
+    directory_client(d).receive_document(withheld.encode_document(), sim.now)
+    counters = [before]
+    client.on_consensus.append(lambda consensus, now: counters.append(consensus.header.counter))
+    sim.run(HOUR)
+    assert counters == sorted(counters)
+
+
 def test_a_handover_that_introduced_a_set_gives_no_power_to_its_signers():
     successors = network_of("abd")
     handover = consensus_of(RELAYS, 10, by="ab", successor=successors)

@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterator
 
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.client.sources import AddressAndKey
-from lanternfish.directory.consensus import SignedHeader, read_signed_headers
+from lanternfish.directory.consensus import ConsensusHeader, SignedHeader, read_signed_headers
 from lanternfish.directory.messages import NO_DOCUMENT_ID, ConsensusPart, ConsensusRequest, MessageType
 from lanternfish.directory.network import AuthorityInfo
 from lanternfish.directory.relays import MIN_RELAYS_FOR_PUBLIC_SEEDERS
@@ -71,6 +71,8 @@ class CatchUp:
         self._found_without_all_at = now + FOUNDING_TIMEOUT_PERIODS * self._periods.consensus
         # One of this network's authorities that has signed a list as a member of another set.
         self._earlier_signer: AuthorityInfo | None = None
+        # A handover that introduced this authority's set, but whose signers have gone on without it.
+        self._passed_over: ConsensusHeader | None = None
         self._history_requests_left = RELAYS_ASKED_FOR_HISTORY
         self._start_again(now)
         self._timer = host.timer(self._poll, now)
@@ -78,6 +80,7 @@ class CatchUp:
         directory_client.rounds.on_part.append(self._on_part)
         if not (is_home_new and is_network_new):
             directory_client.on_unusable_document.append(self._on_unusable_document)
+        directory_client.on_unusable_document.append(self._note_later_list_of_old_set)
 
     def _start_again(self, now: float) -> None:
         self._is_up_to_date = False
@@ -101,7 +104,8 @@ class CatchUp:
             may_found = self._may_found(now)
             self._is_founder |= may_found
             return may_found
-        if self._directory_client.unsaved_lists.is_stuck(now):
+        client = self._directory_client
+        if client.unsaved_lists.is_stuck(now) or client.consensus.header == self._passed_over:
             return False
         self._is_up_to_date = self._is_up_to_date or self._is_confirmed(now)
         return self._is_up_to_date
@@ -240,6 +244,14 @@ class CatchUp:
             self._earlier_signer = next(
                 (one for signed in headers for one in self._our_signers(signed)), None
             )
+
+    def _note_later_list_of_old_set(self, document: bytes) -> None:
+        """The old set is not trusted to give this authority a list, but it can show that its list is old."""
+        held = self._directory_client.consensus
+        for signed in read_signed_headers(Reader(document)) if held.is_introduction else ():
+            if signed.header.network == held.header.network and signed.header.counter > held.header.counter:
+                signed.verify_signatures(held.header.network)
+                self._passed_over = held.header
 
     def _our_signers(self, signed: SignedHeader) -> Iterator[AuthorityInfo]:
         """Yields those of our authorities that signed a header of another set. No stranger can forge that."""
