@@ -8,6 +8,7 @@ from lab.rigs.onion import CircuitTestbed
 from lanternfish.link import CellKind
 from lanternfish.link.outgoing import OutgoingLink
 from lanternfish.link.quiet import MAX_QUIET_TURNS, NEW_CIRCUIT_NOISE, QUIET_NOISE, Noise, QuietQueue
+from lanternfish.relay.admission import AdmissionControl, CircuitRefusal
 
 BOUND_S = 0.095 + 0.02
 
@@ -134,16 +135,7 @@ def test_the_quietest_circuits_cannot_take_more_than_four_fifths_of_the_uplink()
     assert sum(len(arrivals(end, other, since=20)) for end in bulk) / 10 > 0.17 * cells_per_second(5)
 
 
-@pytest.mark.parametrize(
-    ("cells", "count"),
-    [
-        (14, 300),
-        (4, 300),
-        pytest.param(
-            4, 520, marks=pytest.mark.xfail(strict=True, reason="they need more than the whole uplink")
-        ),
-    ],
-)
+@pytest.mark.parametrize(("cells", "count"), [(14, 300), (4, 300), (4, 520)])
 def test_downloads_that_a_crowd_has_slowed_do_not_go_ahead_of_a_quiet_circuit(cells, count):
     rig, relay, other = crowded_relay(bulk_flows=300)
     quiet, downloads = rig.steady(relay, other, 1), [rig.steady(relay, other, 1) for _ in range(count)]
@@ -155,6 +147,34 @@ def test_downloads_that_a_crowd_has_slowed_do_not_go_ahead_of_a_quiet_circuit(ce
         quiet.flow_queue.push(CellKind.DATA, round(rig.now * 1e6).to_bytes(8), rig.now)  # A keepalive.
         rig.run(10.3)
     assert max(delays(quiet, other, since)) < BOUND_S
+
+
+@pytest.mark.parametrize("count", [340, 400, 700])
+def test_the_first_rank_serves_as_many_of_the_oldest_quiet_circuits_as_it_has_room_for(count):
+    rig, relay, other = crowded_relay(bulk_flows=300)
+    ends = [rig.steady(relay, other, 1) for _ in range(count)]
+    rig.run(45)
+    waits = sorted(wait for end in ends[:280] for wait in delays(end, other, since=30))
+    assert len(waits) > 280 * 14 and waits[-1] < 0.095 + 0.05
+
+
+def test_a_relay_refuses_circuits_while_its_first_rank_is_full():
+    def is_refused():
+        link = next(iter(relay.node.links._outgoing.values()))
+        return admission.admit_or_refuse(link, rig.now) is CircuitRefusal.UPLINK
+
+    rig, relay, other = crowded_relay(bulk_flows=10)
+    admission = AdmissionControl(relay.host, relay.node.links)
+    ends = [rig.steady(relay, other, 1) for _ in range(250)]
+    rig.run(15)
+    assert not is_refused()
+    ends += [rig.steady(relay, other, 1) for _ in range(80)]
+    rig.run(15)
+    assert is_refused()
+    for end in ends:
+        end.timer.cancel()
+    rig.run(3)
+    assert not is_refused()
 
 
 def ranks_first_after(cell_times):

@@ -41,8 +41,14 @@ DEMOTED_NOISE, DEMOTION_S = 4.0, 60.0
 MAX_LEAD_CELLS = 128
 # A cell up to BUNCHED_NOISE adds only this, so that such cells may take four fifths of the uplink.
 FIRST_RANK_LEAD_CELLS = 0.25
+# The first ranks have room for this fraction of a relay's uplink, measured over this long. Beyond that, their
+# cells would wait for each other. The oldest circuits then keep their rank, and the others rank as new ones.
+FIRST_RANK_FRACTION, FIRST_RANK_WINDOW_S = 0.6, 1.0
+CATCH_UP_NOISE = 2.6  # The rank of a further turn for such a circuit, while its earlier cells still wait.
 # When this many turns are waiting, the half that ranks last is left to the fair queue.
 MAX_QUIET_TURNS = 2048
+
+_serials = itertools.count()
 
 # The compiled module keeps these copies as C numbers.
 _NOISE_MEMORY_S, _QUIET_GAP_S, _MAX_NOISE = NOISE_MEMORY_S, QUIET_GAP_S, MAX_NOISE
@@ -53,10 +59,11 @@ _BUNCHED_GAP_S, _BURST_NOISE_FACTOR, _BUSY_NOISE = BUNCHED_GAP_S, BURST_NOISE_FA
 class Noise:
     """Measures one direction of a circuit."""
 
-    __slots__ = ("_demoted_until", "_is_bunched", "_last_at", "_surplus", "_was_busy", "level")
+    __slots__ = ("_demoted_until", "_is_bunched", "_last_at", "_surplus", "_was_busy", "level", "serial")
 
     def __init__(self) -> None:
         self.level = NEW_CIRCUIT_NOISE  # As of the latest cell.
+        self.serial = next(_serials)  # Older circuits have lower ones.
         self._last_at = math.inf
         self._is_bunched = False
         self._surplus: float = -OPENING_CELLS
@@ -105,12 +112,34 @@ class Noise:
 class QuietQueue:
     """Turns ahead of the fair queue. A cell waits in both, and leaves by whichever turn comes first."""
 
-    __slots__ = ("_order", "_waiting", "turns")
+    __slots__ = ("_claims", "_claims_since", "_first_refused", "_order", "_waiting", "turns")
 
     def __init__(self) -> None:
         self.turns: list[tuple[float, int, FlowQueue, Hashable]] = []
         self._order = itertools.count()
         self._waiting: dict[Hashable, int] = {}  # The turns of each user's quiet and new circuits.
+        self._claims: list[
+            int
+        ] = []  # The circuit's serial for each of this window's cells of the first ranks.
+        self._claims_since = -math.inf
+        self._first_refused = math.inf  # From this serial on, they did not fit in the last window.
+
+    def is_first_rank_full(self, now: float) -> bool:
+        return self._first_refused < math.inf and now < self._claims_since + 2 * FIRST_RANK_WINDOW_S
+
+    def add_first_rank(self, flow_queue: "FlowQueue", rank: float, spacing_s: float, now: float) -> None:
+        """Adds a turn in the first ranks, if older circuits leave room there."""
+        if now >= self._claims_since + FIRST_RANK_WINDOW_S:
+            room = FIRST_RANK_FRACTION * (now - self._claims_since) / spacing_s
+            self._first_refused = sorted(self._claims)[int(room)] if len(self._claims) > room else math.inf
+            self._claims, self._claims_since = [], now
+        serial = flow_queue._noise.serial
+        self._claims.append(serial)
+        if serial >= self._first_refused:
+            rank = NEW_CIRCUIT_NOISE
+        elif flow_queue.queued_cell_count > 1:  # Each turn would otherwise send an earlier cell, for good.
+            self.add(flow_queue, CATCH_UP_NOISE, None)
+        self.add(flow_queue, rank, flow_queue.user)
 
     def add(self, flow_queue: "FlowQueue", noise: float, user: Hashable) -> None:
         """Adds a turn. A burst that one user spreads over many circuits ranks as it would on one."""

@@ -17,7 +17,7 @@ from operator import attrgetter
 from lanternfish.host import Host, budget
 from lanternfish.link.cell import CELL_KIND_SHIFT, CELL_WIRE_BYTES, DATA_CELL_KIND, CellKind
 from lanternfish.link.pace import MAX_UNPACED_NOISE, PACE_CATCH_UP_S, Grant, Pace
-from lanternfish.link.quiet import BUSY_NOISE, Noise, QuietQueue
+from lanternfish.link.quiet import BUNCHED_NOISE, BUSY_NOISE, Noise, QuietQueue
 from lanternfish.link.uplink_estimator import DELAY_SAMPLES_PER_S, UplinkEstimator
 from lanternfish.wire import Address
 
@@ -328,6 +328,9 @@ class Uplink:
             claimants -= 1
         return min(left / claimants, self._backlog_pace)
 
+    def has_room_for_quiet_circuit(self, now: float) -> bool:
+        return not self._quiet.is_first_rank_full(now)
+
     def is_crowded(self, now: float) -> bool:
         return self.fair_rate(now) < CROWDED_BELOW_FAIR_CELLS_PER_S
 
@@ -386,7 +389,10 @@ class Uplink:
     def _add_quiet_turn(self, flow_queue: FlowQueue, now: float) -> None:
         rank = flow_queue._noise.rank(flow_queue._reverse_noise, now)
         if rank < self._busy_noise:
-            self._quiet.add(flow_queue, rank, flow_queue.user)
+            if self._at_relay and rank <= BUNCHED_NOISE:
+                self._quiet.add_first_rank(flow_queue, rank, self.estimator.spacing, now)
+            else:
+                self._quiet.add(flow_queue, rank, flow_queue.user)
             self._timer.set_no_later_than(max(now, self._free_at))
 
     def _shed(self) -> None:
