@@ -65,7 +65,7 @@ A rule can only choose which lie is the dearer.
 `test_five_relays_that_seldom_report_do_not_silence_the_users`,
 `test_a_liar_with_many_addresses_cannot_deepen_a_real_cut` and
 `test_a_liar_with_many_addresses_cannot_keep_a_relay_from_regaining_its_line`. In `tests/link/test_relay_lines.py`:
-`test_a_liar_with_many_addresses_cannot_hide_a_full_downlink`. The tests of a deeper cut and of a full downlink each have an
+`test_a_liar_with_many_addresses_cannot_hide_a_full_downlink`. The test of a full downlink has an
 expected failure with two relays.
 
 **Cost.** Honest users no longer help to outvote lying relays. A relay whose queue only two to four relays report may
@@ -113,3 +113,15 @@ Ten liars as large as the honest relays cut the rate to 0.6 in every form. Each 
 
 Before [grants](../grants.md), two lying relays of three deepened a real cut in one of the 50 cases of
 `test_two_relays_of_three_cannot_deepen_a_real_cut`, to 0.9 of 4 Mbit/s. All 50 now pass, though grants do nothing against that lie.
+
+**Later work.** Other neighbours may now claim no more loss than the worst listed relay that measures it. With two relays and 40 addresses, a line that
+slowed from 20 to 18 Mbit/s was used to 12% on 16 seeds of 16, and is now used to 99%. After a fall to 8 Mbit/s, the addresses still held 7 seeds of 16 below
+90%, and one to 43%, against 11 seeds and 19% before.
+
+`test_one_relay_of_three_with_many_addresses_cannot_keep_the_cuts_too_shallow` passed on its own seed, but fails on seeds 2 and 5 of ten, which are now
+expected failures. Believing no more than 30% or 50% of loss that the mildest witnesses dispute made it fail on 8 and 6 seeds of 8, and helped nowhere.
+
+It was proposed that a relay should time its own round trips, since nobody can answer early, so that one witness without a delay disproves a queue. But a
+witness can answer late from the start, and shorten that wait as the queue grows. One neighbour in twelve that padded its path by 260 ms in that way kept
+a queue of 249 ms under that rule, on three seeds, against 1 ms under the vote. Drawing the witnesses from the list would make a liar need a share of the
+network, but a new link has no base delay, so every relay would have to keep idle links to them. That was not built.

@@ -17,9 +17,18 @@ from lanternfish.link.cell import CELL_KIND_SHIFT, LOSS_MASK, LOSS_SHIFT, TIMEST
 from lanternfish.link.meters import DelayMeter, LossMeter, ReportReader
 from lanternfish.link.uplink_estimator import UplinkEstimator
 from lanternfish.link.witnesses import DelaySample
+from tests.open_bugs import open_bug
 
 LOSSY = {"rtt": (0.08, 0.3), "loss": 0.03, "jitter": 0.005}
 LIARS_RTT_S = 0.01
+
+
+def ten_seeds(failing=()):
+    bug = open_bug("many_addresses_hide_or_deepen_a_queue")
+    return [
+        pytest.param(seed, marks=[pytest.mark.slow] * (seed != 1) + [bug] * (seed in failing))
+        for seed in range(10)
+    ]
 
 
 def add_liar(rig, relay, report_times, period):
@@ -173,12 +182,10 @@ def test_a_liar_with_many_addresses_cannot_hide_a_queue(addresses, relays):
         assert relay.up.delay(rig.now) < 0.025  # An echo waits in the modem twice.
 
 
-@pytest.mark.parametrize(
-    "relays",
-    [6, 4, 3, pytest.param(2, marks=pytest.mark.xfail(strict=True, reason="too few relays to decide"))],
-)
-def test_a_liar_with_many_addresses_cannot_deepen_a_real_cut(relays):
-    rig, relay, links = busy_relay_with_strangers(40, relays)
+@pytest.mark.parametrize("seed", ten_seeds())
+@pytest.mark.parametrize("relays", [6, 4, 3, 2])
+def test_a_liar_with_many_addresses_cannot_deepen_a_real_cut(relays, seed):
+    rig, relay, links = busy_relay_with_strangers(40, relays, seed)
     for link in links:
         link._losses = SimpleNamespace(delivery_fraction=0.1, inward=0, update_inbound_loss=lambda *_: None)
     relay.up.rate = 18 * MBIT
@@ -329,8 +336,9 @@ def test_two_relays_of_three_cannot_deepen_a_real_cut(lie, users, mbit, seed):
     assert rig.mbit_sent(relay, 10) > 0.9 * mbit
 
 
-def test_one_relay_of_three_with_many_addresses_cannot_keep_the_cuts_too_shallow():
-    rig, relay, links = busy_relay_with_strangers(40, relays=3)
+@pytest.mark.parametrize("seed", ten_seeds(failing=(2, 5)))
+def test_one_relay_of_three_with_many_addresses_cannot_keep_the_cuts_too_shallow(seed):
+    rig, relay, links = busy_relay_with_strangers(40, relays=3, seed=seed)
     for link in next(iter(relay.node.links._outgoing.values())), *links:
         link._losses = SimpleNamespace(delivery_fraction=1.0, inward=0, update_inbound_loss=lambda *_: None)
         make_report(link, lambda queue_s: min(queue_s, 0.04))

@@ -116,7 +116,7 @@ class Witnesses:
             self._case, self._doubted_at = None, now
         self._has_news, self._voted_at = False, now
         relays = _testimony(self._listed, now)
-        voters = relays if _decide_alone(relays) else _testimony(self._others, now) | relays
+        voters = relays if _decide_alone(relays) else self._testimony_of_others(relays, now) | relays
         if not voters:
             return None
         agreed = self._vote(voters, relays, now)
@@ -126,6 +126,12 @@ class Witnesses:
             return None  # This denial is older than the trouble.
         self._case = None
         return self._discount(agreed, voters, voters is relays, now) if self._at_relay else agreed
+
+    def _testimony_of_others(self, relays: Testimony, now: float) -> Testimony:
+        """Addresses are cheap, so they may claim no more loss than a listed relay that measures it."""
+        most = max([each.loss for each in relays.values()], default=0) or (MAX_UNLISTED_LOSS if relays else 1)
+        others = _testimony(self._others, now)
+        return {name: each._replace(loss=min(each.loss, most)) for name, each in others.items()}
 
     def _vote(self, voters: Testimony, relays: Testimony, now: float) -> Reading:
         agreed = _ranked(voters.values(), (len(voters) - 1) // (REPORTS_OUTVOTED_BY_A_DENIAL + 1))
