@@ -123,9 +123,8 @@ queue, to keep that loss. Both now settle at 1.00 Mbit/s. We first blamed late r
 ## Known limits
 
 - A tenfold swing drops 15 to 28% of packets. Most are sent before any report of the fall can arrive.
-- A user behind a policer with a small burst can cost a call most of its packets: 69% in one held-out scene.
-- A link whose first delay was measured behind a standing queue denies that queue. With two such links of eight, a relay
-  took 60% of a line from BBR. Under CoDel a relay also keeps about 60% beside CUBIC.
-- After its line falls to a quarter, a relay's next probes still queue for over 50 ms on 8 seeds of 20.
+- A user behind a policer with a small burst can cost a call most of its packets: 69% in [one held-out scene](bugs/policer_drops_a_calls_packets.md).
+- A relay [keeps a quarter of a line](bugs/relay_keeps_too_much_of_a_shared_line.md) beside BBR, and about half beside CUBIC under CoDel.
+- After its line falls to 2 Mbit/s, a relay's next probes [still queue for over 50 ms](bugs/probes_refill_a_slowed_line.md) on 5 seeds of 20.
 - The estimator has several rules that apply only to relays or only to downlinks. Most stem from loss being reported late and
   coarsely. Echoing a count of the cells received would give the delivered rate exactly.

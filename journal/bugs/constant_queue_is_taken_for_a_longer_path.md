@@ -18,4 +18,6 @@ longer delay is a queue however flat it lies. A background download then keeps a
 **Cost.** After paths grow by more than 150 ms, a node uses only those parts of its line until the links' base delays expire, which
 takes up to two minutes. A constant queue under 150 ms still passes for a longer path, since delay cannot tell them apart.
 
-**Failed attempts.** None.
+**Failed attempts.** Letting paths grow by only 30 ms while the address stays the same cut a background download from 98% of the line to 12%, beside a
+constant queue of 100 ms. But after paths had grown by 60 ms, it then took 1.69 times the ideal instead of 1.10, and a relay 2.03 times instead of 1.03.
+`test_a_background_download_gives_way_to_a_constant_queue_of_a_tenth_of_a_second` is an expected failure.

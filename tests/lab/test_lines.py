@@ -5,11 +5,13 @@ from dataclasses import asdict, replace
 
 import pytest
 
+from lab.lines import household
 from lab.lines.scenes import play
 from lab.processor import PacedMachine
 from lab.rigs.connections import Home
 from lab.rigs.link import LinkTestbed, neighbours
 from lab.weather import WORST
+from tests.open_bugs import open_bug
 
 MBIT = 4
 
@@ -62,6 +64,14 @@ def test_a_policer_is_not_flooded(who):
     outcome = played(who, "policer")
     assert outcome.ratio < 1.15
     assert outcome.dropped < 0.13  # Relays then send 7.5 bytes for each byte, instead of 6.5.
+
+
+@pytest.mark.parametrize(
+    "interval_s", [0.0103, pytest.param(0.01, marks=open_bug("policer_drops_a_calls_packets"))]
+)
+def test_a_call_survives_behind_a_policer_with_a_small_burst(interval_s, monkeypatch):
+    monkeypatch.setattr(household, "CALL_PACKET_INTERVAL_S", interval_s)
+    assert play("user,policer:16,call,mbit=8,turns=1,seconds=50", 7).other_loss < 0.05
 
 
 def test_bursts_of_random_loss_do_not_ration_a_downlink_with_room():

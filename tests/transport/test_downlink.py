@@ -10,6 +10,7 @@ from lab.path_model.model import Connection, Fifo, Station, Wire, World
 from lab.path_model.scenarios import AMPLE, between, watch
 from lanternfish.link.line import LineEstimator, Reading
 from lanternfish.transport import DownlinkAllocator
+from tests.open_bugs import open_bug
 
 LINE = 600
 
@@ -93,6 +94,15 @@ def test_we_give_way_to_a_download_that_keeps_a_constant_queue_and_come_back(bac
     assert least * LINE < home.run(20)[0] < most * LINE
     home.run(15)
     assert home.run(5)[0] > 0.85 * LINE
+
+
+@open_bug("constant_queue_is_taken_for_a_longer_path")
+def test_a_background_download_gives_way_to_a_constant_queue_of_a_tenth_of_a_second():
+    home = Household(background=True)
+    home.run(15)
+    home.compete(30, lambda now: 0.1)
+    home.run(10)
+    assert home.run(20)[0] < 0.35 * LINE
 
 
 def test_a_line_is_followed_down_and_up():

@@ -56,6 +56,7 @@ REPEATED_LOSS_S = 20.0  # A line drops cells before it queues them if it does so
 LOSS_LAG_S = 0.4  # A reading's loss can be this much older than its delay.
 
 RESUME_FRACTION, RESUME_FRACTION_AFTER_LOSS = 0.98, 0.93  # A climb starts at this part of the measured rate.
+RESUME_FRACTION_AFTER_OVERFLOW = 0.9  # At a relay, since such a measurement is often a tenth too high.
 DRAIN_LAGS = 2.0  # A drain aims to remove the queue in this many lags, and then deepens by so much a lag.
 DEEPENING_PER_LAG = 0.1
 MIN_DRAIN_FRACTION = 0.5
@@ -68,7 +69,7 @@ RATE_TOLERANCE = 0.04  # Two rates agree if they differ by less than this fracti
 CREEP_PER_S, CREEP_S, STEEPENING_S = 0.015, 3.0, 0.8
 # A rate that rests on reported loss can be too low by this factor. Until a relay has passed that, its slope
 # doubles only so many times, or it would meet the real capacity too fast to turn back.
-ROUGH_LEVEL_FACTOR, MAX_WARY_DOUBLINGS = 1.35, 2
+ROUGH_LEVEL_FACTOR, MAX_WARY_DOUBLINGS = 1.35, 2.5
 HASTE = 3  # A climb that hurries begins with its slope doubled so many times.
 FAR_FRACTION = 0.7  # It also hurries from below this part of the line's peak.
 # The line has dipped if it delivers less than this part of what it has just carried. Each measurement lowers
@@ -378,6 +379,8 @@ class LineEstimator:
         overdue_lags = max(0, (now - drain.began) / self.lag_s - DRAIN_LAGS)
         depth = self._queue_s / (DRAIN_LAGS * self.lag_s) + DEEPENING_PER_LAG * overdue_lags
         fraction = RESUME_FRACTION_AFTER_LOSS if self._drops_early and drain.is_deep else RESUME_FRACTION
+        if self._is_relay and drain.overflowed and not is_queued:
+            fraction = RESUME_FRACTION_AFTER_OVERFLOW
         self.rate = self._level * max(MIN_DRAIN_FRACTION, fraction - depth * is_queued)
 
         # A short buffer that overflows a little lies flat too, until the cut is deep enough.
@@ -395,8 +398,11 @@ class LineEstimator:
             drain.omitted_s = 0.0  # An overflowing buffer stays full whoever fills it.
         elif was_tested and self._accept_flat_delay(now):
             self.rate = max(self.rate, drain.unused_rate)
-        elif drain.has_failed(self.lag_s, now):
+        elif drain.has_failed(self.lag_s, now) and not (drain.overflowed and self._queue_falls(now)):
             self._state = _Contest(now, min(RETURN_FRACTION, self.rate / self.peak))
+
+    def _queue_falls(self, now: float) -> bool:
+        return self._last.queue_s < max(self._delays_since(now - 2 * MIN_LAG_S)) - TARGET_DELAY_S
 
     def _follow_delivery(self, drain: _Drain, seconds: float, now: float) -> None:
         """Moves the level into the range of rates that the latest reading allows."""
@@ -453,7 +459,7 @@ class LineEstimator:
         is_rough = is_believed and drain.overflowed and self._is_relay
         self._wary_below = ROUGH_LEVEL_FACTOR * level if is_rough else 0.0
         if is_rough:
-            self._climbed_s = CREEP_S
+            self._climbed_s = CREEP_S + MAX_WARY_DOUBLINGS * STEEPENING_S
         if drain.is_deep:
             self._measured = level
         if drain.deepest_s > MIN_QUEUE_DELAY_S:

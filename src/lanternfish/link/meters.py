@@ -81,7 +81,10 @@ class LinkBaseDelay:
                 self._least = self._held
                 self._until = now + BASE_DELAY_PERIOD_S
             self._least = min(self._least, self._held)
-        return max(0, delay - min(self._least, self._least_before)) / TIMESTAMP_TICKS_PER_S
+        base = min(self._least, self._least_before)
+        # Keeping the base needs no confirmation. BBR empties its queue too briefly to give one.
+        self._least = min(self._least, max(base, delay))
+        return max(0, delay - base) / TIMESTAMP_TICKS_PER_S
 
 
 class DelayMeter(Timestamps):
