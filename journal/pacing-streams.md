@@ -36,6 +36,15 @@ The guard has 20 Mbit/s. The four cores were shared with other work and mostly f
 | measured every 10 ms | apart | 1 | **78**, **65** | 3%, 6% | 7.2, 2.0; 6.9, 1.8 |
 | every 4 ms | apart | 1 | 45, 37 | 0.4%, 0 | 6.1, 2.4; 6.1, 2.3 |
 | every 4 ms | together | 1 | 38 | 0 | 5.4, 2.2 |
+| before | apart | 2 | **230** | 15% | 6.9, 1.1 |
+| every 4 ms | apart | 2 | 32 | 0 | 6.0, 2.5 |
+| before | steady | 2 | 42 | 0 | 13.4, 1.4 |
+| every 4 ms | steady | 2 | 28 | 0 | 13.3, 1.4 |
+| before | steady, one reader alone | 1 | **54** | 1.1% | 15.2, 0 |
+| every 4 ms | steady, one reader alone | 1 | 25 | 0 | 13.5, 0 |
+| every 4 ms | together, 50 readers | 3 | **52** | 1.3% | 5.6, 0.7 |
+
+The siege on sockets, with 1,000 bad requests and 64 streams that stop reading, took a relay to 170 MiB.
 
 ## What remains
 

@@ -83,6 +83,6 @@ cost, which was not measured, is a burst of a few round trips about twice a minu
 
 ## What remains
 
-- A background download over TCP does not yield to the household, because the line's queue is hidden from the estimator.
+- A background download over TCP [yields to the household only slowly](bugs/background_download_over_tcp_never_yields.md).
 - The authorities do not test a relay's TCP port, so its operator is not told if a firewall closes it.
 - Proxies that need SOCKS, NTLM or a configuration script, or that refuse WebSocket, do not work.

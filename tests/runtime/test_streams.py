@@ -19,7 +19,7 @@ from lanternfish.host.streams import HostStreams
 from lanternfish.link import CELL_WIRE_BYTES, CellKind
 from lanternfish.link.streams import StreamAddress
 from lanternfish.link.uplink import CellTransmitter, FlowQueue
-from lanternfish.node.tcp_fallback import DialFailure
+from lanternfish.node.tcp_fallback import CARRIES_NOTHING, DialFailure
 from lanternfish.runtime import Refused, UdpSockets
 from lanternfish.runtime.streams import carrier, connection, dialler, listener, pacer
 from lanternfish.runtime.streams.framing import Framing, LagMeter
@@ -517,6 +517,31 @@ def test_a_proxys_wish_for_a_password_is_reported_although_it_first_refused_anot
     reader, callers = bench.dial(own.getsockname()), []
     bench.run(15, answer)
     assert reader.streams.status()["failure"] == PASSWORD_WANTED
+
+
+def test_a_probe_of_the_paths_mtu_goes_by_udp_although_a_stream_is_open(bench):
+    reader, probe = bench.reader(), (bytes(40), bench.address)
+    assert reader.streams.send([probe], bench.now) == [probe]
+
+
+def test_a_stream_that_opens_and_carries_nothing_counts_as_a_failure(bench):
+    bench.relay.receive = lambda *datagram: None
+    reader = bench.dial(bench.address)
+    bench.run(listener.FIRST_CELL_TIMEOUT_S + 1)
+    assert reader.streams.status()["failure"] == CARRIES_NOTHING
+
+
+@pytest.mark.parametrize(("queue_s", "lag_s"), [(0, 0.3), (0.2, 0.1), (0.5, 0)])
+def test_a_reader_sees_as_much_of_a_delay_as_tcps_own_round_trips_show(bench, monkeypatch, queue_s, lag_s):
+    monkeypatch.setattr(dialler, "measure_queue_s", lambda sock: queue_s)
+    reader, lags = bench.reader(), []
+    reader.receive = lambda *datagram: lags.append(reader.host.streams.lag_s)
+    reader.is_reading = False
+    reader.far_end.flow_queue.push(CellKind.DATA, b"", bench.now)
+    bench.run(0.3)
+    reader.is_reading = True
+    bench.run(STEP_S)
+    assert 0 < lags[0] == pytest.approx(lag_s, abs=0.01)
 
 
 def test_an_interim_answer_of_a_proxy_is_no_refusal():

@@ -9,6 +9,7 @@ PROXY_VARIABLE = "LANTERNFISH_PROXY"
 # The variables that name a proxy, and those that list exceptions to the system's. The first set counts.
 PROXY_VARIABLES, NO_PROXY_VARIABLES = (PROXY_VARIABLE, "https_proxy", "HTTPS_PROXY"), ("no_proxy", "NO_PROXY")
 MAX_PROXY_SETTINGS = 4
+MIN_LAG_S = 1e-6  # A lag of zero stands for UDP.
 
 
 class HostStreams:

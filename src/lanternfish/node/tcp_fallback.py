@@ -48,6 +48,7 @@ NO_GUARD_BY_TCP_MESSAGE = (
     "this network blocks UDP, and none of your entry relays can be reached over TCP. Trying others would let"
     " the network steer you to its own relay, so try another network"
 )
+CARRIES_NOTHING = "it connects but carries nothing, as when a line drops large packets"
 GIVE_UP_ADVICE = (
     "Sharing needs UDP, and downloads need either that or TCP. Waiting will not lift a block, so try another"
     " network; `lanternfish doctor` also checks the network file and connection"
@@ -190,7 +191,7 @@ class TcpFallback:
             if now > self._returned_at + UDP_PROVEN_AFTER_S:
                 self._probe_interval_s = MIN_UDP_PROBE_INTERVAL_S
             self._probe_timer.set(now + self._probe_interval_s)
-        self._failures.clear()
+        self._failures = {at: each for at, each in self._failures.items() if each.text == CARRIES_NOTHING}
         self._active_at = now
         self._note_tried(address, now + GUARD_SILENCE_TIMEOUT_S)
 
@@ -225,7 +226,7 @@ class TcpFallback:
         streams = self._host.streams
         if self._arrivals != (arrivals := streams.count_arrivals()):
             self._arrivals, self._owed_since = arrivals, {}
-            if not self.is_udp_blocked:
+            if not self.is_udp_blocked or self.failure.text == CARRIES_NOTHING:
                 self._failures.clear()
         if address in self._owed_since:  # A first request has had no time to be answered.
             self._asked_at = now

@@ -20,6 +20,7 @@ MAX_SEGMENT_BYTES = 1220
 _SEGMENT_HEADER_BYTES = {socket.AF_INET: 52, socket.AF_INET6: 72}  # IP and TCP, with timestamps.
 # From Linux's `tcp_info`: `bytes_acked`, `bytes_received`, `segs_out`, `segs_in` and `bytes_sent`.
 _TCP_INFO = struct.Struct("=120xQQII56xQ")
+_ROUND_TRIPS = struct.Struct("=68xI76xI")  # From the same: `rtt` and `min_rtt`.
 _SO_MAX_PACING_RATE, _MAX_PACING_BYTES_PER_S = 47, 2**31 - 1  # Linux's.
 # Linux's SO_MEMINFO: the memory of the receive queue, and of the send queue.
 _SO_MEMINFO, _MEMORY_INFO = 55, struct.Struct("=I16xI")
@@ -89,6 +90,16 @@ def measure_usage(sock: socket.socket) -> TcpUsage | None:
             sent, received = sent + header * segments_out, received + header * segments_in
             return TcpUsage(sent, received, sum(memory), acknowledged)
     return None
+
+
+def measure_queue_s(sock: socket.socket) -> float:
+    """How far the connection's recent round trips exceed its shortest, or zero if the kernel does not say."""
+    with contextlib.suppress(OSError, struct.error):
+        if sys.platform == "linux":
+            info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _ROUND_TRIPS.size)
+            recent_us, least_us = _ROUND_TRIPS.unpack(info)
+            return float(max(0, recent_us - least_us) / 1e6)
+    return 0.0
 
 
 def is_connected(sock: socket.socket) -> bool:

@@ -13,6 +13,7 @@ from lanternfish.runtime.udp import UdpSockets
 from lanternfish.system.sockets import monotonic
 from lanternfish.system.tcp import abort
 from lanternfish.wire import Address, Malformed
+from lanternfish.wire.sizes import CELL_SIZE
 
 READ_AT_ONCE_BYTES = 32 * 1024
 # In each turn, streams are read for about as long as a batch of UDP takes. Those left over go first next.
@@ -64,7 +65,7 @@ class StreamCarrier(ABC):
         routes, others = self._routes, []
         batches: dict[Connection, list[bytes]] = {}
         for entry in outbox:
-            if entry[1] in routes:
+            if entry[1] in routes and len(entry[0]) == CELL_SIZE:  # A probe of the path's MTU is shorter.
                 batches.setdefault(routes[entry[1]], []).append(entry[0])
             elif type(entry[1]) is StreamAddress:
                 self._host.drops["stream closed"] += 1

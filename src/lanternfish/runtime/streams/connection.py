@@ -4,6 +4,7 @@ import math
 import socket
 from typing import Protocol
 
+from lanternfish.host.streams import MIN_LAG_S
 from lanternfish.link.cell import CELL_WIRE_BYTES
 from lanternfish.link.streams import MAX_BATCH_CELLS, Stream
 from lanternfish.system.tcp import TcpUsage, measure_usage, restart_rate_search
@@ -45,8 +46,9 @@ class Connection:
         self.began_at = self.read_at = self.sent_at = now
         self.stalled_at = math.inf  # Since when the socket has been refusing bytes.
         self.retry_at = now
-        self.was_open = False
+        self.was_open = self.has_carried = False
         self.is_over_memory = False
+        self.queue_s = 0.0  # So much of a cell's lag may be a real queue, and not a wait for repairs.
         self.usage = self.counted_usage = TcpUsage(0, 0, 0, 0)  # The latter is in the node's totals.
         self._unwritten = b""
         self._searched_at, self._full_s, self._patience_s = now, 0.0, MIN_FULL_BEFORE_SEARCH_S
@@ -67,7 +69,9 @@ class Connection:
         if not data:
             raise Malformed("the connection was closed")
         self._read_bytes += len(data)
-        return self.codec.receive(data, now)
+        cells = self.codec.receive(data, now)
+        self.has_carried |= bool(cells)
+        return [(cell, max(MIN_LAG_S, lag_s - self.queue_s)) for cell, lag_s in cells]
 
     def queue(self, datagrams: list[bytes], now: float) -> int:
         """Takes datagrams for the next `write`, and returns how many it had to drop."""

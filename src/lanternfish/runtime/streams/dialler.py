@@ -16,11 +16,11 @@ from typing import Any, NamedTuple
 from lanternfish.directory.addresses import is_public_address
 from lanternfish.host import Host, evict_oldest_entries
 from lanternfish.link.streams import Stream
-from lanternfish.node.tcp_fallback import MAX_TRACKED_NEIGHBOURS, DialFailure, TcpFallback
+from lanternfish.node.tcp_fallback import CARRIES_NOTHING, MAX_TRACKED_NEIGHBOURS, DialFailure, TcpFallback
 from lanternfish.runtime.streams.carrier import Outbox, StreamCarrier, describe_failure
 from lanternfish.runtime.streams.connection import Codec, Connection
 from lanternfish.runtime.udp import UdpSockets, has_route
-from lanternfish.system.tcp import is_connected, tune_for_cells
+from lanternfish.system.tcp import is_connected, measure_queue_s, tune_for_cells
 from lanternfish.wire import Address, Malformed
 
 HTTPS_PORT = 443
@@ -213,6 +213,8 @@ class StreamDialler(StreamCarrier):
         self._closing_at.pop(connection, None)
         if connection.stream.used_at >= connection.began_at:
             self._fallback.on_stream_lost(connection.address)
+        if connection.was_open and not connection.has_carried and self._fallback.wants_streams:
+            self._fallback.on_dial_failed(connection.address, DialFailure(text=CARRIES_NOTHING), now)
         if (call := self._calls.get(connection.address)) and (way := call.opening.pop(connection, None)):
             call.failure = max(call.failure, _describe(way, why))
 
@@ -225,6 +227,7 @@ class StreamDialler(StreamCarrier):
     def _review(self, now: float) -> bool:
         linked = self._fallback.links.open_outgoing_addresses()
         for connection in list(self._connections.values()):
+            connection.queue_s = measure_queue_s(connection.sock)
             due = connection.sent_at + DIALLED_IDLE_TIMEOUT_S
             if connection.stream.linked_at >= connection.began_at and connection.address not in linked:
                 due = connection.read_at + UNLINKED_SILENCE_S

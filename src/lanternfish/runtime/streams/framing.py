@@ -23,6 +23,7 @@ from websockets.server import ServerProtocol
 from websockets.uri import WebSocketURI
 
 from lanternfish.host.bounds import TokenBucket
+from lanternfish.host.streams import MIN_LAG_S
 from lanternfish.link.handshake import keyed_blake2s
 from lanternfish.system.tcp import as_private_file
 from lanternfish.wire import Address, Malformed
@@ -44,7 +45,7 @@ PARSED_AT_ONCE_BYTES = 2048
 
 # The quickest delivery seen is forgotten at this rate, which exceeds the drift between two clocks.
 MAX_CLOCK_DRIFT = 200e-6
-MIN_LAG_S, MAX_LAG_S = 1e-6, 4.0
+MAX_LAG_S = 4.0
 
 _STAMP_MODULUS = 1 << 8 * STAMP_SIZE
 _SILENT = logging.Logger("streams", logging.CRITICAL + 1)  # Strangers must not be able to write to our log.

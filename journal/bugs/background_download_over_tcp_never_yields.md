@@ -1,0 +1,26 @@
+# A background download over TCP never yielded
+
+**Found by.** The developer of streams.
+
+**How it showed.** On real processes, with a downlink of 10 Mbit/s and paths of 190 ms and 3% loss, a household's CUBIC download got 0.1 to 0.7 Mbit/s beside a
+background download over TCP.
+
+**Cause.** All of a stream's lag was taken out of the measured delays, and that included the queue in the reader's own line.
+
+**Fix.** A reader leaves in as much of the lag as TCP's own round trips exceed their least. Those leave out the waits for repairs. Each pair of figures
+is for the first and the second 20 s.
+
+| seed | the household's Mbit/s, before | after | the download's, before | after |
+|---|---|---|---|---|
+| 1 | 0.3, 0.7 | 3.7, 5.8 | 6.9, 8.5 | 5.4, 3.7 |
+| 2 | 0.1, 0.2 | 5.2, 7.2 | 7.1, 8.0 | 4.8, 2.5 |
+
+**Open.** That is slower than over UDP, and had not reached an eighth after 40 s. A person's download still left the household only 0.3 to 0.4 Mbit/s.
+Only Linux reports the round trips.
+
+**Test.** `test_a_reader_sees_as_much_of_a_delay_as_tcps_own_round_trips_show` in `tests/runtime/test_streams.py`. The simulator has no TCP, so
+no test shows what is open.
+
+**Cost.** Alone on its line, the download got 5.4, 6.4 and 5.7 Mbit/s, against 6.8, 6.6 and 6.6 before, in single runs on crowded cores.
+
+**Failed attempts.** None.
