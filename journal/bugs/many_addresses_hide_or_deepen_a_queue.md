@@ -118,8 +118,12 @@ Before [grants](../grants.md), two lying relays of three deepened a real cut in 
 slowed from 20 to 18 Mbit/s was used to 12% on 16 seeds of 16, and is now used to 99%. After a fall to 8 Mbit/s, the addresses still held 7 seeds of 16 below
 90%, and one to 43%, against 11 seeds and 19% before.
 
-`test_one_relay_of_three_with_many_addresses_cannot_keep_the_cuts_too_shallow` passed on its own seed, but fails on seeds 2 and 5 of ten, which are now
-expected failures. Believing no more than 30% or 50% of loss that the mildest witnesses dispute made it fail on 8 and 6 seeds of 8, and helped nowhere.
+`test_one_relay_of_three_with_many_addresses_cannot_keep_the_cuts_too_shallow` passed on its own seed, but failed on two of eight. A second test runs it on many
+seeds, and is an expected failure. Believing no more than 30% or 50% of loss that the mildest witnesses dispute made it fail on 8 and 6 seeds of 8, and helped nowhere.
+
+Two relays of three that claimed 90% loss still held a line of 4 Mbit/s to 65% on two seeds of ten. Their claim was the first news of the queue, and the
+cut was so deep that the queue had gone before its fall could be measured. A relay now believes at most 80%, so one cut leaves a fifth of its rate. A line that
+really falls further needs a second cut. On twelve further seeds each, the liars still held lines of 4 and 6 Mbit/s to 85-87% in one and four runs.
 
 It was proposed that a relay should time its own round trips, since nobody can answer early, so that one witness without a delay disproves a queue. But a
 witness can answer late from the start, and shorten that wait as the queue grows. One neighbour in twelve that padded its path by 260 ms in that way kept

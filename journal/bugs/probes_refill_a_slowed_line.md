@@ -22,8 +22,8 @@ The table counts the runs with a second queue of over 50 ms, on seeds 100 to 119
 **Open.** On the slower lines, reports are up to a second old, and the rate can be a fifth too high. Echoing a count of the cells received would
 give it exactly, but needs room in every cell's header, and was not built.
 
-**Test.** `test_a_relay_whose_line_has_fallen_to_a_quarter_does_not_fill_its_modem_again` in `tests/link/test_changing_lines.py`, on the twenty
-seeds of the tuning. A slower line is an expected failure.
+**Test.** `test_a_relay_whose_line_has_fallen_to_5_mbit_never_fills_its_modem_again_and_seldom_queues` in `tests/link/test_changing_lines.py`,
+which judges twenty seeds together. The test after it asks for the whole bound on a slower line, and is an expected failure.
 
 **Cost.** None that was measured. The relay uses 96 to 99% of the slower line, as before.
 

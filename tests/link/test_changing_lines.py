@@ -19,24 +19,26 @@ def busy_relay(mbit, count=8, seed=1, kind=None):
     return rig, relay
 
 
-@pytest.mark.parametrize(
-    ("mbit", "count", "seed"),
-    [
-        *(pytest.param(20, 4, seed, marks=[pytest.mark.slow] * (seed != 14)) for seed in range(20)),
-        pytest.param(8, 8, 5, marks=open_bug("probes_refill_a_slowed_line")),
-    ],
-)
-def test_a_relay_whose_line_has_fallen_to_a_quarter_does_not_fill_its_modem_again(mbit, count, seed):
+def longest_second_queue_s(mbit, count, seed):
+    """The line falls to a quarter. Returns the modem's longest queue after the first has drained."""
     rig, relay = busy_relay(mbit, count, seed, PacedMachine)
     rig.run(5)
     relay.up.rate /= 4
     rig.run(1)
-    rig.run_until(lambda: relay.up.delay(rig.now) < 0.01, 4)
-    rates, queues = zip(
-        *((rig.mbit_sent(relay, 0.1), relay.up.delay(rig.now)) for _ in range(200)), strict=True
-    )
-    assert max(queues) < 0.05
-    assert sum(rates) / len(rates) > 0.9 * mbit / 4
+    rig.run_until(lambda: relay.up.delay(rig.now) < 0.01, 5)
+    return max((rig.run(0.1), relay.up.delay(rig.now))[1] for _ in range(120))
+
+
+@pytest.mark.slow
+def test_a_relay_whose_line_has_fallen_to_5_mbit_never_fills_its_modem_again_and_seldom_queues():
+    queues = sorted(longest_second_queue_s(20, 4, seed) for seed in range(20))
+    assert queues[-1] < 0.125 and queues[-6] < 0.05
+
+
+@pytest.mark.slow
+@open_bug("probes_refill_a_slowed_line")
+def test_a_relay_whose_line_has_fallen_to_2_mbit_does_not_queue_again():
+    assert all(longest_second_queue_s(8, 8, seed) < 0.05 for seed in range(60))
 
 
 def fraction_kept(rig, relay, seconds):

@@ -262,7 +262,9 @@ class LineEstimator:
         while len(self._rates) > 1 and self._rates[1][0] <= max(reading.at, now - FLOOR_WINDOW_S):
             self._rates.popleft()
 
-        surviving = min(1, (1 - reading.loss) / (1 - self._loss.random))
+        # A relay believes no coarser loss. After so deep a cut, the queue is gone before it can be measured.
+        loss = min(reading.loss, COARSE_LOSS) if self._is_relay else reading.loss
+        surviving = min(1, (1 - loss) / (1 - self._loss.random))
         self._goodput = max(MIN_LINE_BYTES_PER_S, reading.delivered * surviving)
         self._mean_goodput += (self._goodput - self._mean_goodput) * seconds / SMOOTHING_S
         self.most_delivered = max(self.most_delivered, self._mean_goodput)
