@@ -244,6 +244,10 @@ class PeerState:
     def clamp_holdings(self, at_least: int, at_most: int) -> None:
         self.has, self.taken = (self.has | at_least) & at_most, self.taken & at_most
 
+    def on_turned_away(self) -> None:
+        """Undoes a visit in which the peer was asked for nothing."""
+        self.visits, self.last_rate = max(0, self.visits - 1), None
+
     def on_queued(self, until: float) -> None:
         self.is_queued, self.turn_due_at = True, until
 
@@ -291,6 +295,7 @@ class DownloadConnection(OutstandingChunks):
         self.circuit = established.circuit
         self.opened_at = now
         self.is_on_trial = False
+        self.is_benched = False  # See `bench.py`.
         self.kept_until = now
         hello = messages.DownloaderHello.decode(established.hello)
         self.watching = hello.watch
@@ -363,7 +368,7 @@ class DownloadConnection(OutstandingChunks):
 
     @property
     def takes_requests(self) -> bool:
-        return self.state is not ConnectionState.DRAINING and not self.peer.is_queued
+        return self.state is not ConnectionState.DRAINING and not (self.peer.is_queued or self.is_benched)
 
     @property
     def _is_deaf(self) -> bool:
@@ -389,7 +394,7 @@ class DownloadConnection(OutstandingChunks):
         crawling = self.has_measured_rate and self.rate < min_rate and not self.is_on_probation(now)
         if self.outstanding and (silence > self._suspect_silence or choked or crawling):
             return ConnectionSignal.DEGRADED
-        drained = not self.takes_requests and not self.outstanding
+        drained = not (self.takes_requests or self.outstanding or self.is_benched)
         return (
             ConnectionSignal.NO_WORK
             if drained or now > self.had_work_at + CONNECTION_IDLE_AFTER_S

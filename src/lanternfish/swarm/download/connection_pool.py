@@ -14,6 +14,7 @@ from lanternfish.onion import CircuitManager
 from lanternfish.rendezvous import Connection
 from lanternfish.rendezvous.client import CircuitPool, SeederLookup
 from lanternfish.swarm import messages
+from lanternfish.swarm.download.bench import Bench
 from lanternfish.swarm.download.connection import (
     MAX_BACKOFF_WITHOUT_CONNECTIONS_S,
     DownloadConnection,
@@ -95,6 +96,7 @@ class ConnectionPool:
         self.connections: list[DownloadConnection] = []
         self.multipath = MultipathController(tuning, now, size)
         self.turns = TurnTaking(now)
+        self._bench = Bench(self.multipath.size, self.connections, self.drop_connection)
         self.seeds = False  # Whether the downloader will seed the pieces that this pool fetches.
         # If set, only peers are used whose key and voucher it accepts. Their greetings have no manifest.
         self.check_voucher: VoucherCheck | None = None
@@ -126,7 +128,11 @@ class ConnectionPool:
 
     @property
     def peers(self) -> list[PeerState]:
-        return [peer for peer in self.dialler.queue.peers.values() if peer.connections]
+        return [
+            peer
+            for peer in self.dialler.queue.peers.values()
+            if any(not c.is_benched for c in peer.connections)
+        ]
 
     def ignore_own_key(self, key: bytes) -> None:
         """Stops the pool from connecting to this node's own seeder, whose descriptor lookups also return."""
@@ -184,6 +190,7 @@ class ConnectionPool:
         self.multipath.takes_turns = self.turns.is_overloaded
 
     def adjust_connections(self, chunks_left: int, now: float) -> None:
+        self._bench.review(self.dialler.progress.is_flowing(now), now)
         self._observe(now)
         self._end_trials(now)
         backing_off = self._is_backing_off(now)
@@ -292,7 +299,8 @@ class ConnectionPool:
         useless = [
             connection
             for connection in self.connections
-            if not connection.delivered and now > connection.opened_at + TRIED_IN_VAIN_AFTER_S
+            if not (connection.delivered or connection.is_benched)
+            and now > connection.opened_at + TRIED_IN_VAIN_AFTER_S
         ]
         return surplus + useless[: max(0, excess)]
 
@@ -400,9 +408,15 @@ class ConnectionPool:
         )
         connection.is_on_trial = call.is_trial
         connection.receiver.is_background = lambda: self.multipath.background
-        # A stalled download tries many peers at once, which must not cut each other off.
-        if self.multipath.fixed and len(self.connections) >= self.multipath.size and not call.during_stall:
-            self.drop_connection(min(self.connections, key=lambda c: (c.is_on_probation(now), c.rate)), now)
+        if self.multipath.fixed and len(self.connections) >= self.multipath.size:
+            if (
+                call.during_stall or self._bench
+            ):  # The many peers that a stall brings must not cut each other off.
+                self._bench.add(connection)
+            else:
+                self.drop_connection(
+                    min(self.connections, key=lambda c: (c.is_on_probation(now), c.rate)), now
+                )
         peer.on_connected(connection, has, now)
         self.connections.append(connection)
         self._trace.log_connection_opened(connection, now)

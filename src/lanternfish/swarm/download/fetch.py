@@ -231,7 +231,7 @@ class PieceFetcher:
         is_large = self._manifest is not None and table.parcels_left > SMALL_REMAINDER_PARCELS
         self.pool.take_turns(is_large and not (is_awaited or table.throttle.rate), now)
         for connection in self.pool.connections:
-            if connection.peer.is_queued and connection.outstanding:
+            if (connection.peer.is_queued or connection.is_benched) and connection.outstanding:
                 table.cancel_parcel_requests(connection, FULL_BITSET)
 
     def _on_whole(self, partial_piece: PartialPiece) -> None:

@@ -76,7 +76,7 @@ class RequestScheduler:
                 # A silent connection is not marked idle, because that would stop the download from opening
                 # other connections to its peer.
                 connection.had_work_at = now
-            elif self._table.only in (None, connection.peer):
+            elif self._table.only in (None, connection.peer) and not connection.is_benched:
                 healthy.append(connection)
         if healthy:
             # Connections that have delivered nothing get their requests last, because their rates are only
