@@ -154,7 +154,7 @@ Short downloads and networks of a few dozen relays are therefore unchanged, and 
 The first row is worse than in the older table. We did not trace which change of the weights caused that.
 
 Reused middles would bring back the attack on round trips. A guard can hold only about 1,400 cells, so the reader pads such a connection itself, to 600 ms beyond the guard.
-That costs a long download 220 ms of round trip on average, and more where relays are close together.
+That costs a long download 220 ms of round trip on average, and more where relays are close together. With it, `round_trips` named 1 true guard of 30, as it had with fresh middles.
 
 At first only connections and introductions were limited. A download with no connection then still reached 24 middles in four minutes, where the test allowed six, because its
 introductions follow its lookups' paths. Watches of catalogues are not limited, since a ring relay could follow one watcher by its middles.

@@ -28,6 +28,17 @@ address that only seeds and one that only downloads.
 
 **Cost.** None.
 
-**Failed attempts.** None was built. The measured share is far above the bound, because a user has three guards on a
-side, and prefers fast relays. One guard would divide it by about nine, but a single relay's failure would then stop
-every circuit.
+**Failed attempts.** One seeding guard for readers who seed was built as an experiment. These are shares of 4,000 pairs
+(`python -m tests.attackers.side_channels.both_addresses 4000 3000 1`):
+
+| the seeder | three guards | one |
+|---|---|---|
+| hidden, only seeds | 1.7% | 0.7% |
+| hidden, also downloads | 3.4% | 2.3% |
+| public | 3.9% | 1.5% |
+
+It costs little (`python -m lab.experiments.one_seeding_guard lab/budget/full.json --scale 1 --seeds 1 2 3`): median times rose by 2%, 9% and 2%, and relayed bytes by 5%, 8% and 1%.
+
+It was not kept, because it marks the people who have most to hide. A peer with one relay [sees a seeder's lanes in seconds](../../docs/threat-model.md#finding-a-guard-through-side-channels), and
+the one with three would be the original, among any number of readers. A reader could go back to three once it has the whole collection, and so bear no mark. But the same relays then learn its
+address, only later. Giving originals one guard too would put an archive's whole upload through one lane. We reasoned about those, and did not run them.

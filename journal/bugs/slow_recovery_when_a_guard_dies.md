@@ -29,3 +29,6 @@ as any downloader can.
 
 **Failed attempts.** Four spare circuits in place of two made 6 seeds of 240 miss, where 1 had. Suspecting connections
 after a shorter silence changed nothing. Avoiding stalled lanes did not cure seed 14 by itself.
+
+A later idea was to keep two connections that share no relay of the reader's choice. At 8cb468c8, every one of the 120 scenes already had such a pair when its guard died, so the
+rule would never have acted. None of those 120 missed its limit there. Some seeds still miss after a seeder's pause, such as 33, 42 and 44.

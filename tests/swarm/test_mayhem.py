@@ -21,6 +21,7 @@ from tests.swarm.hostile_seeders import HostileSeeders, hostile_seeders
 FAULTS_END = 40.0
 MAX_FAULT = 30.0
 TIME_TO_FINISH = 150.0
+MAX_SILENCE_AFTER_FAULTS_S = 15
 
 FIRST, LAST = map(int, os.environ.get("MAYHEM_SEEDS", "0:40").split(":"))
 SEEDS = [pytest.param(seed, marks=[pytest.mark.slow] * (seed >= 3)) for seed in range(FIRST, LAST)]
@@ -97,6 +98,13 @@ class Mayhem:
         user.saved_at = None
 
 
+class LongMayhem(Mayhem):
+    """The downloads outlast the faults."""
+
+    def add_packers(self) -> None:
+        self.original = Original.make("box", [16_000_000])
+
+
 class PackingMayhem(Mayhem):
     """The files shrink by different amounts, and some seeders pack them differently, wrongly or in vain."""
 
@@ -134,6 +142,25 @@ def test_every_download_finishes_and_is_right(seed):
 @pytest.mark.parametrize("seed", SEEDS)
 def test_every_download_finishes_and_is_right_on_links_that_reorder(seed):
     check_downloads(Mayhem(seed, reorder=0.25, max_hold=(0.02, 0.2, 1.0)[seed % 3]))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(FIRST, LAST)[: None if "MAYHEM_SEEDS" in os.environ else 6])
+def test_every_download_is_receiving_soon_after_the_last_fault(seed):
+    mayhem = LongMayhem(seed)
+    sim = mayhem.world.sim
+    sim.run(FAULTS_END)
+    sim.run_until(lambda: not mayhem.hurt, MAX_FAULT + 1, step=0.25)
+
+    def received(reader: User) -> int:
+        return reader.download.fetch.table.received_chunks if reader.download.fetch else 0
+
+    before = {reader: received(reader) for reader in mayhem.readers}
+    sim.run_until(
+        lambda: all(one.saved_at or received(one) > before[one] for one in before),
+        MAX_SILENCE_AFTER_FAULTS_S,
+        step=0.5,
+    )
 
 
 def check_downloads(mayhem: Mayhem) -> None:

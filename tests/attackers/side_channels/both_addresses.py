@@ -2,7 +2,7 @@
 
 Guards are drawn by the production code, among 3,000 relays, for pairs of users.
 
-    python -m tests.attackers.side_channels.both_addresses [PAIRS]
+    python -m tests.attackers.side_channels.both_addresses [PAIRS [RELAYS [SEEDING GUARDS OF A READER]]]
 """
 
 import sys
@@ -21,7 +21,7 @@ PUBLIC_CONTACTS = 7  # three introduction points and four ring relays, for one c
 CONNECTIONS = 10
 
 
-def shares(pairs: int, relays: int = 3000) -> dict[str, float]:
+def shares(pairs: int, relays: int = 3000, readers_guards: int = 3) -> dict[str, float]:
     listed = Net(Setting(1, relays, 0)).listed
     client = SimpleNamespace(
         current=listed,
@@ -35,7 +35,13 @@ def shares(pairs: int, relays: int = 3000) -> dict[str, float]:
         return PathSelector(Host(random, 1.8e9), client, side)
 
     for _ in range(pairs):
-        ours, theirs = ({side: set(paths(side).refresh_guards(0)) for side in Side} for _ in range(2))
+        ours, theirs = (
+            {
+                side: set(paths(side).refresh_guards(0)[: count if side is Side.SEED else None])
+                for side in Side
+            }
+            for count in (readers_guards, None)
+        )
         seeder = paths(Side.SEED)
         contacts = {seeder.pick_relay(0, side=Side.SEED) for _ in range(PUBLIC_CONTACTS)}
         points = {seeder.pick_relay(0, side=Side.SEED) for _ in range(CONNECTIONS)}
@@ -48,5 +54,5 @@ def shares(pairs: int, relays: int = 3000) -> dict[str, float]:
 
 
 if __name__ == "__main__":
-    for case, share in shares(int(sys.argv[1]) if sys.argv[1:] else 10_000).items():
+    for case, share in shares(*map(int, sys.argv[1:] or [10_000])).items():
         print(f"{share:6.2%}  {case}")
