@@ -118,6 +118,18 @@ def test_a_download_without_connections_tries_a_failed_peer_again_within_two_sec
     assert peer.is_available(True, now + 2) and not peer.is_available(False, now + 2)
 
 
+def test_a_stranded_download_always_has_an_invitation_out_to_a_seeder_that_has_served():
+    served, stranger = PeerState(Mock(), served_before=True), PeerState(Mock())
+    for peer in served, stranger:
+        peer.on_invited(100)
+        peer.on_invitation_timeout(110)
+    assert served.is_available(True, 110) and not served.is_available(False, 110)
+    assert not stranger.is_available(True, 110)
+    served.on_invited(200)
+    served.on_invitation_timeout(200.5)  # Its introduction points have refused at once.
+    assert not served.is_available(True, 201) and served.is_available(True, 202)
+
+
 def held_by_slow_seeders(seed: int, hostile, keys: int) -> tuple[World, Original, User]:
     world, atlas = World(seed, LOSSY), Original.make("atlas", [12_000_000])
     for _ in range(2):

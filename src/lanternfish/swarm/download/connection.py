@@ -163,6 +163,11 @@ class PeerState:
         `stranded` means that the download has no connections at all.
         """
         forgiven = max(0, self._backoff - MAX_BACKOFF_WITHOUT_CONNECTIONS_S) if stranded else 0
+        if stranded and self.served_before and self.failures:
+            # It may return at any moment, and the wait for its answer has been pause enough.
+            forgiven = max(
+                forgiven, self.backoff_until - self.waiting_since - MAX_BACKOFF_WITHOUT_CONNECTIONS_S
+            )
         if self.banned or now < self.backoff_until - forgiven:
             return False
         if self.failures and self.invitations > self.late_invitations:
