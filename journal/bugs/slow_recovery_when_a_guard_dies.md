@@ -31,4 +31,9 @@ as any downloader can.
 after a shorter silence changed nothing. Avoiding stalled lanes did not cure seed 14 by itself.
 
 A later idea was to keep two connections that share no relay of the reader's choice. At 8cb468c8, every one of the 120 scenes already had such a pair when its guard died, so the
-rule would never have acted. None of those 120 missed its limit there. Some seeds still miss after a seeder's pause, such as 33, 42 and 44.
+rule would never have acted. None of those 120 missed its limit there.
+
+Seeds 33, 42, 44 and 75 still missed after a seeder's pause. In the three that we traced, it had returned just as an invitation timed out, and the reader then left it alone for two
+seconds. A download without connections now counts that pause from the sending of the invitation, if the seeder has served it. That costs up to a fifth more invitations to a seeder
+that has gone. With it, no seed of 120 missed after a pause or a cut, and seed 79 alone with two choked guards. That one keeps `test_every_download_is_soon_back_at_speed` an expected
+failure, and was not traced.
