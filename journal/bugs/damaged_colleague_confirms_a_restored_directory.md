@@ -13,7 +13,7 @@ The same happened with two backups, with three empty colleagues in a network of 
 relays two retry intervals to answer, and then waits until a relay or all its colleagues have nothing newer. If its list has no reachable relay and it knows of none,
 it waits for a relay to knock or for all its colleagues. A majority is enough only for a directory that has just founded the network. Listed relays that have all fallen silent are still asked, and waited for.
 
-**Open.** If every node that answers is as old or is empty, and enough relays or all the colleagues are among them, the old list is served until an up-to-date
+**Open.** If every node that answers is as old or is empty, and three relays or all the colleagues are among them, the old list is served until an up-to-date
 node is back. No complete fix is possible. Compare a network that stopped when the backup was made, and whose other nodes have gone for good. The
 directory has the same disk there and gets the same answers, and its list is the newest. Unless it serves that list, no newcomer and no
 new relay can ever join. A longer wait would only change the length of outage that shows the bug.
@@ -38,16 +38,21 @@ The third still accepted a majority for a list without relays, so two backups fr
 
 An archive often runs a directory and a relay on one machine, so one backup restores both.
 
-**Fix.** The relays' word counts only once a majority of the listed ones have answered, or eight. It takes at least three, or all if fewer are listed, since
-fewer cannot make a circuit. New relays count too, so a network whose relays have all gone can still grow again.
+**Fix.** The relays' word counts only once three have answered, or all if fewer are listed. Fewer cannot make a circuit, so
+the wait takes nothing from a newcomer. New relays count too, so a network whose relays have all gone can still grow again.
 
 **Test.** `test_a_restored_authority_does_not_serve_on_the_word_of_a_restored_relay`, and
-`test_a_restored_majority_waits_for_a_relay_that_was_not_restored_with_it`, whose case with four restored relays of six is the
+`test_a_restored_majority_waits_for_a_relay_that_was_not_restored_with_it`, whose case with three restored relays is the
 strict expected failure.
 
-**Cost.** While a colleague is down and fewer relays run than that, a restarted directory neither serves nor votes.
+**Cost.** While a colleague is down and fewer than three relays run, a restarted directory neither serves nor votes.
 
 **Failed attempts.** Asking that three relays *confirm* the list let three liars of four stop every list
 (`test_a_liar_who_always_claims_a_newer_list_delays_a_restarted_authority_only_briefly`). A claim that is never made good now
 counts as an answer. Stamps like a home's were not built: they miss a machine's snapshot, an empty relay would still vouch,
 and a network that was wholly restored would wait for an operator.
+
+Waiting for a majority of the listed relays, or eight, passed the case of three restored relays of six, and failed that of four. An independent
+tester then showed its price: with one directory gone, and another restarting while four of eight relays left, no list was ever signed again, and
+the missing directory could not be replaced. That takes only ordinary faults, so it was undone
+(`test_two_authorities_go_on_signing_if_one_restarts_while_half_of_the_relays_leave`).

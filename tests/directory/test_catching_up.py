@@ -318,7 +318,7 @@ def test_a_restored_authority_does_not_serve_on_the_word_of_a_restored_relay():
 
 
 @pytest.mark.parametrize(
-    "relays", [2, 3, pytest.param(4, marks=open_bug("damaged_colleague_confirms_a_restored_directory"))]
+    "relays", [2, pytest.param(3, marks=open_bug("damaged_colleague_confirms_a_restored_directory"))]
 )
 def test_a_restored_majority_waits_for_a_relay_that_was_not_restored_with_it(relays):
     federation = Federation(relays=6).settled()
@@ -437,3 +437,11 @@ def test_a_network_that_a_bare_majority_has_founded_takes_its_first_relays(is_re
     for _ in range(4):
         federation.relay()
     federation.settled()
+
+
+def test_two_authorities_go_on_signing_if_one_restarts_while_half_of_the_relays_leave():
+    federation = Federation(relays=8).settled()
+    for machine in federation.c, *federation.relays[4:]:
+        machine.kill()
+    federation.a.restart()
+    federation.sim.run_until(lambda: len(directory_client(federation.b).current.relays) == 4, 90)

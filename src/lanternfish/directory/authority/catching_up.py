@@ -162,13 +162,7 @@ class CatchUp:
         if now < self._relays_asked_since + RELAY_ANSWER_WAIT_RETRIES * self._periods.retry:
             return False
         # If every listed relay has gone, only the word of all the authorities can replace theirs.
-        listed = self._directory_client.current
-        majority = min(len(listed.relays) // 2 + 1 if listed else 0, RELAYS_ASKED_TO_CATCH_UP)
-        is_vouched_for = self.is_vouched_for_by_relays(now) and self._relay_answers(now) >= majority
-        return is_vouched_for or self._all_confirm(now)
-
-    def _relay_answers(self, now: float) -> int:
-        return sum(now - at <= self._lifetime for at in self._relays_answered_at.values())
+        return self.is_vouched_for_by_relays(now) or self._all_confirm(now)
 
     def is_vouched_for_by_relays(self, now: float) -> bool:
         """Whether enough relays to make a circuit have answered, and none has shown a newer consensus.
@@ -177,8 +171,9 @@ class CatchUp:
         """
         listed = self._directory_client.current
         needed = min(MIN_RELAYS_FOR_PUBLIC_SEEDERS, len(listed.relays) if listed else 0) or 1
+        answers = sum(now - at <= self._lifetime for at in self._relays_answered_at.values())
         is_confirmed = now - self._relay_confirmed_at <= self._lifetime
-        return is_confirmed and self._relay_answers(now) >= needed and not self._is_doubted(now)
+        return is_confirmed and answers >= needed and not self._is_doubted(now)
 
     def _serve_if_caught_up(self, now: float) -> None:
         client = self._directory_client
@@ -220,7 +215,7 @@ class CatchUp:
         if source not in self._colleagues():
             self._relays_answered_at.pop(source[1], None)
             self._relays_answered_at[source[1]] = now
-            evict_oldest_entries(self._relays_answered_at, RELAYS_ASKED_TO_CATCH_UP)
+            evict_oldest_entries(self._relays_answered_at, MIN_RELAYS_FOR_PUBLIC_SEEDERS)
         if part.count:
             self._doubted_digest = self._directory_client.consensus.header.digest
             self._doubted_since = min(self._doubted_since, now)

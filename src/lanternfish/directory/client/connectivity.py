@@ -95,7 +95,7 @@ class Connectivity:
         if self.is_kept_waiting and self.silent_rounds and not self.busy_rounds:
             return (
                 "a directory can be reached, but gives out no list yet: after a restart, it waits until"
-                " enough relays or all the other directories show that it is up to date"
+                " three relays or all the other directories show that it is up to date"
             )
         if self.is_offline or not (self.ever_answered or self.busy_rounds):
             patience = SUSPECT_BLOCK_WITH_IPV6_AFTER_S if self._may_turn_to_ipv6 else SUSPECT_BLOCK_AFTER_S
