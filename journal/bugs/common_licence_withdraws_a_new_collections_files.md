@@ -18,3 +18,5 @@ several excluded ones by a move, is not recognised.
 
 **Failed attempts.** The first rule went by the share of common names, and by any namesake. A second tester showed that it gave
 out an excluded file that had been moved beside copies, and that it still withdrew a listed collection's own files.
+It also read that collection's folder although the request did not name it, and so hung with its disk
+(`test_a_common_licence_makes_no_request_read_a_folder_that_it_does_not_name`).

@@ -9,9 +9,10 @@ command with another setting.
 
 **Fix.** `open` passes it on, and so does a command that finds its daemon again. A daemon tries the latest four.
 
-**Test.** `test_a_daemon_is_told_of_the_proxy_by_open_and_after_a_restart` in `tests/cli/test_without_udp.py`, and the last test
-in `tests/runtime/test_streams.py`.
+**Test.** `test_open_tells_a_daemon_of_the_proxy`, `test_a_waiting_command_tells_a_restarted_daemon_of_its_proxy` and
+`test_a_daemons_own_proxy_does_not_outrank_the_commands`.
 
 **Cost.** None.
 
-**Failed attempts.** None.
+**Failed attempts.** The restart's first test used real processes, where a direct stream could open before the proxy was passed
+on. It failed once under load.

@@ -14,4 +14,6 @@ page or a gateway.
 **Cost.** Their owner must use another home to look for other copies. A path is marked only once it has issued a link with this
 release.
 
-**Failed attempts.** None.
+**Failed attempts.**
+A second tester removed a share of 0.2.0. A removal now marks the path too
+(`test_a_hidden_link_of_an_earlier_release_is_not_looked_up_after_its_removal`).

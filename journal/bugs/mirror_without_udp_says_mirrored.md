@@ -12,4 +12,6 @@
 
 **Cost.** None.
 
-**Failed attempts.** None.
+**Failed attempts.**
+A second tester blocked UDP only after the announcement. `mirrored` now also waits while the node uses TCP
+(`test_nor_does_one_that_has_turned_to_tcp_since_it_announced`).

@@ -18,3 +18,5 @@ independent tester of the page found that. It now returns only if no edition has
 
 That tester also lost a draft by typing in an older tab, and by a publication that failed without a question. The daemon now sends each change to
 the other tabs, and a failure brings the draft back as a question does (`test_a_draft_is_not_lost`).
+A second tester showed that such a draft stayed after the failed request had been tried again with success. It now goes at the next edition, unless it
+has been edited (`test_a_draft_that_has_returned_goes_once_its_request_succeeds_after_all`).

@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Failed attempts.** None.
+**Failed attempts.**
+At first the request then waited in silence, as a second tester showed. It now says why.

@@ -15,3 +15,4 @@ folder's socket alone.
 
 **Failed attempts.** Listening anew in whichever folder is at the path [took over a new
 home](old_daemon_takes_over_a_new_home.md).
+A second tester found that it stopped without a word. It now logs why.

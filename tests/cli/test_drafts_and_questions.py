@@ -5,7 +5,7 @@ import os
 import pytest
 from playwright.sync_api import expect
 
-from tests.cli.browser import Calls, click, page, pick, visit  # noqa: F401
+from tests.cli.browser import Calls, button, click, page, pick, visit  # noqa: F401
 from tests.cli.publishers import signed
 from tests.client.test_reconciling import INVALID_BAG
 from tests.store.rig import put, rot
@@ -162,3 +162,15 @@ def test_a_draft_that_was_published_does_not_return_with_a_later_question(page, 
     expect(page.get_by_text("1 unchanged collection")).to_be_visible()
     page.wait_for_timeout(1000)
     assert page.get_by_label("The catalogue\u2019s title").input_value() == "Corrected"
+
+
+def test_a_draft_that_has_returned_goes_once_its_request_succeeds_after_all(page, archivist):
+    visit(page, archivist)
+    add(page, put(archivist.folder / "harbour-maps", INVALID_BAG))
+    page.get_by_label("The catalogue\u2019s title").fill("Quay")
+    page.locator("#go").click()
+    failed = archivist.transfer(kind="publish", state="failed")
+    expect(button(page, "Discard changes")).to_be_visible()
+    archivist.ask("catalogue", "publish", put(archivist.folder / "tapes", {"a": b"a"}), "--title=Quay")
+    archivist.transfer(id=failed["id"], state="seeding")
+    expect(button(page, "Discard changes")).to_have_count(0)

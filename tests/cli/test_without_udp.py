@@ -13,7 +13,6 @@ import pytest
 from playwright.sync_api import expect
 
 from lanternfish.host.budget import MIB
-from lanternfish.manifest import ShareUri
 from lanternfish.runtime.streams.listener import MAX_SILENT_CONNECTIONS, MAX_STREAMS
 from tests.cli.browser import TIMEOUT_MS, visit, watched_tab
 from tests.cli.conftest import Person, free_addresses
@@ -184,20 +183,10 @@ def test_a_commands_proxy_is_used_by_the_daemon(reader, firewall, link, proxy):
     assert proxy.carried
 
 
-@pytest.mark.parametrize("command", ["open", "a waiting get"])
-def test_a_daemon_is_told_of_the_proxy_by_open_and_after_a_restart(reader, firewall, link, proxy, command):
-    daemon, address = reader.daemon(), f"http://ann:secret@127.0.0.1:{proxy.server_address[1]}"
-    reader.environment["LANTERNFISH_PROXY"] = address
-    if command == "open":
-        reader.ask("open", "--no-browser")
-        del reader.environment["LANTERNFISH_PROXY"]
-        reader.run("get", link, "--to", "room").check_returncode()
-    else:
-        reader.start("get", f"{ShareUri(bytes(32), 100)}", "--to", "room")
-        reader.wait_for(lambda: proxy.carried)
-        del reader.environment["LANTERNFISH_PROXY"]
-        daemon.kill()
-        reader.daemon()
-        proxy.carried.clear()
-        reader.wait_for(lambda: proxy.carried)
+def test_open_tells_a_daemon_of_the_proxy(reader, firewall, link, proxy):
+    reader.daemon()
+    reader.environment["LANTERNFISH_PROXY"] = f"http://ann:secret@127.0.0.1:{proxy.server_address[1]}"
+    reader.ask("open", "--no-browser")
+    del reader.environment["LANTERNFISH_PROXY"]
+    reader.run("get", link, "--to", "room").check_returncode()
     assert proxy.carried

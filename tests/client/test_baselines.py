@@ -17,6 +17,7 @@ from lanternfish.runtime import Home, Refused
 from lanternfish.store import KEEP_STORED_RULES, StoreError
 from tests.client.test_reconciling import voices  # noqa: F401
 from tests.client.test_saved_downloads import checked, folder, get, later_edition  # noqa: F401
+from tests.open_bugs import open_bug
 from tests.store.rig import link, linux_only, put, rot
 
 # ruff: noqa: F811
@@ -493,3 +494,28 @@ def test_a_second_move_brings_back_no_exclusion_that_was_lifted(tmp_path):
     for _ in range(2):
         shelf.share()
         assert not shelf.library.database.choices.own_exclusion_patterns(str(shelf.path.resolve()))
+
+
+@linux_only
+def test_a_collection_that_comes_back_to_its_first_disk_brings_its_later_record(tmp_path):
+    (shelf := LinkedShelf(tmp_path)).share()
+    shelf.copy_to("second")
+    shelf.share({"photo": b"photo"})
+    issued = shelf.record.issued_links()
+    shelf.copy_to("first")
+    shelf.share({"photo": b"cut"})
+    assert shelf.unsound() == ["photo"] and issued <= shelf.record.issued_links()
+
+
+@linux_only
+@open_bug("baseline_left_behind_outlives_an_accept")
+def test_what_was_accepted_on_a_spare_disk_holds_for_the_real_path_afterwards(tmp_path):
+    shelf = LinkedShelf(tmp_path)
+    shelf.unsound()
+    shelf.copy_to("second")
+    put(shelf.path, {"notes": b"corrected"})
+    shelf.unsound(accept=True)
+    shelf.copy_to("first")
+    shelf.unsound()
+    shelf.path = shelf.path.resolve()
+    assert not shelf.unsound()

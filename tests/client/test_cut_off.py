@@ -2,6 +2,7 @@
 
 import pytest
 
+from lanternfish.client.events import WaitingEvent
 from lanternfish.directory import Side
 from tests.daemon.test_reading_room import FILES, publish
 from tests.store.rig import put
@@ -22,6 +23,7 @@ def test_a_repeated_share_waits_until_it_can_be_found_again(world, owner):
     id = owner.call("share", path=path)["id"]
     with pytest.raises(TimeoutError):
         owner.follow(id, timeout=30)
+    assert any(isinstance(one, WaitingEvent) for one in owner.client.transfers[id].latest_events())
     blocked.clear()
     assert owner.follow(id, timeout=300)[-1]["event"] == "sharing"
 
@@ -36,3 +38,11 @@ def test_a_mirror_that_can_only_download_does_not_say_mirrored(world, owner, rea
     assert reader.call("summary", id=id)["waiting"]["stage"] == "announcing"
     blocked.clear()
     assert reader.follow(id, timeout=300)[-1]["event"] == "mirrored"
+
+
+def test_nor_does_one_that_has_turned_to_tcp_since_it_announced(owner, reader, monkeypatch):
+    catalogue, _ = publish(owner)
+    monkeypatch.setattr(type(reader.client.user_node.tcp_fallback), "transport", "tcp")
+    with pytest.raises(TimeoutError):
+        reader.do("mirror", link=catalogue, to=str(reader.folder / "mirror"))
+    assert [*reader.folder.glob("mirror/*/papers")]

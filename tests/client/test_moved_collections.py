@@ -531,3 +531,25 @@ def test_two_common_files_bring_no_exclusion_either(owner, top):
     put(top / "songs", common | {"a.flac": b"a", "b.flac": b"b"})
     publish(owner, top, all_new_files=True)
     assert entries(owner)["songs"].files == 4
+
+
+def test_a_copy_is_recognised_although_an_open_collection_has_its_public_files_too(owner, top):
+    recordings = {"a1.flac": b"first", "a2.flac": b"second"}
+    put(top / "box-1/ana", recordings | {"consent.pdf": b"private"})
+    put(top / "box-2", recordings)
+    publish(owner, top, exclude=[str(top / "box-1/ana/consent.pdf")], all_new_files=True)
+    put(shutil.copytree(top / "box-1/ana", top / "ana"), {"about": b"about"})
+    publish(owner, top, all_new_files=True)
+    assert entries(owner)["ana"].files == 3
+
+
+def test_a_common_licence_makes_no_request_read_a_folder_that_it_does_not_name(owner, top, monkeypatch):
+    put(top, {"box-1/LICENSE": b"free", "box-1/w.flac": b"private"})
+    publish(owner, top, exclude=[str(top / "box-1/*.flac")], all_new_files=True)
+    put(top, {"box-2/LICENSE": b"free"})
+    walked, walk = [], os.walk
+    monkeypatch.setattr(
+        os, "walk", lambda path, *rest, **named: walked.append(str(path)) or walk(path, *rest, **named)
+    )
+    owner.do("publish", paths=[str(top / "box-2")], public=True, all_new_files=True)
+    assert str(top / "box-1") not in walked

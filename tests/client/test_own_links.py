@@ -1,10 +1,12 @@
 """A hidden publisher's home answers for its own links, and keeps away from the downloading side."""
 
 import pytest
+from msgspec.structs import replace
 
 from lanternfish.directory import Side
 from lanternfish.runtime import Refused
 from tests.daemon.test_reading_room import FILES, publish
+from tests.store.rig import put
 
 
 @pytest.mark.parametrize("is_serving", [True, False])
@@ -55,3 +57,13 @@ def test_a_publisher_that_has_unsubscribed_does_not_look_its_own_lasting_link_up
     owner.call("unsubscribe", link=catalogue)
     with pytest.raises(Refused, match="own catalogue is not looked up"):
         owner.call("resolve", link=cited)
+
+
+def test_a_hidden_link_of_an_earlier_release_is_not_looked_up_after_its_removal(owner):
+    shared = owner.do("share", path=str(put(owner.folder / "papers", FILES)))
+    with owner.client.library.database.transaction() as draft:
+        for key, path in [*draft.paths.items()]:
+            draft.paths[key] = replace(path, has_been_anonymous=False)
+    owner.call("remove", id=shared["id"])
+    with pytest.raises(Refused, match="no longer serves it"):
+        owner.stream("list_files", link=shared["link"])

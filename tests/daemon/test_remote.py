@@ -159,3 +159,19 @@ def test_a_change_that_waits_for_a_hung_disk_says_so_once(daemon_that, monkeypat
     monkeypatch.setattr(remote, "LIVENESS_CHECK_INTERVAL_S", 0.001)
     assert daemon_that(answer).send_request(ShareRequest("/scans")) == {"id": "a"}
     assert capsys.readouterr().err.count("/scans has not answered") == 1
+
+
+def test_a_waiting_command_tells_a_restarted_daemon_of_its_proxy(tmp_path, monkeypatch):
+    def stream(path, method, params):
+        steps.append("follow")
+        yield {"event": "waiting", "stage": "seeder", "cause": "none is online", "retry_s": 1}
+        if len(steps) == 1:
+            raise ConnectionResetError
+        yield {"over": True}
+
+    steps = []
+    monkeypatch.setattr(remote, "call_streaming_api_method", stream)
+    monkeypatch.setattr(remote, "RECONNECT_DELAY_S", 0)
+    monkeypatch.setattr(remote.DaemonClient, "pass_on_proxy", lambda _: steps.append("proxy"))
+    list(remote.DaemonClient(Home(tmp_path)).stream_transfer_events("a"))
+    assert steps == ["follow", "follow", "proxy"]

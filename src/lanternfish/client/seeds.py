@@ -26,6 +26,7 @@ from lanternfish.rendezvous.service import Listing
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import SharedPath
 from lanternfish.swarm.upload import Seeding
+from lanternfish.swarm.wait import WaitReason
 
 SEED_RETRY_INTERVAL_S = 30
 # Further seeds on one disk wait to be opened. Otherwise one turn of the event loop could start thousands.
@@ -68,9 +69,9 @@ class Seed:
         return bool(self.seeding and self.seeding.findable)
 
     @property
-    def is_cut_off(self) -> bool:
-        """Whether it was announced, but cannot be found at present."""
-        return bool(self.seeding and self.seeding.findable and not self.seeding.is_findable_now)
+    def outage(self) -> WaitReason | None:
+        """Why a link that has been announced cannot be found at present."""
+        return self.seeding.waiting if self.seeding and self.seeding.findable else None
 
     @property
     def check_queue(self) -> str:

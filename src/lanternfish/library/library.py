@@ -568,7 +568,7 @@ class Library:
                 # An earlier release has recorded what the path gave out only in the links themselves.
                 path = path if path.given_out else with_files_given_out(self.database, path, {})
                 if path.links and not path.links[0].listed:
-                    path = replace(path, removed_document=path.links[0].document)
+                    path = replace(path.noting_anonymous(path.links), removed_document=path.links[0].document)
                 draft.paths[hashed_record_key(root)] = replace(
                     path, links=tuple(one for one in path.links if one.listed), agreed=None
                 )

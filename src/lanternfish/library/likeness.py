@@ -93,10 +93,10 @@ def has_any_of(hashes: HashesByPath, folder: Folder) -> bool:
 
 def find_copied_parts(
     collections: Mapping[str, HashesByPath], sought: Iterable[str], folders: Mapping[str, Folder]
-) -> Iterator[tuple[str, str]]:
-    """Yields each path with each `sought` collection from which it has a file that only a few of those have.
+) -> Iterator[tuple[str, str, bool]]:
+    """Yields each path with each `sought` collection from which it has a file that only a few others have.
 
-    Earlier copies are among the sought ones, since they have got the same exclusions.
+    It also says whether all of those are among the sought ones, as earlier copies are.
     """
     holders, sought = defaultdict[bytes, set[str]](set), {*sought}
     for key, hashes in collections.items():
@@ -106,26 +106,27 @@ def find_copied_parts(
         (*_stamp(name, file)[:2], key): file
         for key in sought
         for name, file in collections[key].items()
-        if file.size and len(having := holders[file.piece_hashes]) <= MAX_COPIES and having <= sought
+        if file.size and len(holders[file.piece_hashes]) <= MAX_COPIES
     }
     keys = defaultdict[tuple[str, int], list[str]](list)
     for name, size, key in own:
         keys[name, size].append(key)
     for path, (root, files, _) in folders.items():
-        tried, found = Counter[str](), set[str]()
+        tried, found = Counter[str](), dict[str, bool]()
         for parts, stat in files.items():
             trait = _stamp("/".join(parts), stat)[:2]
             if likely := [
-                key for key in keys.get(trait, ()) if key not in found and tried[key] < MAX_FILES_SOUGHT
+                key for key in keys.get(trait, ()) if not found.get(key) and tried[key] < MAX_FILES_SOUGHT
             ]:
                 tried.update(likely)
                 content = read_content(join_manifest_path(Path(root), *parts), stat)
-                found.update(key for key in likely if content == content_of_hashed(own[*trait, key]))
-        yield from ((path, key) for key in sorted(found))
+                alike = (key for key in likely if content == content_of_hashed(own[*trait, key]))
+                found |= {key: holders[own[*trait, key].piece_hashes] <= sought for key in alike}
+        yield from ((path, key, found[key]) for key in sorted(found))
 
 
 def files_brought_from(
-    origin: str,
+    origin: str | None,
     hashes: HashesByPath,
     rules: FileSelectionRules,
     files: Mapping[PathComponents, FileStat],
@@ -134,9 +135,9 @@ def files_brought_from(
     """Returns those of a folder's `files` that another collection's `rules` exclude, and that may be from it.
 
     That collection had `hashes`, and the folder had its `own`. Returns None if the two merely have one file,
-    such as a licence, in common.
+    such as a licence, in common. Its `origin` is None unless the request reads it, since a disk may hang.
     """
-    private = _excluded_files_if_intact(origin, hashes, rules)
+    private = excluded_files_if_intact(origin, hashes, rules) if origin else set()
     matching = {"/".join(parts): stat for parts, stat in files.items() if rules.excludes(parts)}
     copies = {name for name, stat in matching.items() if not private or _stamp(name, stat)[:2] in private}
     published = {_stamp(name, file)[:2] for name, file in hashes.items()}
@@ -150,7 +151,7 @@ def files_brought_from(
     ]
 
 
-def _excluded_files_if_intact(
+def excluded_files_if_intact(
     root: str, hashes: HashesByPath, rules: FileSelectionRules
 ) -> set[tuple[str, int]]:
     """Returns their names and sizes, or none if anything may have been moved away from the collection."""

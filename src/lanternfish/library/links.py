@@ -370,8 +370,7 @@ def issue_share_link(library: Library, draft: LibrarySnapshot, id: str, reading:
         terms = terms_of_scan(path, reading.rules, request.public)
         last = LastScan(reading.state, terms, reading.lasting_remarks) if reading.state else None
     path = replace(path.with_pending_rules_of(id), agreed=None, removed_document=None, last_scan=last)
-    is_anonymous = path.has_been_anonymous or any(not (one.public or one.download) for one in (new, *earlier))
-    path = replace(path, has_been_anonymous=is_anonymous)
+    path = path.noting_anonymous((new, *earlier))
     draft.paths[hashed_record_key(reading.root)] = path
     return new.link
 

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from lanternfish.archive.downloads import names_of
 from lanternfish.library.choices import LibrarySnapshot
+from lanternfish.library.contents import split_ids
 from lanternfish.library.database import Database
 from lanternfish.library.exclusion_rules import combine_rules_strictly
 from lanternfish.library.path_table import parents
@@ -82,6 +83,11 @@ def follow_moves(draft: LibrarySnapshot, moves: Collection[Move]) -> None:
             rules = dataclasses.replace(rules, hidden=None, exclude=patterns)
         brought = SharedPathRecord() if is_stranger else replace(path, waived=(), aliases=())
         here = draft.paths.get(hashed_record_key(place), replace(brought, rules=rules))
+        if not is_stranger and old in _later_places_of(
+            before, here
+        ):  # It is back, and that record is outdated.
+            withdrawn = b"".join(sorted({*split_ids(here.withdrawn), *split_ids(brought.withdrawn)}))
+            here = replace(brought, rules=here.rules, withdrawn=withdrawn, aliases=here.aliases)
         draft.paths[hashed_record_key(place)] = replace(
             here,
             root=place,

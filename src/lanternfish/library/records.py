@@ -221,6 +221,10 @@ class SharedPathRecord(StoredRecord, frozen=True):
     aliases: tuple[str, ...] = ()  # The paths through symbolic links that led here when they were last named.
     has_been_anonymous: bool = False  # Whether any of the `past_links` may identify a hidden publisher.
 
+    def noting_anonymous(self, links: tuple[IssuedLink, ...]) -> "SharedPathRecord":
+        is_anonymous = any(not (one.public or one.download) for one in links)
+        return replace(self, has_been_anonymous=self.has_been_anonymous or is_anonymous)
+
     def has_aliases(self) -> bool:
         return bool(self.aliases)
 

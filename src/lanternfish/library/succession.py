@@ -22,6 +22,7 @@ from lanternfish.library.database import Database
 from lanternfish.library.likeness import (
     Folder,
     Likeness,
+    excluded_files_if_intact,
     files_brought_from,
     find_copied_parts,
     find_likenesses,
@@ -281,7 +282,14 @@ class _Matcher:
             link for link, one in by_link.items() if any(patterns_leaving(self._choices, one.root, ""))
         ]:
             files = {link: self._files_of(one) for link, one in by_link.items()}
-            yield from ((path, by_link[link]) for path, link in find_copied_parts(files, restricted, new))
+            for path, link, is_distinct in find_copied_parts(files, restricted, new):
+                if is_distinct or self._has_an_excluded_file_of(by_link[link], new[path]):
+                    yield path, by_link[link]
+
+    def _has_an_excluded_file_of(self, one: PublishedCollection, folder: Folder) -> bool:
+        rules = FileSelectionRules(exclude=tuple(patterns_leaving(self._choices, one.root, "")))
+        private = excluded_files_if_intact(one.root, {}, rules) if one.root in self._paths else set()
+        return any((parts[-1], stat.size) in private for parts, stat in folder.files.items() if parts)
 
     def _require_a_common_file(self, one: PublishedCollection, path: str) -> None:
         if (files := self._files_of(one)) and not has_any_of(files, self._folders[path]):
@@ -311,6 +319,7 @@ def rules_that_follow(
         )
 
     added, occupied = {}, {one.root for one in succession.listed}
+    named = {folder.root for folder in folders.values()}
     for path, (root, files, _) in folders.items():
         before = succession.predecessors.get(path)
         has_moved = before and before.root not in ("", root) and before.path != path
@@ -323,7 +332,8 @@ def rules_that_follow(
             if leaving and origin is not before:
                 rules = FileSelectionRules(exclude=tuple(leaving))
                 own = files_of(before) if before else {}
-                brought = files_brought_from(origin.root, files_of(origin), rules, files, own)
+                place = origin.root if origin.root in named else None
+                brought = files_brought_from(place, files_of(origin), rules, files, own)
                 if before or brought is None:  # Only the files that have just arrived are concerned.
                     leaving = {ROOT_ANCHORED_PATTERN_PREFIX + glob.escape(name) for name in brought or ()}
             patterns |= leaving

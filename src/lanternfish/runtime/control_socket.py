@@ -6,6 +6,7 @@ sockets are in the home's `run` folder, and file permissions are the only access
 
 import contextlib
 import json
+import logging
 import os
 import sys
 import threading
@@ -23,6 +24,8 @@ from lanternfish.runtime.errors import (
 )
 from lanternfish.runtime.home import Home
 from lanternfish.system.sockets import ControlChannel, ControlChannelListener, connect_control_channel
+
+log = logging.getLogger(__name__)
 
 # A function that takes an API method's name and parameters, and returns the result or raises Refused.
 RequestHandler = Callable[[str, dict[str, Any]], Any]
@@ -114,6 +117,7 @@ class ControlServer:
             time.sleep(SOCKET_CHECK_INTERVAL_S)
             with contextlib.suppress(OSError):
                 if is_deleted() and not self._closed:
+                    log.warning("Stopping, since %s has been deleted. Start it again.", self._path.parent)
                     self._answer("stop", {})
                     return
                 is_own = self._is_in_own_folder()

@@ -265,7 +265,8 @@ class CatalogueMirror:
             return len(self.saved) == len(self._wanted) and self.knows_what_it_wants
 
         def stands_in() -> bool:
-            return is_complete() and self.is_current and self._subscriber.is_announced
+            has_udp = self._user.tcp_fallback.transport != "tcp"
+            return is_complete() and self.is_current and self._subscriber.is_announced and has_udp
 
         def may_report() -> bool:
             return is_replaced() or stands_in()

@@ -190,7 +190,7 @@ class SeedingTask(TransferTask):
 
     async def _report_each_change(self) -> None:
         findable: set[str] = set()
-        reported_notice = reported_error = None
+        reported_notice = reported_error = reported_outage = None
         while True:
             if (notice := self._notice()) != reported_notice and notice:
                 self.emit_event(TransferChangedNotice(self.link or "", notice))
@@ -199,7 +199,12 @@ class SeedingTask(TransferTask):
             reported_notice, reported_error = notice, error
             in_doubt = self._paths_in_doubt()
             # A request that finds its seeds running must not succeed on the word of an earlier one.
-            cut_off = [] if self._outcome else [one for one in self._seeds() if one.is_cut_off]
+            cut_off = (
+                None if self._outcome else next(filter(None, (one.outage for one in self._seeds())), None)
+            )
+            if cut_off and cut_off != reported_outage:
+                self.emit_event(WaitingEvent(cut_off.stage, cut_off.cause, None, self.link))
+            reported_outage = cut_off
             for seed in (one for one in self._seeds() if one.offer.root not in in_doubt and not cut_off):
                 if seed.shared_path and seed.is_announced and seed.offer.link not in findable:
                     findable.add(seed.offer.link)

@@ -299,7 +299,7 @@ class Seeding:
         return {
             "name": self.manifest.name,
             "total_bytes": self.manifest.total_bytes,
-            "findable": self.is_findable_now,
+            "findable": self.findable and not self._waiting,
             "waiting": asdict(self._waiting) if self._waiting else None,
             "downloaders": len({connection.token for connection in self._connections}),
             "channels": len(self._connections),
@@ -328,8 +328,9 @@ class Seeding:
         return self._piece_reader.held == self._piece_reader.everything
 
     @property
-    def is_findable_now(self) -> bool:
-        return self.findable and not self._waiting
+    def waiting(self) -> WaitReason | None:
+        """Why readers cannot find the collection at present, if that is known."""
+        return self._waiting
 
     def _report(self, event: str, **fields: object) -> None:
         if self.is_reported:

@@ -96,18 +96,25 @@ function useDraft(publication) {
   const [, redraw] = useState();
   useLayoutEffect(() => ((showDraft = redraw), () => (showDraft = null)), []);
   function update(edit) {
-    adoptDraft({ ...drafted, ...edit(drafted) });
+    adoptDraft({ ...drafted, returned: null, ...edit(drafted) });
     send({ draft: drafted });
   }
   const hasStopped = (one, sent) => (one?.question ? one.question.code !== sent.answered : one?.state === "failed");
+  const editionNumber = async () => ((await call("key"))?.has_edition ? (await call("preview_edition", { keep: true })).kept_from[0] : 0);
+  // A request that has failed is tried again. If that succeeds, the draft that `returned` untouched has been published.
+  useLayoutEffect(() => {
+    const { returned } = drafted;
+    const clear = (number) => number !== returned.follows && returned === drafted.returned && update(() => ({ draft: {}, heading: {} }));
+    if (returned && publication?.state !== "failed" && !publication?.question) editionNumber().then(clear, () => {});
+  }, [publication?.state, drafted.returned]);
   async function restore() {
     // What is shown may be from before the draft was sent.
     const { sent } = drafted;
     if (!hasStopped((await call("list", { kind: "publish" })).transfers[0], sent)) return;
-    const number = (await call("key"))?.has_edition ? (await call("preview_edition", { keep: true })).kept_from[0] : 0;
+    const number = await editionNumber();
     if (sent !== drafted.sent) return;
     update(({ draft, heading }) =>
-      sent.follows === number ? { draft: { ...sent.draft, ...draft }, heading: { ...sent.heading, ...heading }, sent: null } : { sent: null });
+      sent.follows === number ? { draft: { ...sent.draft, ...draft }, heading: { ...sent.heading, ...heading }, sent: null, returned: sent } : { sent: null });
   }
   useLayoutEffect(() => {
     if (drafted.sent && hasStopped(publication, drafted.sent)) restore().catch(() => {}); // The edition's own preview shows any error.
