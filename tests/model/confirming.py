@@ -46,6 +46,7 @@ class Records:
     allowed: set[File] = field(default_factory=set)  # These were confirmed, or needed no confirmation.
     given_out: set[tuple[Path, File]] = field(default_factory=set)  # With the folder that was shared.
     previous: dict[tuple[str, Path], set[File]] = field(default_factory=dict)  # By method and folder.
+    linked: dict[Path, set[File]] = field(default_factory=dict)  # All that each folder's links have had.
     withdrawn: set[Content] = field(default_factory=set)
     edition: bytes = b""
 
@@ -183,6 +184,9 @@ class Confirming(Scene):
         }
         allowed = confirmed if is_behind else confirmed | previous if known.has_excluded else everything
         known.allowed |= allowed
+        # Earlier links follow a symbolic link, with what they have already given out under it.
+        for folder, root in zip(folders, roots, strict=True):
+            known.allowed |= {(root / path, content) for path, content in known.linked.get(folder, ())}
         known.withdrawn -= {content for path, content in everything if str(path) in listed}
         if pattern:
             self._exclude(roots[0], pattern, everything)
@@ -237,6 +241,7 @@ class Confirming(Scene):
                 require((root / path, content) in allowed, f"a file is leaked unconfirmed: {root / path}")
                 known.given_out.add((root, (root / path, content)))
             known.previous |= {(kind, place): files for kind in {method, "share"} for place in (folder, root)}
+            known.linked.setdefault(folder, set()).update(files)
             tally["confirmed links checked"] += 1
 
     def _id_of(self, method: str, folder: Path) -> str:
