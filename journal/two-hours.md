@@ -14,5 +14,6 @@ archive published 65 editions. A reader fetched 10 GB, and all its 100 files wer
 | six relays that were never killed | 46 to 53 | 6 | 10 |
 
 **The run failed,** because 4 of the visitor's 1,342 responses were cut short. That was not traced. Our guess is that a new edition ended the
-link during each, since a gateway serves only what is listed. The daemon's memory was still rising, ever more slowly, while its collection grew
+link during each, since a gateway serves only what is listed. The visitor now tells
+that case from any other: the bytes so far must be right, the link must have ended, and the new edition must give the whole file. The daemon's memory was still rising, ever more slowly, while its collection grew
 from 1 to 66 MB. The reader's rose by 10 MiB in the half hour in which it finished.

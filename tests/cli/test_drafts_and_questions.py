@@ -49,6 +49,8 @@ def test_a_draft_is_not_lost(page, archivist, how):
     click(page, "Publish")
     expect(page.locator("#go")).to_be_visible()
     expect(page.locator("#altered")).to_contain_text("harbour-maps")
+    page.wait_for_timeout(2000)
+    assert page.locator("#altered").filter(has_text="harbour-maps").count()
 
 
 def test_a_preview_that_a_colleague_has_overtaken_is_not_published(page, archivist):

@@ -102,4 +102,4 @@ def test_a_daemon_whose_home_is_deleted_and_restored_can_be_stopped(reader):
     shutil.rmtree(reader.home / "run")
     (reader.home / "run").mkdir(0o700)
     reader.run("stop")
-    assert daemon.process.wait(TIMEOUT) == 0
+    assert daemon.process.wait(3) == 0

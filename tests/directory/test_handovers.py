@@ -29,6 +29,7 @@ from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.wire import Malformed, Reader
 from tests.directory.test_attackers import serve
+from tests.open_bugs import open_bug
 
 RELAYS = [fake_relay(number) for number in range(3)]
 
@@ -527,3 +528,11 @@ def test_a_handover_from_before_an_upgrade_outlasts_the_disk_of_the_last_founder
     federation.periods(5)
     user = federation.user()
     sim.run_until(lambda: directory_client(user).current, 30)
+
+
+@open_bug("one_failure_after_a_handover_stops_all_lists")
+def test_a_withheld_signature_stops_no_lists_although_the_new_file_does_not_name_the_earlier_set():
+    federation = production_federation(relays=4)
+    federation.start("c", replace_c(federation))
+    publish_without_own_signature(federation.b)
+    assert longest_wait_for_a_list(federation, 2 * HOUR) < 32 * MINUTE

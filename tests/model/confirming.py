@@ -221,6 +221,8 @@ class Confirming(Scene):
         kept = {content for path, content in requested if not self._is_excluded(path, known.exclusions)}
         hit = {entry for entry in known.given_out if self._is_excluded(entry[1][0], {(root, pattern)})}
         known.given_out -= hit
+        for files in known.linked.values():
+            files -= {(path.relative_to(folder), content) for folder, (path, content) in hit}
         # The daemon also spares content whose other copy has been edited since, without a change of size.
         kept |= {
             content for folder, (path, content) in known.given_out if any(path == one for one, _ in requested)

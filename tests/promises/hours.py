@@ -117,17 +117,21 @@ class Hours:
     def read_at_the_gateway(self) -> None:
         listed = self.listed(self.scans)
         index = self.random.randrange(listed["files"])
+        original = (self.scans / f"{index:05}.tif").read_bytes()
         while True:
             try:
                 scan = self.visit(f"content/{listed['link']}/{index}")
                 break
-            except (IncompleteRead, HTTPError):
+            except (IncompleteRead, HTTPError) as error:
+                assert (
+                    error.code == 404 if isinstance(error, HTTPError) else original.startswith(error.partial)
+                )
                 # A gateway must stop serving a link that is no longer listed. Nothing else excuses a failure.
                 ended, listed = listed["link"], self.listed(self.scans)
                 if listed["link"] == ended:
                     raise
                 self.done["read again from a new edition"] += 1
-        assert scan == (self.scans / f"{index:05}.tif").read_bytes()
+        assert scan == original
 
     def fetch_an_edition(self) -> None:
         listed, regular, folder = self.listed(self.scans), self.home("regular"), self.root / "small"

@@ -118,7 +118,7 @@ class ReadingRoom:
             cited, link = await self._host.await_blocking_job("visitors' citations", find)
             if str(uri) not in self.offered_catalogues():
                 raise NotOffered
-        await self.require_offered(link)
+        await self.require_offered(link, self.player.manifest_if_known(link))
         return {"link": link, "path": cited.path, "start": cited.start}
 
     async def fetch_manifest(self, link: str) -> Manifest:

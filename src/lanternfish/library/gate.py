@@ -74,7 +74,16 @@ class Gate:
             return f"it would seed {shown(name)}, which you excluded"
         if item.link in self._copied_links or hashed_record_key(item.link) in self._choices.withdrawn_links:
             return "it would seed a file which you excluded"
+        if audience == "visitors" and not item.manifest and self._has_ended_by_withdrawal(item.link):
+            return "you have withdrawn a file of it"
         return None
+
+    def _has_ended_by_withdrawal(self, link: str) -> bool:
+        """The list of files of a hidden link that has ended is never looked up, and so cannot be searched."""
+        roots = self._roots_by_past_link.get(hashed_record_key(link), ())
+        paths = [*filter(None, (self._choices.paths.get(hashed_record_key(root)) for root in roots))]
+        is_served = any(link in path.issued_links() for path in paths)
+        return not is_served and any(path.has_been_anonymous and path.withdrawn for path in paths)
 
     def may_quote(self, item: CopiedCollection) -> bool:
         """Whether visitors may see what a catalogue has taken from a collection's files, such as a cover."""
