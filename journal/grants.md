@@ -25,7 +25,7 @@ These are the scenes of `tests/promises/test_provoked_crowds.py`, in the simulat
 A tight downlink keeps 12% free, or up to a third at 5 Mbit/s, where the limit that it replaces kept 40%. The cost budget holds unchanged.
 A download's first CREATE cells to a guard are 40 ms apart, and a link starts at a tenth of its relay's rate.
 
-## Three faults that the slow tests and a tester found
+## Faults that the slow tests and a tester found
 
 **Spaced CREATE cells slowed the search through 250 false seeders,** in "siege, reserved slots" of `tests/attackers/test_rendezvous_floods.py`.
 The search builds 60 circuits a second in bursts, and each took 0.95 s instead of 0.7.
@@ -43,6 +43,12 @@ granted 1.5 times the uplink together, and the polls used that up while the upli
 
 **A link that never got a grant [stayed at its starting rate](bugs/upgraded_seeder_crawls_beside_old_relays.md).** It may now send twice its recent average.
 That cannot replace the rule by which 256 cells earn a grant: without it, 15 MB on gigabit lines took 3.9 s, where a test allows 3.5.
+
+**Grants took 1% of a full uplink,** because each change of 5% cost a cell. That lengthened a crowd's gaps from 246 to 250 ms, and their test held on
+7 seeds of 12, where it needs 9. A change is now sent only if it exceeds the part of the grant that goes unused: 247 ms, and 10 of 12.
+
+**A crowd's circuits time out together,** and their DESTROY cells filled the downlink. They now use the link's pace, which took the worst of seven seeds
+from 54 ms to 35.
 
 ## Neighbours that ignore grants
 
@@ -139,5 +145,5 @@ tight state a minute after the last queue let the crowd fill the line again, and
 
 ## What remains
 
-- [The first seconds of a crowd](bugs/first_seconds_of_a_crowd_fill_a_slow_line.md) on a slow symmetric line.
+- [The first seconds of a crowd](bugs/first_seconds_of_a_crowd_fill_a_slow_line.md) on a symmetric line.
 - A downlink that is slower than `--upload`, or that the household is using, is not followed below the uplink's rate.

@@ -7,7 +7,7 @@ import pytest
 
 from lab import MBIT
 from lab.rigs.link import LinkTestbed, arrivals, cells_per_second, delays, neighbours
-from lanternfish.link import grants
+from lanternfish.link import CellKind, grants
 
 LOSSY = {"rtt": (0.08, 0.3), "loss": 0.03, "jitter": 0.005}
 
@@ -108,6 +108,37 @@ def test_a_user_reaches_its_full_rate_although_no_grant_comes(monkeypatch):
     assert mbit_received(rig, relay, [end], 1) < 1.1
     rig.run(11)
     assert mbit_received(rig, relay, [end], 2) > 9
+
+
+def test_a_downloader_spaces_the_cells_that_close_its_circuits():
+    rig = LinkTestbed()
+    user, relay = rig.user(up=100 * MBIT), rig.relay(10)
+    link = rig.steady(user, relay, 0.1).link
+    link.grant.start_slowly(10 * MBIT)
+    link.grant.create_spacing = 0.04
+    rig.run(2)
+    uplink = user.node.links.uplink
+    for circuit_id in range(100, 120):
+        link.create_flow_queue(circuit_id).push(CellKind.DESTROY, b"", rig.now)
+    rig.run(0.1)
+    assert 5 < uplink.queued < 15
+    rig.run(0.2)
+    assert not uplink.queued
+
+
+def test_a_grant_that_limits_nothing_is_seldom_renewed():
+    rig, relay, _ = relay_with_senders(50, busy=False, count=0)
+    other, end = rig.relay(100), rig.steady(rig.user(up=10 * MBIT), relay, 150)
+    relay.node.links.is_relay = {other.address}.__contains__
+    rig.steady(other, relay, 150)
+    rig.run(5)
+    expiries = set()
+    for second in range(20):
+        burst = rig.steady(other, relay, 100) if second % 2 else None
+        expiries.update((rig.run(0.05), end.link.grant.until)[1] for _ in range(20))
+        if burst:
+            burst.timer.cancel()
+    assert 15 < len(expiries) < 25
 
 
 @pytest.mark.parametrize("sender", ["users", "relays"])

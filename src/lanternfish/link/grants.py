@@ -150,7 +150,9 @@ class _Inflow:
         )
 
     def offer(self, rate: float, now: float) -> None:
-        is_due = abs(rate / self.grant - 1) > MIN_GRANT_CHANGE or now > self.granted_at + GRANT_RENEWAL_S
+        unused = min(rate, self.grant) - self.usage  # A smaller change would limit nothing, and cost a cell.
+        has_changed = abs(rate - self.grant) > max(MIN_GRANT_CHANGE * self.grant, unused)
+        is_due = has_changed or now > self.granted_at + GRANT_RENEWAL_S
         if is_due and self.heard >= self.heard_at_grant + CELLS_PER_GRANT:
             self.send(rate, now)
 
