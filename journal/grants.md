@@ -10,20 +10,35 @@ provoked](bugs/one_flood_slows_a_relay_for_minutes.md). Gentler gains had failed
 
 ## Results
 
-These are the scenes of `tests/promises/test_provoked_crowds.py`, in the simulator.
+These are the scenes of `tests/promises/test_provoked_crowds.py`, in the simulator, with the delay added at the 99th percentile.
 
-| scene, with Mbit/s up/down | without grants | with them |
+| scene, with Mbit/s up/down | without grants | with them, on the new seeds 41 to 50 |
 |---|---|---|
-| the start of one download, 50/50 | 219 to 505 ms | 20 to 44 ms |
-| 400 circuits at once, 10/20 | 325 to 405 ms | 14 to 32 ms |
-| established users at once, 10/40 | 91 to 143 ms | 7 to 30 ms |
-| an arriving crowd, 5/5 | 120 to 561 ms | 21 to 40 ms |
-| a full crowd's gaps, 5/5 | 3.2 to 7.1 s | 2.73 to 2.96 s |
+| the start of one download, 50/50 | 219 to 505 ms | 26 to 49 ms |
+| 400 circuits at once, 10/20 | 325 to 405 ms | 12 to 27 ms |
+| established users at once, 10/40 | 91 to 143 ms | 11 to 29 ms |
+| an arriving crowd after its first 15 s, 5/5 | 120 to 561 ms | 23 to 33 ms |
+| a full crowd's gaps, 5/5 | 3.2 to 7.1 s | 2.70 to **3.14 s**, and 2.51 to 2.67 s with the floor below |
+
+Three of those ten runs exceeded 3 s. Other relays' circuits had a floor of 1.2 cells a second, but users' circuits had none, so the seeders' grants
+kept falling. The last figures are from seven seeds, which include those three. A higher floor for relays alone gave up to 3.48 s, and steadier waits 3.42 s.
+
+On real processes (`yardstick/symmetric.py`), these are three runs each of release 0.2.0 and of 04f8186f, which has other changes too:
+
+| scene | added ms, before | after | MB verified in 30 s, before | after |
+|---|---|---|---|---|
+| `one` | 504, 457, 506 | 29, 53, 42 | 62 to 66 | 89 to 92 |
+| `at-once` | 214, 236, 324 | 38, 35, 28 | 4.5 to 5.0 | **1.3 to 2.9** |
+| `arriving` | 505, 543, 511 | **365, 270, 92** | 1.6 to 7.9 | 20 to 29 |
+
+The last scene includes [a crowd's first seconds](bugs/first_seconds_of_a_crowd_fill_a_slow_line.md). Beside relays of 0.2.0, an upgraded seeder gave
+8.4 Mbit/s and an old one 9.4, in one run on a busy machine.
 
 ## What it costs
 
 A tight downlink keeps 12% free, or up to a third at 5 Mbit/s, where the limit that it replaces kept 40%. The cost budget holds unchanged.
 A download's first CREATE cells to a guard are 40 ms apart, and a link starts at a tenth of its relay's rate.
+In the simulator, lone downloads through ample relays of 5, 20 and 50 Mbit/s took 3% longer, 2% longer and 2% less. A crowd that starts at once gets going later, as `at-once` shows.
 
 ## Faults that the slow tests and a tester found
 
@@ -53,9 +68,9 @@ from 54 ms to 35.
 ## Neighbours that ignore grants
 
 Nodes of 0.2.0 drop GRANT cells. With grants alone, one such download on 50/50 added 501 to 505 ms for as long as it ran, which the limit of 60% had prevented.
-A relay whose downlink stays full for 1.5 s therefore still forwards only 60% of it, and that download adds 2 to 9 ms (seven seeds). The old limit could
+A relay whose downlink stays full for 4 s therefore still forwards only 60% of it, and that download adds 2 to 9 ms (seven seeds). The old limit could
 not tell when to end. This one grants only 45%, so that whoever ignores grants keeps showing it, and ends five seconds after the last such neighbour stops.
-An arriving crowd that ignores grants adds 154 to 673 ms, about as it did before.
+With 1.5 s, obedient neighbours set it off too, while a deep queue drained. An arriving crowd that ignores grants adds 154 to 673 ms, about as it did before.
 
 ## Two attacks on the relay
 
@@ -95,6 +110,9 @@ among the first six, of 15 in five runs. Chance gives two.
 The patch gave every user its part of the budget, and so told the other load exactly. Now a neighbour hears nothing until it sends a quarter of its limit, and a
 user's grant ignores the other load until half of the uplink's rate arrives. A grant then shows no more than [timing
 does](bugs/timed_bursts_find_a_busy_guard.md), in this scene. Guards that the download saturates were not tried.
+
+The present version was attacked with 60 cells each on 24 seeds. Timing put 20 guards among the best three, both before grants and with them. Reading
+grants put 13 there, and chance gives 4.8.
 
 ## Spacing CREATE cells alone
 

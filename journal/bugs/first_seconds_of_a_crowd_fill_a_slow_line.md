@@ -4,6 +4,7 @@
 
 **How it showed.** In the simulator, when a crowd began to fetch from eight fast seeders through idle relays, their downlinks held a queue for one or
 two seconds. It did not come back while the load lasted. Lines of 5 Mbit/s up and 10 or 20 down added at most 17 ms.
+On real processes at 50 Mbit/s each way, `yardstick/symmetric.py arriving` added 92 to 365 ms, where release 0.2.0 added 505 to 543.
 
 **Cause.** Each seeder's link starts at a tenth of the relay's rate, and several start together. A relay limits other relays, and holds users below
 their starting rate, only once it has seen its downlink full.

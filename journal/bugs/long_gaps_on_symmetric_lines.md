@@ -10,7 +10,7 @@ to 2.8 s at 3% loss. At 5% loss, the worst ten seconds had 3.2 to 7.1 s in each 
 gets only a cell and a half a second. At 5% loss on each of four links, nearly one cell in five is lost. In the test's scene, 121 of
 the 126 gaps of over 3 s spanned lost cells, most often two.
 
-**Fix.** With [grants](../grants.md), such a relay uses 75 to 88% of its line instead of 60%.
+**Fix.** With [grants](../grants.md), such a relay uses 75 to 88% of its line instead of 60%, and grants every circuit at least 1.2 cells a second.
 
 **Test.** The symmetric case of `test_the_gaps_of_a_full_crowds_busy_circuits` in `tests/promises/test_provoked_crowds.py`.
 

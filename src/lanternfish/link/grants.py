@@ -72,7 +72,7 @@ SLACK_FRACTION, TIGHT_S = 0.7, 30.0
 # A queue that stands for this long shows that grants are being ignored. The relay then forwards only the
 # first fraction of its downlink, which slows any sender that heeds delay, and leaves room for its bursts. It
 # grants only the second fraction, so that those who ignore grants go on showing it.
-OVERRUN_AFTER_S, OVERRUN_FORWARDED_FRACTION, OVERRUN_BUDGET_FRACTION = 1.5, 0.6, 0.45
+OVERRUN_AFTER_S, OVERRUN_FORWARDED_FRACTION, OVERRUN_BUDGET_FRACTION = 4.0, 0.6, 0.45
 # That ends once the cells beyond the grants have been less than this fraction of the downlink for this long.
 MIN_IGNORED_FRACTION, OVERRUN_S = 0.02, 5.0
 
@@ -342,7 +342,8 @@ class Grants:
             share = (1 - FAIR_FRACTION) * min(user.usage, user.grant) / used
             share += FAIR_FRACTION * user.claim / claims
             most = min(MAX_GRANT_GAIN * user.usage, self._level * max(1, len(user.link.circuits)))
-            rate = max(least, min(sending if is_light else room * share, most))
+            floor = MIN_CIRCUIT_CELLS_PER_S * len(user.link.circuits)  # As for another relay's circuits.
+            rate = max(least, min(sending if is_light else max(room * share, floor), most))
             matters = 3 * user.usage > user.grant if rate > user.grant else is_overbooked and not is_light
             if matters or now > user.granted_at + GRANT_RENEWAL_S:
                 user.offer(rate, now)
