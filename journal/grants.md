@@ -36,7 +36,7 @@ The last scene includes [a crowd's first seconds](bugs/first_seconds_of_a_crowd_
 
 ## What it costs
 
-A tight downlink keeps 12% free, or up to a third at 5 Mbit/s, where the limit that it replaces kept 40%. The cost budget holds unchanged.
+A tight downlink keeps 12% free, or up to a third at 5 Mbit/s, where the limit that it replaces kept 40%. It does so for 30 s after it was full, even if the relay is idle, and for as long as it is busy. The cost budget holds unchanged.
 A download's first CREATE cells to a guard are 40 ms apart, and a link starts at a tenth of its relay's rate.
 In the simulator, lone downloads through ample relays of 5, 20 and 50 Mbit/s took 3% longer, 2% longer and 2% less. A crowd that starts at once gets going later, as `at-once` shows.
 

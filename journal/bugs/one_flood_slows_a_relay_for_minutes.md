@@ -12,7 +12,10 @@ fixed time, whatever had filled the downlink. The measurement is true, but one p
 **Fix.** [Grants](../grants.md) replace the limit, so a flood lowers the rate at which a relay sends only while it lasts, and for five seconds more. A line that really is
 symmetric keeps its headroom for as long as it is busy, and any other proves itself faster by small bursts.
 
-**Test.** `test_a_brief_flood_slows_a_busy_relay_for_seconds_only` in `tests/link/test_relay_lines.py`, and
+On a symmetric line it is thus only narrowed. One flood makes the relay keep the headroom that its first download would have made it keep, 12 to 25% instead
+of 40%, for as long as it stays busy. [Ending that by a timer](../grants.md#what-each-step-gained) let a crowd fill the line again, and added 657 ms.
+
+**Test.** `test_a_brief_flood_slows_a_busy_relay_for_seconds_only` in `tests/link/test_relay_lines.py`, whose symmetric case is an expected failure, and
 `test_a_relay_recovers_from_a_brief_lie_about_its_downlink` in `tests/link/test_ignored_grants.py`.
 
 **Cost.** A new kind of cell, and some throughput: see [the measurements](../grants.md#what-it-costs).

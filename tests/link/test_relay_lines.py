@@ -8,6 +8,7 @@ import pytest
 from lab import MBIT
 from lab.rigs.link import LinkTestbed, arrivals, cells_per_second, delays, neighbours
 from lanternfish.link import CellKind, grants
+from tests.open_bugs import open_bug
 
 LOSSY = {"rtt": (0.08, 0.3), "loss": 0.03, "jitter": 0.005}
 
@@ -203,7 +204,9 @@ def test_other_delays_on_the_way_in_do_not_slow_a_relay(trouble):
     assert not is_tight(relay)
 
 
-@pytest.mark.parametrize("down_mbit", [6.5, 5])
+@pytest.mark.parametrize(
+    "down_mbit", [6.5, pytest.param(5, marks=open_bug("one_flood_slows_a_relay_for_minutes"))]
+)
 def test_a_brief_flood_slows_a_busy_relay_for_seconds_only(down_mbit):
     rig, relay, senders = relay_with_senders(down_mbit)
     end = rig.steady(rig.relay(100), relay, cells_per_second(2))  # With the senders' cells, 3 Mbit/s.
@@ -211,6 +214,7 @@ def test_a_brief_flood_slows_a_busy_relay_for_seconds_only(down_mbit):
     rig.run(13)
     assert relay.node.links.uplink.rate > 0.97 * 5 * MBIT
     assert mbit_received(rig, relay, [end], 3) > 0.9 * 2
+    assert not is_tight(relay)
 
 
 def test_a_liar_with_many_addresses_cannot_feign_a_full_downlink():
@@ -255,4 +259,4 @@ def test_a_liar_with_many_addresses_cannot_hide_a_full_downlink(relays):
         relay.node.sinks[end.id].link.meter._inward = SimpleNamespace(queue_delay_s=lambda *_: 0.0)
     for _ in range(2):
         send_for_a_second(rig, senders[0], relay, 10)
-    assert relay.node.links.uplink.max_inflow < 0.8 * 6 * MBIT
+    assert relay.node.links.uplink.max_inflow < 4.3 * MBIT  # The line of 6 keeps its headroom.

@@ -22,8 +22,13 @@ PHASE_TIME = 20
 
 
 def measure(
-    seed: int, circuits: int = 96, downloaders: int = USERS, relay_mbit: int = 10
+    seed: int,
+    circuits: int = 96,
+    downloaders: int = USERS,
+    relay_mbit: int = 10,
+    pooled_gaps: dict[str, list[float]] | None = None,
 ) -> dict[str, float]:
+    """Each phase's gaps are added to `pooled_gaps`, in seconds."""
     world = World(seed, Weather(rtt=0.19, loss=0.03), relays=0)
     sim, bulk, note = world.sim, Original.make("bulk", [20_000_000]), Original.make("note", [1000])
     for _ in range(3):
@@ -49,6 +54,8 @@ def measure(
         # The ends of the phase count, or a circuit that stalled for good would show no gap. So a
         # connection that replaced another shows a gap since the phase began; `replaced` counts those.
         gaps = [b - a for f in connections for a, b in pairwise([began, *arrivals[f.receiver], sim.now])]
+        if pooled_gaps is not None:
+            pooled_gaps.setdefault(name, []).extend(gaps)
         figures = {"echo_p99_ms": percentile(echoes, 99), "echoes": len(echoes)}
         if users:
             figures |= {"gap_p99_ms": 1000 * percentile(gaps, 99), "longest_gap_ms": 1000 * max(gaps)}

@@ -2,12 +2,13 @@
 
 from contextlib import nullcontext
 from random import Random
+from statistics import fmean
 
 import pytest
 
 from lab import Weather
 from tests.promises import bugs, crowding
-from tests.promises.record import Part, no_relay_is_next_to_both_ends
+from tests.promises.record import Part, no_relay_is_next_to_both_ends, percentile
 from tests.promises.simulated import TIMEOUT, Simulated, weather_a_storm
 from tests.promises.storm import usual_cast
 
@@ -99,21 +100,31 @@ def test_such_a_downloader_is_caught_even_if_its_data_shows_no_direction(bug):
     assert held == [bug is nullcontext]
 
 
+def mean_of_worst_percent(gaps):
+    """A connection that replaced another shows a gap of many seconds, so no gap counts for more than 3."""
+    return fmean(min(gap, 3) for gap in sorted(gaps)[-len(gaps) // 100 :])
+
+
 def test_a_crowd_in_trouble_stalls_nobody_else():
-    runs = [crowding.measure(seed) for seed in range(1, 5)]
+    gaps = {}
+    runs = [crowding.measure(seed, pooled_gaps=gaps) for seed in range(1, 5)]
     for figures in runs:
         assert figures["added_p99_ms"] <= STALL_BOUND_MS
         assert figures["impaired_gap_p99_ms"] <= BULK_GAP_MS
         assert figures["impaired_gap_p95_ms"] <= figures["loaded_gap_p95_ms"]
         assert figures["impaired_cells_each"] >= figures["loaded_cells_each"]
     # About one gap in a hundred follows two lost cells, so a single run's 99th percentile jumps about.
-    assert sum(run["impaired_gap_p99_ms"] - run["loaded_gap_p99_ms"] for run in runs) <= 0
+    assert mean_of_worst_percent(gaps["impaired"]) <= mean_of_worst_percent(gaps["loaded"])
 
 
 def test_a_crowd_in_trouble_lengthens_no_bystanders_gaps():
     """One run's 99th percentile jumps about (journal/bugs/one_run_judged_a_crowds_gaps.md)."""
-    runs = map(crowding.measure, range(1, 13))
-    assert sum(run["impaired_gap_p99_ms"] <= run["loaded_gap_p99_ms"] for run in runs) >= 9
+    gaps = {}
+    for seed in range(1, 13):
+        crowding.measure(seed, pooled_gaps=gaps)
+    assert 1000 * percentile(gaps["impaired"], 99) <= SMALL_CROWD_GAP_MS
+    assert percentile(gaps["impaired"], 98) <= percentile(gaps["loaded"], 98)
+    assert mean_of_worst_percent(gaps["impaired"]) <= mean_of_worst_percent(gaps["loaded"])
 
 
 def test_a_busy_circuit_among_fifty_keeps_to_the_published_gap():

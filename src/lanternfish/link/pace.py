@@ -5,7 +5,7 @@ import struct
 from random import Random
 from typing import TYPE_CHECKING
 
-from lanternfish.link.cell import CELL_WIRE_BYTES
+from lanternfish.link.cell import CELL_WIRE_BYTES, CellKind
 
 if TYPE_CHECKING:
     from lanternfish.link.uplink import FlowQueue
@@ -71,12 +71,14 @@ class Grant:
     def spacing(self, now: float) -> float:
         return self.granted_spacing if now < self.until else self._ungranted_spacing
 
-    def create_cost_s(self, now: float) -> float:
-        """Returns how much of the link's pace a CREATE uses, or zero if it need not wait."""
+    def control_cost_s(self, kind: int, now: float) -> float:
+        """Returns how much of the link's pace a cell other than DATA uses, or zero if it need not wait."""
         pace, spacing = self.shared_pace, self.spacing(now)
         if pace is None or not self.create_spacing or len(pace.waiting) >= MAX_PACED_CREATES:
             return 0.0
-        return max(spacing, min(self.create_spacing, MAX_CREATE_COST_CELLS * spacing))
+        if kind == CellKind.CREATE:
+            return max(spacing, min(self.create_spacing, MAX_CREATE_COST_CELLS * spacing))
+        return spacing if kind == CellKind.DESTROY else 0.0  # A crowd's circuits also time out together.
 
     def charge(self, pace: "Pace", cost_s: float, earliest: float, random: Random, now: float) -> None:
         """Counts a cell that is being sent. The pace gets no credit for the time before `earliest`."""

@@ -170,9 +170,7 @@ class FlowQueue:
         kind, spacing = head >> CELL_KIND_SHIFT, self._grant.spacing(now)
         if kind == _DATA_KIND:
             return spacing if spacing and self._noise.level > MAX_UNPACED_NOISE and self.weight <= 1 else 0.0
-        if kind == CellKind.DESTROY and self._grant.create_cost_s(now):
-            return spacing  # A crowd's circuits also time out together.
-        return self._grant.create_cost_s(now) if kind == CellKind.CREATE else 0.0
+        return self._grant.control_cost_s(kind, now)
 
     def _must_wait(self, head: int, now: float) -> bool:
         if self._link.is_full:
