@@ -16,4 +16,4 @@ once two have it. It gives the others 25 s.
 **Cost.** While two replicas are down, or the network is congested, an update takes 25 s. An outage that lasts longer can still
 hide the edition.
 
-**Failed attempts.** None.
+**Failed attempts.** At first it asked for all three replicas of a network of three, and waited for 25 s without saying why, as a second tester showed.

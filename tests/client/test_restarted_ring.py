@@ -51,7 +51,7 @@ def test_an_update_does_not_take_the_word_of_one_replica_that_was_cut_off(world,
     owner.do("publish", keep=True, public=True)
     back_at = world.sim.now + 15
     monkeypatch.setattr(_RingReader, "_read", read_as_in_a_rolling_outage)
-    reader.stream("update_catalogues", links=[catalogue])
+    assert "have not answered" in str(reader.stream("update_catalogues", links=[catalogue]))
     assert (
         reader.client.choices.catalogues[catalogue].newest == owner.client.choices.published_edition.pointer
     )

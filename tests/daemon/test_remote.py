@@ -53,6 +53,8 @@ def test_a_slow_call_is_waited_for_only_while_the_daemon_answers_others(tmp_path
         if method == "search":
             assert indexed.wait(60)
             return {"matches": 1}
+        if method == "list":  # On a busy machine, the tenth check comes before the answer.
+            return {}
         checks.append(timeout)
         if len(checks) == 3 and is_suspended:
             raise TimeoutError

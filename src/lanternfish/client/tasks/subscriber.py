@@ -112,7 +112,7 @@ class CatalogueSubscriber:
         self._purpose = purpose
         self._public = public
         self._first_pointer_at = self._whole_answer_at = math.inf
-        self._has_asked_ring = False
+        self.has_asked_ring = False
         # An update must not bring back a catalogue from which the user has unsubscribed since it began.
         self._was_followed, self.is_unsubscribed = purpose == "update", False
         self._has_stopped = False  # Nor must a job that outlives `run`, for instance on a hung disk.
@@ -157,7 +157,7 @@ class CatalogueSubscriber:
         if (
             not self.newest_on_ring
             or not self.subscription
-            or not self._has_asked_ring
+            or not self.has_asked_ring
             or now < self._first_pointer_at + POINTER_LOOKUP_GRACE_S
         ):
             return False
@@ -173,7 +173,7 @@ class CatalogueSubscriber:
     def is_current(self) -> bool:
         """Whether the ring has had time to answer, if only with nothing, and no newer edition can be had."""
         known, heard = self.subscription, self.newest_on_ring
-        if not (self._has_asked_ring and known) or (heard and heard.version > known.newest.version):
+        if not (self.has_asked_ring and known) or (heard and heard.version > known.newest.version):
             return False
         if self._seed and not (self._seeded and self._seeded.version >= (known.version or 0)):
             return False  # The home has an edition that the mirror cannot serve.
@@ -208,6 +208,8 @@ class CatalogueSubscriber:
             return self._storage_error
         if self.newest_on_ring and self._whole_answer_at == math.inf:
             return "the relays that list it have just restarted, and may not know its newest edition yet"
+        if not (self.is_behind or self.has_asked_ring):
+            return "some of the relays that list it have not answered, and may know of a newer edition"
         if self.newest_on_ring:
             has_older = self.subscription and self.subscription.catalogue
             return "the newest edition has not arrived" + ", so the one here is outdated" * bool(has_older)
@@ -244,7 +246,7 @@ class CatalogueSubscriber:
             await self._host.sleep(POINTER_LOOKUP_GRACE_S)
             while not lookup.has_heard_enough(self._host.now):
                 await self._host.sleep(UPDATE_POLL_INTERVAL_S)
-            self._has_asked_ring = True
+            self.has_asked_ring = True
             self.news.notify()
 
         unsaved_pointers: list[SignedEditionPointer] = []
@@ -524,7 +526,7 @@ async def update_catalogues(
                 await host.sleep(UPDATE_POLL_INTERVAL_S)
                 if host.now >= explain_at:
                     explain_at += WAIT_REPORT_INTERVAL_S
-                    for subscriber in (one for one in subscribers if one.is_behind):
+                    for subscriber in (one for one in subscribers if one.is_behind or not one.has_asked_ring):
                         one_shot.emit_event(subscriber.make_waiting_event(WAIT_REPORT_INTERVAL_S))
     finally:
         host.run(

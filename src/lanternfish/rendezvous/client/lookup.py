@@ -149,7 +149,8 @@ class DescriptorLookup(Generic[DescriptorT]):
         if now >= self._first_answer_at + QUORUM_PATIENCE_S:
             return True
         replicas = self._ring(self._topic(now), DESCRIPTOR_REPLICAS)
-        return self.answered and len(self._answerers) >= min(PARALLEL_RING_READERS, len(replicas))
+        # Two replicas have every descriptor, so one may be left out.
+        return self.answered and len(self._answerers) >= min(PARALLEL_RING_READERS, len(replicas) - 1)
 
     def _note_whole_answer(self, relay_id: bytes, topic: Topic, now: float) -> None:
         self.answered, self._first_answer_at = True, min(self._first_answer_at, now)
