@@ -176,6 +176,10 @@ class GuardSample:
 
     def _admit(self, relay: Relay, pool: int, unix: float, in_place_of: Relay | None = None) -> None:
         self._budget.spend()
+        is_unused = relay is not in_place_of and all(relay.id != member.id for member in self.members)
+        if not is_unused and self._unused and relay.id in self:  # It is drawn again, for a new term.
+            self._unused.reload()
+            is_unused = self.is_unused(relay)
         if in_place_of is not None:
             self._expiry_times = {
                 relay.id if id == in_place_of.id else id: end for id, end in self._expiry_times.items()
@@ -183,7 +187,7 @@ class GuardSample:
             del self._tenures[in_place_of.id]
         self._expiry_times[relay.id] = self._term_end(unix)
         self._tenures[relay.id] = RelayListingHistory(pool)
-        if relay is not in_place_of and all(relay.id != member.id for member in self.members):
+        if is_unused:
             self._drawn.append(self._row(relay.id))
 
     def _term_end(self, unix: float) -> int:
