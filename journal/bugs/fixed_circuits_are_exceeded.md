@@ -14,7 +14,7 @@ A download that has stalled invites several peers at once. Those that answer wai
 turns of five seconds. The fastest that has given way keeps its connection, and gets a long turn after the others. So more circuits may be open, but no more carry data.
 
 **Test.** `test_turns_do_not_exceed_a_fixed_number_of_circuits`, and `test_so_does_a_download_with_a_fixed_number_of_circuits` for the
-bound of 120 s. The former's stalled case now counts the connections that have requests, and no longer all that are open. With the bench, the number held in 37 random scenes, and the
+bound of 120 s. The former's stalled case holds for the connections that have requests, and is still a strict expected failure for all that are open. With the bench, the number held in 37 random scenes, and the
 honest seeder was reached within 43 s. Beside 16 idle peers and four trickling keys, a seeder that returned from being cut off was reached after 5 to 36 s, against 6 s with up
 to 20 circuits in use. Beside four slow keys it took 98 to 116 s, against 5 to 90 s. Before the bench, in 79 random scenes with up to eight hostile keys and one or two circuits, the honest seeder was reached within 27 s, and
 every download finished. `test_peers_that_have_nothing_to_send_do_not_keep_the_only_circuit` fails with 288dfd0c, which is described below.

@@ -398,3 +398,17 @@ def test_a_share_takes_the_last_unused_relay_only_after_more_than_a_restart_of_i
     assert not scene.sent[sharer.machine, last.address]
     guard.kill()
     scene.sim.run_until(lambda: scene.sent[sharer.machine, last.address], 2 * LAST_RELAY_TAKEN_AFTER_S)
+
+
+@pytest.mark.parametrize("seed_relays", [2, 4])
+def test_an_outage_of_the_homes_own_line_leaves_a_relay_for_downloads(scene_with, seed_relays):
+    scene = scene_with(seed_relays)
+    sharer = scene.share()
+    scene.world.settle()
+    sharer.machine.cut()
+    scene.sim.run(4 * LAST_RELAY_TAKEN_AFTER_S)
+    sharer.machine.heal()
+    scene.sim.run(90)
+    reader = scene.get()
+    scene.sim.run_until(lambda: reader.saved_at, 120)
+    assert not scene.next_to_both()

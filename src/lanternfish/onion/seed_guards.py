@@ -230,15 +230,16 @@ class SeedGuards:
         if self.paths.is_related(guard, used) or self._lists_another_seed_relay([guard, *used]):
             return False
         may_download = self.may_download or self._is_downloading(None)
-        if self._has_working_guard(now) or (may_download and (used or not self._has_whole_copy())):
+        if self._has_working_guard() or (may_download and (used or not self._has_whole_copy())):
             return True
         self._kept_free_since = min(self._kept_free_since, now)
         patience = LAST_RELAY_TAKEN_AFTER_S if used else DOWNLOAD_HEAD_START_S * may_download
         return now < self._kept_free_since + patience
 
-    def _has_working_guard(self, now: float) -> bool:
+    def _has_working_guard(self) -> bool:
+        """A guard counts until somebody else has answered, so that an outage of our own spends no relay."""
         used = [*self.claimed_guards, *self._barred()]
-        return any(self.paths.is_related(guard, used) for guard in self.paths.guards.in_use(now))
+        return any(self.paths.is_related(guard, used) for guard in self.paths.guards.not_known_to_fail)
 
     def _review(self, now: float) -> None:
         """Releases the relays of the transfers that have ended, and the guards that are no longer used."""
@@ -246,7 +247,7 @@ class SeedGuards:
         if any(self.paths.is_related(guard, one.points) for guard in self._refused for one in ended):
             self._close_idle_connections(now)
         self._refused.clear()
-        if self._has_working_guard(now):
+        if self._has_working_guard():
             self._kept_free_since = math.inf
         self._share_need_for_reserves()
         self._claims.can_be_shown()  # This also shows the claims again if their file has been deleted.

@@ -246,8 +246,11 @@ def test_a_seeder_that_has_rebooted_many_times_does_not_wait_behind_its_old_keys
     world.sim.run_until(lambda: is_receiving(reader, honest), 120, step=1)
 
 
-@pytest.mark.parametrize("gap_s", [0.05, 1])
-def test_turns_do_not_exceed_a_fixed_number_of_circuits(gap_s, hostile):
+@pytest.mark.parametrize(
+    ("gap_s", "counts_idle"),
+    [(0.05, True), (1, False), pytest.param(1, True, marks=open_bug("fixed_circuits_are_exceeded"))],
+)
+def test_turns_do_not_exceed_a_fixed_number_of_circuits(gap_s, counts_idle, hostile):
     world, atlas = World(1, LOSSY), Original.make("atlas", [8_000_000])
     for _ in range(3):
         hostile.add(world, atlas, Hostile.having(gap_s=gap_s))
@@ -256,8 +259,7 @@ def test_turns_do_not_exceed_a_fixed_number_of_circuits(gap_s, hostile):
     for _ in range(60):
         world.sim.run(1)
         connections = reader.download.fetch.pool.connections
-        is_stalled = gap_s == 1  # Further connections may then be open, but must carry nothing.
-        seconds_over += sum(bool(each.outstanding) or not is_stalled for each in connections) > 1
+        seconds_over += sum(bool(each.outstanding) or counts_idle for each in connections) > 1
     assert not seconds_over
 
 

@@ -131,7 +131,8 @@ def test_a_download_that_seeds_does_not_invite_itself():
 
 @pytest.mark.slow
 @pytest.mark.timeout(1800)
-@open_bug("slow_recovery_when_a_guard_dies")
+@open_bug("slow_recovery_when_a_guard_dies", pytest.fail.Exception)
 def test_every_download_is_soon_back_at_speed():
     troubles = sorted(TROUBLES, key="guards trickle".__ne__)  # The likeliest to miss goes first.
-    assert all(recovers_in_time(trouble, seed) for trouble in troubles for seed in range(3 * len(SEEDS)))
+    if not all(recovers_in_time(trouble, seed) for trouble in troubles for seed in range(3 * len(SEEDS))):
+        pytest.fail("a download missed its limit")

@@ -50,6 +50,11 @@ class Guards:
         return bool(self._suspects or self._faults)
 
     @property
+    def not_known_to_fail(self) -> list[Relay]:
+        """The guards that work, or whose silence may be due to the user's own line."""
+        return self._sound(self._members)
+
+    @property
     def unreachable(self) -> list[Relay]:
         """The guards whose links have failed, whether through their fault or the user's."""
         return [
