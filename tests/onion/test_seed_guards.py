@@ -412,3 +412,15 @@ def test_an_outage_of_the_homes_own_line_leaves_a_relay_for_downloads(scene_with
     reader = scene.get()
     scene.sim.run_until(lambda: reader.saved_at, 120)
     assert not scene.next_to_both()
+
+
+@open_bug("mirror_with_one_unreachable_guard_serves_nobody", TimeoutError)
+def test_a_node_that_may_download_seeds_although_its_only_guard_is_dead(scene_with):
+    scene = scene_with(2)
+    mirror = scene.share()
+    mirror.machine.node.keep_guards_only_for(list(Side), scene.sim.now)
+    scene.world.settle()
+    last, guard = sorted(scene.world.relays[:2], key=lambda one: scene.sent[mirror.machine, one.address])
+    for machine in guard, *scene.world.authorities[1:]:  # Without a majority, the dead stay listed.
+        machine.kill()
+    scene.sim.run_until(lambda: scene.sent[mirror.machine, last.address], 2 * LAST_RELAY_TAKEN_AFTER_S)
