@@ -232,6 +232,17 @@ def test_the_nearest_guard_cannot_keep_a_reader_on_tcp_by_answering_only_single_
     scene.sim.run_until(lambda: not scene.fallback.is_udp_blocked, 40)
 
 
+def test_a_reader_whose_guards_are_dead_learns_from_a_directory_that_udp_works():
+    scene = Scene(is_blocked=False)
+    scene.sim.run(6)
+    for guard in scene.paths.sample:
+        machine_of(scene.world, guard.id).cut()
+    scene.seconds_to_open = lambda address: 0.3 if address in scene.authorities() else math.inf
+    scene.sim.run(5)
+    scene.fallback.on_stream_opened(min(scene.authorities()), scene.sim.now)
+    scene.sim.run_until(lambda: not scene.fallback.is_udp_blocked, 10)
+
+
 @open_bug("reader_with_only_port_443_may_have_no_guard", TimeoutError)
 def test_a_reader_who_has_only_port_443_downloads_if_a_third_of_the_relays_listen_there():
     """A fix must let these relays say so before the guards are drawn, so that no block steers anybody."""

@@ -103,6 +103,7 @@ class TcpFallback:
         self._has_warned_seeder = False
         self._probed: dict[bytes, Address] = {}  # By the index of each of the latest probes.
         self._trial: UdpTrial | None = None
+        self._streamed_to: Address | None = None  # Where the latest stream opened.
         self._answered: list[Address] = []  # Those who answered the latest probes, and await their trials.
         self._suspects: dict[Address, _Suspect] = {}
         self._trickled: tuple[Address, float] | None = None  # Who last answered too few probes, and when.
@@ -192,7 +193,7 @@ class TcpFallback:
                 self._probe_interval_s = MIN_UDP_PROBE_INTERVAL_S
             self._probe_timer.set(now + self._probe_interval_s)
         self._failures = {at: each for at, each in self._failures.items() if each.text == CARRIES_NOTHING}
-        self._active_at = now
+        self._active_at, self._streamed_to = now, address
         self._note_tried(address, now + GUARD_SILENCE_TIMEOUT_S)
 
     def on_dial_failed(self, address: Address, failure: DialFailure, now: float) -> None:
@@ -277,16 +278,19 @@ class TcpFallback:
                 self._host.streams.start_dialler(self)
 
     def _probe(self, now: float) -> None:
-        """Sends each linked guard a cell of no link by UDP, which it answers with a RESET."""
+        """Sends each linked guard, or else the latest stream's end, a UDP cell that draws a RESET."""
         host, client = self._host, self._directory_client
         self._probed_at = now
         if any(self._circuits_in_use(side, now) for side in Side):
             self._active_at = now
         self._probed = {}
-        for address in self.links.open_outgoing_addresses():
-            if client.lists_address(address) or not client.current:
-                self._probed[index := host.random.randbytes(SESSION_INDEX_SIZE)] = address
-                self.send_by_udp(pad_to_cell_size(index, host.random), address)
+        linked = self.links.open_outgoing_addresses()
+        addresses = [each for each in linked if client.lists_address(each) or not client.current]
+        if not addresses and self._streamed_to and self.key_to_dial(self._streamed_to, now):
+            addresses = [self._streamed_to]  # Every guard may be dead, and spares wait for the block to end.
+        for address in addresses:
+            self._probed[index := host.random.randbytes(SESSION_INDEX_SIZE)] = address
+            self.send_by_udp(pad_to_cell_size(index, host.random), address)
         self._probe_interval_s = min(2 * self._probe_interval_s, MAX_UDP_PROBE_INTERVAL_S)
         self._probe_timer.set(now + self._probe_interval_s)
         if not self._has_warned_seeder and (warning := self.warning(now)):
