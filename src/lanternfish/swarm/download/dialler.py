@@ -32,6 +32,8 @@ TRIALS_PER_S = 0.25
 # While a download flows, it has little to gain. Peers then wait this many times longer for a trial, and a
 # trial that opens a connection costs this many times more.
 FLOWING_THRIFT = 2.5
+# A peer's first trial costs this much less if it goes unanswered, as do all a restarted seeder's old keys.
+ABSENT_NEWCOMER_REFUND = 0.3
 # A stalled download starts at one trial a second, because most stalls end when a broken connection is
 # replaced. The rate doubles every second, this many times.
 STALL_DOUBLINGS = 4
@@ -281,13 +283,15 @@ class Dialler:
                 self.calls.pop(rendezvous).peer.on_invitation_withdrawn()
 
     def _on_unanswered(self, rendezvous: RendezvousCircuit, now: float) -> None:
-        peer, is_trial, _ = self.calls.pop(rendezvous)
+        peer, is_trial, during_stall = self.calls.pop(rendezvous)
         # If busy relays refused the introduction, the peer has not had its trial, and its descriptor is kept.
         was_refused = self._budget.is_backing_off(now) and not rendezvous.is_invitation_delivered
         if was_refused and is_trial:
             peer.on_invitation_withdrawn()
         else:
             peer.on_invitation_timeout(now)
+        if is_trial and not (during_stall or was_refused or peer.has_served) and peer.failures == 1:
+            self._trials.spend(-ABSENT_NEWCOMER_REFUND)
         if peer.failures >= FAILURES_BEFORE_DESCRIPTOR_REFRESH and not was_refused:
             self.lookup.forget_signer(peer.descriptor.key)
 
