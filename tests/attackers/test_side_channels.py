@@ -35,7 +35,10 @@ PROCESSES = 3
 
 
 def hits_among_3000_relays(attack, seconds: float, fixed: bool, seed: int) -> int:
-    return attack(Setting(seed, 3000, seconds, fixed=fixed)).hits
+    result = attack(Setting(seed, 3000, seconds, fixed=fixed))
+    if attack is lost_handshakes.attack:  # It seldom does better than the first hundredth of the candidates.
+        return sum(rank <= result.candidates / 100 for rank in result.ranks)
+    return result.hits
 
 
 @pytest.mark.parametrize(

@@ -1,8 +1,14 @@
 """Ring relays that have just restarted, or were cut off, do not pass off an old edition as the newest."""
 
+from dataclasses import replace
+
+from lanternfish.archive.pointer import CatalogueUri
+from lanternfish.client.tasks.announcing import POINTER_LOOKUP_GRACE_S, look_up_catalogue_pointer
+from lanternfish.directory import Side
 from lanternfish.rendezvous.client.lookup import _RingReader
 from lanternfish.rendezvous.messages import DescriptorPage
 from lanternfish.wire import Reader
+from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 
@@ -55,3 +61,43 @@ def test_an_update_does_not_take_the_word_of_one_replica_that_was_cut_off(world,
     assert (
         reader.client.choices.catalogues[catalogue].newest == owner.client.choices.published_edition.pointer
     )
+
+
+def test_a_replicas_first_page_is_not_its_whole_answer(world, owner, reader, monkeypatch):
+    def read_with_more_to_come(ring_reader, encoded, now):
+        page = DescriptorPage.read(Reader(encoded))
+        read(ring_reader, replace(page, latest=page.latest + 1).encode(), now)
+
+    folder, read = put(owner.folder / "voices", {"tape": b"Sound"}), _RingReader._read
+    uri = CatalogueUri.parse(owner.do("publish", paths=[str(folder)], title="Harbour", public=True)["link"])
+    monkeypatch.setattr(_RingReader, "_read", read_with_more_to_come)
+    lookup = look_up_catalogue_pointer(reader.client.user_node, uri, Side.DOWNLOAD, lambda *_: None)
+    world.sim.run(15)
+    assert lookup.answered and not lookup.has_heard_enough(world.sim.now)
+
+
+@open_bug("reserves_alone_hold_a_published_edition")
+def test_an_edition_that_only_the_reserves_hold_is_not_passed_over(world, owner, reader):
+    folder = put(owner.folder / "voices", {"tape": b"Sound"})
+    catalogue = owner.do("publish", paths=[str(folder)], title="Harbour", public=True)["link"]
+    reader.stream("update_catalogues", links=[catalogue])
+    uri = CatalogueUri.parse(catalogue)
+    lookup = look_up_catalogue_pointer(reader.client.user_node, uri, Side.DOWNLOAD, lambda *_: None)
+    replicas = {relay.address for relay in lookup._ring(lookup._topic(world.sim.now), 3)}
+    lookup.close(world.sim.now)
+    world.sim.taps.append(lambda _, to, *rest: to not in replicas)
+    put(folder, {"notes": b"Notes"})
+    owner.do("publish", keep=True, public=True)
+    newest = owner.client.choices.published_edition.pointer
+    owner.kill()
+    replicas.clear()
+    node, heard = reader.client.user_node, [set() for _ in range(12)]
+    lookups = [
+        look_up_catalogue_pointer(node, uri, Side.DOWNLOAD, lambda one, _, own=own: own.add(one.encode()))
+        for own in heard
+    ]
+    world.sim.run(POINTER_LOOKUP_GRACE_S + 2)
+    ended = [
+        own for one, own in zip(lookups, heard, strict=True) if own and one.has_heard_enough(world.sim.now)
+    ]
+    assert all(newest in own for own in ended)

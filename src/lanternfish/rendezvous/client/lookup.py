@@ -152,8 +152,7 @@ class DescriptorLookup(Generic[DescriptorT]):
         # Two replicas have every descriptor, so one may be left out.
         return self.answered and len(self._answerers) >= min(PARALLEL_RING_READERS, len(replicas) - 1)
 
-    def _note_whole_answer(self, relay_id: bytes, topic: Topic, now: float) -> None:
-        self.answered, self._first_answer_at = True, min(self._first_answer_at, now)
+    def _note_last_page(self, relay_id: bytes, topic: Topic) -> None:
         is_counting = self.needs_whole_answer and len(self._answerers) < PARALLEL_RING_READERS
         if is_counting and any(relay.id == relay_id for relay in self._ring(topic, DESCRIPTOR_REPLICAS)):
             self._answerers.add(relay_id)
@@ -422,7 +421,7 @@ class _RingReader:
             return
         self._first = False
         if not (page.refilling and lookup.needs_whole_answer):
-            lookup._note_whole_answer(self.relay_id, self._topic, now)
+            lookup.answered, lookup._first_answer_at = True, min(lookup._first_answer_at, now)
         self._unanswered, self._polled_at = 0, now
         # While the relay is rate-limited, pages are accepted only in order. Otherwise a stream of new
         # descriptors could use up the limit, and the older ones would never be read.
@@ -434,6 +433,8 @@ class _RingReader:
             self._cursor = max(self._cursor, page.through)
         self._rate_limited = not accepted_all
         behind = accepted_all and self._cursor < page.latest
+        if not page.refilling and (page.hot or (accepted_all and not behind)):
+            lookup._note_last_page(self.relay_id, self._topic)
         self.is_up_to_date = self._found and accepted_all and not (behind or page.hot or page.refilling)
         jitter = lookup._host.random.uniform(0.5, 1.5)
         if self._is_full_read or len(self._signers) >= SEEDERS_IN_A_CROWD:

@@ -13,6 +13,9 @@ RATE_LIMIT_BURST_S = 2.5
 # Downloads that give way keep this much of the limit, so that their connections stay in use.
 GIVING_WAY_FRACTION = 0.1
 CONTESTED_FOR_S = 5.0  # They give way for this long after another download has received data.
+# On a lossy path, headers and repeats add 35% to the content. Charging this much more keeps the line within
+# a third above the limit, as the guide promises.
+SURCHARGE = 1.04
 
 
 class DownloadRateLimiter:
@@ -39,7 +42,7 @@ class DownloadRateLimiter:
     def spend(self, size: int, gives_way: bool = False) -> None:
         if not self.rate:
             return
-        self._bucket.spend(size)
+        self._bucket.spend(size * SURCHARGE)
         if not gives_way:
             self._contested_until = self._asked_at + CONTESTED_FOR_S
         # What nobody else wanted must not become a lasting debt.
