@@ -1,13 +1,11 @@
 """Decides when a reader turns from UDP to TCP, whom it may reach that way, and when it turns back.
 
-TCP is tried only while no datagram at all is arriving, or two neighbours have shown that only a trickle does,
-and only to the reader's own download guards and the authorities. Guards are never chosen for whether they
-accept it, so blocking UDP steers nobody to new ones.
+TCP is tried only while no datagram at all is arriving, and only to the reader's own download guards and the
+authorities. Guards are never chosen for whether they accept it, so blocking UDP steers nobody to new ones.
 """
 
 import math
 from collections.abc import Callable, Collection
-from dataclasses import dataclass
 from typing import NamedTuple
 
 from lanternfish.directory import Relay, Side
@@ -17,7 +15,6 @@ from lanternfish.host import Host, evict_oldest_entries
 from lanternfish.link import Links
 from lanternfish.link.cell import SESSION_INDEX_SIZE
 from lanternfish.link.handshake import pad_to_cell_size
-from lanternfish.node.udp_trial import TRIAL_PROBES, UdpTrial
 from lanternfish.onion import CircuitManager
 from lanternfish.onion.circuit import GUARD_SILENCE_TIMEOUT_S
 from lanternfish.wire import Address
@@ -26,11 +23,6 @@ from lanternfish.wire import Address
 # waiting circuits give up. One neighbour alone may be dead, so it gets the time in which others are asked.
 SUSPECT_UDP_AFTER_S, SUSPECT_UDP_ALONE_AFTER_S = 1.4, 4.5
 MAX_TRACKED_NEIGHBOURS = 64  # Beyond this many, the earliest is forgotten.
-# A neighbour gets a trial if it is asked so often in the given time, while datagrams arrive below this rate.
-ASKED_BEFORE_TRIAL, TRIAL_MEMORY_S, MAX_TRICKLE_PER_S = 3, 20.0, 10.0
-# UDP counts as throttled once two neighbours in a row have answered some of a trial's probes, but fewer than
-# the first number. It is back in use once any neighbour answers the second number.
-ANSWERS_TO_KEEP_UDP, ANSWERS_TO_RETURN = TRIAL_PROBES // 4, TRIAL_PROBES // 2
 # UDP is probed at intervals that double within this range. They start again from the shortest only if UDP has
 # since worked for a while, so that a network that passes the first few datagrams does not cause flapping.
 MIN_UDP_PROBE_INTERVAL_S, MAX_UDP_PROBE_INTERVAL_S = 0.5, 30.0
@@ -64,16 +56,6 @@ class DialFailure(NamedTuple):
     text: str = ""
 
 
-@dataclass(slots=True)
-class _Suspect:
-    """A neighbour that has lately been slow to answer."""
-
-    since: float
-    arrivals: int  # The count of datagrams from anybody at that time.
-    times_asked: int = 0
-    was_tried: bool = False
-
-
 class TcpFallback:
     """A user's choice between UDP and TCP. The driver's dialler asks it, and reports each stream's fate."""
 
@@ -88,7 +70,7 @@ class TcpFallback:
         self.is_udp_blocked = False  # Whether a stream has opened while UDP was silent.
         # The dialler sets these. The second sends by UDP even to an address that has a stream.
         self.has_route: Callable[[Address], bool] = lambda address: False
-        self.send_by_udp: Callable[[bytes, Address], object] = lambda *entry: host.outbox.append(entry)
+        self.send_by_udp: Callable[[bytes, Address], object] = lambda datagram, address: None
         self.on_udp_returned: Callable[[float], object] = lambda now: None
         self.being_dialled: Collection[Address] = ()
         self._host = host
@@ -101,13 +83,8 @@ class TcpFallback:
         self._tried_at: dict[Address, float] = {}
         self._returned_at = self._active_at = self._probed_at = -math.inf
         self._has_warned_seeder = False
-        self._probed: dict[bytes, Address] = {}  # By the index of each of the latest probes.
-        self._trial: UdpTrial | None = None
+        self._probe_index = b""
         self._streamed_to: Address | None = None  # Where the latest stream opened.
-        self._answered: list[Address] = []  # Those who answered the latest probes, and await their trials.
-        self._suspects: dict[Address, _Suspect] = {}
-        self._trickled: tuple[Address, float] | None = None  # Who last answered too few probes, and when.
-        self._throttled_until = -math.inf
         self._probe_interval_s = MIN_UDP_PROBE_INTERVAL_S
         self._probe_timer = host.timer(self._probe)
         directory_client.connectivity.explain_block = self.explain_block
@@ -153,7 +130,7 @@ class TcpFallback:
 
     @property
     def wants_streams(self) -> bool:
-        if self.is_udp_blocked or self._host.now < self._throttled_until:
+        if self.is_udp_blocked:
             return True
         if self._arrivals != self._host.streams.count_arrivals() or not self._owed_since:
             return False
@@ -184,10 +161,6 @@ class TcpFallback:
         if not self.is_udp_blocked:
             self.is_udp_blocked, self._has_warned_seeder = True, False
             self._tried_at.clear()
-            self._throttled_until = -math.inf
-            if self._trial:
-                self._trial.cancel()
-                self._trial = None
             self._host.report("transport", transport="tcp", message=TCP_MESSAGE)
             if now > self._returned_at + UDP_PROVEN_AFTER_S:
                 self._probe_interval_s = MIN_UDP_PROBE_INTERVAL_S
@@ -235,47 +208,6 @@ class TcpFallback:
                 streams.start_dialler(self)
         elif len(self._owed_since) < MAX_TRACKED_NEIGHBOURS:
             self._owed_since[address] = now
-        if streams.start_dialler and not self.wants_streams and self.key_to_dial(address, now):
-            self._suspect(address, arrivals, now)
-
-    def _suspect(self, address: Address, arrivals: int, now: float) -> None:
-        """Only a neighbour that is itself slow to answer is tried, so it learns nothing about the others."""
-        suspect = self._suspects.get(address)
-        if not suspect or now > suspect.since + TRIAL_MEMORY_S:
-            suspect = self._suspects[address] = _Suspect(now, arrivals)
-            evict_oldest_entries(self._suspects, MAX_TRACKED_NEIGHBOURS)
-        suspect.times_asked += 1
-        is_trickle = 0 < arrivals - suspect.arrivals < MAX_TRICKLE_PER_S * (now - suspect.since)
-        if (
-            is_trickle
-            and suspect.times_asked >= ASKED_BEFORE_TRIAL
-            and not (suspect.was_tried or self._trial)
-        ):
-            suspect.was_tried = True
-            self._begin_trial(address, ANSWERS_TO_KEEP_UDP, now)
-
-    def _begin_trial(self, address: Address, needed: int, now: float) -> None:
-        uplink = self.links.uplink
-        self._trial = UdpTrial(self._host, uplink, self.send_by_udp, address, needed, self._on_trial_end, now)
-
-    def _try_next(self, now: float) -> None:
-        if self._answered and not self._trial:
-            self._begin_trial(self._answered.pop(0), ANSWERS_TO_RETURN, now)
-
-    def _on_trial_end(self, trial: UdpTrial, now: float) -> None:
-        self._trial = None
-        if trial.has_passed:
-            self._trickled = None
-            if self.is_udp_blocked:
-                self._return_to_udp(now)
-        elif self.is_udp_blocked:
-            self._try_next(now)
-        elif trial.answers:  # A neighbour that answers none may be dead.
-            other, at = self._trickled or (trial.address, now)
-            self._trickled = trial.address, now
-            if other != trial.address and now < at + TRIAL_MEMORY_S and self._host.streams.start_dialler:
-                self._throttled_until = now + TRIAL_MEMORY_S
-                self._host.streams.start_dialler(self)
 
     def _probe(self, now: float) -> None:
         """Sends each linked guard, or else the latest stream's end, a UDP cell that draws a RESET."""
@@ -283,14 +215,13 @@ class TcpFallback:
         self._probed_at = now
         if any(self._circuits_in_use(side, now) for side in Side):
             self._active_at = now
-        self._probed = {}
+        self._probe_index = host.random.randbytes(SESSION_INDEX_SIZE)
         linked = self.links.open_outgoing_addresses()
         addresses = [each for each in linked if client.lists_address(each) or not client.current]
         if not addresses and self._streamed_to and self.key_to_dial(self._streamed_to, now):
             addresses = [self._streamed_to]  # Every guard may be dead, and spares wait for the block to end.
         for address in addresses:
-            self._probed[index := host.random.randbytes(SESSION_INDEX_SIZE)] = address
-            self.send_by_udp(pad_to_cell_size(index, host.random), address)
+            self.send_by_udp(pad_to_cell_size(self._probe_index, host.random), address)
         self._probe_interval_s = min(2 * self._probe_interval_s, MAX_UDP_PROBE_INTERVAL_S)
         self._probe_timer.set(now + self._probe_interval_s)
         if not self._has_warned_seeder and (warning := self.warning(now)):
@@ -298,17 +229,9 @@ class TcpFallback:
             host.report("warning", message=warning)
 
     def _on_stray_reset(self, index: bytes, now: float) -> None:
-        if self._host.streams.lag_s:
-            return  # A RESET that came over a stream proves nothing, and only a hostile guard would send one.
-        if self._trial and index == self._trial.index:
-            self._trial.on_answer(now)
-        elif (address := self._probed.pop(index, None)) and address not in self._answered:
-            self._answered.append(address)
-            self._try_next(now)
-
-    def _return_to_udp(self, now: float) -> None:
-        self.is_udp_blocked, self._returned_at = False, now
-        self._probed, self._answered, self._suspects = {}, [], {}
-        self._probe_timer.cancel()
-        self._host.report("transport", transport="udp", message=UDP_MESSAGE)
-        self.on_udp_returned(now)
+        # A RESET that came over a stream proves nothing, and only a hostile guard would send one.
+        if self.is_udp_blocked and index == self._probe_index and not self._host.streams.lag_s:
+            self.is_udp_blocked, self._returned_at, self._probe_index = False, now, b""
+            self._probe_timer.cancel()
+            self._host.report("transport", transport="udp", message=UDP_MESSAGE)
+            self.on_udp_returned(now)

@@ -23,7 +23,7 @@ from lanternfish.onion.outbound import OutboundCircuit
 from lanternfish.relay.forwarding import ForwardingHop
 from lanternfish.relay.replays import ReplayCache
 from lanternfish.rendezvous.client import lookup, tally_query
-from lanternfish.rendezvous.service import announcer
+from lanternfish.rendezvous.service import placement
 from lanternfish.rendezvous.topic import topic_day_number
 from tests.attackers.side_channels.rig import Net, Result, Setting, running
 
@@ -42,7 +42,7 @@ def attack(setting: Setting, seeding: bool) -> Result:
         extend(transit, link, handshake, now)
 
     with running(setting) as net, ExitStack() as patches:
-        for module in () if setting.fixed else (announcer, lookup):
+        for module in () if setting.fixed else (placement, lookup):
             patches.enter_context(patch.object(module, "DEFER_UNTIL_CONFIRMED", b""))
         sim, uris = net.sim, [uri_for(number) for number in range(COLLECTIONS)]
         secret = sim.random.choice(uris)
