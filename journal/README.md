@@ -165,7 +165,9 @@ If you read only a few entries, read these five:
 | [The ledger of waste](waste.md) | Which of the relays' idle capacity, control cells and headers can be saved? |
 | [What is left when relays are full](full-relays.md) | How far is each target from its floor, where does the capacity go, and why? |
 | [The cost of the fixes](cost-of-the-fixes.md) | Did fixing the recorded bugs make downloads slower? |
+| [What the fixes since 0.2.0 cost](what-the-fixes-cost.md) | What did grants and the later fixes do to download times, and to a quiet circuit's delay? |
 | [Provoked crowds on real processes](provoked-crowds.md) | Does the bound on delay hold while a crowd starts, vanishes or lies? |
+| [The arguments that a bug cannot be fixed](arguments-reviewed.md) | Which assumption does each rest on, and what would escaping it cost? |
 | [Checking the promises](checking-promises.md) | Do the promises hold while everything fails, and would the checks notice if they did not? |
 | [The storm over whole machines](storm-over-machines.md) | What breaks when every node has its own line, disk and clock, and some nodes are hostile? |
 | [The model-based test](model-based-test.md) | How do we search for a sequence of requests and faults that loses or leaks a file? |
