@@ -1,6 +1,8 @@
 """Ring relays that have just restarted, or were cut off, do not pass off an old edition as the newest."""
 
+import os
 from dataclasses import replace
+from random import Random
 
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.client.tasks.announcing import POINTER_LOOKUP_GRACE_S, look_up_catalogue_pointer
@@ -77,7 +79,10 @@ def test_a_replicas_first_page_is_not_its_whole_answer(world, owner, reader, mon
 
 
 @open_bug("reserves_alone_hold_a_published_edition")
-def test_an_edition_that_only_the_reserves_hold_is_not_passed_over(world, owner, reader):
+def test_an_edition_that_only_the_reserves_hold_is_not_passed_over(world, owner, reader, monkeypatch):
+    monkeypatch.setattr(
+        os, "urandom", Random(1).randbytes
+    )  # The catalogue's key decides its place on the ring.
     folder = put(owner.folder / "voices", {"tape": b"Sound"})
     catalogue = owner.do("publish", paths=[str(folder)], title="Harbour", public=True)["link"]
     reader.stream("update_catalogues", links=[catalogue])
