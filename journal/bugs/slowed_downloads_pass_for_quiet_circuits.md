@@ -37,14 +37,14 @@ half. Neither formats nor the protocol changed.
 
 **A later fix.** Quiet circuits that together needed about four fifths of a full uplink, or more, still waited for 8 s. With eight ninths, 450 circuits
 did. No scheduler can serve 520, which need more than the whole uplink, so a relay now chooses. Each second, it gives the first ranks to the oldest circuits
-whose cells fit in three fifths of its uplink. The others rank as new ones, and the relay refuses new circuits meanwhile. Beside 340, 400 and 700 such
+whose cells fit in three fifths of its uplink. The others rank as new ones. Beside 340, 400 and 700 such
 circuits at 5 Mbit/s, the oldest 280 wait less than 50 ms (`test_the_first_rank_serves_as_many_of_the_oldest_quiet_circuits_as_it_has_room_for`).
 
 That alone left 1.1 to 3.1 s. A turn sends a circuit's earliest cell, so a circuit that had once fallen behind stayed behind. It now gets a further turn
 until it has caught up.
 
-Younger circuits that were admitted before the rank filled still wait. Making a relay with a full uplink refuse other relays' circuits now takes quiet
-circuits for three fifths of its rate, and not for about twice its rate.
+Younger circuits still wait. The relay at first also refused new circuits while the rank was full. That was taken out, since it refused 4,060 of the
+siege's circuits, whose links were then evicted, and it made steering users off a relay cheaper.
 
 **Failed attempts.** Letting quiet cells within their fair share take eight ninths of the uplink left the same delays,
 because the slowed downloads were at their fair share or above it. Remembering a busy spell for only two minutes

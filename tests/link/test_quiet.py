@@ -8,7 +8,7 @@ from lab.rigs.onion import CircuitTestbed
 from lanternfish.link import CellKind
 from lanternfish.link.outgoing import OutgoingLink
 from lanternfish.link.quiet import MAX_QUIET_TURNS, NEW_CIRCUIT_NOISE, QUIET_NOISE, Noise, QuietQueue
-from lanternfish.relay.admission import AdmissionControl, CircuitRefusal
+from tests.open_bugs import open_bug
 
 BOUND_S = 0.095 + 0.02
 
@@ -158,23 +158,12 @@ def test_the_first_rank_serves_as_many_of_the_oldest_quiet_circuits_as_it_has_ro
     assert len(waits) > 280 * 14 and waits[-1] < 0.095 + 0.05
 
 
-def test_a_relay_refuses_circuits_while_its_first_rank_is_full():
-    def is_refused():
-        link = next(iter(relay.node.links._outgoing.values()))
-        return admission.admit_or_refuse(link, rig.now) is CircuitRefusal.UPLINK
-
-    rig, relay, other = crowded_relay(bulk_flows=10)
-    admission = AdmissionControl(relay.host, relay.node.links)
-    ends = [rig.steady(relay, other, 1) for _ in range(250)]
-    rig.run(15)
-    assert not is_refused()
-    ends += [rig.steady(relay, other, 1) for _ in range(80)]
-    rig.run(15)
-    assert is_refused()
-    for end in ends:
-        end.timer.cancel()
-    rig.run(3)
-    assert not is_refused()
+@open_bug("slowed_downloads_pass_for_quiet_circuits")
+def test_the_youngest_of_very_many_quiet_circuits_is_served_in_time_too():
+    rig, relay, other = crowded_relay(bulk_flows=300)
+    ends = [rig.steady(relay, other, 1) for _ in range(700)]
+    rig.run(45)
+    assert max(delays(ends[-1], other, since=30), default=15) < 0.095 + 0.05
 
 
 def ranks_first_after(cell_times):

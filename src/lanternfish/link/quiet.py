@@ -124,9 +124,6 @@ class QuietQueue:
         self._claims_since = -math.inf
         self._first_refused = math.inf  # From this serial on, they did not fit in the last window.
 
-    def is_first_rank_full(self, now: float) -> bool:
-        return self._first_refused < math.inf and now < self._claims_since + 2 * FIRST_RANK_WINDOW_S
-
     def add_first_rank(self, flow_queue: "FlowQueue", rank: float, spacing_s: float, now: float) -> None:
         """Adds a turn in the first ranks, if older circuits leave room there."""
         if now >= self._claims_since + FIRST_RANK_WINDOW_S:

@@ -328,9 +328,6 @@ class Uplink:
             claimants -= 1
         return min(left / claimants, self._backlog_pace)
 
-    def has_room_for_quiet_circuit(self, now: float) -> bool:
-        return not self._quiet.is_first_rank_full(now)
-
     def is_crowded(self, now: float) -> bool:
         return self.fair_rate(now) < CROWDED_BELOW_FAIR_CELLS_PER_S
 

@@ -218,8 +218,7 @@ class AdmissionControl:
         if source is None or (self._is_full and self._eviction_candidates(source, now) is None):
             return CircuitRefusal.MEMORY
         limits, active = source.limits, self._active_sources[source.limits]
-        uplink = self._links.uplink
-        if uplink.fair_rate(now) < limits.min_fair_rate or not uplink.has_room_for_quiet_circuit(now):
+        if self._links.uplink.fair_rate(now) < limits.min_fair_rate:
             return CircuitRefusal.UPLINK
         household = self._household_at(link.address, source)
         if source.has_too_many(household):
