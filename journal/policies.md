@@ -459,7 +459,7 @@ A download reads its collection's own topic first. It also reads `C` while it ha
 | `public-slots` | 8 | | `rendezvous.relay.descriptor_store.PREFERRED_PUBLIC_SLOTS` |
 | `slots-per-topic` | 64 | | `rendezvous.relay.descriptor_store.MAX_DESCRIPTORS_PER_TOPIC` |
 | `unreserved-lifetime` | 3 min | | `rendezvous.relay.descriptor_store.MAX_UNRESERVED_LIFETIME_S` |
-| `safe-store` | 25% | | `rendezvous.relay.descriptor_store.MAX_SAFE_STORE_FRACTION` |
+| `safe-store` | 29% | | `rendezvous.relay.descriptor_store.MAX_SAFE_STORE_FRACTION` |
 | `senior-slots` | 4 | | `rendezvous.relay.descriptor_store.PROTECTED_OLDEST_SLOTS` |
 | `waiting-introductions` | 48 | | `rendezvous.relay.introduction_point.MAX_QUEUED_PER_INTRO_CIRCUIT` |
 | `outbid-backoff` | 20 min | | `rendezvous.service.announcer.OUTBID_BACKOFF_S` |

@@ -69,3 +69,16 @@ its strangers shared 21 subnets and evicted each other's links, so each now has 
 
 The hops' share was not reduced. What the ciphers left of it also covers the records of IPv6 households, which came later. There is
 at most one for each hop that the table can hold, and with the table full, each weighs 262 bytes by `tracemalloc`, or 1.6 MB in all.
+
+## Later: grants and leases
+
+With grants, leases and the list of former guards, the siege came to 202.4 MiB. Two things were changed, and the limit of 200 was not.
+
+- The list of former guards made every relay import the whole `store` package. It is now imported when a seeder adds a guard, which
+  takes an idle relay from 43.8 MiB to 42.0.
+- The budget counted 1,216 bytes for an announcement, but 16,384 of them took 22 MiB, which is 1,408 each. With the true weight, the
+  same share holds 14,149. The part that is saved and leased rose from 25% to 29%, so it still has its 4,096 places, and a saved
+  store opens whole.
+
+The first guess was that the objects of grants, one for each link, were the cause. Their weight was not measured. Lighter links and
+topics would give the 2,235 places back, and were not tried.

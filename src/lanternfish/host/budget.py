@@ -51,7 +51,7 @@ TABLE_MEMORY_SHARES = (
     WAITING_CREATES := TableMemoryShare(528 * KIB, 1408),
     REPLAY_MARKS := TableMemoryShare(6 * MIB, 96),
     ANNOUNCEMENTS := TableMemoryShare(
-        19 * MIB, 1216
+        19 * MIB, 1408
     ),  # In the worst case, each announcement has its own topic.
     INTRODUCTIONS := TableMemoryShare(6 * MIB, 768),
     SPENT_PROOFS := TableMemoryShare(4 * MIB, 256),

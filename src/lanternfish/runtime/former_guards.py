@@ -13,7 +13,6 @@ from pathlib import Path
 
 from lanternfish import system
 from lanternfish.directory import RELAY_ID_SIZE
-from lanternfish.store.mounts import is_mounted_volume
 
 FORMER_GUARDS_NAME = re.compile(r"\.lanternfish\.guards-[0-9a-f]{16}")
 MAX_FORMER_GUARDS = 48  # Earlier entries are not read.
@@ -36,6 +35,9 @@ class FormerGuards:
         return []
 
     def add(self, relay_id: bytes) -> None:
+        # Relays load this module too, and their memory budget has no room for the store's code.
+        from lanternfish.store.mounts import is_mounted_volume
+
         if relay_id in self.read() or is_mounted_volume(self._home):
             return
         with contextlib.suppress(OSError):
