@@ -1,5 +1,7 @@
 """The collections of a large catalogue are reached through its seeders' one descriptor, and its anthology."""
 
+from dataclasses import replace
+
 import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
@@ -7,6 +9,7 @@ from lanternfish.archive import pointer
 from lanternfish.client import seeds
 from lanternfish.client.anthologies import AnthologyFetcher, AnthologySeeder
 from lanternfish.client.catalogue_finder import note_origin
+from lanternfish.directory.periods import PRODUCTION_TIMINGS
 from lanternfish.manifest import ShareUri
 from lanternfish.rendezvous.client import SeederLookup
 from lanternfish.rendezvous.service import listener
@@ -153,4 +156,19 @@ def test_a_mirror_refuses_a_false_anthology_and_fetches_each_collection(owner, r
 @pytest.mark.usefixtures("backlog")
 def test_a_limited_mirror_takes_collections_that_only_the_catalogues_seeders_offer(owner, reader):
     reader.do("mirror", link=publish(owner)[0], to=str(reader.folder / "mirror"), disk=100_000_000)
+    assert len([*reader.folder.glob("mirror/*/box *")]) == COUNT
+
+
+def test_a_limited_mirror_takes_collections_that_are_announced_after_its_choice(owner, reader, monkeypatch):
+    directory_client = reader.client.user_node.directory_client
+    directory_client.periods = replace(directory_client.periods, demand=PRODUCTION_TIMINGS.demand)
+    with monkeypatch.context() as backlog:
+        backlog.setattr(listener, "MAX_FIRST_ANNOUNCEMENTS", 0)
+        catalogue = publish(owner)[0]
+        reader.call("mirror", link=catalogue, to=str(reader.folder / "mirror"), disk=100_000_000)
+        reader.sim.run(100)
+    assert not [*reader.folder.glob("mirror/*/box *")]
+    owner.kill()
+    owner.start()
+    reader.sim.run(150)
     assert len([*reader.folder.glob("mirror/*/box *")]) == COUNT

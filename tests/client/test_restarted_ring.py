@@ -4,10 +4,12 @@ import os
 from dataclasses import replace
 from random import Random
 
+import pytest
+
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.client.tasks.announcing import POINTER_LOOKUP_GRACE_S, look_up_catalogue_pointer
 from lanternfish.directory import Side
-from lanternfish.rendezvous.client.lookup import _RingReader
+from lanternfish.rendezvous.client.lookup import QUORUM_PATIENCE_S, _RingReader
 from lanternfish.rendezvous.messages import DescriptorPage
 from lanternfish.wire import Reader
 from tests.open_bugs import open_bug
@@ -78,8 +80,10 @@ def test_a_replicas_first_page_is_not_its_whole_answer(world, owner, reader, mon
     assert lookup.answered and not lookup.has_heard_enough(world.sim.now)
 
 
-@open_bug("reserves_alone_hold_a_published_edition")
-def test_an_edition_that_only_the_reserves_hold_is_not_passed_over(world, owner, reader, monkeypatch):
+@pytest.mark.parametrize("cut_off", [3, 4, 5])
+def test_an_edition_that_only_the_reserves_hold_is_not_passed_over(
+    world, owner, reader, monkeypatch, cut_off
+):
     monkeypatch.setattr(
         os, "urandom", Random(1).randbytes
     )  # The catalogue's key decides its place on the ring.
@@ -88,8 +92,10 @@ def test_an_edition_that_only_the_reserves_hold_is_not_passed_over(world, owner,
     reader.stream("update_catalogues", links=[catalogue])
     uri = CatalogueUri.parse(catalogue)
     lookup = look_up_catalogue_pointer(reader.client.user_node, uri, Side.DOWNLOAD, lambda *_: None)
-    replicas = {relay.address for relay in lookup._ring(lookup._topic(world.sim.now), 3)}
+    replicas = {relay.address for relay in lookup._ring(lookup._topic(world.sim.now), cut_off)}
     lookup.close(world.sim.now)
+    if cut_off > 3:  # The publication then takes so long that the relays would be delisted.
+        replicas |= {authority.address for authority in world.authorities}
     world.sim.taps.append(lambda _, to, *rest: to not in replicas)
     put(folder, {"notes": b"Notes"})
     owner.do("publish", keep=True, public=True)
@@ -105,4 +111,23 @@ def test_an_edition_that_only_the_reserves_hold_is_not_passed_over(world, owner,
     ended = [
         own for one, own in zip(lookups, heard, strict=True) if own and one.has_heard_enough(world.sim.now)
     ]
-    assert all(newest in own for own in ended)
+    assert ended and all(newest in own for own in ended)
+
+
+@pytest.mark.parametrize("dead", [(4,), (4, 5), (0, 5, 7)])
+def test_an_update_does_not_wait_out_its_patience_for_a_few_dead_reserves(world, owner, reader, dead):
+    folder = put(owner.folder / "voices", {"tape": b"Sound"})
+    uri = CatalogueUri.parse(owner.do("publish", paths=[str(folder)], title="Harbour", public=True)["link"])
+    reader.stream("update_catalogues", links=[str(uri)])
+    lookup = look_up_catalogue_pointer(reader.client.user_node, uri, Side.DOWNLOAD, lambda *_: None)
+    ring = lookup._ring(lookup._topic(world.sim.now), 8)
+    world.sim.taps.append(lambda _, to, *rest: all(to != ring[place].address for place in dead))
+    world.sim.run_until(lambda: lookup.has_heard_enough(world.sim.now), 90)
+    assert world.sim.now < lookup._first_answer_at + QUORUM_PATIENCE_S
+
+
+@open_bug("reserves_alone_hold_a_published_edition")
+def test_an_edition_that_only_the_last_two_reserves_hold_is_not_passed_over(
+    world, owner, reader, monkeypatch
+):
+    test_an_edition_that_only_the_reserves_hold_is_not_passed_over(world, owner, reader, monkeypatch, 6)

@@ -91,10 +91,14 @@ class DemandEstimate:
         limit = 2 * max(0.0, self.demand) + MAX_EXCESS_DOWNLOADS
         downloads = fmean(min(max(tally.downloads, -MAX_EXCESS_DOWNLOADS), limit) for tally in tallies)
         self.demand += (downloads - self.demand) / DEMAND_AVERAGING_PERIODS
-        self.seeders = max(0, median_high(tally.seeders for tally in tallies) - seeding)
-        self.public = max(0, median_high(tally.public for tally in tallies) - (seeding and public))
+        self.count_seeders(tallies, seeding=seeding, public=public)
         usual = self.seeders if self.usual_seeders is None else self.usual_seeders
         self.usual_seeders = usual + (self.seeders - usual) / DEMAND_AVERAGING_PERIODS
+
+    def count_seeders(self, tallies: Sequence[TopicTally], *, seeding: bool, public: bool) -> None:
+        """Takes the latest counts of seeders, and leaves the averages as they are."""
+        self.seeders = max(0, median_high(tally.seeders for tally in tallies) - seeding)
+        self.public = max(0, median_high(tally.public for tally in tallies) - (seeding and public))
 
     def has_too_few_seeders(self, held: bool) -> bool:
         """Whether the collection has too few seeders.

@@ -50,7 +50,7 @@ def look_up_catalogue_pointer(
         decode,
         lambda found, now: on_pointer(found.pointer, now),
     )
-    lookup.needs_whole_answer = True
+    lookup.require_whole_answer(user.host.now)
     return lookup
 
 

@@ -44,6 +44,7 @@ from lanternfish.swarm.download import disk_job_queue_name
 # The delay before retrying, when no ring relay answered or the disk could not be read.
 CURATOR_RETRY_S = 10.0
 # The choice among a new edition's collections waits this long, so that their seeders have been announced.
+# Those without a seeder are then asked about again, after pauses that begin this long, and double.
 NEW_EDITION_DELAY_S = 60.0
 # After a copy could not be deleted, this many periods pass before the next attempt.
 EVICTION_RETRY_PERIODS = 6
@@ -147,17 +148,41 @@ class MirrorCurator:
         self._policy.disk = max(0, self._disk - self._reserved - self._replaced)
 
     async def run(self) -> None:
-        host = self._host
+        host, pause = self._host, NEW_EDITION_DELAY_S
         while True:
             ends_at = host.now + self._period
             if not await self._choose(is_periodic=True):
                 await host.sleep(CURATOR_RETRY_S)
                 continue
-            while await self._new_edition.wait_until(lambda: not self.has_chosen, ends_at - host.now):
-                await host.sleep(min(NEW_EDITION_DELAY_S, ends_at - host.now))
-                if host.now >= ends_at:
+            while (left_s := ends_at - host.now) > 0:
+                if await self._new_edition.wait_until(lambda: not self.has_chosen, min(pause, left_s)):
+                    await host.sleep(min(NEW_EDITION_DELAY_S, ends_at - host.now))
+                    pause = NEW_EDITION_DELAY_S
+                    if host.now < ends_at:
+                        await self._choose(is_periodic=False)
+                elif pause >= left_s:
                     break
-                await self._choose(is_periodic=False)
+                else:
+                    pause *= 2
+                    if await self._find_late_seeders():
+                        await self._choose(is_periodic=False)
+
+    async def _find_late_seeders(self) -> bool:
+        """Asks again about the collections that would fit, but had no seeder. Returns whether any has one.
+
+        A large archive takes many minutes to announce all of its collections.
+        """
+        estimates = self._policy.estimates
+        free = self._free_bytes - sum(self._new_copies_that_fit().values())
+        unseeded = [
+            uri
+            for uri, size in self._offered.items()
+            if size <= free and uri not in self._held and uri in estimates and not estimates[uri].seeders
+        ]
+        for uri, tallies in (await query_tallies(self._user, Side.DOWNLOAD, unseeded)).items():
+            if tallies:
+                estimates[uri].count_seeders(tallies, seeding=False, public=False)
+        return any(estimates[uri].seeders for uri in unseeded)
 
     async def _choose(self, *, is_periodic: bool) -> bool:
         """Makes a choice of copies. Returns False if the disk or the ring could not be read.
@@ -383,7 +408,7 @@ class MirrorCurator:
             )
         if self.is_empty_handed:
             message += (
-                " The mirror is waiting for a seeder or for room, and will choose again in the next period."
+                " The mirror is waiting for a seeder or for room, and will choose again later."
             )
         if self._replaced:
             message += (

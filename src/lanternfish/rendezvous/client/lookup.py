@@ -30,6 +30,8 @@ from lanternfish.wire import Malformed, Reader
 PARALLEL_RING_READERS = 3
 # An owner that concludes something from what is missing waits this long for that many replicas to answer.
 QUORUM_PATIENCE_S = 25.0
+# Such an owner also reads this many reserves once, since they stand in for replicas that are cut off.
+RESERVES_VISITED = 2
 # The intervals between polls of a ring relay, when more seeders are wanted and when they are not. Relays push
 # changes without being asked, so polls serve to recover lost pages and to check that the circuit is alive.
 FAST_POLL_INTERVAL_S = 4.0
@@ -83,9 +85,7 @@ class DescriptorLookup(Generic[DescriptorT]):
         on_descriptor: Callable[[DescriptorT, float], object],
     ) -> None:
         self.answered = False  # Whether any ring relay has answered yet.
-        # Set by an owner that concludes something from what is missing. An answer from a relay that has just
-        # restarted then does not count for `answered`.
-        self.needs_whole_answer = False
+        self.needs_whole_answer = False  # See `require_whole_answer`.
         # Set by the owner when its connections are so slow that polling would be a large part of its traffic.
         self.congested = False
         # Cleared by an owner that only counts seeders, so that mirrors do not take its lookup for demand.
@@ -100,6 +100,8 @@ class DescriptorLookup(Generic[DescriptorT]):
         self._closed = False
         self._first_answer_at = math.inf
         self._answerers: set[bytes] = set()  # The replicas that have given a whole answer.
+        self._reserve_answerers: set[bytes] = set()
+        self._visits: list[_ReserveVisit] = []
         self._avoided_until: dict[bytes, float] = {}
         self._said_hot_until: dict[bytes, float] = {}  # The last few relays that called the topic hot.
         self._full_read_due_at = now + HOT_TOPIC_FULL_READ_INTERVAL_S
@@ -107,6 +109,14 @@ class DescriptorLookup(Generic[DescriptorT]):
             _RingReader(self, now, rotates=number == 0) for number in range(PARALLEL_RING_READERS)
         ]
         directory_client.listeners.append(self._list_changed)
+
+    def require_whole_answer(self, now: float) -> None:
+        """Prepares the lookup for an owner that concludes something from what is missing.
+
+        An answer from a relay that has just restarted then does not count for `answered`.
+        """
+        self.needs_whole_answer = True
+        self._visits = [_ReserveVisit(self, now, rotates=False) for _ in range(RESERVES_VISITED)]
 
     @property
     def wants_more_seeders(self) -> bool:
@@ -139,7 +149,7 @@ class DescriptorLookup(Generic[DescriptorT]):
     @property
     def has_read_everything(self) -> bool:
         """Whether each reader has read a different relay's descriptors to their end."""
-        return all(reader.is_up_to_date for reader in self._readers)
+        return not self._visits and all(reader.is_up_to_date for reader in self._readers)
 
     def has_heard_enough(self, now: float) -> bool:
         """Whether the answers cover every stored descriptor, or the other replicas have had their time.
@@ -148,14 +158,22 @@ class DescriptorLookup(Generic[DescriptorT]):
         """
         if now >= self._first_answer_at + QUORUM_PATIENCE_S:
             return True
-        replicas = self._ring(self._topic(now), DESCRIPTOR_REPLICAS)
-        # Two replicas have every descriptor, so one may be left out.
-        return self.answered and len(self._answerers) >= min(PARALLEL_RING_READERS, len(replicas) - 1)
+        topic = self._topic(now)
+        replicas, reserves = self._ring(topic, DESCRIPTOR_REPLICAS), self._reserves(topic)
+        # Two replicas have every descriptor, so one may be left out. If fewer could be reached, then three
+        # reserves have it, or all that a small network has, so two of those may be left out.
+        return (
+            self.answered
+            and len(self._answerers) >= min(PARALLEL_RING_READERS, len(replicas) - 1)
+            and len(self._reserve_answerers) >= min(RESERVES_VISITED, len(reserves) - 2)
+        )
 
     def _note_last_page(self, relay_id: bytes, topic: Topic) -> None:
-        is_counting = self.needs_whole_answer and len(self._answerers) < PARALLEL_RING_READERS
-        if is_counting and any(relay.id == relay_id for relay in self._ring(topic, DESCRIPTOR_REPLICAS)):
-            self._answerers.add(relay_id)
+        if self.needs_whole_answer:
+            is_replica = any(relay.id == relay_id for relay in self._ring(topic, DESCRIPTOR_REPLICAS))
+            answerers = self._answerers if is_replica else self._reserve_answerers
+            if len(answerers) < DESCRIPTOR_REPLICAS:
+                answerers.add(relay_id)
 
     @property
     def poll_interval_s(self) -> float:
@@ -199,11 +217,11 @@ class DescriptorLookup(Generic[DescriptorT]):
         if not self._closed:
             self._closed = True
             self._directory_client.listeners.remove(self._list_changed)
-            for reader in self._readers:
+            for reader in (*self._readers, *self._visits):
                 reader.close(now)
 
     def _list_changed(self, now: float) -> None:
-        for reader in self._readers:
+        for reader in (*self._readers, *self._visits):
             reader.on_relay_list_changed(now)
 
     def _should_save_traffic(self, now: float) -> bool:
@@ -241,6 +259,11 @@ class DescriptorLookup(Generic[DescriptorT]):
         further = topic.unrelated_replica(relays, self._circuits.paths.is_related)
         return ring + [relay for relay in further if relay not in ring]
 
+    def _reserves(self, topic: Topic) -> list[Relay]:
+        replicas = self._ring(topic, DESCRIPTOR_REPLICAS)
+        ring = self._ring(topic, DESCRIPTOR_REPLICAS + RESERVE_DESCRIPTOR_REPLICAS)
+        return [relay for relay in ring if relay not in replicas]
+
     def _candidates(self, topic: Topic, hot: bool, now: float) -> list[Relay]:
         """Returns the ring relays to try, in order: replicas, reserves, and relays that recently failed."""
         ring = self._ring(
@@ -261,6 +284,8 @@ class DescriptorLookup(Generic[DescriptorT]):
 class _RingReader:
     """Reads a topic's descriptors over one circuit, from one ring relay at a time."""
 
+    _can_answer = True  # Whether its pages count for the lookup's `answered`.
+
     def __init__(self, lookup: DescriptorLookup[Any], now: float, rotates: bool) -> None:
         self.relay_id = b""
         self.is_up_to_date = False
@@ -273,7 +298,7 @@ class _RingReader:
         self._unanswered = 0
         # Marks requests as the download's first until a relay answers, so that ring relays count each
         # download only once.
-        self._first = True
+        self._first = self._can_answer
         self._signers: set[bytes] = set()  # The first few seeders that the current relay has listed.
         # The last page was cut short by our rate limit on this relay's descriptors.
         self._rate_limited = False
@@ -378,7 +403,7 @@ class _RingReader:
         is_hot = now < self._hot_until and lookup._is_hot(now)
         is_due = self._rotates and lookup._needs_better_seeders() and now >= lookup._full_read_due_at
         self._is_full_read, self._at_overflow_replica = is_hot and is_due, is_hot and not is_due
-        for relay in lookup._candidates(self._topic, self._at_overflow_replica, now):
+        for relay in self._candidates(now):
             if path := circuits.paths.choose_path(now, last=relay, busy=circuits.circuits_per_relay):
                 if lookup.limits_middles:  # Introductions reuse these middles.
                     key, busy = (ServiceRequest.INTRODUCE, lookup._uri), circuits.circuits_per_relay
@@ -401,6 +426,9 @@ class _RingReader:
                 return
         self._timer.set(now + NO_PATH_BACKOFF_S)
 
+    def _candidates(self, now: float) -> list[Relay]:
+        return self._lookup._candidates(self._topic, self._at_overflow_replica, now)
+
     def _on_circuit_open(self, first_page: bytes, now: float) -> None:
         assert self._circuit is not None
         self._circuit.confirm_to_last_hop(now)
@@ -420,7 +448,7 @@ class _RingReader:
             self._leave(LOOKUP_RETRY_PAUSE_S, now)
             return
         self._first = False
-        if not (page.refilling and lookup.needs_whole_answer):
+        if self._can_answer and not (page.refilling and lookup.needs_whole_answer):
             lookup.answered, lookup._first_answer_at = True, min(lookup._first_answer_at, now)
         self._unanswered, self._polled_at = 0, now
         # While the relay is rate-limited, pages are accepted only in order. Otherwise a stream of new
@@ -503,3 +531,40 @@ class _RingReader:
         self.close(now)
         self._paused_until = now + pause
         self._timer.set(self._paused_until)
+
+
+class _ReserveVisit(_RingReader):
+    """Reads one reserve to its end, and moves on from any that is silent or refilling."""
+
+    _can_answer = False  # A reserve usually has nothing, and so says nothing about the replicas.
+
+    def _unread_reserves(self) -> list[Relay]:
+        lookup = self._lookup
+        passed = {*lookup._reserve_answerers, *(visit.relay_id for visit in lookup._visits)}
+        return [relay for relay in lookup._reserves(self._topic) if relay.id not in passed]
+
+    def _candidates(self, now: float) -> list[Relay]:
+        avoided_until = self._lookup._avoided_until
+        return sorted(self._unread_reserves(), key=lambda relay: max(now, avoided_until.get(relay.id, now)))
+
+    def _should_move(self, now: float) -> bool:
+        is_idle = not self._found and now > self._built_at + EMPTY_RING_RELAY_ROTATION_INTERVAL_S
+        return is_idle or super()._should_move(now)
+
+    def _build(self, now: float) -> None:
+        lookup = self._lookup
+        has_list = lookup._directory_client.current is not None
+        if now >= lookup._first_answer_at + QUORUM_PATIENCE_S or (has_list and not self._unread_reserves()):
+            self._end(now)
+        else:
+            super()._build(now)
+
+    def _read(self, encoded: bytes, now: float) -> None:
+        relay_id = self.relay_id
+        super()._read(encoded, now)
+        if relay_id in self._lookup._reserve_answerers:
+            self._end(now)
+
+    def _end(self, now: float) -> None:
+        self.close(now)
+        self._lookup._visits.remove(self)
