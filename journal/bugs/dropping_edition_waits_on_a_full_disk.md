@@ -16,7 +16,7 @@ a restart before there is room would repeat the request.
 A pending request does not withdraw what it drops, since P48 promises that the last edition is served whole until the next is signed.
 
 **Test.** `test_a_dropped_collection_is_not_served_while_its_edition_waits_for_room` in `tests/client/test_full_home.py`, and the two
-tests that follow it.
+tests that follow it. `test_a_refusal_that_was_never_recorded_stands_after_a_restart` is an expected failure.
 
 **Cost.** The owner has to publish again once there is room. Each refusal rewrites the reserve of 128 KiB.
 

@@ -9,13 +9,17 @@ link then waited for good, after `catalogue update` too.
 
 **Fix.** They are paired by the lasting name alone, which passes to no other collection unless the publisher says so.
 
-Open: a correction that is published together with a new lasting name is not followed. To a reader, that looks exactly like
+Failing that, a link is paired with the one entry that allows it as an earlier edition.
+
+Open: any other correction that is published together with a new lasting name is not followed. To a reader, that looks exactly like
 another collection that has taken the folder's name. An entry would have to name the link that it replaces.
 
 **Test.** `test_a_reader_is_told_of_a_newer_edition_that_has_changed_one_of_its_names` in `tests/client/test_citing.py`. Its
-second case is the expected failure.
+second case is the expected failure. `test_a_reader_is_told_of_a_renamed_edition_that_allows_the_earlier_one` follows it.
 
 **Cost.** None.
 
 **Failed attempts.** None was built. Falling back on the folder's name would advise readers of renumbered folders to replace
-one collection with another.
+one collection with another. Naming the old link would lead new readers to withdrawn files, and the old name may have been changed in
+order to hide it. A hash of the link avoids both, but the publisher's program cannot tell the two cases apart either: a folder
+`current` that gets next year's files and next year's `--cite-as` is another collection.

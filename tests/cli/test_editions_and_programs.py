@@ -2,10 +2,12 @@
 
 import contextlib
 import io
+import os
 import re
 import shutil
 import subprocess
 import sys
+import threading
 import time
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
@@ -17,6 +19,7 @@ import pytest
 
 from lanternfish.api import Lanternfish, Refused
 from lanternfish.client.client import Limits
+from lanternfish.host import watchdog
 from lanternfish.library import links
 from lanternfish.manifest import PIECE_SIZE, ShareUri
 from tests.store.rig import contents, put, rot
@@ -272,6 +275,34 @@ def test_reading_files_for_longer_than_the_patience_is_no_timeout(archivist, net
     monkeypatch.setattr(links, "scan_path", slowly)
     with Lanternfish(archivist.home, network_file, patience=patience_s) as node:
         assert node.share(put(archivist.folder / "maps", {"coast.tif": b"read slowly"}), public=True)
+
+
+@pytest.mark.parametrize("method", ["get", "share", "publish"])
+def test_a_call_whose_own_folder_hangs_gives_up_and_asks_for_nothing(
+    archivist, network_file, monkeypatch, method
+):
+    def hanging(real):
+        def call(path, *rest, **named):
+            if "hung-disk" in str(path) and not thawed.wait(60):
+                thawed.set()
+            return real(path, *rest, **named)
+
+        return call
+
+    thawed, path = threading.Event(), put(archivist.folder / f"hung-disk-{method}", {"tape": b"tape"})
+    monkeypatch.setattr(watchdog, "WATCHDOG_INTERVAL_S", 0.25)
+    with Lanternfish(archivist.folder / f"home-{method}", network_file, patience=1) as node:
+        for name in "stat", "lstat":
+            monkeypatch.setattr(os, name, hanging(getattr(os, name)))
+        calls = {
+            "get": lambda: node.get(str(ShareUri(bytes(32), 100)), path),
+            "share": lambda: node.share(path),
+            "publish": lambda: node.publish(path, title="Tapes"),
+        }
+        with pytest.raises(TimeoutError, match=f"{path.name} has not answered"):
+            calls[method]()
+        assert not thawed.is_set() and not node._client.transfers
+        thawed.set()
 
 
 def test_a_program_in_a_copied_home_confirms_it_and_is_asked_before_it_shares_again(archivist, network_file):

@@ -273,6 +273,15 @@ def test_a_reader_is_told_of_a_newer_edition_that_has_changed_one_of_its_names(o
     assert (reader.folder / folder / "notes").read_bytes() == b"right!"
 
 
+def test_a_reader_is_told_of_a_renamed_edition_that_allows_the_earlier_one(owner, reader):
+    old = publish(owner, reader, {"notes": b"wrong", "tape": b"tape"})
+    path = str(put(owner.folder / "Manuals", {"notes": b"right!"}))
+    catalogue = owner.do("publish", paths=[path], lasting_names={path: "Guides"}, allow_editions=[old])
+    reader.stream("update_catalogues", links=[catalogue["link"]])
+    newer = reader.call("resolve", link=old)["newer_link"]
+    assert newer == owner.client.choices.published_edition.listings[0].link
+
+
 def test_a_visitor_can_open_a_lasting_link_into_a_catalogue_on_offer(owner, reader):
     catalogue, link = publish_papers(owner)
     cited = owner.call("cite", link=link, catalogue=catalogue, name="papers")

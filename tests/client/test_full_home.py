@@ -15,6 +15,7 @@ from tests.archive.plans import restore_files
 from tests.client.test_reconciling import voices  # noqa: F401
 from tests.client.test_restored_homes import served
 from tests.client.test_saved_downloads import checked
+from tests.open_bugs import open_bug
 from tests.store.rig import contents, put, rot
 
 # ruff: noqa: F811
@@ -199,3 +200,14 @@ def test_a_removed_share_remembers_the_hashes_whose_cache_was_cut_short(owner, v
     rot(Path(voices, "new"))
     [file] = checked(owner, voices)["plan"]["files"]  # Only its remembered date shows that it is no edit.
     assert (file["name"], file["change"]) == ("new", "corrupted")
+
+
+@open_bug("dropping_edition_waits_on_a_full_disk")
+def test_a_refusal_that_was_never_recorded_stands_after_a_restart(owner, voices):
+    with pytest.raises(Refused, match="still served"):
+        owner.follow(drop_a_collection_on_a_full_disk(owner, voices))
+    owner.kill()
+    owner.full = False
+    owner.start()
+    owner.sim.run(100)
+    assert "sheet" in served(owner)

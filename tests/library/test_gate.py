@@ -16,7 +16,6 @@ from tests.client.conftest import world as world
 from tests.client.test_other_editions import confirm
 from tests.client.test_reconciling import served
 from tests.daemon.test_reading_room import FILES, follow, listed, publish
-from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 SOURCE = Path(lanternfish.__file__).parent
@@ -119,12 +118,31 @@ def test_no_share_seeds_what_a_download_gave_out_and_its_owner_then_excluded(wor
     assert served(reader) == {"minutes.txt"}
 
 
-@open_bug("exclusion_from_a_listed_download_cannot_be_lifted", Refused)
 def test_an_exclusion_from_a_listed_download_can_be_lifted(owner, reader):
     reader.do("get", link=publish(owner)[1], to=str(reader.folder / "copies"))
     reader.do("share", path=(copy := str(reader.folder / "copies/papers")), exclude=["members.txt"])
     confirm(reader, "share", path=copy, lift_exclusions=True)
     assert not reader.client.choices.own_exclusion_patterns(copy)
+
+
+@pytest.mark.parametrize("seed", [False, True])
+def test_a_download_and_its_share_stay_independent_after_that(world, owner, reader, seed):
+    request = {"link": publish(owner)[1], "to": str(reader.folder / "copies"), "seed": seed}
+    download, copy = reader.do("get", **request)["id"], str(reader.folder / "copies/papers")
+    reader.do("share", path=copy, exclude=["members.txt"])
+    confirm(reader, "share", path=copy, lift_exclusions=True)
+    reader.start()
+    assert reader.do("get", **request)["id"] == download
+    assert reader.do("share", path=copy)["link"] == request["link"] and served(reader) == {*FILES}
+    reader.do("share", path=copy, exclude=["members.txt"])
+    world.sim.run(10)
+    assert served(reader) == {"minutes.txt"}
+
+
+def test_a_listed_download_is_not_shared_a_second_time(owner, reader):
+    reader.do("get", link=publish(owner)[1], to=str(reader.folder / "copies"))
+    with pytest.raises(Refused, match="keep only one"):
+        reader.do("share", path=str(reader.folder / "copies/papers"))
 
 
 def test_a_cover_that_is_withdrawn_through_another_share_stops_the_edition(owner):

@@ -12,6 +12,7 @@ from typing import Any, Literal, Self
 
 import msgspec
 
+from lanternfish.api.hung_disks import await_disks_of
 from lanternfish.api.remote_file import RemoteFile
 from lanternfish.api.results import CollectionInfo, FileInfo
 from lanternfish.api.runner import ClientRunner
@@ -391,6 +392,8 @@ class Lanternfish:
     ) -> Event:
         """Adds a transfer, blocks until it is saved or shared, and returns the event that says so."""
         self._require_confirmed_home()
+        if self._timeout_s < math.inf:
+            self._bridge.run(await_disks_of(self._client.host, request, self._timeout_s))
         with self._as_caller_of(request) as callers, self._submitted(request, callers) as (task, round):
             callers.task, call = task, _Call()
             try:

@@ -132,12 +132,17 @@ class Catalogue(msgspec.Struct, frozen=True, weakref=True):
         """Maps each link that is no longer listed to the link that its entry has now, or to None.
 
         An entry is known by its lasting name. If several such entries have changed, none can be followed.
+        Failing that, it is the one entry that allows the link as its earlier edition.
         """
         dropped, added = _entries_only_in(earlier, self), _entries_only_in(self, earlier)
         counts = [Counter(item.lasting_name for item in items) for items in (dropped, added)]
         now = {item.lasting_name: item.link for item in added}
         now = {name: link for name, link in now.items() if counts[0][name] == counts[1][name] == 1}
-        return {item.link: now.get(item.lasting_name) for item in dropped}
+        allowing: dict[str, str | None] = {}
+        for item in self.collections:
+            for old in item.earlier or ():
+                allowing[old.link] = None if old.link in allowing else item.link
+        return {item.link: now.get(item.lasting_name) or allowing.get(item.link) for item in dropped}
 
     @classmethod
     def decode(cls, document: bytes) -> "Catalogue":

@@ -1,13 +1,12 @@
 """Says so if a disk that the command line names does not answer, wherever the command is waiting for it."""
 
-import contextlib
-import os
 import threading
 from typing import Any
 
 import click
 
 from lanternfish.cli.output import print_notice
+from lanternfish.system import ask_disk
 
 # A command that still runs after this long asks each disk that it names, and gives it as long to answer.
 PATIENCE_S = 10
@@ -39,16 +38,9 @@ class _Watch:
 
     def _name_a_silent_disk(self) -> None:
         for path in self.paths:
-            (asking := threading.Thread(target=_ask_disk, args=(path,), daemon=True)).start()
+            (asking := threading.Thread(target=ask_disk, args=(path,), daemon=True)).start()
             asking.join(PATIENCE_S)
             if asking.is_alive() and not self.timer.finished.is_set():
                 disk = f"The disk that holds {path}"
                 print_notice(f"Still waiting. {disk} has not answered. Check it and its connection.")
                 return
-
-
-def _ask_disk(path: str) -> None:
-    with contextlib.suppress(OSError, ValueError):
-        os.stat(path)
-        with os.scandir(path) as entries:  # The system may have answered the first from its cache.
-            next(entries, None)

@@ -441,20 +441,26 @@ def commit_shares(library: Library, shares: list[tuple[str, Transfer, ScannedPat
                     f" files from {shown(reading.root)}. Share it again, to see the files and confirm them"
                 )
             issued[issue_share_link(library, draft, id, reading)] = id
-        _refuse_duplicates(draft, issued)
+        _refuse_duplicates(library.database.choices, draft, issued)
     for _, transfer, reading in shares:
         _follow_up_request(library, transfer, reading)
 
 
-def _refuse_duplicates(draft: LibrarySnapshot, ids_by_link: dict[str, str]) -> None:
+def _refuse_duplicates(before: LibrarySnapshot, draft: LibrarySnapshot, ids_by_link: dict[str, str]) -> None:
+    """A download's existing share may come to have its link, or no exclusion from it could be lifted."""
     for other_id in draft.transfers_with_link(*ids_by_link):
         other = draft.transfers[other_id]
         if (id := ids_by_link[draft.link_of_transfer(other) or ""]) != other_id:
-            path = next(iter(draft.transfers[id].roots))
+            [(path, root)] = draft.transfers[id].roots.items()
             place = (
                 other.request.to if isinstance(other.request, DownloadRequest) else next(iter(other.roots))
             )
-            raise Refused(f"{path} is the same collection as in {place}; keep only one")
+            is_its_copy = isinstance(other.request, DownloadRequest) and Path(place) in (
+                Path(path).parent,
+                Path(root).parent,
+            )
+            if not (is_its_copy and before.link_of_transfer(draft.transfers[id])):
+                raise Refused(f"{path} is the same collection as in {place}; keep only one")
 
 
 def record_request_refusal(library: Library, id: str, transfer: Transfer, refusal: str) -> None:

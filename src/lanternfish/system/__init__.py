@@ -125,3 +125,11 @@ def open_sqlite_database(path: Path, **options: Any) -> sqlite3.Connection:
     # This makes commits durable on macOS. Other systems ignore the setting.
     database.execute("PRAGMA fullfsync = ON")
     return database
+
+
+def ask_disk(path: str) -> None:
+    """Returns once the disk that holds a path has answered, if only with an error."""
+    with contextlib.suppress(OSError, ValueError):
+        os.stat(path)
+        with os.scandir(path) as entries:  # The system may have answered the first from its cache.
+            next(entries, None)

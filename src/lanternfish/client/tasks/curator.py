@@ -407,9 +407,7 @@ class MirrorCurator:
                 f" If it no longer does, delete {mark}."
             )
         if self.is_empty_handed:
-            message += (
-                " The mirror is waiting for a seeder or for room, and will choose again later."
-            )
+            message += " The mirror is waiting for a seeder or for room, and will choose again later."
         if self._replaced:
             message += (
                 f" Damaged files that have been repaired take {format_size(self._replaced)} of that. To get"
