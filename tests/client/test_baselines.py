@@ -508,7 +508,6 @@ def test_a_collection_that_comes_back_to_its_first_disk_brings_its_later_record(
 
 
 @linux_only
-@open_bug("baseline_left_behind_outlives_an_accept")
 def test_what_was_accepted_on_a_spare_disk_holds_for_the_real_path_afterwards(tmp_path):
     shelf = LinkedShelf(tmp_path)
     shelf.unsound()
@@ -519,3 +518,84 @@ def test_what_was_accepted_on_a_spare_disk_holds_for_the_real_path_afterwards(tm
     shelf.unsound()
     shelf.path = shelf.path.resolve()
     assert not shelf.unsound()
+
+
+@linux_only
+@pytest.mark.parametrize("other", [{"film": b"film"}, {}])
+def test_a_folder_that_a_symbolic_link_has_left_learns_nothing_of_another_folders_removals(tmp_path, other):
+    (shelf := LinkedShelf(tmp_path)).unsound()
+    shelf.copy_to("second")
+    (put(shelf.path, other) / "notes").unlink()
+    shelf.unsound(accept=True)
+    shelf.point_at("first")
+    shelf.unsound()
+    shelf.path = shelf.path.resolve()
+    (shelf.path / "notes").unlink()
+    assert shelf.unsound() == ["notes"]
+
+
+@linux_only
+def test_a_check_through_a_symbolic_link_undoes_nothing_that_the_real_path_has_accepted(tmp_path):
+    (shelf := LinkedShelf(tmp_path)).unsound()
+    link, original = shelf.path, (shelf.path / "notes").read_bytes()
+    shelf.copy_to("second")
+    shelf.unsound()
+    shelf.path = real = put(tmp_path / "first/voices", {"notes": b"a redaction"})
+    shelf.unsound(accept=True)
+    shelf.path = link
+    shelf.point_at("first")
+    put(real, {"notes": original})
+    assert not shelf.unsound()
+    shelf.path = real
+    assert shelf.unsound() == ["notes"]
+
+
+@linux_only
+@open_bug("move_back_revives_a_lifted_exclusion")
+def test_an_exclusion_that_was_lifted_on_a_spare_disk_does_not_return(tmp_path):
+    (shelf := LinkedShelf(tmp_path)).share(exclude=("notes",))
+    shelf.copy_to("second")
+    shelf.share()
+    with shelf.library.database.transaction() as draft:
+        draft.paths[hashed_record_key(shelf.record.root)] = replace(shelf.record, rules=KEEP_STORED_RULES)
+    shelf.copy_to("first")
+    shelf.share()
+    assert not shelf.record.rules.exclude
+
+
+@linux_only
+def test_accepting_through_a_repointed_symbolic_link_hides_no_loss_that_it_did_not_name(tmp_path):
+    (shelf := LinkedShelf(tmp_path)).unsound()
+    link = shelf.path
+    shelf.path = real = put(tmp_path / "second/voices", {"film": b"film", "map": b"map", "plan": b"plan"})
+    shelf.unsound()
+    (put(real, {"map": b"", "added": b"added"}) / "film").unlink()
+    shelf.path = link
+    shelf.point_at("second")
+    assert not shelf.unsound(accept=True)
+    shelf.path = real
+    (real / "added").unlink()
+    assert sorted(shelf.unsound()) == ["added", "film", "map"]
+
+
+@linux_only
+@pytest.mark.parametrize("is_shared_again", [True, False])
+@pytest.mark.parametrize("disks", [["second"], ["second", "third"]])
+def test_a_collection_that_comes_back_brings_what_was_accepted_elsewhere(tmp_path, disks, is_shared_again):
+    def by_real_path(disk):
+        check = FixityCheck(shelf.library, tmp_path / disk / "voices", FixityCheckOptions(repair=False))
+        return check.verify_and_log()["missing"]
+
+    (shelf := LinkedShelf(tmp_path)).share()
+    by_real_path("first")
+    for disk in disks:
+        shelf.copy_to(disk)
+        shelf.share()
+        put(shelf.path, {disk: b"new"})
+        shelf.unsound(accept=True)
+    assert not by_real_path("first")
+    shelf.point_at("first")
+    if is_shared_again:
+        shelf.share()
+    assert sorted(shelf.unsound()) == disks
+    assert not shelf.unsound(accept=True) and not shelf.unsound() and not by_real_path("first")

@@ -356,7 +356,6 @@ def test_a_publication_that_was_overtaken_is_refused_when_its_disk_answers(owner
     assert [one["name"] for one in owner.call("list")["transfers"]] == ["Later"]
 
 
-@open_bug("move_away_from_a_hung_disk_waits_for_it", TimeoutError)
 def test_a_symbolic_link_can_be_pointed_away_from_a_disk_that_hangs(owner, hang):
     old, new = (put(owner.folder / name, {"tape": b"tape"}) for name in ("nas/films", "spare/films"))
     (films := owner.folder / "films").symlink_to(old)

@@ -7,15 +7,15 @@ does not depend on which links remain or on when checks run. Every function here
 
 import contextlib
 import hashlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 from lanternfish import system
 from lanternfish.archive.downloads import as_spelled_on_disk
-from lanternfish.manifest import HASH_SIZE, MAX_MANIFEST_BYTES, Manifest, ManifestFile
+from lanternfish.manifest import HASH_SIZE, MAX_MANIFEST_BYTES, BadManifest, Manifest, ManifestFile
 from lanternfish.manifest.names import file_name_collision_key
-from lanternfish.store import LOCAL_DISK, StoreError, download_saved_at_path
+from lanternfish.store import LOCAL_DISK, StoreError, download_saved_at_path, join_manifest_path
 from lanternfish.store.hashes import read_checksummed_cache, write_checksummed_cache
 from lanternfish.store.source import read_or_empty_if_damaged
 
@@ -155,34 +155,107 @@ def leave_copy_behind(root: Path, record: Path) -> None:
     last = read_or_empty_if_damaged(LOCAL_DISK, note, 0, HASH_SIZE)
     if last == real.name.encode() or not (last or real != record):
         return
-    if last.isalnum() and LOCAL_DISK.stat(record):
-        _copy_unless_present(record, record.with_name(last.decode()))
+    if (
+        last.isalnum()
+        and LOCAL_DISK.stat(record)
+        and not LOCAL_DISK.stat(copy := record.with_name(last.decode()))
+    ):
+        _note_successor(copy, record)
+        _copy_unless_damaged(record, copy)
     LOCAL_DISK.write(note, 0, real.name.encode(), len(real.name))
 
 
-def bring_along(former: Path, root: Path, baselines: Path) -> None:
-    """Gives a real path that has no baseline a copy of the one of the place from which it has moved."""
-    if record := find_record(former, baselines):
-        _copy_unless_present(record, _key(root, baselines))
+def is_left_behind(root: Path, baselines: Path) -> bool:
+    """Whether a real path's baseline was continued elsewhere, and nothing has been accepted here since."""
+    return _latest_successor(own := _key(root, baselines)) != own
 
 
-def pass_on_acceptance(root: Path, record: Path) -> None:
-    """What was accepted through a symbolic link also holds for its real path, if that has a baseline too."""
-    if (own := _key(root, record.parent)) != record and LOCAL_DISK.stat(own):
-        _copy(record, own)
+def renew_copy_left_behind(root: Path, record: Path) -> None:
+    """Call this when a check has found the real path `root` intact, which shows that its collection is back.
+
+    The baseline that was left there then learns what was accepted meanwhile. It goes on expecting any other
+    file that is still there.
+    """
+
+    def has_gone(name: str) -> bool:
+        return not LOCAL_DISK.stat(join_manifest_path(root, *filter(None, name.split("/"))))
+
+    if (own := _key(root, record.parent)) != record and _latest_successor(own) == record:
+        _update(own, record, lambda name, is_expected: is_expected or has_gone(name))
 
 
-def _copy_unless_present(record: Path, copy: Path) -> None:
-    with contextlib.suppress(StoreError):  # A damaged baseline is of no use elsewhere.
-        if not LOCAL_DISK.stat(copy):
-            _copy(record, copy)
+def bring_along(former: Sequence[Path], root: Path, baselines: Path) -> None:
+    """Gives a real path the baseline of a place from which its collection has come.
+
+    The path keeps any that it has, unless that is an earlier state of the same one.
+    """
+    own = _key(root, baselines)
+    records = {record: place for place in former if (record := find_record(place, baselines))}
+    record = _latest_successor(own) if LOCAL_DISK.stat(own) else next(iter(records), own)
+    if record != own and record in records and _copy_unless_damaged(record, own):
+        _note_successor(own, own)
+        if record == _key(records[record], baselines):
+            _note_successor(record, own)
 
 
-def _copy(record: Path, copy: Path) -> None:
-    manifest = load_baseline(record)
+def pass_on_acceptance(root: Path, record: Path, accepted: Collection[str]) -> None:
+    """The changes that were accepted through a symbolic link also hold for its real path's own baseline."""
+    if (own := _key(root, record.parent)) != record:
+        names = {*accepted}
+        _update(own, record, lambda name, _: name in names)
+    else:
+        _note_successor(own, own)
+
+
+def _update(own: Path, record: Path, is_outdated: Callable[[str, bool], bool]) -> None:
+    """Adds the files of `record` to a baseline, in place of those that are outdated.
+
+    `is_outdated` is given each file's name, and whether `record` has a file of that name.
+    """
+    if not LOCAL_DISK.stat(own):
+        return
+    try:
+        old = files_of(load_baseline(own))
+    except StoreError:
+        old = {}
+    manifest, notes, earlier = load_baseline(record), load_notes(record), load_notes(own)
+    files = files_of(manifest)
+    files |= {name: one for name, one in old.items() if not is_outdated(name, name in files)}
+    with contextlib.suppress(BadManifest):  # If they are too many, its own checks go on naming the changes.
+        if files != old:
+            save_baseline(own, manifest_of(manifest.name, files))
+        if notes and earlier:
+            included = tuple(dict.fromkeys((*earlier.amendments, *notes.amendments)))
+            notes = notes._replace(amendments=included, accepted=notes.accepted | earlier.accepted)
+        if notes and notes != earlier:
+            save_notes(own, notes)
+
+
+def _note_successor(record: Path, successor: Path) -> None:
+    """A baseline that is its own successor has none."""
+    note = record.with_suffix(".next")
+    if successor != record or LOCAL_DISK.stat(note):
+        LOCAL_DISK.write(note, 0, successor.name.encode(), len(successor.name))
+
+
+def _latest_successor(record: Path) -> Path:
+    seen = set[Path]()
+    while record not in seen:
+        seen.add(record)
+        name = read_or_empty_if_damaged(LOCAL_DISK, record.with_suffix(".next"), 0, HASH_SIZE)
+        record = record.with_name(name.decode()) if name.isalnum() else record
+    return record
+
+
+def _copy_unless_damaged(record: Path, copy: Path) -> bool:
+    try:
+        manifest = load_baseline(record)
+    except StoreError:
+        return False
     if notes := load_notes(record):
         save_notes(copy, notes)
     save_baseline(copy, manifest)
+    return True
 
 
 def _key(path: Path, baselines: Path) -> Path:

@@ -168,7 +168,7 @@ def load_expected_collection(
     collection = LocalCollection(LOCAL_DISK.resolve(path), manifest, range(len(manifest.files)))
     note_alias(collection.path, record)
     if accept:
-        pass_on_acceptance(collection.path, record)
+        pass_on_acceptance(collection.path, record, changed)
     # A folder with none of its files may be the mount point of a disconnected disk. A repair would then fill
     # the disk underneath, so only a person who names the files may say that it `may_be_empty`.
     if not (may_be_empty or any(LOCAL_DISK.stat(collection.path_of(file)) for file in collection.files)):

@@ -48,20 +48,23 @@ def find_moves(database: Database, roots: Mapping[str, str]) -> list[Move]:
     )
     leading = {alias: str(LOCAL_DISK.resolve(Path(alias))) for alias in near} | dict(roots)
     targets = {aliases[path]: root for path, root in leading.items() if aliases.get(path, root) != root}
+    # A place from which an alias has been pointed away is not examined, unless the way leads through it.
+    turned = (path for path in leading if aliases.get(path) in targets)
+    known = {str(name): leading[path] for path in turned for name in names_of(Path(path))} | dict(roots)
     redirected = [path for path, root in roots.items() if path != root]
     moves = []
     for old in sorted({*roots, *targets}.union(*map(choices.related_paths, redirected))):
         if (path := choices.paths.get(hashed_record_key(old))) and path.root and path.rules:
-            leads_to = roots.get(old) or str(LOCAL_DISK.resolve(Path(old)))
+            leads_to = known.get(old) or (old if old in targets else str(LOCAL_DISK.resolve(Path(old))))
             place = targets.get(old, leads_to)
-            later = _later_places_of(choices, path)
+            later = later_places_of(choices, path)
             if place != path.root and place not in later and later.isdisjoint(targets):
                 is_stranger = None if place == leads_to else not _has_moved_to(database, path, Path(place))
                 moves.append(Move(old, place, is_stranger))
     return moves
 
 
-def _later_places_of(choices: LibrarySnapshot, path: SharedPathRecord) -> set[str]:
+def later_places_of(choices: LibrarySnapshot, path: SharedPathRecord) -> set[str]:
     places = set[str]()
     while path.moved_to and path.moved_to not in places:
         places.add(path.moved_to)
@@ -83,7 +86,7 @@ def follow_moves(draft: LibrarySnapshot, moves: Collection[Move]) -> None:
             rules = dataclasses.replace(rules, hidden=None, exclude=patterns)
         brought = SharedPathRecord() if is_stranger else replace(path, waived=(), aliases=())
         here = draft.paths.get(hashed_record_key(place), replace(brought, rules=rules))
-        if not is_stranger and old in _later_places_of(
+        if not is_stranger and old in later_places_of(
             before, here
         ):  # It is back, and that record is outdated.
             withdrawn = b"".join(sorted({*split_ids(here.withdrawn), *split_ids(brought.withdrawn)}))
@@ -106,19 +109,22 @@ def latest_record_of(database: Database, path: Path) -> SharedPathRecord:
     choices, names = database.choices, names_of(path)
     found = (choices.paths.get(hashed_record_key(name)) for name in reversed(names))
     record = next(filter(None, found), None)
-    if record and (record.root == str(names[-1]) or not record.moved_to):
+    if record and not record.moved_to:
         return record
     before = choices.paths.get(hashed_record_key(choices.roots_by_alias().get(str(path), path)))
+    is_back = record and before and before.root in later_places_of(choices, record)
+    if record and record.root == str(names[-1]) and not is_back:
+        return record
     return before if before and _has_moved_to(database, before, path) else record or SharedPathRecord()
 
 
-def former_place_of(choices: LibrarySnapshot, record: SharedPathRecord, root: Path) -> Path | None:
-    """Returns the place from which the collection that has this record has followed a symbolic link."""
+def former_places_of(choices: LibrarySnapshot, record: SharedPathRecord, root: Path) -> list[Path]:
+    """Returns the places from which the collection that has this record has followed a symbolic link."""
     if record.root != str(root):
-        return Path(record.root) if record.root else None
+        return [Path(record.root)] if record.root else []
     left = (one for one in choices.paths.values() if one.moved_to == record.root)
     same = (one.root for one in left if not {*one.past_links}.isdisjoint(record.past_links))
-    return next(map(Path, filter(None, same)), None)
+    return [*map(Path, filter(None, same))]
 
 
 def _has_moved_to(database: Database, path: SharedPathRecord, place: Path) -> bool:

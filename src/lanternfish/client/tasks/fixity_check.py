@@ -9,7 +9,13 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish.archive.bags import require_valid_bags
-from lanternfish.archive.baseline import baseline_version, bring_along
+from lanternfish.archive.baseline import (
+    baseline_version,
+    bring_along,
+    is_left_behind,
+    record_of,
+    renew_copy_left_behind,
+)
 from lanternfish.archive.consent import RepairConsent, withdraw_consent_to_repair
 from lanternfish.archive.copies import other_mirrored_editions
 from lanternfish.archive.downloads import as_spelled_on_disk, download_reached_by, record_folder_of
@@ -62,7 +68,7 @@ from lanternfish.library.issued_links import (
     latest_links_overlapping,
 )
 from lanternfish.library.library import Library
-from lanternfish.library.moves import former_place_of, latest_record_of
+from lanternfish.library.moves import former_places_of, latest_record_of
 from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.manifest import Manifest, shown
 from lanternfish.store import (
@@ -143,9 +149,8 @@ class FixityCheck:
         if options.confirm and options.repair and not options.accept:
             self._consent = RepairConsent(root)
         saved, record = self._saved_download(), latest_record_of(self._library.database, path)
-        is_unchecked = not (saved or has_fixity_record(path, baselines))
-        if is_unchecked and (former := former_place_of(self._library.database.choices, record, root)):
-            bring_along(former, root, baselines)
+        if not saved and (is_left_behind(root, baselines) or not has_fixity_record(path, baselines)):
+            bring_along(former_places_of(self._library.database.choices, record, root), root, baselines)
         first = not (options.accept or has_fixity_record(path, baselines))
         shared, rules = last_shared_manifest_and_rules(self._library, as_spelled_on_disk(path))
         self._rules = rules
@@ -203,6 +208,7 @@ class FixityCheck:
         manifest, files = self.holding.manifest, self.holding.files
         if not (is_damaged or self.holding.downloaded):  # An earlier release may have recorded a corrupt bag.
             require_valid_bags(self.holding.path, manifest, self._cache)
+            renew_copy_left_behind(root, record_of(path, baselines))
         return self._record(
             "checked",
             intact=False if is_damaged else compared or None,
