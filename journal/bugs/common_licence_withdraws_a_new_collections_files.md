@@ -6,17 +6,17 @@
 
 **Cause.** One common file was taken as proof of a copy.
 
-**Fix.** A collection lends no exclusion to a folder that has just one of its published files, if it still has all those and some
-of its excluded ones, and the folder has no copy of the latter.
+**Fix.** [Only a file that is itself recognised](../excluded-files.md) is left out unasked, and doubt is a question.
 
-**Test.** `test_a_common_licence_brings_no_exclusion_to_a_new_collection`,
-`test_a_listed_collection_that_gets_the_common_licence_keeps_its_own_files` and
-`test_an_excluded_file_that_is_moved_beside_copies_of_public_ones_stays_excluded` in `tests/client/test_moved_collections.py`.
+**Test.** `test_a_common_licence_brings_no_exclusion_to_a_new_collection`, `test_two_common_files_bring_no_exclusion_either` and
+`test_a_listed_collection_that_gets_the_common_licence_keeps_its_own_files` in `tests/client/test_moved_collections.py`, and
+`tests/client/test_excluded_files.py`.
 
-**Cost.** Two common files still count as a copy, and so exclude too much. A folder that gets one published file, and one of
-several excluded ones by a move, is not recognised.
+**Cost.** A script stops with a question if a folder has two of another collection's files, and new ones that its patterns match.
 
 **Failed attempts.** The first rule went by the share of common names, and by any namesake. A second tester showed that it gave
 out an excluded file that had been moved beside copies, and that it still withdrew a listed collection's own files.
 It also read that collection's folder although the request did not name it, and so hung with its disk
 (`test_a_common_licence_makes_no_request_read_a_folder_that_it_does_not_name`).
+The second rule spared a folder with one common file, if the collection still had some excluded file. It gave out one of several that had
+been moved, and an edited copy. It still excluded too much with two common files, or once the excluded files had been deleted.

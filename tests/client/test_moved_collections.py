@@ -14,7 +14,6 @@ from lanternfish.library.records import SINGLE_ROW_KEY, hashed_record_key
 from lanternfish.library.requests import CollectionDescription, FixityCheckOptions
 from lanternfish.runtime import Refused
 from tests.client.test_reconciling import confirm, settle
-from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 INTERVIEWS = {"1.wav": b"first voice", "2.wav": b"second voice", "3.wav": b"third voice"}
@@ -509,7 +508,9 @@ def test_a_listed_collection_that_gets_the_common_licence_keeps_its_own_files(ow
     put(top, {"box-1/LICENSE": b"free", "box-1/01.flac": b"private", "box-2/02.flac": b"song"})
     publish(owner, top, exclude=[str(top / "box-1/*.flac")], all_new_files=True)
     put(top / "box-2", {"LICENSE": b"free", "01.flac": b"a song", "02.flac": b"song, cleaned"})
-    publish(owner, top, all_new_files=True)
+    with pytest.raises(Refused, match=r"box-2: 01\.flac \(like [^,]*\)\. ") as refusal:
+        publish(owner, top, all_new_files=True)
+    publish(owner, top, all_new_files=True, confirm=str(refusal.value).split()[-1])
     assert entries(owner)["box-2"].files == len(MAPS) + 3
 
 
@@ -523,13 +524,14 @@ def test_a_subfolders_excluded_file_that_replaces_a_namesake_stays_excluded(owne
     assert entries(owner)["box-2"].files == len(MAPS) + 1
 
 
-@open_bug("common_licence_withdraws_a_new_collections_files")
 def test_two_common_files_bring_no_exclusion_either(owner, top):
     common = {"LICENSE": b"free", "README": b"read"}
     owner.call("exclude", path=str(put(top / "box-1", common | {"w.flac": b"private"})), exclude=["*.flac"])
     publish(owner, top, all_new_files=True)
     put(top / "songs", common | {"a.flac": b"a", "b.flac": b"b"})
-    publish(owner, top, all_new_files=True)
+    with pytest.raises(Refused, match=r"songs: a\.flac \(like a file") as refusal:
+        publish(owner, top, all_new_files=True)
+    publish(owner, top, all_new_files=True, confirm=str(refusal.value).split()[-1])
     assert entries(owner)["songs"].files == 4
 
 

@@ -269,7 +269,7 @@ class Library:
             follow_moves(stored := stored.copy(), moves)
         before = before_first_withdrawal(stored, transfers)
 
-        def review_with(following: dict[str, FileSelectionRules]) -> "SharingReview":
+        def review_with(following: dict[str, FileSelectionRules], suspects: set[Path]) -> "SharingReview":
             draft, ids = before.copy(), dict[str, str]()
             add_exclusions(self.database, draft, following)
             for transfer in transfers:
@@ -278,17 +278,17 @@ class Library:
                 propose_rules_of(self.database, draft, id, transfer)
                 ids |= dict.fromkeys(transfer.roots.values(), id)
             return review_files_to_share(
-                self.database, before, draft, ids, can_ask=self.can_ask, only_excluding=only_excluding
+                self.database, before, draft, ids, self.can_ask, only_excluding, suspects
             )._replace(following=following, moves=moves)
 
-        review = review_with({})
+        review = review_with({}, set())
         if not review.succession.listed:
             return review
         folders = {
             path: Folder(root, review.selections[root].selection.files, {}) for path, root in roots.items()
         }
-        following = rules_that_follow(self.database, before, review.succession, folders)
-        return review_with(following) if following else review
+        following = rules_that_follow(self.database, before, review.succession, folders, review.excluded)
+        return review_with(*following) if any(following) else review
 
     def snapshot_with_daemon_transfers(self) -> LibrarySnapshot:
         """Returns a database snapshot that includes the daemon's transfers, even if it is not running."""

@@ -1,7 +1,5 @@
 """Finds the folders that hold most of an earlier collection's files. Everything here blocks."""
 
-import contextlib
-import os
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from itertools import product
@@ -9,8 +7,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from lanternfish.library.contents import ContentId, content_of_hashed, read_content
-from lanternfish.store import FileSelectionRules, join_manifest_path
-from lanternfish.store.disk import FileStat, to_manifest_names
+from lanternfish.store import join_manifest_path
+from lanternfish.store.disk import FileStat
 from lanternfish.store.hashes import HashedFile, HashesByPath
 from lanternfish.store.selection import PathComponents
 
@@ -125,43 +123,29 @@ def find_copied_parts(
         yield from ((path, key, found[key]) for key in sorted(found))
 
 
-def files_brought_from(
-    origin: str | None,
-    hashes: HashesByPath,
-    rules: FileSelectionRules,
-    files: Mapping[PathComponents, FileStat],
-    own: HashesByPath,
-) -> list[str] | None:
-    """Returns those of a folder's `files` that another collection's `rules` exclude, and that may be from it.
+class Overlap(NamedTuple):
+    """The published files of a collection that another folder has, as far as their traits show."""
 
-    That collection had `hashes`, and the folder had its `own`. Returns None if the two merely have one file,
-    such as a licence, in common. Its `origin` is None unless the request reads it, since a disk may hang.
-    """
-    private = excluded_files_if_intact(origin, hashes, rules) if origin else set()
-    matching = {"/".join(parts): stat for parts, stat in files.items() if rules.excludes(parts)}
-    copies = {name for name, stat in matching.items() if not private or _stamp(name, stat)[:2] in private}
+    files: int
+    fills_folder: bool  # Whether they are most of that folder's bytes.
+    has_moved: bool  # Whether the collection has lost one of them.
+
+
+def measure_overlap(hashes: HashesByPath, origin: Folder | None, folder: Folder) -> Overlap:
+    """`origin` is the folder of the collection that had these `hashes`, if the request has it."""
     published = {_stamp(name, file)[:2] for name, file in hashes.items()}
-    common = sum(_stamp("/".join(parts), stat)[:2] in published for parts, stat in files.items())
-    if private and not copies and common <= 1:
-        return None
-    return [
-        name
-        for name, stat in matching.items()
-        if name not in own or (name in copies and _stamp(name, stat) != _stamp(name, own[name]))
-    ]
+    stamps = [_stamp("/".join(parts), stat) for parts, stat in folder.files.items()]
+    sizes = [size for name, size, _ in stamps if (name, size) in published]
+    staying = {*map("/".join, origin.files)} if origin else set()
+    gone = {one for name in hashes.keys() - staying for one in _traits(_stamp(name, hashes[name]))}
+    has_moved = any(not gone.isdisjoint(_traits(stamp)) for stamp in stamps)
+    return Overlap(len(sizes), 2 * sum(sizes) > sum(size for _, size, _ in stamps), has_moved)
 
 
-def excluded_files_if_intact(
-    root: str, hashes: HashesByPath, rules: FileSelectionRules
-) -> set[tuple[str, int]]:
-    """Returns their names and sizes, or none if anything may have been moved away from the collection."""
-    found = set()
-    with contextlib.suppress(OSError):
-        if all(os.path.lexists(os.path.join(root, name)) for name in hashes):
-            for path in (Path(folder, name) for folder, _, names in os.walk(root) for name in names):
-                if rules.excludes(parts := to_manifest_names(path.relative_to(root).parts)):
-                    found.add((parts[-1], path.lstat().st_size))
-    return found
+def is_as_published(old: HashedFile | None, file: Path, stat: FileStat) -> bool:
+    if not old or old.size != stat.size:
+        return False
+    return old.modified == stat.modified or read_content(file, stat) == content_of_hashed(old)
 
 
 def find_shifts(hashes: HashesByPath, folder: Folder) -> set[tuple[PathComponents, PathComponents]]:
@@ -197,6 +181,11 @@ def find_shifts(hashes: HashesByPath, folder: Folder) -> set[tuple[PathComponent
 
 def _stamp(name: str, file: HashedFile | FileStat) -> tuple[str, int, int]:
     return name.rpartition("/")[2], file.size, file.modified
+
+
+def _traits(stamp: tuple[str, int, int]) -> tuple[_Trait, _Trait]:
+    name, size, modified = stamp
+    return (size, name), (size, modified)
 
 
 class _Finder:

@@ -220,6 +220,7 @@ class SharedPathRecord(StoredRecord, frozen=True):
     brought_links: tuple[IssuedLink, ...] = ()
     aliases: tuple[str, ...] = ()  # The paths through symbolic links that led here when they were last named.
     has_been_anonymous: bool = False  # Whether any of the `past_links` may identify a hidden publisher.
+    excluded_files: str | None = None  # The document by which they are recognised. See `excluded_files.py`.
 
     def noting_anonymous(self, links: tuple[IssuedLink, ...]) -> "SharedPathRecord":
         is_anonymous = any(not (one.public or one.download) for one in links)
@@ -242,6 +243,7 @@ class SharedPathRecord(StoredRecord, frozen=True):
             self.given_out,
             self.removed_document,
             self.amendments,
+            self.excluded_files,
             *(link.document for link in self.links + self.brought_links),
         )
 

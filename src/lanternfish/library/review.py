@@ -8,7 +8,8 @@ folder is hashed, `require_files_unchanged_since_review` refuses anything else.
 2. Once anything has been excluded in a home, a request gives out only the files that were in their path's
 previous link with the same name and content, or that the owner has confirmed. An exclusion matches paths, and
 nothing can tell reliably that a new file is not a private one under another name. The request is refused with
-a list of the new files, and the owner confirms by repeating it with a code, which is a hash of that list.
+a list of the new files, and the owner confirms by repeating it with a code, which is a hash of that list. A
+script may waive that, but not for withdrawn content, nor for a file that another path may have excluded.
 
 3. In any home, the present content of a file in doubt (see `store/hashes.py`) goes out only if the owner
 answers a question about that alone. It then counts as an edit.
@@ -16,7 +17,7 @@ answers a question about that alone. It then counts as an edit.
 
 import hashlib
 import os
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -34,6 +35,7 @@ from lanternfish.library.copied_files import (
 )
 from lanternfish.library.damage import Survey, survey_files
 from lanternfish.library.database import Database
+from lanternfish.library.excluded_files import ExcludedFiles
 from lanternfish.library.exclusion_rules import EffectiveExclusionRules
 from lanternfish.library.keys import refuse_to_share_secrets
 from lanternfish.library.likeness import Folder
@@ -72,6 +74,8 @@ FILE_METADATA_HASH_BYTES = 8
 _VOUCHED = b"overwritten with "  # Marks the stamp of a file in doubt whose present content is meant.
 _WAS_EXCLUDED = "which you had excluded"
 _WAS_WITHDRAWN = "the same as a file that you have withdrawn"
+_IS_EXCLUDED_ELSEWHERE = "like a file that you have excluded from another folder"
+_NEVER_WAIVED = _WAS_WITHDRAWN, _IS_EXCLUDED_ELSEWHERE
 
 
 class FilesSelectedFromPath(NamedTuple):
@@ -111,6 +115,7 @@ class SharingReview(NamedTuple):
     withdrawn: dict[str, set[ContentId]]  # The content that the requests' exclusions withdraw, by real path.
     copied: dict[str, set[CopiedFile]]  # Likewise, the files of downloads that they exclude.
     has_excluded: bool  # Whether the home has excluded anything, counting these requests.
+    excluded: ExcludedFiles
     damage_question: Question | None = None
     privacy_question: Question | None = None
     # The first of them that stops the requests. Its code includes the answers that they already have.
@@ -136,6 +141,7 @@ class SharingReview(NamedTuple):
             draft.mark_as_having_excluded()
         withdrawals.record_withdrawals(database, draft, self.withdrawn)
         record_copied_files(draft, self.copied)
+        self.excluded.record(draft)
         for root in self.selections:
             if (path := draft.paths.get(key := hashed_record_key(root))) and (path.agreed or path.unreviewed):
                 draft.paths[key] = replace(path, agreed=None, unreviewed=(), unreviewed_code=None)
@@ -183,20 +189,22 @@ def review_files_to_share(
     before: LibrarySnapshot,
     draft: LibrarySnapshot,
     transfers: Mapping[str, str],
-    *,
     can_ask: bool,
     only_excluding: bool = False,
+    suspects: Collection[Path] = (),
 ) -> SharingReview:
     """Lists the files that some requests would share, and finds those that need confirmation.
 
     `draft` has the rules that the requests propose. `transfers` maps each shared path to its transfer's id.
-    A request that is `only_excluding` gives out nothing, so it raises no question.
+    A request that is `only_excluding` gives out nothing, so it raises no question. The `suspects` are
+    files to which another collection's exclusions may apply.
     """
     home = os.path.realpath(database.home.path)
     selections = {root: _select_files(database, draft, id, root, home) for root, id in transfers.items()}
     withdrawn = withdrawals.find_withdrawals(
         database, before, draft, {root: (one.rules, one.selection) for root, one in selections.items()}
     )
+    excluded = ExcludedFiles(database, before, {root: one.selection for root, one in selections.items()})
     copied_files = {
         root: find_excluded_copied_files(draft, root, one.selection) for root, one in selections.items()
     }
@@ -218,7 +226,7 @@ def review_files_to_share(
     has_excluded = is_strict or draft.has_excluded or bool(publication and publication.left_out)
     is_strict = is_strict or bool(copied or before.current_settings.restored_at)
     if only_excluding:
-        return SharingReview(selections, {}, withdrawn, copied_files, has_excluded)
+        return SharingReview(selections, {}, withdrawn, copied_files, has_excluded, excluded)
     listings = _listings_by_root(before, [draft.transfers[id] for id in {*transfers.values()}])
     # The newer edition may have withdrawn any file, so none counts as having been given out already.
     warning = f"{lineage.describe_newer_edition(newer)} " if newer and (publication or doubted) else ""
@@ -226,7 +234,9 @@ def review_files_to_share(
         f"{lineage.describe_unlisted_later_folders(before, selections)} " if newer and publication else ""
     )
     warning += f"{COPIED_HOME_REASON.capitalize()}. " if restore or copied & selections.keys() else ""
-    comparer = _Comparer(draft, before.withdrawn_contents.union(*withdrawn.values()), warning)
+    comparer = _Comparer(
+        draft, before.withdrawn_contents.union(*withdrawn.values()), warning, excluded, suspects
+    )
 
     def previous_document(root: str) -> str | None:
         """The hashes of the files that the path may give out again unasked."""
@@ -273,7 +283,7 @@ def review_files_to_share(
             # The waiver is for new files, and undoes no withdrawal.
             unconfirmed += [file for file in found.new_files if file.remark == _WAS_WITHDRAWN]
             is_waived = request.all_new_files and not restore
-            unwaived += [file for file in found.new_files if file.remark == _WAS_WITHDRAWN or not is_waived]
+            unwaived += [file for file in found.new_files if file.remark in _NEVER_WAIVED or not is_waived]
     unconfirmed = unwaived if is_strict else unconfirmed
     # A refusal commits a first exclusion that withdraws a file, so the repetition is reviewed strictly. The
     # code therefore also covers the new files that needed no confirmation, for as long as they are unchanged.
@@ -288,7 +298,7 @@ def review_files_to_share(
                 for path, root in transfer.roots.items()
             }
             same = {(root, one.unchanged_link) for root, one in comparisons.items() if one.unchanged_link}
-            succession = match_folders(database, before, folders, same)
+            succession = match_folders(database, before, folders, same, excluded)
     match = match_question(succession.doubts) if succession.doubts else None
     question = first_unanswered([damage if is_asked else None, match, privacy], answers)
     supersedes = newer.version if newer else before.outdating_version
@@ -298,6 +308,7 @@ def review_files_to_share(
         withdrawn,
         copied_files,
         has_excluded,
+        excluded,
         damage,
         privacy,
         question,
@@ -335,7 +346,15 @@ def _listings_by_root(
 class _Comparer:
     """Compares selected files with a previous link, reading only those whose size and date leave a doubt."""
 
-    def __init__(self, draft: LibrarySnapshot, withdrawn: frozenset[ContentId], warning: str) -> None:
+    def __init__(
+        self,
+        draft: LibrarySnapshot,
+        withdrawn: frozenset[ContentId],
+        warning: str,
+        excluded: ExcludedFiles,
+        suspects: Collection[Path],
+    ) -> None:
+        self._excluded, self._suspects = excluded, suspects
         self._warning = warning
         self._draft = draft
         self._withdrawn = withdrawn
@@ -398,6 +417,8 @@ class _Comparer:
             elif old and content == content_of_hashed(old):
                 stamps.append(_stamp(name, stat.size, stat.modified, content))
                 continue
+            elif path in self._suspects or self._excluded.is_excluded_elsewhere(root, path, stat):
+                remark = _IS_EXCLUDED_ELSEWHERE
             else:
                 remark = None
             stamps.append(_stamp(name, stat.size, stat.modified))

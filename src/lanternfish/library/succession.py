@@ -11,7 +11,7 @@ from collections import Counter
 from collections.abc import Collection, Iterator, Mapping
 from functools import cache
 from itertools import groupby
-from pathlib import PurePath
+from pathlib import Path, PurePath
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -19,20 +19,21 @@ from msgspec.structs import replace
 from lanternfish.archive.catalogue import MAX_ALLOWED_EDITIONS
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
+from lanternfish.library.excluded_files import ExcludedFiles
 from lanternfish.library.likeness import (
     Folder,
     Likeness,
-    excluded_files_if_intact,
-    files_brought_from,
     find_copied_parts,
     find_likenesses,
     find_shifts,
     has_any_of,
+    is_as_published,
+    measure_overlap,
 )
 from lanternfish.library.lineage import last_published_catalogue
 from lanternfish.library.records import IssuedLink, PublishedCollection, SharedPathRecord, hashed_record_key
 from lanternfish.manifest import shown
-from lanternfish.store import KEEP_STORED_RULES, FileSelectionRules
+from lanternfish.store import KEEP_STORED_RULES, FileSelectionRules, join_manifest_path
 from lanternfish.store.disk import to_manifest_names
 from lanternfish.store.exclusions import patterns_within
 from lanternfish.store.hashes import HashesByPath
@@ -78,8 +79,12 @@ def match_folders(
     choices: LibrarySnapshot,
     folders: Mapping[str, Folder],
     unchanged: Collection[tuple[str, str]],
+    excluded: ExcludedFiles | None = None,
 ) -> Succession:
-    """`unchanged` has the real path and the link of each folder that is known to have that link's files."""
+    """`unchanged` has the real path and the link of each folder that is known to have that link's files.
+
+    Only the `sources` depend on what is `excluded`.
+    """
     known = recall_succession(database, choices, {})
     matcher = _Matcher(database, choices, folders)
     for one in known.listed:
@@ -95,7 +100,7 @@ def match_folders(
     # A restored home knows its later collections only by their places, which may be on a former disk.
     matcher.match_by_name(unread := [one for one in known.retired if one.id and not one.link])
     matcher.hand_entries_to_twins(known.listed)
-    sources = matcher.find_sources(known.listed, changed)
+    sources = matcher.find_sources(known.listed, changed, excluded or ExcludedFiles(database, choices, {}))
     # A takedown is remembered by path, and would miss a collection that has since taken another's place.
     doubts, places = matcher.describe_doubts(), {one.path for one in known.listed}
     unwanted = {one.key for one in known.listed if one.root in choices.current_settings.taken_back}
@@ -230,11 +235,11 @@ class _Matcher:
                 self.settle(one, bare[one.link])
 
     def find_sources(
-        self, listed: Collection[PublishedCollection], changed: Collection[str]
+        self, listed: Collection[PublishedCollection], changed: Collection[str], excluded: ExcludedFiles
     ) -> dict[str, list[PublishedCollection]]:
         """Also doubts each part of a described collection that has been split, if no part continues it."""
         sources: dict[str, list[PublishedCollection]] = {}
-        for path, one in *self._traces, *self._copies_of_restricted(listed, changed):
+        for path, one in *self._traces, *self._copies_of_restricted(listed, changed, excluded):
             if self.matches.get(path) is not one and one not in sources.get(path, ()):
                 sources.setdefault(path, []).append(one)
         parts = [
@@ -272,7 +277,7 @@ class _Matcher:
         return folder._replace(files={k: v for k, v in folder.files.items() if "/".join(k) not in known})
 
     def _copies_of_restricted(
-        self, listed: Collection[PublishedCollection], changed: Collection[str]
+        self, listed: Collection[PublishedCollection], changed: Collection[str], excluded: ExcludedFiles
     ) -> Iterator[tuple[str, PublishedCollection]]:
         """The match itself does not seek a collection that is still in its place."""
         paths = sorted(changed) if self._choices.exclusion_rules_by_path else ()
@@ -283,13 +288,12 @@ class _Matcher:
         ]:
             files = {link: self._files_of(one) for link, one in by_link.items()}
             for path, link, is_distinct in find_copied_parts(files, restricted, new):
-                if is_distinct or self._has_an_excluded_file_of(by_link[link], new[path]):
-                    yield path, by_link[link]
-
-    def _has_an_excluded_file_of(self, one: PublishedCollection, folder: Folder) -> bool:
-        rules = FileSelectionRules(exclude=tuple(patterns_leaving(self._choices, one.root, "")))
-        private = excluded_files_if_intact(one.root, {}, rules) if one.root in self._paths else set()
-        return any((parts[-1], stat.size) in private for parts, stat in folder.files.items() if parts)
+                one, (root, arrived, _) = by_link[link], new[path]
+                if is_distinct or any(
+                    excluded.has_copy(one.root, join_manifest_path(Path(root), *parts), stat)
+                    for parts, stat in arrived.items()
+                ):
+                    yield path, one
 
     def _require_a_common_file(self, one: PublishedCollection, path: str) -> None:
         if (files := self._files_of(one)) and not has_any_of(files, self._folders[path]):
@@ -302,12 +306,24 @@ class _Matcher:
         return self._load(document) if (document := self._choices.document_of_listing(one)) else {}
 
 
-def rules_that_follow(
-    database: Database, choices: LibrarySnapshot, succession: Succession, folders: Mapping[str, Folder]
-) -> dict[str, FileSelectionRules]:
-    """Returns the restrictions to add, by real path, where a path holds another collection than it did.
+class Following(NamedTuple):
+    """What a publication's folders bring with them from the places where their files were."""
 
-    The exclusions of both places apply. Hidden files go out only if the collection itself has had them.
+    rules: dict[str, FileSelectionRules]  # The restrictions to add, by real path.
+    suspects: set[Path]  # The files that their owner must confirm, in spite of any waiver.
+
+
+def rules_that_follow(
+    database: Database,
+    choices: LibrarySnapshot,
+    succession: Succession,
+    folders: Mapping[str, Folder],
+    excluded: ExcludedFiles,
+) -> Following:
+    """Where a path holds another collection than it did, the exclusions of both places apply.
+
+    Hidden files go out only if the collection itself has had them. From a folder that has merely some of a
+    collection's files, nothing is left out unasked but the very files which that collection has excluded.
     """
 
     def stored(root: str) -> FileSelectionRules:
@@ -318,9 +334,40 @@ def rules_that_follow(
             database.file_hashes_of_link(document) if (document := choices.document_of_listing(one)) else {}
         )
 
-    added, occupied = {}, {one.root for one in succession.listed}
-    named = {folder.root for folder in folders.values()}
-    for path, (root, files, _) in folders.items():
+    def sort_out(origin: PublishedCollection, path: str, patterns: set[str]) -> set[str]:
+        """Returns the exclusions that a part of a collection gets, and notes the files that are in doubt."""
+        folder, before = folders[path], succession.predecessors.get(path)
+        rules, own = FileSelectionRules(exclude=tuple(patterns)), files_of(before) if before else {}
+        copies, others = set[PathComponents](), list[Path]()
+        for parts, stat in folder.files.items():
+            name, file = "/".join(parts), join_manifest_path(Path(folder.root), *parts)
+            if parts and rules.excludes(parts) and not is_as_published(own.get(name), file, stat):
+                if excluded.has_copy(origin.root, file, stat):
+                    copies.add(parts)
+                else:
+                    others.append(file)
+        overlap = measure_overlap(files_of(origin), by_root.get(origin.root), folder)
+        is_part = copies or overlap.has_moved
+        if not (before or others) and (is_part or overlap.fills_folder):
+            return patterns  # They also cover the files that are yet to come.
+        # A single common file, such as a licence, casts doubt only on the namesakes of excluded files.
+        is_close = is_part or overlap.files > 1
+        suspects.update(
+            one for one in others if is_close or excluded.may_have_namesake(origin.root, one.name)
+        )
+        # An excluded folder that has arrived stays excluded as a whole, unless it now has other files too.
+        mixed = {parts[:n] for parts in folder.files.keys() - copies for n in range(len(parts))}
+        tops = (
+            next(
+                top for n in range(len(parts)) if (top := parts[: n + 1]) not in mixed and rules.excludes(top)
+            )
+            for parts in copies
+        )
+        return {ROOT_ANCHORED_PATTERN_PREFIX + glob.escape("/".join(top)) for top in tops}
+
+    added, suspects, occupied = {}, set[Path](), {one.root for one in succession.listed}
+    by_root = {folder.root: folder for folder in folders.values()}
+    for path, (root, _, _) in folders.items():
         before = succession.predecessors.get(path)
         has_moved = before and before.root not in ("", root) and before.path != path
         origins = succession.sources.get(path, []) + ([before] if before and has_moved else [])
@@ -329,20 +376,13 @@ def rules_that_follow(
             leaving = {*patterns_leaving(choices, origin.root, root)}
             shifts = find_shifts(files_of(origin), folders[path]) if leaving else ()
             leaving |= {one for shift in shifts for pattern in leaving for one in _shifted(pattern, *shift)}
-            if leaving and origin is not before:
-                rules = FileSelectionRules(exclude=tuple(leaving))
-                own = files_of(before) if before else {}
-                place = origin.root if origin.root in named else None
-                brought = files_brought_from(place, files_of(origin), rules, files, own)
-                if before or brought is None:  # Only the files that have just arrived are concerned.
-                    leaving = {ROOT_ANCHORED_PATTERN_PREFIX + glob.escape(name) for name in brought or ()}
-            patterns |= leaving
+            patterns |= sort_out(origin, path, leaving) if leaving and origin is not before else leaving
         patterns -= choices.own_exclusion_patterns(root)
         is_strangers = has_moved and not stored(before.root).hidden if before else root in occupied
         hidden = False if is_strangers and stored(root).hidden else None
         if patterns or hidden is False:
             added[root] = FileSelectionRules(hidden, tuple(sorted(patterns)) or None)
-    return added
+    return Following(added, suspects)
 
 
 def patterns_leaving(choices: LibrarySnapshot, origin: str, root: str) -> Iterator[str]:

@@ -1,0 +1,147 @@
+"""A file that one path has excluded never leaves another unasked, and no other file is held back unasked."""
+
+import shutil
+
+import pytest
+
+from lanternfish.library import excluded_files
+from lanternfish.runtime import Refused
+from lanternfish.store import mounts
+from lanternfish.store.disk import LocalDisk
+from tests.client.test_moved_collections import entries, publish
+from tests.client.test_reconciling import settle
+from tests.store.rig import put
+
+PUBLIC = {"1.wav": b"first voice", "2.wav": b"second voice", "LICENSE": b"free"}
+PRIVATE = {"ana.pdf": b"Ana's consent", "rui.pdf": b"Rui's consent, signed"}
+
+
+@pytest.fixture
+def top(owner):
+    top = owner.folder / "holdings"
+    put(top / "maps", {"north.tif": b"north", "key.pdf": b"key"})
+    publish(owner, top, exclude=[str(put(top / "voices", PUBLIC | PRIVATE) / "*.pdf")])
+    return top
+
+
+def nightly(owner, top):
+    publish(owner, top, all_new_files=True)
+    return settle(owner)
+
+
+def confirm_only(owner, top, name):
+    """Expects a question about this file alone, and agrees."""
+    with pytest.raises(Refused, match=rf"private: in [^;]*: {name} \(like [^,;]*\)\. Nothing") as refusal:
+        nightly(owner, top)
+    assert name not in settle(owner) or name == "key.pdf"
+    publish(owner, top, all_new_files=True, confirm=str(refusal.value).split()[-1])
+    return nightly(owner, top)
+
+
+@pytest.mark.parametrize("folder", ["exhibit", "maps"])
+@pytest.mark.parametrize("bring", [shutil.move, shutil.copyfile])
+def test_one_of_several_excluded_files_stays_excluded_beside_one_published_file(owner, top, folder, bring):
+    new = put(top / folder, {"1.wav": PUBLIC["1.wav"], "panel": b"a panel for the exhibition"})
+    bring(top / "voices/ana.pdf", new / "ana.pdf")
+    assert nightly(owner, top) == {*PUBLIC, "north.tif", "key.pdf", "panel"}
+
+
+@pytest.mark.parametrize("bring", [shutil.move, shutil.copyfile])
+def test_an_excluded_file_that_comes_alone_under_another_name_is_a_question(owner, top, bring):
+    bring(top / "voices/ana.pdf", waiting := owner.folder / "desk")
+    nightly(owner, top)
+    waiting.rename(put(top / "maps", {"south.tif": b"south"}) / "form")
+    assert {"form", "south.tif"} <= confirm_only(owner, top, "form")
+
+
+def test_a_script_shares_no_copy_of_an_excluded_file(owner, top):
+    copy = shutil.copytree(top / "voices", owner.folder / "copy")
+    with pytest.raises(Refused, match=r"copy: ana\.pdf \(like"):
+        owner.call("share", path=str(copy), public=True, all_new_files=True)
+    owner.do("share", path=str(copy), public=True, all_new_files=True, exclude=["*.pdf"])
+    assert not settle(owner) & PRIVATE.keys()
+
+
+def test_an_edited_copy_of_an_excluded_file_beside_one_published_file_is_a_question(owner, top):
+    put(top / "exhibit", {"1.wav": PUBLIC["1.wav"], "ana.pdf": b"Ana's consent, amended"})
+    confirm_only(owner, top, "ana.pdf")
+
+
+def test_an_excluded_folder_stays_excluded_for_later_files_after_a_merge(owner, top):
+    owner.call("exclude", path=str(put(top / "voices", {"private/eva": b"Eva"})), exclude=["private"])
+    (top / "voices").rename(top / "maps/voices")
+    nightly(owner, top)
+    put(top / "maps/voices", {"private/ivo": b"Ivo", "3.wav": b"third voice"})
+    assert {name.rpartition("/")[2] for name in nightly(owner, top)} == {
+        *PUBLIC,
+        "north.tif",
+        "key.pdf",
+        "3.wav",
+    }
+
+
+def test_a_licence_brings_no_exclusion_from_a_collection_whose_excluded_files_have_gone(owner, top):
+    for name in *PRIVATE, "2.wav":
+        (top / "voices" / name).unlink()
+    put(top / "songs", {"LICENSE": b"free", "score.pdf": b"a long score"})
+    assert "score.pdf" in nightly(owner, top)
+
+
+def test_a_moved_recording_withdraws_no_edit_of_a_collections_own_file(owner, top):
+    (top / "voices/1.wav").rename(put(top / "maps", {"key.pdf": b"a better key"}) / "1.wav")
+    assert "key.pdf" in confirm_only(owner, top, "key.pdf")
+
+
+def test_a_namesake_of_the_same_size_is_not_taken_for_an_excluded_file(owner, top):
+    put(top / "songs", {"LICENSE": b"free", "ana.pdf": PRIVATE["ana.pdf"].upper()})
+    confirm_only(owner, top, "ana.pdf")
+    assert entries(owner)["songs"].files == 2
+
+
+def test_two_common_files_bring_no_exclusion_for_later_files(owner, top):
+    put(top / "voices", {"README": b"read"})
+    nightly(owner, top)
+    put(top / "songs", {"LICENSE": b"free", "README": b"read", "song": b"a very long song"})
+    nightly(owner, top)
+    put(top / "songs", {"score.pdf": b"score"})
+    assert "score.pdf" in nightly(owner, top)
+
+
+def test_a_draft_may_leave_the_excluded_folder_of_its_own_collection(owner, top):
+    owner.call("exclude", path=str(put(top / "maps", {"drafts/east.tif": b"east"})), exclude=["drafts"])
+    (top / "maps/drafts/east.tif").rename(top / "maps/east.tif")
+    assert "east.tif" in nightly(owner, top)
+
+
+def test_content_that_is_public_anyway_raises_no_question(owner, top):
+    owner.call("exclude", path=str(put(top / "voices", {"drafts/LICENSE": b"free"})), exclude=["drafts"])
+    put(top / "songs", {"LICENSE": b"free", "song": b"a long song"})
+    assert "song" in nightly(owner, top)
+
+
+def test_an_excluded_file_beyond_the_limit_is_a_question(owner, top, monkeypatch):
+    monkeypatch.setattr(excluded_files, "MAX_EXAMINED", 2)
+    put(top / "voices", {"zita.pdf": b"Zita's consent"})
+    put(top / "exhibit", {"1.wav": PUBLIC["1.wav"], "zita.pdf": b"Zita's consent"})
+    confirm_only(owner, top, "zita.pdf")
+
+
+def test_an_excluded_file_is_read_once_and_an_excluded_disk_never(owner, top, monkeypatch):
+    voices = put(top / "voices", {"nas/tape": b"tape"})
+    owner.call("exclude", path=str(voices), exclude=["nas"])
+    nightly(owner, top)
+    touched, read, stat = [], LocalDisk.read, LocalDisk.stat
+    monkeypatch.setattr(mounts, "_listed", lambda: {"/", str(voices / "nas")})
+    monkeypatch.setattr(LocalDisk, "read", lambda *its: touched.append(its[1].name) or read(*its))
+    monkeypatch.setattr(
+        LocalDisk, "stat", lambda *its: touched.extend({"nas"} & {*its[1].parts}) or stat(*its)
+    )
+    put(voices, {"3.wav": b"third voice"})
+    nightly(owner, top)
+    assert "3.wav" in touched and not {"nas", *PRIVATE}.intersection(touched)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/excluded-files.md")
+def test_an_edited_copy_that_comes_alone_is_a_question(owner, top):
+    put(top / "maps", {"ana.pdf": PRIVATE["ana.pdf"] + b", amended"})
+    confirm_only(owner, top, "ana.pdf")
