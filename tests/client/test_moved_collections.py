@@ -555,3 +555,26 @@ def test_a_common_licence_makes_no_request_read_a_folder_that_it_does_not_name(o
     )
     owner.do("publish", paths=[str(top / "box-2")], public=True, all_new_files=True)
     assert str(top / "box-1") not in walked
+
+
+@pytest.mark.parametrize("accepted_on", ["first", "third"])
+def test_a_scripts_publication_after_a_symbolic_link_has_moved_changes_no_baseline(owner, top, accepted_on):
+    def check(**options):
+        entry = FixityCheck(owner.client.library, box, FixityCheckOptions(**options)).verify_and_log()
+        return entry["damaged"] + entry["missing"]
+
+    put(top / "box-1", {f"{n}.wav": b"voice %d" % n for n in range(4, 8)})
+    for disk in "first", "second", "third":
+        real = top.resolve().rename(owner.folder / disk)
+        top.unlink(missing_ok=True)
+        top.symlink_to(real)
+        if disk == "first":
+            publish(owner, top)
+        elif disk == "second":
+            owner.do("share", path=str(top / "box-1"), public=True, unattended=True)
+        if disk == accepted_on:
+            (put(box := (real if disk == "first" else top) / "box-1", {"film": b"a film"}) / "3.wav").unlink()
+            check(accept=True)
+    put(box := top / "box-1", {"film": b"a f"})
+    publish(owner, top, unattended=True)
+    assert check() == ["film"]

@@ -198,6 +198,18 @@ class LibrarySnapshot:
             roots |= dict.fromkeys(path.aliases, path.root or "")
         return roots
 
+    def later_places_of(self, path: SharedPathRecord) -> set[str]:
+        """Returns the real paths to which symbolic links have taken a path's record."""
+        places = set[str]()
+        while path.moved_to and path.moved_to not in places:
+            places.add(path.moved_to)
+            path = self.paths.get(hashed_record_key(path.moved_to), SharedPathRecord())
+        return places
+
+    def has_followed_a_symlink(self, old: SharedPathRecord, new: SharedPathRecord) -> bool:
+        """Whether a record continues another, with its links and what they have changed in its baseline."""
+        return new.root in self.later_places_of(old) and not {*old.past_links}.isdisjoint(new.past_links)
+
     def overlaps_edition(self, root: str) -> bool:
         """Whether a path is, contains or lies inside a collection of the last edition."""
         return root in self._listed_roots or not self._listed_roots.isdisjoint(self.related_paths(root))

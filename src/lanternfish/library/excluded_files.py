@@ -18,7 +18,6 @@ from msgspec.structs import replace
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.contents import ContentId, content_of_hashed, read_content
 from lanternfish.library.database import Database
-from lanternfish.library.moves import later_places_of
 from lanternfish.library.records import SharedPathRecord, hashed_record_key
 from lanternfish.store import LOCAL_DISK, EntryKind, join_manifest_path
 from lanternfish.store.disk import FileStat
@@ -89,7 +88,7 @@ class ExcludedFiles:
 
     def _is_same_tree(self, origin: str, root: str) -> bool:
         path = self._choices.paths.get(hashed_record_key(origin), SharedPathRecord())
-        return any(_overlap(place, root) for place in (origin, *later_places_of(self._choices, path)))
+        return any(_overlap(place, root) for place in (origin, *self._choices.later_places_of(path)))
 
     def _examine(self, root: str, selection: FileSelection) -> None:
         known, found, is_whole = self._notes_of(root), list[_Note](), True

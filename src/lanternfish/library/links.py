@@ -240,6 +240,7 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
     replaced = _files_replaced_by(library, choices, transfer, root, origin) if is_attended else None
     record = choices.paths.get(hashed_record_key(root), SharedPathRecord())
     former = choices.paths.get(hashed_record_key(origin.root)) if origin else None
+    former = None if former and choices.has_followed_a_symlink(former, record) else former
     is_vacated = _has_left(choices, transfer, path)
     amendment, changes, is_open = amendments.propose(
         library.database, record, shared_path, rules, download, replaced, vouched, former, is_vacated

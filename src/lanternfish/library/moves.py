@@ -57,19 +57,11 @@ def find_moves(database: Database, roots: Mapping[str, str]) -> list[Move]:
         if (path := choices.paths.get(hashed_record_key(old))) and path.root and path.rules:
             leads_to = known.get(old) or (old if old in targets else str(LOCAL_DISK.resolve(Path(old))))
             place = targets.get(old, leads_to)
-            later = later_places_of(choices, path)
-            if place != path.root and place not in later and later.isdisjoint(targets):
+            later = choices.later_places_of(path)
+            if place != path.root and place not in later and targets.keys().isdisjoint(later):
                 is_stranger = None if place == leads_to else not _has_moved_to(database, path, Path(place))
                 moves.append(Move(old, place, is_stranger))
     return moves
-
-
-def later_places_of(choices: LibrarySnapshot, path: SharedPathRecord) -> set[str]:
-    places = set[str]()
-    while path.moved_to and path.moved_to not in places:
-        places.add(path.moved_to)
-        path = choices.paths.get(hashed_record_key(path.moved_to), SharedPathRecord())
-    return places
 
 
 def follow_moves(draft: LibrarySnapshot, moves: Collection[Move]) -> None:
@@ -86,8 +78,8 @@ def follow_moves(draft: LibrarySnapshot, moves: Collection[Move]) -> None:
             rules = dataclasses.replace(rules, hidden=None, exclude=patterns)
         brought = SharedPathRecord() if is_stranger else replace(path, waived=(), aliases=())
         here = draft.paths.get(hashed_record_key(place), replace(brought, rules=rules))
-        if not is_stranger and old in later_places_of(
-            before, here
+        if not is_stranger and old in before.later_places_of(
+            here
         ):  # It is back, and that record is outdated.
             withdrawn = b"".join(sorted({*split_ids(here.withdrawn), *split_ids(brought.withdrawn)}))
             here = replace(brought, rules=here.rules, withdrawn=withdrawn, aliases=here.aliases)
@@ -112,19 +104,22 @@ def latest_record_of(database: Database, path: Path) -> SharedPathRecord:
     if record and not record.moved_to:
         return record
     before = choices.paths.get(hashed_record_key(choices.roots_by_alias().get(str(path), path)))
-    is_back = record and before and before.root in later_places_of(choices, record)
+    is_back = record and before and before.root in choices.later_places_of(record)
     if record and record.root == str(names[-1]) and not is_back:
         return record
     return before if before and _has_moved_to(database, before, path) else record or SharedPathRecord()
 
 
 def former_places_of(choices: LibrarySnapshot, record: SharedPathRecord, root: Path) -> list[Path]:
-    """Returns the places from which the collection that has this record has followed a symbolic link."""
+    """Returns the places from which the collection that has this record has followed a symbolic link.
+
+    The latest come first.
+    """
     if record.root != str(root):
         return [Path(record.root)] if record.root else []
-    left = (one for one in choices.paths.values() if one.moved_to == record.root)
-    same = (one.root for one in left if not {*one.past_links}.isdisjoint(record.past_links))
-    return [*map(Path, filter(None, same))]
+    left = [one for one in choices.paths.values() if choices.has_followed_a_symlink(one, record)]
+    left.sort(key=lambda one: len(choices.later_places_of(one)))
+    return [Path(one.root) for one in left if one.root]
 
 
 def _has_moved_to(database: Database, path: SharedPathRecord, place: Path) -> bool:
