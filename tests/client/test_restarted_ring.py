@@ -9,8 +9,11 @@ import pytest
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.client.tasks.announcing import POINTER_LOOKUP_GRACE_S, look_up_catalogue_pointer
 from lanternfish.directory import Side
+from lanternfish.library.keys import load_or_create_signer
 from lanternfish.rendezvous.client.lookup import QUORUM_PATIENCE_S, _RingReader
 from lanternfish.rendezvous.messages import DescriptorPage
+from lanternfish.rendezvous.topic import Topic, topic_day_number
+from lanternfish.runtime import Home, Refused
 from lanternfish.wire import Reader
 from tests.open_bugs import open_bug
 from tests.store.rig import put
@@ -131,3 +134,29 @@ def test_an_edition_that_only_the_last_two_reserves_hold_is_not_passed_over(
     world, owner, reader, monkeypatch
 ):
     test_an_edition_that_only_the_reserves_hold_is_not_passed_over(world, owner, reader, monkeypatch, 6)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_new_computer_does_not_sign_on_the_word_of_one_replica(world, owner, reader, monkeypatch, seed):
+    monkeypatch.setattr(os, "urandom", Random(seed).randbytes)
+    folder = str(put(owner.folder / "voices", {"tape": b"Sound", "informants": b"Names"}))
+    uri = load_or_create_signer(Home(owner.home)).uri
+    Home(reader.home).write_file_atomically("catalogue.key", (owner.home / "catalogue.key").read_text())
+    world.sim.run(5)
+    topic = Topic.for_day(
+        uri.announcement_uri,
+        topic_day_number(uri.announcement_uri, owner.client.host.unix_time(world.sim.now)),
+    )
+    ring = owner.client.user_node.directory_client.current.ring_successors(topic.day, topic.position, 5)
+    directories = [authority.address for authority in world.authorities]  # So that nobody is delisted.
+    cut_off = {ring[0].address, *directories}
+    world.sim.taps.append(lambda _, to, *rest: to not in cut_off)
+    owner.do("publish", paths=[folder], title="Harbour", exclude=["informants"])
+    owner.kill()
+    cut_off = {relay.address for relay in ring[1:]}.union(directories)
+    id = reader.call("publish", paths=[folder], title="Harbour")["id"]
+    world.sim.run(20)
+    cut_off = set()
+    with pytest.raises(Refused, match="edition"):
+        reader.follow(id)
+    assert not reader.client.choices.published_edition

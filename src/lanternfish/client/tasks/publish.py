@@ -1,6 +1,7 @@
 """Signs a new edition of the user's catalogue on request, and announces the most recently signed edition."""
 
 import contextlib
+import math
 from functools import partial
 from typing import Any
 
@@ -40,7 +41,7 @@ SILENT_RING_PATIENCE_S = 40
 # The pause between lookups of a newer edition doubles from the first of these to the second.
 FIRST_LOOKUP_INTERVAL_S, MAX_LOOKUP_INTERVAL_S = 60, 600
 EXPLAIN_SILENT_RING_AFTER_S = 6
-SILENT_RING_CAUSE = "no relay has said yet whether the catalogue has a newer edition"
+SILENT_RING_CAUSE = "too few relays have said whether the catalogue has a newer edition"
 
 
 class PublishTask(SeedingTask):
@@ -116,8 +117,10 @@ class PublishTask(SeedingTask):
             self.client.user_node, uri, Side.SEED, lambda pointer, _: heard.append(pointer)
         )
         with close_on_exit(host, lookup):
-            explain_at = host.now + EXPLAIN_SILENT_RING_AFTER_S
-            while not lookup.answered:
+            explain_at, grace_ends_at = host.now + EXPLAIN_SILENT_RING_AFTER_S, math.inf
+            while not (lookup.answered and lookup.has_heard_enough(host.now)):
+                if lookup.answered:
+                    grace_ends_at = min(grace_ends_at, host.now + POINTER_LOOKUP_GRACE_S)
                 if host.now >= explain_at:
                     wait = WaitingEvent("announcing", lookup.network_wait_reason or SILENT_RING_CAUSE, None)
                     if wait != self._latest.get(WaitingEvent):
@@ -127,7 +130,7 @@ class PublishTask(SeedingTask):
             if self._ring_wait:
                 self._ring_wait = None
                 self._latest.pop(WaitingEvent, None)
-            grace_ends_at = host.now + POINTER_LOOKUP_GRACE_S
+            grace_ends_at = min(grace_ends_at, host.now + POINTER_LOOKUP_GRACE_S)
             while host.now < grace_ends_at and not lookup.has_read_everything:
                 await host.sleep(PUBLISH_POLL_INTERVAL_S)
         return max(heard, key=lambda pointer: pointer.version, default=None)
