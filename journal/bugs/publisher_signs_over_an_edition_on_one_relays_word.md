@@ -17,4 +17,7 @@ failed before. With outages of 15, 22 and 24 s, none, none and 2 of 24 fail now.
 **Cost.** While two replicas or three reserves are down, or the network is congested, a start and a publication each take 25 s
 longer. An outage of about that length can still hide the edition, as can an old computer that has stopped without a mirror.
 
-**Failed attempts.** None.
+**Failed attempts.** None was built against delisting.
+The tester's scene still shows the bug on a `--testing` network, whose directory delists the four holders within seconds, so that their
+empty successors answer. A real one takes over two minutes. With the directory still reaching them, the old code signed and the new one
+refused.

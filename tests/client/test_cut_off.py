@@ -1,5 +1,7 @@
 """No request succeeds on the strength of a seeding that readers cannot find."""
 
+from random import Random
+
 import pytest
 
 from lanternfish.client.events import WaitingEvent
@@ -46,3 +48,18 @@ def test_nor_does_one_that_has_turned_to_tcp_since_it_announced(owner, reader, m
     with pytest.raises(TimeoutError):
         reader.do("mirror", link=catalogue, to=str(reader.folder / "mirror"))
     assert [*reader.folder.glob("mirror/*/papers")]
+
+
+def test_nor_does_one_that_has_lost_its_way_to_the_seed_relays_since(world, owner, reader):
+    folder = put(owner.folder / "films", {"reel": Random(0).randbytes(1_500_000)})
+    catalogue = owner.do("publish", paths=[str(folder)], title="Films")["link"]
+    reader.call("configure", download_limit=15_000)
+    id = reader.call("mirror", link=catalogue, to=str(reader.folder / "mirror"))["id"]
+    world.sim.run(30)
+    blocked = cut_off_from_seeding(world, reader)
+    with pytest.raises(TimeoutError):
+        reader.follow(id, timeout=150)
+    assert [*reader.folder.glob("mirror/*/films")]
+    assert reader.call("summary", id=id)["waiting"]["stage"] == "announcing"
+    blocked.clear()
+    assert reader.follow(id, timeout=300)[-1]["event"] == "mirrored"

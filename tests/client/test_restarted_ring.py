@@ -7,11 +7,15 @@ from random import Random
 import pytest
 
 from lanternfish.archive.pointer import CatalogueUri
+from lanternfish.archive.signer import CatalogueSigner
 from lanternfish.client.tasks.announcing import POINTER_LOOKUP_GRACE_S, look_up_catalogue_pointer
 from lanternfish.directory import Side
 from lanternfish.library.keys import load_or_create_signer
+from lanternfish.manifest import ShareUri
 from lanternfish.rendezvous.client.lookup import QUORUM_PATIENCE_S, _RingReader
 from lanternfish.rendezvous.messages import DescriptorPage
+from lanternfish.rendezvous.relay import descriptor_store
+from lanternfish.rendezvous.service import Announcer, PublishedDescriptor
 from lanternfish.rendezvous.topic import Topic, topic_day_number
 from lanternfish.runtime import Home, Refused
 from lanternfish.wire import Reader
@@ -160,3 +164,38 @@ def test_a_new_computer_does_not_sign_on_the_word_of_one_replica(world, owner, r
     with pytest.raises(Refused, match="edition"):
         reader.follow(id)
     assert not reader.client.choices.published_edition
+
+
+@pytest.mark.parametrize("waits", [False, True])
+def test_a_popular_catalogues_newest_pointer_is_found_among_many_old_ones(
+    world, owner, reader, monkeypatch, waits
+):
+    """An update must find it at once, and a mirror, which is in no hurry, at its next visit."""
+
+    def announce(version, slot):
+        pointer = signer.sign_pointer(version, ShareUri.for_manifest(b"edition"))
+        published = PublishedDescriptor(announcer, signer.uri.announcement_uri, slot, True, lambda _: None)
+        published.publish(pointer, world.sim.now)
+
+    def look_up(heard):
+        return look_up_catalogue_pointer(
+            reader.client.user_node, signer.uri, Side.DOWNLOAD, lambda one, _: heard.add(one.version)
+        )
+
+    monkeypatch.setattr(descriptor_store, "HOT_TOPIC_READERS", -1)
+    signer, node = CatalogueSigner.from_master_key(bytes(32)), owner.client.user_node
+    announcer = Announcer(node.host, node.circuit_manager(Side.SEED), node.directory_client, public=False)
+    world.sim.run(5)
+    for mirror in range(24):
+        announce(1, bytes([mirror]) * 32)
+    world.sim.run(20)
+    heard = [set() for _ in range(4)]
+    for lookup in map(look_up, heard if waits else ()):
+        lookup.wants_more_seeders = False
+    world.sim.run(10)
+    announce(2, b"p" * 32)
+    world.sim.run(130 if waits else 10)
+    lookups = [*map(look_up, () if waits else heard)]
+    world.sim.run(POINTER_LOOKUP_GRACE_S + 2)
+    assert all(one.has_heard_enough(world.sim.now) for one in lookups)
+    assert all(2 in own for own in heard)

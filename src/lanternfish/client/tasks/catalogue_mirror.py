@@ -266,7 +266,8 @@ class CatalogueMirror:
 
         def stands_in() -> bool:
             has_udp = self._user.tcp_fallback.transport != "tcp"
-            return is_complete() and self.is_current and self._subscriber.is_announced and has_udp
+            is_findable = has_udp and self._subscriber.is_announced and not self._subscriber.why_unfindable
+            return is_complete() and self.is_current and is_findable
 
         def may_report() -> bool:
             return is_replaced() or stands_in()
@@ -297,7 +298,8 @@ class CatalogueMirror:
             elif not self.is_current:
                 self._report(self._subscriber.make_waiting_event(MIRROR_REVIEW_INTERVAL_S, self._link))
             elif is_complete():
-                self._report(WaitingEvent("announcing", UNANNOUNCED_CAUSE, None, self._link))
+                cause = self._subscriber.why_unfindable or UNANNOUNCED_CAUSE
+                self._report(WaitingEvent("announcing", cause, None, self._link))
 
     async def _earlier_editions_held(self, catalogue: Catalogue) -> dict[ShareUri, CatalogueEntry]:
         """Returns the earlier editions that the catalogue allows, and of which this mirror has a copy."""

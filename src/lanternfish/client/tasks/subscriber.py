@@ -51,6 +51,7 @@ from lanternfish.node.user import UserNode
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import LOCAL_DISK, Disk, DownloadDestination, EntryKind, StoreError
 from lanternfish.swarm.disk_queue import DISK_RETRY_INTERVAL_S
+from lanternfish.swarm.download import Download
 from lanternfish.wire import Malformed
 
 CATALOGUE_JOB_QUEUE = "catalogues"
@@ -120,6 +121,7 @@ class CatalogueSubscriber:
         self._requested: SignedEditionPointer | None = None
         self._seeded: SignedEditionPointer | None = None
         self.is_announced = False  # Whether readers have been able to find the edition that is seeded.
+        self._seeded_download: Download | None = None
         self._fallback: SignedEditionPointer | None = None  # The older edition that was last tried.
         self._tried: set[int] = set()  # The versions that have had their turn as the fallback.
         self._fell_back_at = math.inf  # Since when an older edition has stood in for the newest.
@@ -130,6 +132,12 @@ class CatalogueSubscriber:
     def newest_on_ring(self) -> SignedEditionPointer | None:
         """The newest pointer found on the ring, which may be older than the stored one."""
         return next(iter(self._heard), None)
+
+    @property
+    def why_unfindable(self) -> str | None:
+        """Why readers can no longer find the edition that is seeded, if that is known."""
+        seeding = self._seeded_download.seeding if self._seeded_download else None
+        return seeding.waiting.cause if seeding and seeding.findable and seeding.waiting else None
 
     @property
     def is_behind(self) -> bool:
@@ -394,6 +402,7 @@ class CatalogueSubscriber:
                         if not self._seed:
                             return
                         self._seeded, self.is_announced = pointer, False
+                        self._seeded_download = fetching.download
                         self.news.notify()
                         editions.cancel_all_except([pointer, self._requested])
                         with close_on_exit(

@@ -461,7 +461,7 @@ class _RingReader:
             self._cursor = max(self._cursor, page.through)
         self._rate_limited = not accepted_all
         behind = accepted_all and self._cursor < page.latest
-        if not page.refilling and (page.hot or (accepted_all and not behind)):
+        if accepted_all and not (behind or page.refilling):
             lookup._note_last_page(self.relay_id, self._topic)
         self.is_up_to_date = self._found and accepted_all and not (behind or page.hot or page.refilling)
         jitter = lookup._host.random.uniform(0.5, 1.5)
@@ -484,7 +484,8 @@ class _RingReader:
             if self._at_overflow_replica
             else page.hot and self._found and not (self._is_full_read and wants_rest)
         )
-        if done_here:
+        # Any seeder will do for a download, but only one of a topic's pointers is the newest.
+        if done_here and not (behind and lookup.needs_whole_answer):
             self._leave(lookup._pause_at_hot_topic_s(now) * jitter, now)
         elif self._found and accepted_all and not behind and lookup._should_save_traffic(now):
             # The next visit goes to another relay, because this one may be withholding a descriptor.

@@ -350,6 +350,8 @@ class Seeding:
             # The download reports whatever trouble it shares with its seeding.
             cause, is_in_trouble = None, False
         waiting = WaitReason("announcing", cause) if self._was_in_trouble and cause else None
+        if is_in_trouble and not cause:  # The wait has not ended, although its cause is in doubt for now.
+            waiting = self._waiting
         self._was_in_trouble = is_in_trouble
         if waiting and waiting != self._waiting:
             self._report("waiting", **asdict(waiting))
