@@ -114,6 +114,23 @@ def test_a_reader_who_starts_without_ipv4_takes_its_guards_there_until_a_relay_h
     sim.run_until(lambda: not user.host.has_ipv4, 120)
 
 
+@pytest.mark.parametrize("working", list(Side))
+@pytest.mark.parametrize("first", list(Side))
+def test_a_side_without_ipv6_does_not_stop_the_other_on_a_machine_that_has_only_ipv6(first, working):
+    network = DualStack(relays_have_ipv6=False)
+    sim = network.sim
+    relay = network.relay(side=working, address6=(f"2600:{len(sim.machines) + 1}::1", 7000))
+    network.settled().sim.run_until(lambda: listing(relay, network.a).address6)
+    user = network.user(has_ipv4=False)
+    for sides in [first], list(Side):
+        user.node.keep_guards_only_for(sides, sim.now)
+        sim.run(60)
+    for _ in range(12):
+        sim.run(5)
+        guards = user.node.circuit_manager(working).paths.sampled_guards(sim.now)
+        assert guards and all(is_ipv6(guard.address) for guard in guards)
+
+
 @pytest.mark.parametrize("is_newcomer", [True, False])
 @pytest.mark.parametrize("has_ipv6", [True, False])
 def test_a_reader_is_told_that_udp_is_blocked_only_once_ipv6_has_failed_too(has_ipv6, is_newcomer):

@@ -50,6 +50,8 @@ class SourceChooser:
         self.is_user = caches is not None
         self.is_authority = authorities is not None
         self.sides_in_use: Callable[[], list[Side]] = lambda: [Side.DOWNLOAD]  # A user's node sets this.
+        # Whether the machine began with a route to IPv4, or has had an answer there. The first round sets it.
+        self._has_had_ipv4: bool | None = None
         self._host = host
         self._held = held
         self._connectivity = connectivity
@@ -88,10 +90,16 @@ class SourceChooser:
 
     def choose_ip_version(self, asked: RoundSources, answered_by: list[Address]) -> None:
         host, listed = self._host, self._held.current
+        if self._has_had_ipv4 is None:
+            self._has_had_ipv4 = host.has_ipv4
+        has_ipv4_answered = not all(map(is_ipv6, answered_by))
+        self._has_had_ipv4 |= has_ipv4_answered
         if answered_by and asked.has_both_families:
-            # Without a guard, IPv6 is of no use, whereas TCP may still reach the guards of IPv4.
-            lacks_guards = listed is not None and not listed.sides_with_ipv6.issuperset(self.sides_in_use())
-            host.has_ipv4 = not all(map(is_ipv6, answered_by)) or lacks_guards
+            # Without a guard, IPv6 is of no use, whereas TCP may still reach the guards of IPv4. A machine
+            # that may have no IPv4 at all tries that only if it gives up no side that works.
+            in_use = set(self.sides_in_use())
+            lacking = in_use - listed.sides_with_ipv6 if listed is not None else set()
+            host.has_ipv4 = has_ipv4_answered or (bool(lacking) and (self._has_had_ipv4 or lacking == in_use))
 
     def note_silent_authorities(self, now: float) -> None:
         backoff = 2.0 ** min(self._connectivity.silent_rounds, 16)
