@@ -13,6 +13,7 @@ from lanternfish.onion.circuits import CircuitManager
 from lanternfish.onion.seed_guards import (
     DOWNLOAD_WAITS_MESSAGE,
     FREE_RELAYS_FAIL_MESSAGE,
+    LAST_RELAY_KEPT_MESSAGE,
     LAST_RELAY_TAKEN_AFTER_S,
     SEEDING_WAITS_MESSAGE,
     UNWRITABLE_HOME_MESSAGE,
@@ -424,3 +425,23 @@ def test_a_node_that_may_download_seeds_although_its_only_guard_is_dead(scene_wi
     for machine in guard, *scene.world.authorities[1:]:  # Without a majority, the dead stay listed.
         machine.kill()
     scene.sim.run_until(lambda: scene.sent[mirror.machine, last.address], 2 * LAST_RELAY_TAKEN_AFTER_S)
+
+
+@pytest.mark.parametrize("what_fails", ["its guard", "its own line"])
+def test_a_node_that_may_download_says_why_it_cannot_seed_and_does_both_afterwards(scene_with, what_fails):
+    scene = scene_with(2)
+    mirror = scene.share()
+    mirror.machine.node.keep_guards_only_for(list(Side), scene.sim.now)
+    scene.world.settle()
+    guard = max(scene.world.relays[:2], key=lambda one: scene.sent[mirror.machine, one.address])
+    for authority in scene.world.authorities[1:]:  # Without a majority, the dead stay listed.
+        authority.kill()
+    (failing := guard if what_fails == "its guard" else mirror.machine).cut()
+    scene.sim.run(3 * LAST_RELAY_TAKEN_AFTER_S)
+    said = causes(mirror)
+    failing.heal()
+    reader = scene.get()
+    scene.sim.run_until(lambda: reader.saved_at, 120)
+    scene.sim.run_until(lambda: mirror.seedings[0].waiting is None, 240)
+    assert said and (LAST_RELAY_KEPT_MESSAGE in said) == (what_fails == "its guard")
+    assert not scene.next_to_both()

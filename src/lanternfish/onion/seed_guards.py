@@ -40,6 +40,11 @@ SEEDING_WAITS_MESSAGE = (
     "the network has so few seed relays that a download in this home meets a public seeder at all of yours."
     " They must not learn your address meanwhile, so seeding begins when that download ends"
 )
+LAST_RELAY_KEPT_MESSAGE = (
+    "the seed relays that this home seeds through are failing, and the only other one is kept for its"
+    " downloads from public seeders. Seeding goes on when one of them works again, or the network has another"
+    " seed relay"
+)
 UNWRITABLE_HOME_MESSAGE = (
     "the file claims.lock in Lanternfish's home cannot be made or locked, so relays cannot be reserved. Free"
     " some space on that disk, or make the folder writable"
@@ -120,6 +125,14 @@ class SeedGuards:
         return SEEDING_WAITS_MESSAGE if self._claims.can_be_shown() else UNWRITABLE_HOME_MESSAGE
 
     @property
+    def last_relay_wait_reason(self) -> str | None:
+        """A message for the user while seeding could go on only through the relay that downloads need."""
+        if not (self.is_hidden and self._expects_downloads and self._used()) or self._has_working_guard():
+            return None
+        is_kept = any(map(self._is_last_unused, self.paths.guards.not_known_to_fail))
+        return LAST_RELAY_KEPT_MESSAGE if is_kept else None
+
+    @property
     def download_wait_reason(self) -> str:
         """A message for the user that says why `download_waits`."""
         return self._download_wait_message if self._claims.can_be_shown() else UNWRITABLE_HOME_MESSAGE
@@ -144,7 +157,7 @@ class SeedGuards:
 
     def is_barred(self, relay: Relay) -> bool:
         """Whether no download may use a relay, even if all others fail. See `_barred`."""
-        return self.paths.is_related(relay, [*self.claimed_guards, *self._barred()])
+        return self.paths.is_related(relay, self._used())
 
     def claim_rendezvous_point(self, circuit: Circuit, collection: Hashable, now: float) -> bool:
         """Keeps the home from seeding through a circuit's last hop until the collection has been fetched.
@@ -226,19 +239,29 @@ class SeedGuards:
         A node that may download keeps it for good, unless it has no other guard and a whole copy to offer. A
         download that needs the relay has claimed it before that node stops waiting.
         """
-        used = [*self.claimed_guards, *self._barred()]
-        if self.paths.is_related(guard, used) or self._lists_another_seed_relay([guard, *used]):
+        if not self._is_last_unused(guard):
             return False
-        may_download = self.may_download or self._is_downloading(None)
+        used, may_download = self._used(), self._expects_downloads
         if self._has_working_guard() or (may_download and (used or not self._has_whole_copy())):
             return True
         self._kept_free_since = min(self._kept_free_since, now)
         patience = LAST_RELAY_TAKEN_AFTER_S if used else DOWNLOAD_HEAD_START_S * may_download
         return now < self._kept_free_since + patience
 
+    @property
+    def _expects_downloads(self) -> bool:
+        return self.may_download or self._is_downloading(None)
+
+    def _used(self) -> list[Relay]:
+        return [*self.claimed_guards, *self._barred()]
+
+    def _is_last_unused(self, guard: Relay) -> bool:
+        used = self._used()
+        return not self.paths.is_related(guard, used) and not self._lists_another_seed_relay([guard, *used])
+
     def _has_working_guard(self) -> bool:
         """A guard counts until somebody else has answered, so that an outage of our own spends no relay."""
-        used = [*self.claimed_guards, *self._barred()]
+        used = self._used()
         return any(self.paths.is_related(guard, used) for guard in self.paths.guards.not_known_to_fail)
 
     def _review(self, now: float) -> None:

@@ -441,7 +441,9 @@ class OfferedCollection:
                 return None  # Nobody has answered lately, so a better cause will be known in seconds.
             count = len(directory_client.current.relays)
             return (
-                circuits.paths.wait_reason() or f"no circuit can be built through the {count} listed relays"
+                circuits.paths.wait_reason()
+                or (circuits.seed_guards and circuits.seed_guards.last_relay_wait_reason)
+                or f"no circuit can be built through the {count} listed relays"
             )
         if self in self._listener._waiting:
             return "other collections are being announced first"
