@@ -10,6 +10,7 @@ import pytest
 
 from lanternfish import system
 from lanternfish.runtime import EventLoopDriver, Home, UdpSockets, traffic_meter
+from lanternfish.runtime.reserve import DiskReserve
 from lanternfish.runtime.traffic_meter import TrafficMeter
 from tests.open_bugs import open_bug
 
@@ -94,6 +95,40 @@ def test_a_count_that_can_be_read_but_not_written_still_holds(metered, monkeypat
     turn(15)
     turn(30)
     assert restarted.bytes_used_this_month == 100 * DATAGRAM_BYTES + 7 and not changes
+
+
+def refuse_writes(monkeypatch):
+    def open_to_read(path, **_):
+        return sqlite3.connect(f"{path.as_uri()}?mode=ro", uri=True)
+
+    monkeypatch.setattr(system, "open_sqlite_database", open_to_read)
+
+
+@pytest.mark.parametrize("ending", ["closed", "killed"])
+def test_traffic_on_a_full_disk_outlasts_restarts_but_not_the_month(metered, monkeypatch, tmp_path, ending):
+    metered(100)
+    sizes = {file: file.stat().st_size for file in tmp_path.iterdir()}
+    with monkeypatch.context() as patch:
+        refuse_writes(patch)
+        for run in range(3):
+            meter, udp, turn, _ = metered(100)
+            assert meter.bytes_used_this_month == run * 40 * DATAGRAM_BYTES
+            udp.sent_bytes = 40 * DATAGRAM_BYTES
+            meter.close() if ending == "closed" else turn(15)
+        assert sizes == {file: file.stat().st_size for file in tmp_path.iterdir()}
+    assert metered(100)[0].bytes_used_this_month == 120 * DATAGRAM_BYTES
+    monkeypatch.setattr(TrafficMeter, "_month_at", lambda *_: 12 * 2031)
+    assert metered(100)[0].bytes_used_this_month == 0
+
+
+@open_bug("unwritable_usage_file_renews_quota")
+def test_traffic_outlasts_a_restart_on_a_disk_that_refuses_even_to_overwrite(metered, monkeypatch):
+    meter, udp, *_ = metered(100)
+    refuse_writes(monkeypatch)
+    monkeypatch.setattr(DiskReserve, "save", lambda *_: False)
+    udp.sent_bytes = 100 * DATAGRAM_BYTES
+    meter.close()
+    assert metered(100)[0].spent
 
 
 def with_another_total(change):

@@ -16,7 +16,7 @@ exclusions.place            where that record was last kept
 exclusions.trusted          exists from a restore for which that record vouched, until a daemon starts
 claims.lock                 locks on its bytes show which relays each running command has claimed
 seeds-hidden, seeds-public  one of these empty files says how the home seeds, once it has begun to
-ROLE-usage.db               the traffic in each month
+ROLE-usage.db*              the traffic in each month, and room for its total on a full disk
 disk-*                      one for each mount point that has been saved to, named by a hash of its path
 daemon.log                  what the daemon has said since `open` last started it
 hashes/                     hashes of shared files, so that they need not be read again; it may be deleted

@@ -1,7 +1,8 @@
 """Counts the bytes sent and received in each calendar month (UTC), for users who have a data cap.
 
 Commands that run at the same time in one home folder add to one total, so they share one limit. Where there
-is a limit, the total is also copied to the saved state, so that damage to either file does not renew it.
+is a limit, the total is also copied to the saved state, so that damage to either file does not renew it,
+and goes to reserved room while the disk is full.
 """
 
 import calendar
@@ -16,6 +17,7 @@ from lanternfish import system
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption, quarantine_damaged_file
 from lanternfish.runtime.driver import EventLoopDriver
 from lanternfish.runtime.home import Home
+from lanternfish.runtime.reserve import DiskReserve
 from lanternfish.runtime.units import format_size
 
 log = logging.getLogger(__name__)
@@ -56,11 +58,12 @@ class TrafficMeter:
         self._driver = driver
         self._on_change = on_change
         self._path = home.ensure_folder() / f"{role}-usage.db"
+        self._reserve = DiskReserve(self._path)
         now = driver.now()
         self._month = self._month_at(now)
         # This month's bytes in the database, which is the total of all processes that use this home folder.
-        copied = self._copied_total()
-        self._recorded = _add(self._path, self._month, 0, copied) or max(
+        copied = max(self._copied_total(), _total_in(self._reserve.load(), self._month))
+        self._recorded = self._record(self._month, 0, copied) or max(
             _read(self._path, self._month) or 0, copied
         )
         self._counted = 0  # The bytes of this process that are already included in `_recorded`.
@@ -96,11 +99,20 @@ class TrafficMeter:
 
     def close(self) -> None:
         """Saves the traffic count. Call this after the event loop has ended."""
-        _add(self._path, self._month, self._uncounted(), self.bytes_used_this_month)
+        self._record(self._month, self._uncounted(), self.bytes_used_this_month)
+
+    def _record(self, month: int, size: int, at_least: int) -> int | None:
+        """Like `_add`, but keeps the total in the reserve if there is a limit and the disk fails."""
+        total = _add(self._path, month, size, at_least)
+        if self.limit is not None:
+            if total is not None:
+                self._reserve.make_room(len(_copy_of(month, total)))
+            elif at_least > _total_in(self._reserve.load(), month):
+                self._reserve.save(_copy_of(month, at_least))
+        return total
 
     def _copied_total(self) -> int:
-        copy = self._driver.host.load_saved_value(SAVED_TRAFFIC_KEY) or b""
-        return int.from_bytes(copy[_MONTH_SIZE:]) if int.from_bytes(copy[:_MONTH_SIZE]) == self._month else 0
+        return _total_in(self._driver.host.load_saved_value(SAVED_TRAFFIC_KEY) or b"", self._month)
 
     def _uncounted(self) -> int:
         return self.bytes_sent + self.bytes_received - self._counted
@@ -137,7 +149,7 @@ class TrafficMeter:
 
     def _save(self, now: float) -> None:
         def add_and_read() -> tuple[bool, int | None]:
-            total = _add(self._path, month, size, at_least)
+            total = self._record(month, size, at_least)
             return (True, total) if total is not None else (False, _read(self._path, month))
 
         def saved(outcome: tuple[bool, int | None], now: float) -> None:
@@ -149,14 +161,21 @@ class TrafficMeter:
             # A total never falls within a month, unless a damaged file was set aside.
             self._recorded = max(self._recorded, total or 0)
             if self.limit is not None and self.bytes_used_this_month > self._copied_total():
-                copy = month.to_bytes(_MONTH_SIZE) + self.bytes_used_this_month.to_bytes(8)
-                self._driver.host.save_value(SAVED_TRAFFIC_KEY, copy)
+                self._driver.host.save_value(SAVED_TRAFFIC_KEY, _copy_of(month, self.bytes_used_this_month))
 
         month, size, at_least = self._month, self._uncounted(), self.bytes_used_this_month
         self._counted += size
         self._recorded += size
         self._saving, self._save_at = True, now + TRAFFIC_COUNT_SAVE_INTERVAL_S
         self._driver.host.run("memory", add_and_read, saved)
+
+
+def _copy_of(month: int, total: int) -> bytes:
+    return month.to_bytes(_MONTH_SIZE) + total.to_bytes(8)
+
+
+def _total_in(copy: bytes, month: int) -> int:
+    return int.from_bytes(copy[_MONTH_SIZE:]) if int.from_bytes(copy[:_MONTH_SIZE]) == month else 0
 
 
 def _read(path: Path, month: int) -> int | None:
