@@ -183,6 +183,13 @@ def test_a_download_and_a_relay_load_nothing_that_only_people_or_the_page_need(n
     assert not {"aiohttp", "asyncio", "bagit", "rich", "lanternfish.daemon.page"} & set(loaded.split())
 
 
+def test_a_relay_loads_none_of_the_code_that_stores_files(newcomer):
+    modules = "lanternfish.cli, lanternfish.operator.volunteer, lanternfish.node.relay"
+    program = f"import sys, {modules}; print(*sys.modules)"
+    loaded = subprocess.check_output([sys.executable, "-c", program], env=newcomer.environment, text=True)
+    assert "lanternfish.store" not in loaded.split()
+
+
 # Runs the command, and delivers a stop signal in the very call that prints the event named by STOP_AT.
 STOPPED_AT_AN_EVENT = """
 import os, runpy

@@ -114,6 +114,15 @@ def test_bids_expire_when_their_salt_expires(relay):
     assert (receipt.stored, receipt.price.score) == (True, 1)
 
 
+def test_a_restart_keeps_as_many_slots_as_earlier_releases_saved(relay):
+    positions = [number.to_bytes(32) for number in range(4096)]
+    assert not any(relay.announce(1, position=each, lifetime=3000).exposed for each in positions)
+    relay.wait(15)
+    relay.host.timers = type(relay.host.timers)()
+    relay.services = create_last_hop_services(relay.host, now=relay.now)
+    assert all(relay.read_all(each) == [1] for each in positions)
+
+
 def test_the_whole_store_is_bounded_and_a_bid_still_gets_in(relay, monkeypatch):
     monkeypatch.setattr(descriptor_store, "MAX_STORED_DESCRIPTORS", 50)
     receipts = [relay.announce(n, position=n.to_bytes(32)) for n in range(200)]

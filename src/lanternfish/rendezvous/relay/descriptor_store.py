@@ -44,8 +44,8 @@ MAX_DESCRIPTORS_PER_TOPIC = 64
 MAX_STORED_DESCRIPTORS = budget.ANNOUNCEMENTS.max_entries
 EVICTION_SAMPLE_SLOTS, MAX_EVICTION_DRAWS = 8, 16
 # The slots in this first part of the store are saved, and are leased for their whole lifetime at every
-# renewal. The seeders of other slots are told to renew them soon. It covers the 4,096 places that a
-# relay's home may hold.
+# renewal. The seeders of other slots are told to renew them soon. It must not be under 4,096 slots,
+# which a relay may have saved and leased already.
 MAX_SAFE_STORE_FRACTION = 0.29
 # Once less than this much of the store is free, the leases of other slots shrink with the square of the free
 # part, down to none. Within a minute of filling up, a store therefore has hundreds of slots to sell.
