@@ -6,7 +6,7 @@ fix left to try. The first to try are the replay filter, the list's date in `rek
 
 | bug | the argument assumes that | verdict | a design that escapes it and its price, or why it stands |
 |---|---|---|---|
-| [A flood lets a CREATE be replayed](bugs/a_flood_flushes_the_replay_cache.md) | A relay can remember only 65,536 cells, so a flood uses up a key faster than lists replace it. | Escapable | Keep a Bloom filter for each onion key, never clear it, and replace the key before it fills. 16 MiB hold 14 million cells, or 39 hours of the measured flood. It costs that much memory and disk for each of two keys, more on faster relays, and up to 1% of honest CREATE cells must be made anew. |
+| [A flood lets a CREATE be replayed](bugs/a_flood_flushes_the_replay_cache.md) | A relay can remember only 65,536 cells, so a flood uses up a key faster than lists replace it. | Escapable | Keep a Bloom filter for each onion key, never clear it, and replace the key before it fills. 16 MiB hold 14 million cells, or 39 hours of the measured flood. It costs that much memory and disk for each of two keys, more on faster relays, and up to 1% of honest CREATE cells must be made anew. It has since been built within the relay's memory, and lets a flood cause an outage at fast relays. |
 | [So does a power cut](bugs/replays_are_forgotten_at_a_restart.md), or [a dead disk](bugs/full_disk_forgets_replays.md) | A relay acts on a single message, before its disk has recorded it. | Stands in this protocol | The relay restarts in the same state either way. A cookie escapes, and is needed only from an unclean start until the next key, so it costs a round trip for about a quarter of an hour. Users of 0.2.0 lose the relay for that long. |
 | [A relay that is off keeps its onion keys](bugs/onion_keys_outlive_ten_days.md) | Its disk alone must be enough to use them again. | Escapable | Encrypt the saved key under a secret that is split among the directories, which erase their shares after ten days. A restart then needs a majority of them, and their backups must omit the shares. Keeping keys only in memory costs a quarter of an hour at each restart. It stands for a running relay without lists, which must keep its key or stop. |
 | [A restored directory serves its old list](bugs/damaged_colleague_confirms_a_restored_directory.md) | It cannot tell that it was restored, and must resume unattended. | Stands for snapshots | No answer from equally old nodes can tell it. An ordinary backup could be recognised by a home's stamps, and then wait for all its colleagues or its operator. That costs one command after a restore, and nothing after a restart. |

@@ -16,6 +16,25 @@ replayed request has no effect at the last hop.
 
 **Cost.** None.
 
+**Failed attempts.** A Bloom filter for each onion key was built (`python -m lab.experiments.replay_filter`). Two filters of 3 MiB take the cache's share of memory.
+Neither is ever cleared. At two million cells the relay makes a new key, and erases the oldest with its filter. A filter still knew its first cell after five million, and
+wrongly refused 0.01% of new cells after one million, 0.20% after two, 1.96% after three and 13.13% after five. A cell took 5.7 microseconds instead of 1.0.
+
+In three simulated hours with a real network's periods, four users each tried a circuit a minute through a flooded relay. The flood went straight into the
+filter, and both were 256 times smaller. Each row is one run.
+
+| flood, cells a second | which is | new keys | honest circuits that failed |
+|---|---|---|---|
+| 0 | | 0 | 0 |
+| 100 | the ten addresses above | 0 | 0 |
+| 540 | all that a relay of 50 Mbit/s admits | 2 | 0.1% |
+| 1,080 | of 100 Mbit/s | 4 | 0.4% |
+| 2,700 | of 250 Mbit/s | 9 | **24%** |
+
+So the filter works at slow relays, but a flood takes the fastest, which are the guards, away from users whose lists are a few minutes old. The flooder used only the listed key, and
+could do more harm by filling the older one's filter. The filters would also have to be saved, with reserved room for a full disk, which is twelve times what is saved now, and was not built. An outage
+that any stranger can cause is worse than a replay that needs two hostile relays, so it was not kept. Still to try is a filter that forgets, as the cache does, when a key is too young to replace.
+
 **Rejected unbuilt.** These would also cover [a power cut](replays_are_forgotten_at_a_restart.md) and [a full disk](full_disk_forgets_replays.md).
 
 - *List the next key in advance, and move to it before the cache forgets.* At the rate above, ten addresses use up a key in 331 s, and a list

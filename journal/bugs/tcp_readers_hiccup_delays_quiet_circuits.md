@@ -18,4 +18,20 @@ that leaves without having just been paid for. [Pacing streams](../pacing-stream
 
 **Open.** Only Linux paces a socket and says what it has sent. Relays on other systems behave as before.
 
+**The reviewer's own scene** has twenty readers whose line drops out together, at a guard of 50 Mbit/s, and fails if over 5% of the echoes are late. Its thirty-odd processes
+share the cores, and all wake when the line returns. On a 32-core machine with a load of 35 to 65 from other work, each row is one run on four cores, unless it says otherwise.
+Where a row gives the modem's queue, the scene had a sampler added.
+
+| run | late echoes | slowest, ms | longest queue in the modem, ms |
+|---|---|---|---|
+| on all cores beside eleven other scenes, and on four | **7%**, **19%** | 80, 98 | |
+| with the sampler | 4% | 143 | 23 |
+| readers at the lowest priority | 5% | 83 | 28 |
+| control: the readers have UDP | **6%** | 192 | 11 |
+| all at a higher priority than the other work | 2%, 5% | 77, 75 | 24 |
+| the same, and the guard has a core of its own | 0 | 41 | 21 |
+
+The modem no longer holds the delay. It goes once the relays need not wait behind the readers for a processor. Our first guess, that Linux sends large
+bursts to so near a peer, was wrong.
+
 **Failed attempts.** Measuring every 10 ms left 65 to 78 ms.
