@@ -82,3 +82,9 @@ With grants, leases and the list of former guards, the siege came to 202.4 MiB. 
 
 The first guess was that the objects of grants, one for each link, were the cause. Their weight was not measured. Lighter links and
 topics would give the 2,235 places back, and were not tried.
+
+## Later: the replay cache is an array
+
+On a crowded machine, the same siege came to 198.8, 199.1 and 199.9 MiB, which is too near the limit for a test that must always pass. The replay cache's two sets of
+integers took 6.6 MB when full. As sorted arrays they take a twelfth of that, and hold the same cells. A new CREATE costs 4.5 microseconds there instead of 0.9, beside the 250 of its
+handshake, and a relay with a full cache starts a quarter of a second later. The cache's share of the budget was not reduced.

@@ -1,4 +1,5 @@
 import gc
+import tracemalloc
 from collections import Counter
 from functools import partial
 from random import Random
@@ -299,6 +300,21 @@ def test_the_memory_of_creates_is_bounded(monkeypatch):
     for create in creates:
         seen.add(create)
     assert [create in seen for create in creates] == [False] * 10 + [True] * 20
+
+
+def test_a_full_memory_of_creates_knows_them_all_and_takes_under_a_megabyte():
+    random = Random(1)
+    creates = [random.randbytes(9) for _ in range(2 * replays.REPLAY_CACHE_ENTRIES_PER_GENERATION)]
+    tracemalloc.start()
+    try:
+        seen = replays.ReplayCache()
+        for create in creates:
+            seen.add(create)
+        _, peak = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert all(create in seen for create in creates) and random.randbytes(9) not in seen
+    assert peak < 1_000_000
 
 
 def test_junk_for_unknown_circuits_gets_few_answers():

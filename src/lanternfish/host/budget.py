@@ -49,6 +49,7 @@ TABLE_MEMORY_SHARES = (
     CLOSED_HOPS := TableMemoryShare(256 * KIB, 256),
     HELD_CELLS := TableMemoryShare(2816 * KIB, 1408),
     WAITING_CREATES := TableMemoryShare(528 * KIB, 1408),
+    # A mark takes only 8 bytes, but more marks would not fit in the reserved room on the disk.
     REPLAY_MARKS := TableMemoryShare(6 * MIB, 96),
     ANNOUNCEMENTS := TableMemoryShare(
         19 * MIB, 1408

@@ -4,6 +4,8 @@ The first message of a handshake can be replayed. Without this check, the previo
 repeat the same extension or request many times, in a pattern that an accomplice could recognise.
 """
 
+from array import array
+from bisect import bisect_left, insort
 from collections.abc import Iterator
 
 from lanternfish.host import REPLAY_PAGE_KEY_PREFIX, UNSYNCED_VALUE_KEY, Host, budget
@@ -31,20 +33,21 @@ class ReplayCache:
     """A bounded set of the CREATE cells that a relay has recently accepted."""
 
     def __init__(self) -> None:
-        self._newer: set[int] = set()
-        self._older: set[int] = set()
+        # Each generation is a sorted array, because a set of integers would take over ten times the memory.
+        self._newer, self._older = array("Q"), array("Q")
 
     def __contains__(self, create: bytes) -> bool:
         fingerprint = _fingerprint(create)
-        return fingerprint in self._newer or fingerprint in self._older
+        return _holds(self._newer, fingerprint) or _holds(self._older, fingerprint)
 
     def add(self, create: bytes) -> None:
         self.add_fingerprint(_fingerprint(create))
 
     def add_fingerprint(self, fingerprint: int) -> None:
         if len(self._newer) >= REPLAY_CACHE_ENTRIES_PER_GENERATION:
-            self._older, self._newer = self._newer, set()
-        self._newer.add(fingerprint)
+            self._older, self._newer = self._newer, array("Q")
+        if not _holds(self._newer, fingerprint):
+            insort(self._newer, fingerprint)
 
 
 class ReplayLog:
@@ -121,6 +124,11 @@ class ReplayLog:
     @property
     def _page_number(self) -> int:
         return int.from_bytes(self._page[:_PAGE_NUMBER_BYTES])
+
+
+def _holds(generation: "array[int]", fingerprint: int) -> bool:
+    place = bisect_left(generation, fingerprint)
+    return place < len(generation) and generation[place] == fingerprint
 
 
 def _split(fingerprints: bytes) -> Iterator[int]:
