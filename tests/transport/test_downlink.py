@@ -166,3 +166,19 @@ def test_a_spell_of_jitter_leaves_a_line_with_room_unlimited():
         jitter_s = 0.02 if tenth > 20 and not line.cuts else 0.0
         line.update(Reading(tenth / 10 - 1, 1e6, jitter_s, 0), False, tenth / 10)
     assert (line.cuts, line.rate) == (1, math.inf)
+
+
+@pytest.mark.parametrize(
+    "is_loss_hidden", [False, pytest.param(True, marks=open_bug("background_download_over_tcp_never_yields"))]
+)
+def test_a_full_line_is_shared_although_tcp_hides_its_loss(is_loss_hidden):
+    """Somebody keeps the buffer full, but the guards' BBR gets through as much as the line can carry."""
+    line, capacity, rates = LineEstimator(math.inf, yields=False), 1.25e6, []
+    for tenth in range(600):
+        now, offered = tenth / 10, min(line.rate, 3 * capacity)
+        queue_s = 0.23 + tenth % 10 / 500 if now > 5 else 0.0
+        loss = 0.0 if is_loss_hidden or not queue_s else max(0, 1 - capacity / offered)
+        arriving = min(offered, capacity)
+        reading = Reading(now - 0.4 - queue_s, arriving / (1 - loss), queue_s, loss)
+        rates.append(line.update(reading, arriving > line.rate / 2, now))
+    assert 0.45 * capacity < statistics.median(rates[300:]) < 0.65 * capacity
