@@ -5,6 +5,7 @@ import tarfile
 from pathlib import Path
 
 from lanternfish.library.library import Library
+from lanternfish.library.rollback import PLACE_FILE
 from lanternfish.library.stamps import Stamp, create_stamp, identity_of
 from lanternfish.runtime import Home
 
@@ -15,6 +16,11 @@ def unpack(commit, folder):
         tar.extractall(folder)
     for home in folder.glob("*/home"):
         as_if_made_here(home)
+        # A home consults and retires the record at its last place, where another test may be running.
+        if (place := home / PLACE_FILE).exists():
+            place.write_text(
+                json.dumps(str(home.resolve().parent / Path(json.loads(place.read_text())).name))
+            )
 
 
 def as_if_made_here(home):

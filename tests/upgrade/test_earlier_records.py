@@ -43,6 +43,11 @@ def test_the_upgrade_asks_at_most_once_and_pauses_nothing(tmp_path, commit):
     assert len([*tmp_path.glob("archivist/.lanternfish?*")]) == 1
 
 
+def test_an_unpacked_home_knows_no_record_outside_its_own_folder(tmp_path):
+    unpack("a58953ad", tmp_path)
+    assert [RecordFiles(Home(home)).has_moved() for home in tmp_path.glob("*/home")] == [False] * 3
+
+
 @pytest.mark.parametrize("error", [Killed, OSError(errno.ENOSPC, "full")])
 @pytest.mark.parametrize("commit", ["e2e0ed49", "3331745e", "a58953ad"])
 def test_nor_does_an_upgrade_that_is_cut_short_at_any_step(tmp_path, commit, error):
