@@ -11,6 +11,8 @@ import json
 import os
 import re
 import shutil
+import signal
+import threading
 import wave
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -22,6 +24,7 @@ from PIL import Image
 from playwright.sync_api import expect, sync_playwright
 
 TIMEOUT_MS = 90_000
+DRIVER_EXIT_S = 35  # The driver itself waits for up to 30 s for browsers that are still open.
 TAPE_TIME = 1200
 PHONE_WIDTH = 340
 # These let Firefox play without a sound card, and read the clipboard without asking.
@@ -39,12 +42,34 @@ COVERED_CONTROLS = """() => [...document.querySelectorAll("button, a, input, sel
     }).map((control) => control.outerHTML)"""
 
 
+def signal_own_driver(number):
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            is_child = f"\nPPid:\t{os.getpid()}\n".encode() in (process / "status").read_bytes()
+            if is_child and b"\0run-driver\0" in (process / "cmdline").read_bytes():
+                os.kill(int(process.name), number)
+
+
+@contextlib.contextmanager
+def playwright_driver(patience_s=DRIVER_EXIT_S):
+    """Kills a driver that does not exit when it is told to, since Node.js can deadlock as it exits."""
+    killer = threading.Timer(patience_s, lambda: signal_own_driver(signal.SIGKILL))
+    try:
+        with sync_playwright() as playwright:
+            try:
+                yield playwright
+            finally:
+                killer.start()
+    finally:
+        killer.cancel()
+
+
 @contextlib.contextmanager
 def chromium(*options):
     program = shutil.which("chromium") or shutil.which("chromium-browser") or shutil.which("google-chrome")
     if not program:
         pytest.skip("no Chromium on the PATH")
-    with sync_playwright() as playwright:
+    with playwright_driver() as playwright:
         browser = playwright.chromium.launch(
             executable_path=program, args=["--disable-gpu", "--mute-audio", *options]
         )
@@ -59,7 +84,7 @@ def browser_window(name):
             yield browser.new_context()
         return
     program = shutil.which("firefox-esr") or shutil.which("firefox") or pytest.skip("no Firefox on the PATH")
-    with sync_playwright() as playwright:
+    with playwright_driver() as playwright:
         browser = playwright.firefox.launch(
             channel="moz-firefox", executable_path=program, firefox_user_prefs=FIREFOX_PREFERENCES
         )

@@ -11,7 +11,7 @@ import threading
 from urllib.parse import urlsplit
 
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 from lanternfish.daemon.page.origin import listen_at_new_origin
 from lanternfish.runtime import Refused
@@ -21,6 +21,7 @@ from tests.cli.browser import (
     click,
     open_link,
     origin_of,
+    playwright_driver,
     recording,
     visit,
     wait_until_ended,
@@ -83,7 +84,7 @@ class Neighbour(http.server.ThreadingHTTPServer):
 def browser_with_profile(folder):
     program = shutil.which("chromium") or pytest.skip("no Chromium")
     with (
-        sync_playwright() as playwright,
+        playwright_driver() as playwright,
         contextlib.closing(
             playwright.chromium.launch_persistent_context(folder, executable_path=program)
         ) as browser,
