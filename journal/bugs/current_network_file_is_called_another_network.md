@@ -22,3 +22,4 @@ An independent tester of the fix showed the refusal in such a home. A file that 
 only its own file, so a forged history gains nothing. An invitation has no room for the history, and is still refused until the home has run once.
 
 **Test.** `test_a_home_that_was_off_through_two_changes_accepts_the_current_file`.
+What is still open is shown by the strict expected failure `test_a_home_that_was_off_through_two_changes_accepts_a_file_that_names_no_earlier_set`.

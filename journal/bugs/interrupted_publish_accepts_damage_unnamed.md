@@ -12,6 +12,7 @@ accepted. The daemon notices a departure within about two seconds, and, of sever
 following.
 
 **Test.** `test_a_person_who_has_gone_before_the_notice_accepts_nothing` in `tests/client/test_baselines.py`.
+What is still open is shown by the strict expected failure `test_a_person_who_has_gone_accepts_nothing_in_the_later_of_two_shares`.
 
 **Cost.** Such a request's edits need `verify --accept`.
 

@@ -14,6 +14,7 @@ Open: the publisher still says `published`. Without a record or an announcement 
 snapshot](whole_disk_snapshot_goes_unnoticed.md). It stops once any mirror announces an edition of that key.
 
 **Test.** `test_an_update_fails_if_a_restored_publisher_signs_with_a_replaced_key` in `tests/client/test_other_editions.py`.
+What is still open is shown by the strict expected failure `test_a_restored_publisher_does_not_say_published_with_a_replaced_key`.
 
 **Cost.** While only a thief announces, updates fail, as they do while nobody does.
 

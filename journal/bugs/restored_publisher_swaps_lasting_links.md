@@ -12,6 +12,7 @@ collections that it does not know as retired ones, which are matched by their pa
 backup's names, as the guide says.
 
 **Test.** `test_a_restored_home_gives_no_later_collections_lasting_link_to_another` in `tests/client/test_scope_of_requests.py`.
+What is still open is shown by the strict expected failure `test_a_home_that_is_restored_without_its_record_swaps_no_lasting_links`.
 
 **Cost.** The record has one more entry for each collection.
 

@@ -11,6 +11,7 @@ although data was flowing. `catalogue update` allowed only a minute.
 those two minutes, since it must be receiving an edition.
 
 **Test.** `tests/client/test_slow_catalogues.py`.
+What is still open is shown by the strict expected failure `test_an_update_gives_up_on_a_seeder_that_only_trickles`.
 
 **Cost.** An update has no fixed limit while a seeder keeps sending, however slowly. One that does give up, or that is less than two minutes
 old when the page is opened again, still starts from nothing.

@@ -21,6 +21,7 @@ not changed since was a trial, and pauses nothing in a restore of that home, whi
 changed since, a trial and a successor look the same, so the transfer is paused, and nothing is dropped.
 
 **Test.** `test_a_trial_copy_neither_holds_the_real_home_nor_drops_a_transfer_from_a_later_restore`.
+What is still open is shown by the strict expected failure `test_a_trial_copy_pauses_nothing_although_the_real_home_has_not_started_since`.
 
 **Cost.** If an earlier release's backup is unpacked over such a sandboxed home, the copy's epoch no longer happens to hold it. It is
 treated as if there had been no copy.

@@ -17,6 +17,7 @@ can refuse it.
 
 **Test.** `test_a_lasting_link_is_refused_wherever_it_is_cut` and the four after it in `tests/manifest/test_citation.py`;
 `test_the_catalogue_shows_where_a_link_without_a_checksum_ends` in `tests/client/test_citing.py`.
+What is still open is shown by the strict expected failure `test_a_link_without_a_checksum_that_is_cut_leads_to_no_shorter_name`.
 
 **Cost.** A lasting link is six letters longer, and 0.2.0 refuses the new ones. A name cannot be changed by hand. In prose,
 an unchecked path that ends a line is refused if the next line begins with a word.

@@ -1,0 +1,110 @@
+"""Known issues that simulated daemons show. Once one is fixed, its test joins those of its subject."""
+
+import contextlib
+import os
+import time
+from pathlib import Path
+
+import pytest
+
+from lanternfish.library.keys import WORKING_KEY_FILE
+from lanternfish.library.library import Library
+from lanternfish.library.requests import RemoveTransfer
+from lanternfish.manifest.citation import Citation
+from lanternfish.runtime import Home, Refused
+from tests.client.restoring import back_up, restore, roll_back
+from tests.client.test_other_editions import rekey
+from tests.client.test_reconciling import settle, voices  # noqa: F401
+from tests.client.test_restored_homes import under_another_name
+from tests.client.test_saved_downloads import checked
+from tests.client.test_slow_catalogues import PATIENCE_S, link  # noqa: F401
+from tests.manifest.test_citation import as_printed_by_0_2
+from tests.open_bugs import open_bug
+from tests.store.rig import put
+from tests.swarm.hostile_seeders import Hostile, hostile_seeders
+
+# ruff: noqa: F811
+
+
+@open_bug("trial_copy_affects_the_real_home")
+def test_a_trial_copy_pauses_nothing_although_the_real_home_has_not_started_since(owner, voices):
+    id = owner.do("publish", paths=[voices], title="Harbour")["id"]
+    backup = back_up(owner)
+    Library(Home(under_another_name(owner, backup)), for_daemon=True).change_transfer(RemoveTransfer(id))
+    restore(owner, backup)
+    assert "tape" in settle(owner)
+
+
+@open_bug("restored_publisher_signs_with_a_revoked_key", pytest.fail.Exception)
+def test_a_restored_publisher_does_not_say_published_with_a_replaced_key(owner, voices, tmp_path):
+    owner.do("publish", paths=[voices], title="First")
+    backup = back_up(owner)
+    rekey(owner, tmp_path / "master.key")
+    owner.do("publish", keep=True, title="Second")
+    owner.kill()
+    owner.sim.run(200)  # The relays forget the newer edition.
+    (owner.home / WORKING_KEY_FILE).unlink()
+    roll_back(owner, backup)
+    with pytest.raises(Refused):
+        owner.do("publish", keep=True, title="Third")
+
+
+@open_bug("restored_publisher_swaps_lasting_links")
+def test_a_home_that_is_restored_without_its_record_swaps_no_lasting_links(owner, voices):
+    def cited():
+        return {one["lasting_name"]: one["link"] for one in owner.call("search")["collections"]}
+
+    owner.do("publish", paths=[voices], title="Harbour")
+    backup = back_up(owner)
+    early, late = (str(put(owner.folder / year / "photos", {"a": year.encode()})) for year in ("10", "20"))
+    for path in late, early:
+        owner.do("publish", keep=True, paths=[path])
+    before = cited()
+    owner.kill()
+    owner.sim.run(200)  # The relays forget the newer editions.
+    roll_back(owner, backup)
+    owner.do("publish", keep=True, paths=[early, late])
+    assert cited() == before
+
+
+@open_bug("wrapped_lasting_link_gets_another_collection")
+def test_a_link_without_a_checksum_that_is_cut_leads_to_no_shorter_name(owner):
+    paths = [str(put(owner.folder / name, {"index": name.encode()})) for name in ("box1", "box10")]
+    catalogue = owner.do("publish", paths=paths, title="Harbour")["link"]
+    [meant] = (one["link"] for one in owner.call("search")["collections"] if one["name"] == "box10")
+    whole = as_printed_by_0_2(
+        Citation.find(owner.call("cite", link=meant, catalogue=catalogue, name="box10"))
+    )
+    with contextlib.suppress(Refused):
+        assert owner.call("resolve", link=whole[:-1])["link"] == meant
+
+
+@open_bug("interrupted_publish_accepts_damage_unnamed")
+def test_a_person_who_has_gone_accepts_nothing_in_the_later_of_two_shares(owner, voices):
+    paths = str(put(owner.folder / "maps", {"sheet": b"sheet"})), voices
+    for path in paths:
+        owner.do("share", path=path)
+    put(Path(voices), {"tape": b""})
+    owner.machine.job_seconds = 1
+    first, later = (owner.call("share", path=path, unattended=False)["id"] for path in paths)
+    owner.run(owner.api.open_stream("follow", {"id": first})).close(owner.sim.now)
+    owner.machine.job_seconds = 0.001
+    owner.follow(later)
+    assert checked(owner, voices)["damaged"] == ["tape"]
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/files-in-doubt.md")
+def test_an_unrelated_file_with_a_known_name_size_and_date_is_shared_unasked(owner):
+    for text in "one", "two":
+        time.sleep(0.05)  # The second must arrive after the first's record, and change times are coarse.
+        folder = put(owner.folder / text, {"scan.txt": text.encode()})
+        os.utime(folder / "scan.txt", (1_700_000_000.5,) * 2)
+        assert owner.do("share", path=str(folder))["link"]
+
+
+@open_bug("slow_catalogue_never_arrives", TimeoutError)
+def test_an_update_gives_up_on_a_seeder_that_only_trickles(owner, reader, link):
+    with hostile_seeders() as kinds:
+        kinds[owner.machine.host] = Hostile.having(gap_s=PATIENCE_S / 4, chatters=True)
+        with pytest.raises(Refused, match="has not arrived"):
+            reader.stream("update_catalogues", timeout=12 * PATIENCE_S, links=[link], patience=PATIENCE_S)
