@@ -22,6 +22,10 @@ knows only what the daemon's owner knows: which files they made, and which reque
 | `competing` | a second process that gets and updates in the daemon's destination and is killed, a home that is restored from an earlier step, rotten proofs. It checks that the folder is one edition that was asked for, and that progress never falls |
 | `confirming` | share, publish, exclude, confirm, decline or waive, rename, copy, redirect a symbolic link, mirror a partner's copy, restore the home. It checks that every path and content served was confirmed or needed no confirmation, and that withdrawn content is not served |
 | `restoring` | exclude with or without free inodes, share from a script, back up, and restore afresh, over the home, as a database, from a snapshot or on a new disk. It checks that no excluded file is served, and that a restore beside the record stops no other link |
+| `sampling` | save parts of two collections in one folder, and update, replace or discard them |
+| `checking` | people and scripts change, share and publish one folder, over more than 32 editions. It checks what `verify` finds |
+| `curating` | move collections, exchange their places, change a licence, and give flags to one with `keep` |
+| `visiting` | a gateway's operator follows, cites, mirrors, excludes, publishes and moves the home. It checks what visitors get |
 | `nesting` | share and publish folders that lie inside one another, add and lift exclusions, rename. It checks only for losses and leaks |
 
 Every scene can also pause, resume, remove, wait, kill the daemon and damage its cache. Three requests in eight carry a
@@ -75,6 +79,18 @@ After those were fixed, 28,117 steps at 5656115 (`--steps 25000 --seed 701`) rep
 17,697 steps in all seven scenes at 373fba53 (`--seed 770000 --keep-going`) reported nothing.
 8,965 steps at 2b3fb03c (`--seed 780000`) reported two violations. One was [a bug](bugs/first_exclusion_voids_its_own_code.md). The other
 (`--scene everything --seed 780006`) was at first taken for the model's error, but was [a bug too](bugs/verify_misses_rot_after_a_removal.md).
+
+## Does it fail on release 0.2.0?
+
+The five newest scenes ran against the source of a58953ad, with CI's seed and no planted bug. Each stopped at its first violation.
+
+| scene | steps, with the replay | violation |
+|---|---|---|
+| `sampling` | 174 | An update deleted the last copy of a complete file in a draft. |
+| `checking` | 208 | After 32 editions by a script, a check hid a lost file. |
+| `curating` | 160 | A collection that had moved was published under another's licence. |
+| `restoring` | 152 | A home that came back from a snapshot seeded without a confirmation. |
+| `visiting` | 206 | Opening one lasting link gave visitors the whole catalogue. |
 
 ## Does it find old defects?
 
