@@ -80,6 +80,10 @@ After those were fixed, 28,117 steps at 5656115 (`--steps 25000 --seed 701`) rep
 8,965 steps at 2b3fb03c (`--seed 780000`) reported two violations. One was [a bug](bugs/first_exclusion_voids_its_own_code.md). The other
 (`--scene everything --seed 780006`) was at first taken for the model's error, but was [a bug too](bugs/verify_misses_rot_after_a_removal.md).
 
+11,441 steps in all twelve scenes at 516a07d0 (`--seed 900001 --keep-going`) reported one violation, which was the model's own. The owner in
+`confirming` did not know the question whether a folder is a collection that was listed before. That stopped 21 of 21 further seeds of that scene, and CI's
+seed passed by luck. The owner now answers it, and 2,923 steps from seed 900007 reported nothing.
+
 ## Does it fail on release 0.2.0?
 
 The five newest scenes ran against the source of a58953ad, with CI's seed and no planted bug. Each stopped at its first violation.

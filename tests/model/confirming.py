@@ -165,6 +165,7 @@ class Confirming(Scene):
         else:
             pattern = None
         is_behind = method == "publish" and known.edition != self.newest_edition
+        self.has_withdrawn = False
         listed = self._ask(method, answer, params | {"public": True, "all_new_files": answer == "waive"})
         everything = {file for root in roots for file in files[root]}
         if listed is None:
@@ -204,11 +205,15 @@ class Confirming(Scene):
             self.owner.call(method, **params)
             return []
         except Refused as refusal:
+            if "confirm" not in params and "would count as the collection" in str(refusal):
+                # It asks whether a folder is one that was listed before. The answer releases no file.
+                self.has_withdrawn = "no longer served" in str(refusal)
+                return self._ask(method, answer, params | {"confirm": str(refusal).split()[-1]})
             require("may be private" in str(refusal), f"a valid request was refused: {refusal}")
             if answer == "decline":
-                self.has_withdrawn = "no longer served" in str(refusal)
+                self.has_withdrawn |= "no longer served" in str(refusal)
                 return None
-            self.owner.call(method, confirm=str(refusal).split()[-1], **params)
+            self.owner.call(method, **params | {"confirm": str(refusal).split()[-1]})
             tally["questions confirmed"] += 1
             return files_in_question(str(refusal))
         finally:

@@ -158,3 +158,11 @@ def test_a_first_exclusion_counts_even_if_its_request_stops_at_a_question_about_
         call.publish({"maps": ["tape.wav"]}, fault=None),
     )
     assert tally["questions confirmed"] == asked + 2
+
+
+def test_a_restored_home_may_ask_whether_a_folder_is_a_later_collection():
+    def publish(*folders):
+        return call.publish_folders(set(folders), pattern=None, answer="confirm", fault=None)
+
+    restore = call.back_up_or_restore_the_home()
+    play("confirming", publish("maps"), restore, publish("maps", "voices"), restore, publish("voices"))
