@@ -87,4 +87,4 @@ topics would give the 2,235 places back, and were not tried.
 
 On a crowded machine, the same siege came to 198.8, 199.1 and 199.9 MiB, which is too near the limit for a test that must always pass. The replay cache's two sets of
 integers took 6.6 MB when full. As sorted arrays they take a twelfth of that, and hold the same cells. A new CREATE costs 4.5 microseconds there instead of 0.9, beside the 250 of its
-handshake, and a relay with a full cache starts a quarter of a second later. The cache's share of the budget was not reduced.
+handshake, and a relay with a full cache starts a quarter of a second later. The cache's share of the budget was not reduced. The siege then came to 193.6 and 195.1 MiB.
