@@ -19,7 +19,7 @@ So a wrong guess about a folder now costs a question. Nothing here was timed.
 | How many are noted? | 2,000 entries in each review of a path, nearest first, and 4,000 files in all. A path with more always leaves doubt. | No limit, since an excluded folder may hold years of backups. |
 | A disk that is mounted in an excluded place? | It is not touched, where the system lists its mounts. | Reading it, since it may have been excluded because it hangs. |
 | A file that moves within its collection? | The waiver covers it, as before. | A question. Scripts publish finished work by moving it out of an excluded `drafts`. |
-| Content that a link has anyway? | No question. | One for every new collection whose licence is also in somebody's `drafts`. |
+| Content that the catalogue, or that collection, gives out anyway? | No question. | One for every new collection whose licence is also in somebody's `drafts`. Counting any link, since a share may be meant for one person. |
 | A recognised file without any other sign? | A question. | Excluding it, since its owner may have moved it in order to publish it. |
 
 The first version still spared a namesake beside one common file, if the original was in its place. A tester's scene, in which a copied

@@ -13,4 +13,5 @@
 
 **Cost.** None.
 
-**Failed attempts.** None.
+**Failed attempts.** [Matching by content](../files-in-doubt.md#a-failed-attempt-at-copies-with-new-dates-k24) was built, and needs the same
+hashes. A record inside the folder was rejected there too.

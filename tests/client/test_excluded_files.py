@@ -9,7 +9,7 @@ from lanternfish.runtime import Refused
 from lanternfish.store import mounts
 from lanternfish.store.disk import LocalDisk
 from tests.client.test_moved_collections import entries, publish
-from tests.client.test_reconciling import settle
+from tests.client.test_reconciling import confirm, settle
 from tests.store.rig import put
 
 PUBLIC = {"1.wav": b"first voice", "2.wav": b"second voice", "LICENSE": b"free"}
@@ -117,6 +117,13 @@ def test_content_that_is_public_anyway_raises_no_question(owner, top):
     owner.call("exclude", path=str(put(top / "voices", {"drafts/LICENSE": b"free"})), exclude=["drafts"])
     put(top / "songs", {"LICENSE": b"free", "song": b"a long song"})
     assert "song" in nightly(owner, top)
+
+
+def test_a_file_that_was_shared_with_one_person_is_still_a_question(owner, top):
+    path = str(shutil.copyfile(top / "voices/ana.pdf", owner.folder / "for Ana"))
+    confirm(owner, "share", path=path, public=True)
+    shutil.copyfile(path, top / "maps/form")
+    confirm_only(owner, top, "form")
 
 
 def test_an_excluded_file_beyond_the_limit_is_a_question(owner, top, monkeypatch):

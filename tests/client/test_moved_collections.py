@@ -578,3 +578,13 @@ def test_a_scripts_publication_after_a_symbolic_link_has_moved_changes_no_baseli
     put(box := top / "box-1", {"film": b"a f"})
     publish(owner, top, unattended=True)
     assert check() == ["film"]
+
+
+def test_a_returning_collection_gets_no_baseline_from_the_one_that_has_taken_its_place(owner, top):
+    away = (top / "box-1").rename(owner.folder / "away")
+    (top / "box-2").rename(top / "box-1")
+    publish(owner, top, unattended=True)
+    box = put(away, {"3.wav": b"third"}).rename(top / "box-9")
+    publish(owner, top, unattended=True)
+    entry = FixityCheck(owner.client.library, box, FixityCheckOptions()).verify_and_log()
+    assert (entry["damaged"], entry["missing"]) == (["3.wav"], [])

@@ -73,9 +73,9 @@ def propose(
     linked = amended(downloaded, outstanding(amendments, None)) | downloaded
     expected = own = _checked_files(database, found.path, amendments, download) or linked
     inherited: Files = {}
-    if origin and origin.root and not download:
+    if origin and not download:
         history = load_amendments(database, origin)
-        checked = _checked_files(database, Path(origin.root), history, None)
+        checked = _checked_files(database, Path(origin.root), history, None) if origin.root else None
         inherited = checked or amended({}, outstanding(history, None))
         if any(one.listed for one in path.links):  # That was another collection, or is outdated.
             expected = inherited

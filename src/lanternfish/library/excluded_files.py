@@ -51,7 +51,7 @@ class ExcludedFiles:
         self._samples: dict[str, dict[int, set[bytes]]] = {}
         self._names: dict[str, set[bytes]] = {}  # Only of paths whose excluded files have all been noted.
         self._changed: set[str] = set()
-        self._given_out: dict[int, set[ContentId]] = {}
+        self._contents: dict[str, set[ContentId]] = {}
         for root, selection in selections.items():
             if selection.excluded or self._notes_of(root):
                 self._examine(root, selection)
@@ -71,13 +71,20 @@ class ExcludedFiles:
         return origin not in self._names or _digest(ascii(name).encode()) in self._names[origin]
 
     def is_excluded_elsewhere(self, root: str, file: Path, stat: FileStat) -> bool:
-        """Whether a path apart from `root` has excluded this file, and no link gives it out all the same."""
+        """Whether a path apart from `root` has excluded this file, and it is not public all the same.
+
+        It is public if an edition or such a path gives it out. Another share may be for one person alone.
+        """
         origins = self._origins.get(stat.size)
         if not (origins and stat.size and (sample := _sample_if_readable(file, stat))):
             return False
         if all(self._is_same_tree(one, root) for one in origins.get(sample, ())):
             return False
-        return read_content(file, stat) not in self._contents_given_out(stat.size)
+        content = read_content(file, stat)
+        paths = filter(None, (self._choices.paths.get(hashed_record_key(one)) for one in origins[sample]))
+        return content not in self._listed_contents and not any(
+            content in self._contents_of(link.document) for path in paths for link in path.links[:1]
+        )
 
     def record(self, draft: LibrarySnapshot) -> None:
         """Call this inside a transaction."""
@@ -130,14 +137,18 @@ class ExcludedFiles:
                 origins[note.size][note.sample].add(root)
         return origins
 
-    def _contents_given_out(self, size: int) -> set[ContentId]:
-        if not self._given_out:
-            self._given_out = {size: set() for size in self._origins}
-            for link in (link for path in self._choices.paths.values() for link in path.links[:1]):
-                for file in self._database.file_hashes_of_link(link.document).values():
-                    if file.size in self._given_out:
-                        self._given_out[file.size].add(content_of_hashed(file))
-        return self._given_out[size]
+    @cached_property
+    def _listed_contents(self) -> set[ContentId]:
+        edition = self._choices.published_edition
+        documents = map(self._choices.document_of_listing, edition.listings if edition else ())
+        return {content for document in documents if document for content in self._contents_of(document)}
+
+    def _contents_of(self, document: str) -> set[ContentId]:
+        """Returns those of a link's contents that have the size of an excluded file."""
+        if document not in self._contents:
+            files = self._database.file_hashes_of_link(document).values()
+            self._contents[document] = {content_of_hashed(one) for one in files if one.size in self._origins}
+        return self._contents[document]
 
 
 def _walk_excluded(root: Path, selection: FileSelection) -> Iterator[tuple[Path, FileStat, int] | None]:

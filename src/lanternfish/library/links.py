@@ -239,8 +239,7 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
     origin = _collection_continued_by(choices, transfer, path)
     replaced = _files_replaced_by(library, choices, transfer, root, origin) if is_attended else None
     record = choices.paths.get(hashed_record_key(root), SharedPathRecord())
-    former = choices.paths.get(hashed_record_key(origin.root)) if origin else None
-    former = None if former and choices.has_followed_a_symlink(former, record) else former
+    former = _record_inherited_from(choices, origin, record) if origin else None
     is_vacated = _has_left(choices, transfer, path)
     amendment, changes, is_open = amendments.propose(
         library.database, record, shared_path, rules, download, replaced, vouched, former, is_vacated
@@ -283,6 +282,20 @@ def _collection_continued_by(
         return None
     known = *edition.listings, *(edition.retired or ())
     return next((one for one in known if one.key == key and one.root != transfer.roots[path]), None)
+
+
+def _record_inherited_from(
+    choices: LibrarySnapshot, origin: PublishedCollection, record: SharedPathRecord
+) -> SharedPathRecord | None:
+    """Returns what is known of a collection's files from before it came to the path with this `record`."""
+    former = choices.paths.get(hashed_record_key(origin.root))
+    if not former or choices.has_followed_a_symlink(former, record):
+        return None
+    last_listed = next((one.link for one in former.links if one.listed), origin.link)
+    if last_listed == origin.link or not origin.document or origin not in choices.retired_collections():
+        return former
+    # Its place has passed to another collection, so only its last listing tells.
+    return SharedPathRecord(links=(IssuedLink(origin.link, origin.name, 0, origin.document, False),))
 
 
 def _files_replaced_by(
