@@ -29,7 +29,8 @@ consent form gains a line, showed that this is doubt too.
 
 Without the waiver, every new file is listed. With it, an excluded file goes out if it is moved within its collection. It also does if
 it reaches another collection without any published file, and was edited, or was never noted: it is newer than the last request, beyond the
-limit, on another disk, or unknown to a restored home. After a merge into a listed collection, a wildcard does not cover later files.
+limit, on another disk, or unknown to a restored home. So it is too in a folder that only 0.2.0 has shared, without a daemon, and whose symbolic
+link is then repointed: that release recorded neither the files nor the link's name. After a merge into a listed collection, a wildcard does not cover later files.
 
 `test_an_edited_copy_that_comes_alone_is_a_question` in `tests/client/test_excluded_files.py` is an expected failure. Asking about every
 namesake would catch it, and would stop a script at each `index.csv` and `0001.tif`.

@@ -599,3 +599,42 @@ def test_a_collection_that_comes_back_brings_what_was_accepted_elsewhere(tmp_pat
         shelf.share()
     assert sorted(shelf.unsound()) == disks
     assert not shelf.unsound(accept=True) and not shelf.unsound() and not by_real_path("first")
+
+
+@linux_only
+def test_a_file_that_has_grown_hides_none_that_a_move_has_emptied(tmp_path):
+    (shelf := LinkedShelf(tmp_path)).share({"photo": b"photo"})
+    shelf.copy_to("second")
+    shelf.share({"notes": b"many, many more notes", "tape": b"", "photo": b""})
+    assert sorted(shelf.unsound()) == ["notes", "photo", "tape"]
+
+
+@linux_only
+@pytest.mark.parametrize(
+    "on_second",
+    [{}, pytest.param({"notes": b"NOTES"}, marks=open_bug("returning_symlink_discards_a_later_record"))],
+)
+def test_a_symbolic_link_that_returns_keeps_what_the_first_disk_has_shared_meanwhile(tmp_path, on_second):
+    (shelf := LinkedShelf(tmp_path)).share()
+    shelf.copy_to("second")
+    shelf.share(on_second)
+    link, shelf.path = shelf.path, tmp_path / "first/voices"
+    shelf.share({"film": b"a film"})
+    shelf.path = link
+    shelf.point_at("first")
+    shelf.share({"film": b"a f"})
+    assert shelf.unsound() == ["film"]
+
+
+@linux_only
+def test_an_acceptance_by_the_real_path_holds_for_a_symbolic_link_with_its_own_baseline(tmp_path):
+    (shelf := LinkedShelf(tmp_path)).unsound()
+    link, real = shelf.path, shutil.copytree(shelf.path, tmp_path / "second/voices")
+    FixityCheck(shelf.library, real, FixityCheckOptions()).verify_and_log()
+    shelf.point_at("second")
+    shelf.unsound()
+    shelf.path = put(real, {"film": b"film", "notes": b"corrected"})
+    shelf.unsound(accept=True)
+    (real / "film").unlink()
+    shelf.path = link
+    assert shelf.unsound() == ["film"]

@@ -14,6 +14,7 @@ from lanternfish.library.records import SINGLE_ROW_KEY, hashed_record_key
 from lanternfish.library.requests import CollectionDescription, FixityCheckOptions
 from lanternfish.runtime import Refused
 from tests.client.test_reconciling import confirm, settle
+from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 INTERVIEWS = {"1.wav": b"first voice", "2.wav": b"second voice", "3.wav": b"third voice"}
@@ -588,3 +589,20 @@ def test_a_returning_collection_gets_no_baseline_from_the_one_that_has_taken_its
     publish(owner, top, unattended=True)
     entry = FixityCheck(owner.client.library, box, FixityCheckOptions()).verify_and_log()
     assert (entry["damaged"], entry["missing"]) == (["3.wav"], [])
+
+
+@open_bug("renumbering_during_a_symlinked_move_mixes_baselines")
+def test_boxes_that_swap_names_on_their_way_to_a_new_disk_miss_no_files(owner, top):
+    def missing():
+        checks = (FixityCheck(owner.client.library, box, FixityCheckOptions()) for box in top.iterdir())
+        return [name for check in checks for name in check.verify_and_log()["missing"]]
+
+    top.symlink_to(top.rename(owner.folder / "first"))
+    publish(owner, top)
+    missing()
+    top.unlink()
+    top.symlink_to((owner.folder / "first").rename(owner.folder / "second"))
+    renumber(top)
+    (top / "box-3").rename(top / "box-1")
+    publish(owner, top, unattended=True)
+    assert not missing()

@@ -133,10 +133,7 @@ def record_of(path: Path, baselines: Path) -> Path:
 def find_record(root: Path, baselines: Path) -> Path | None:
     """Returns the file of a real path's baseline, if it has one. Only the home is read."""
     real = _key(root, baselines)
-    alias = read_or_empty_if_damaged(LOCAL_DISK, real.with_suffix(".alias"), 0, HASH_SIZE)
-    return next(
-        filter(LOCAL_DISK.stat, [real, *([baselines / alias.decode()] if alias.isalnum() else [])]), None
-    )
+    return next((one for one in (real, _noted(real, ".alias")) if one and LOCAL_DISK.stat(one)), None)
 
 
 def note_alias(root: Path, record: Path) -> None:
@@ -199,12 +196,21 @@ def bring_along(former: Sequence[Path], root: Path, baselines: Path) -> None:
 
 
 def pass_on_acceptance(root: Path, record: Path, accepted: Collection[str]) -> None:
-    """The changes that were accepted through a symbolic link also hold for its real path's own baseline."""
-    if (own := _key(root, record.parent)) != record:
-        names = {*accepted}
-        _update(own, record, lambda name, _: name in names)
-    else:
-        _note_successor(own, own)
+    """If a real path and a symbolic link to it each have a baseline, what is accepted holds for both."""
+    other, names = _key(root, record.parent), {*accepted}
+    if other == record:
+        _note_successor(record, record)
+        other = _noted(record, ".alias") or record
+        if _noted(other, ".real") != record:  # The link has been seen to lead elsewhere.
+            return
+    if other != record:
+        _update(other, record, lambda name, _: name in names)
+
+
+def _noted(record: Path, suffix: str) -> Path | None:
+    """Returns the baseline that a note beside this one names."""
+    name = read_or_empty_if_damaged(LOCAL_DISK, record.with_suffix(suffix), 0, HASH_SIZE)
+    return record.with_name(name.decode()) if name.isalnum() else None
 
 
 def _update(own: Path, record: Path, is_outdated: Callable[[str, bool], bool]) -> None:
@@ -242,8 +248,7 @@ def _latest_successor(record: Path) -> Path:
     seen = set[Path]()
     while record not in seen:
         seen.add(record)
-        name = read_or_empty_if_damaged(LOCAL_DISK, record.with_suffix(".next"), 0, HASH_SIZE)
-        record = record.with_name(name.decode()) if name.isalnum() else record
+        record = _noted(record, ".next") or record
     return record
 
 

@@ -78,9 +78,8 @@ def follow_moves(draft: LibrarySnapshot, moves: Collection[Move]) -> None:
             rules = dataclasses.replace(rules, hidden=None, exclude=patterns)
         brought = SharedPathRecord() if is_stranger else replace(path, waived=(), aliases=())
         here = draft.paths.get(hashed_record_key(place), replace(brought, rules=rules))
-        if not is_stranger and old in before.later_places_of(
-            here
-        ):  # It is back, and that record is outdated.
+        is_back = not is_stranger and old in before.later_places_of(here)
+        if is_back and not {*path.past_links} < {*here.past_links}:  # The record here is outdated.
             withdrawn = b"".join(sorted({*split_ids(here.withdrawn), *split_ids(brought.withdrawn)}))
             here = replace(brought, rules=here.rules, withdrawn=withdrawn, aliases=here.aliases)
         draft.paths[hashed_record_key(place)] = replace(
@@ -126,6 +125,7 @@ def _has_moved_to(database: Database, path: SharedPathRecord, place: Path) -> bo
     """Whether a place has most of the files of a path's latest link, or little else.
 
     Their sizes must agree too. In a place that has the path's own name, a move may have cut them short.
+    A longer file shows another collection, unless an emptied one shows a move that ran out of room.
     """
     document = path.links[0].document if path.links else path.removed_document
     linked, sizes = database.file_hashes_of_link(document) if document else {}, Counter[str]()
@@ -133,9 +133,11 @@ def _has_moved_to(database: Database, path: SharedPathRecord, place: Path) -> bo
         with contextlib.suppress(OSError):
             size = join_manifest_path(place, *filter(None, name.split("/"))).stat().st_size
             sizes["equal" if size == file.size else "shorter" if size < file.size else "longer"] += 1
+            sizes["emptied"] += size == 0 < file.size
         if 2 * sizes["equal"] > len(linked):
             return True
-    is_cut = LOCAL_DISK.resolve(place).name == os.path.basename(path.root or "") and not sizes["longer"]
+    has_name = LOCAL_DISK.resolve(place).name == os.path.basename(path.root or "")
+    is_cut = has_name and (sizes["emptied"] > 0 or not sizes["longer"])
     if 2 * (found := sizes["equal"] + sizes["shorter"] * is_cut) > len(linked):
         return True
     present = (name for _, _, names in os.walk(place) for name in names if not name.startswith("."))
