@@ -8,7 +8,7 @@ import pytest
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.client.tasks.announcing import POINTER_LOOKUP_GRACE_S
 from lanternfish.client.tasks.citations import resolve_link
-from lanternfish.daemon.reading_room import NotOffered
+from lanternfish.daemon.reading_room import NotOffered, ReadingRoom
 from lanternfish.library.lineage import last_published_catalogue
 from lanternfish.library.usage import SAVED_USAGE_KEY, UsageTotals
 from lanternfish.manifest.citation import Citation
@@ -286,6 +286,22 @@ def test_a_visitor_can_open_a_lasting_link_into_a_catalogue_on_offer(owner, read
     catalogue, link = publish_papers(owner)
     cited = owner.call("cite", link=link, catalogue=catalogue, name="papers")
     assert reader.run(follow(reader, catalogue).answer("resolve", {"link": cited}))["link"] == link
+
+
+def test_a_visitor_is_told_if_a_lasting_link_is_read_in_an_outdated_edition(owner, reader):
+    catalogue, link = publish_papers(owner)
+    cited = owner.call("cite", link=link, catalogue=catalogue, name="papers")
+    room = follow(reader, catalogue)
+    assert reader.run(room.answer("resolve", {"link": cited}))["notice"] is None
+    reader.kill()
+    put(owner.folder / "papers", {"minutes.txt": b"Corrected"})
+    owner.do("publish", keep=True)
+    owner.kill()
+    reader.start()
+    room = ReadingRoom(reader.api, reader.client)
+    reader.sim.run(20)
+    found = reader.run(room.answer("resolve", {"link": cited}))
+    assert found["link"] == link and "may be a newer one" in found["notice"]
 
 
 def test_a_visitors_lasting_link_reaches_nothing_that_is_not_on_offer(owner, reader):

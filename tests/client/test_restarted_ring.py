@@ -42,7 +42,8 @@ def test_a_returning_mirror_waits_for_restarted_relays_to_refill(world, owner, r
 
 def test_an_update_does_not_take_the_word_of_one_replica_that_was_cut_off(world, owner, reader, monkeypatch):
     def note(ring_reader, page, now):
-        if DescriptorPage.read(Reader(page)).descriptors:
+        """Keeps only pages of pointers, since the edition's download reads the same relays."""
+        if ring_reader._lookup.needs_whole_answer and DescriptorPage.read(Reader(page)).descriptors:
             old_pages.setdefault(ring_reader.relay_id, page)
         read(ring_reader, page, now)
 

@@ -13,10 +13,10 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from lanternfish.archive.pointer import CatalogueUri
+from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
 from lanternfish.client.catalogue_finder import note_origin
 from lanternfish.client.client import Client
-from lanternfish.client.tasks.citations import find_listed
+from lanternfish.client.tasks.citations import describe_held, find_listed
 from lanternfish.daemon.api import (
     Api,
     CiteLink,
@@ -109,17 +109,21 @@ class ReadingRoom:
     async def _resolve(self, text: str) -> dict[str, Any]:
         """Reads only an edition that is held and on offer, so that a visitor can start no lookup."""
         cited = parse_citation(text)
-        link = str(cited.collection)
+        link, notice = str(cited.collection), None
         if isinstance(cited.collection, ListedCollection):
             if str(uri := CatalogueUri(cited.collection.catalogue_key)) not in self.offered_catalogues():
                 raise NotOffered
+            held = self._client.choices.catalogues[str(uri)]
+            newest = SignedEditionPointer.decode(uri, held.newest).version if held.newest else 0
+            if held.version and held.version < newest:
+                notice = f"The catalogue could not be brought up to date, so {describe_held(held.version)}"
             table = SubscriptionTable(self._client.library.database)
             find = partial(find_listed, table, uri, cited.readings(), None)
             cited, link = await self._host.await_blocking_job("visitors' citations", find)
             if str(uri) not in self.offered_catalogues():
                 raise NotOffered
         await self.require_offered(link, self.player.manifest_if_known(link))
-        return {"link": link, "path": cited.path, "start": cited.start}
+        return {"link": link, "path": cited.path, "start": cited.start, "notice": notice}
 
     async def fetch_manifest(self, link: str) -> Manifest:
         """Refuses a collection that is not listed, or that holds a file which the operator has excluded."""

@@ -51,7 +51,7 @@ async def look_up_collection(cited: Citation, patience: float | None, one_shot: 
         raise Refused(OWN_CATALOGUE_NOTICE)
     elif held and own and not own.public and holds_own_edition(database.choices, str(uri)):
         # A lookup could identify a hidden publisher.
-        notice = f"{OWN_CATALOGUE_NOTICE} Until then, {_describe_held(held)}"
+        notice = f"{OWN_CATALOGUE_NOTICE} Until then, {describe_held(held)}"
     else:
         try:
             if held:
@@ -60,7 +60,7 @@ async def look_up_collection(cited: Citation, patience: float | None, one_shot: 
         except Refused:
             if not (held := await job(held_version)):
                 raise
-            notice = f"The catalogue could not be brought up to date, so {_describe_held(held)}"
+            notice = f"The catalogue could not be brought up to date, so {describe_held(held)}"
     meant, link = await job(partial(find_listed, SubscriptionTable(database), uri, cited.readings(), notice))
     note_origin(database, str(uri), link)
     one_shot.emit_event(LinkResolved(link, meant.path, meant.start, notice=notice))
@@ -71,7 +71,7 @@ def _is_announcing_own_edition(client: TaskContext) -> bool:
     return any(task and task.is_running and task.goal_reached for task in tasks)
 
 
-def _describe_held(version: int) -> str:
+def describe_held(version: int) -> str:
     return f"its edition of {format_version_date(version)} is used. There may be a newer one."
 
 
