@@ -23,6 +23,7 @@ from lanternfish.daemon.page.playback import (
 from lanternfish.daemon.viewers import FIRST_TURN_S, MAX_ON_DEMAND_FETCHERS, ON_DEMAND_FETCHER_IDLE_TIMEOUT_S
 from lanternfish.manifest import PIECE_SIZE, ShareUri
 from lanternfish.runtime import Refused
+from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 FILES = {"a.txt": b"side A", "b.pdf": os.urandom(300_000), "c.wav": os.urandom(300_000)}
@@ -426,6 +427,18 @@ def test_a_mirrors_copy_is_read_after_a_restart_without_a_network(world, owner, 
     reader.start()
     reader.sim.run(10)
     assert read(reader, link, 2) == FILES["c.wav"]
+
+
+@open_bug("one_deleted_file_closes_a_mirrors_collection_to_visitors", TimeoutError)
+def test_a_mirrors_other_files_are_read_without_a_network_once_one_is_deleted(world, owner, reader):
+    files = {name: Random(name).randbytes(2 * PIECE_SIZE) for name in "abc"}
+    published = owner.do("publish", paths=[str(put(owner.folder / "films", files))], title="Harbour")
+    reader.do("mirror", link=published["link"], to=str(reader.folder / "mirror"))
+    for machine in *world.relays, *world.authorities:
+        machine.kill()
+    next(reader.folder.glob("mirror/*/films/c")).unlink()
+    reader.sim.run(45)
+    assert read(reader, owner.client.choices.published_edition.listings[0].link, 0) == files["a"]
 
 
 def test_a_viewed_piece_is_shown_at_the_monthly_limit_although_the_next_is_absent(owner, reader):
