@@ -429,7 +429,7 @@ def test_a_mirrors_copy_is_read_after_a_restart_without_a_network(world, owner, 
     assert read(reader, link, 2) == FILES["c.wav"]
 
 
-@open_bug("one_deleted_file_closes_a_mirrors_collection_to_visitors", TimeoutError)
+@open_bug("one_deleted_file_closes_a_mirrors_collection_to_visitors", Refused)
 def test_a_mirrors_other_files_are_read_without_a_network_once_one_is_deleted(world, owner, reader):
     files = {name: Random(name).randbytes(2 * PIECE_SIZE) for name in "abc"}
     published = owner.do("publish", paths=[str(put(owner.folder / "films", files))], title="Harbour")
