@@ -15,7 +15,7 @@ So a wrong guess about a folder now costs a question. Nothing here was timed.
 
 | question | decision | rejected |
 |---|---|---|
-| What identifies a file? | Its size and three samples of 4 KiB, read once for each state of it. | Name and size, which the scans of all boxes share. The date, which `cp` loses. The whole content, since excluded masters can be terabytes. |
+| What identifies a file? | Its size and eight samples of 4 KiB, read once for each state of it. A larger file than that also needs its date, and its name alone makes a question. | Name and size, which the scans of all boxes share. The date, which `cp` loses. The whole content, since excluded masters can be terabytes. |
 | How many are noted? | 2,000 entries in each review of a path, nearest first, and 4,000 files in all. A path with more always leaves doubt. | No limit, since an excluded folder may hold years of backups. |
 | A disk that is mounted in an excluded place? | It is not touched, where the system lists its mounts. | Reading it, since it may have been excluded because it hangs. |
 | A file that moves within its collection? | The waiver covers it, as before. | A question. Scripts publish finished work by moving it out of an excluded `drafts`. |
@@ -25,12 +25,15 @@ So a wrong guess about a folder now costs a question. Nothing here was timed.
 The first version still spared a namesake beside one common file, if the original was in its place. A tester's scene, in which a copied
 consent form gains a line, showed that this is doubt too.
 
+A second tester found [five more mistakes](bugs/first_notes_of_excluded_files_guessed_wrongly.md). Whether a new folder gets the patterns for
+*later* files is still a guess, which is made in silence.
+
 ## What is left
 
 Without the waiver, every new file is listed. With it, an excluded file goes out if it is moved within its collection. It also does if
 it reaches another collection without any published file, and was edited, or was never noted: it is newer than the last request, beyond the
 limit, on another disk, or unknown to a restored home. So it is too in a folder that only 0.2.0 has shared, without a daemon, and whose symbolic
-link is then repointed: that release recorded neither the files nor the link's name. After a merge into a listed collection, a wildcard does not cover later files.
+link is then repointed: that release recorded neither the files nor the link's name. After a merge into a listed collection, a wildcard does not cover later files, and nor does an excluded folder that was empty.
 
 `test_an_edited_copy_that_comes_alone_is_a_question` in `tests/client/test_excluded_files.py` is an expected failure. Asking about every
 namesake would catch it, and would stop a script at each `index.csv` and `0001.tif`.

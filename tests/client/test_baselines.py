@@ -638,3 +638,16 @@ def test_an_acceptance_by_the_real_path_holds_for_a_symbolic_link_with_its_own_b
     (real / "film").unlink()
     shelf.path = link
     assert shelf.unsound() == ["film"]
+
+
+@linux_only
+def test_a_symbolic_link_that_returns_from_another_collection_erases_no_loss(tmp_path):
+    (shelf := LinkedShelf(tmp_path)).unsound()
+    put(tmp_path / "second/voices", {"film": b"film"})
+    shelf.point_at("second")
+    shelf.unsound(accept=True)
+    shelf.point_at("first")
+    (shelf.path / "notes").unlink()
+    shelf.unsound(accept=True)
+    shelf.path = shelf.path.resolve()
+    assert shelf.unsound() == ["notes"]

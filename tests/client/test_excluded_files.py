@@ -1,5 +1,6 @@
 """A file that one path has excluded never leaves another unasked, and no other file is held back unasked."""
 
+import os
 import shutil
 
 import pytest
@@ -152,3 +153,49 @@ def test_an_excluded_file_is_read_once_and_an_excluded_disk_never(owner, top, mo
 def test_an_edited_copy_that_comes_alone_is_a_question(owner, top):
     put(top / "maps", {"ana.pdf": PRIVATE["ana.pdf"] + b", amended"})
     confirm_only(owner, top, "ana.pdf")
+
+
+@pytest.mark.parametrize("own", [{"README": b"a"}, {"empty.pdf": b"", "song": b"a very long song"}])
+def test_a_licence_brings_no_exclusion_to_a_folder_that_has_little_else(owner, top, own):
+    put(top / "voices", {"blank.pdf": b""})
+    nightly(owner, top)
+    put(top / "songs", {"LICENSE": b"free"} | own)
+    nightly(owner, top)
+    put(top / "songs", {"score.pdf": b"score"})
+    assert "score.pdf" in nightly(owner, top)
+
+
+def test_a_copied_part_gets_the_patterns_although_its_own_files_are_larger(owner, top):
+    put(top / "tapes", {"1.wav": PUBLIC["1.wav"], "2.wav": PUBLIC["2.wav"], "3.wav": b"third" * 99})
+    put(top / "voices", {f"{n}.txt": b"%d" % n for n in range(4)})
+    nightly(owner, top)
+    put(top / "tapes", {"eva.pdf": b"Eva's consent"})
+    assert "eva.pdf" not in nightly(owner, top)
+
+
+def test_pages_that_agree_in_their_blank_parts_are_not_one_file(owner, top):
+    def page(ink):
+        return bytes(5000) + ink + bytes(900_000)
+
+    os.utime(put(top / "voices", {"letter.pdf": page(b"a")}) / "letter.pdf", (1, 1))
+    nightly(owner, top)
+    put(top / "minutes", {"LICENSE": b"free", "1.pdf": page(b"b"), "letter.pdf": page(b"c")})
+    assert {"1.pdf", "letter.pdf"} <= confirm_only(owner, top, "letter.pdf")
+
+
+def test_a_draft_may_leave_its_excluded_folder_after_the_collection_was_renamed(owner, top):
+    owner.call("exclude", path=str(put(top / "maps", {"drafts/east.tif": b"east"})), exclude=["drafts"])
+    atlas = (top / "maps").rename(top / "atlas")
+    nightly(owner, top)
+    (atlas / "drafts/east.tif").rename(atlas / "east.tif")
+    assert "east.tif" in nightly(owner, top)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/excluded-files.md")
+def test_an_excluded_folder_that_is_empty_stays_excluded_after_a_merge(owner, top):
+    (top / "voices/private").mkdir()
+    owner.call("exclude", path=str(top / "voices"), exclude=["private"])
+    (top / "voices").rename(top / "maps/voices")
+    nightly(owner, top)
+    put(top / "maps/voices", {"private/ivo": b"Ivo"})
+    assert not any(name.endswith("ivo") for name in nightly(owner, top))

@@ -203,6 +203,8 @@ def pass_on_acceptance(root: Path, record: Path, accepted: Collection[str]) -> N
         other = _noted(record, ".alias") or record
         if _noted(other, ".real") != record:  # The link has been seen to lead elsewhere.
             return
+    elif names:  # The link may have had another collection, whose baseline does not continue this one.
+        _note_successor(other, other)
     if other != record:
         _update(other, record, lambda name, _: name in names)
 

@@ -20,6 +20,7 @@ from lanternfish.library.contents import ContentId, content_of_hashed, read_cont
 from lanternfish.library.database import Database
 from lanternfish.library.records import SharedPathRecord, hashed_record_key
 from lanternfish.store import LOCAL_DISK, EntryKind, join_manifest_path
+from lanternfish.store.dates import is_date_of_copy
 from lanternfish.store.disk import FileStat
 from lanternfish.store.mounts import disks_of
 from lanternfish.store.selection import FileSelection
@@ -27,7 +28,8 @@ from lanternfish.store.selection import FileSelection
 # The most excluded files and folders that a review examines in one path, nearest first. Others stay unknown.
 MAX_EXAMINED = 2000
 MAX_REMEMBERED = 2 * MAX_EXAMINED  # For one path. Beyond this, those that left it longest ago are forgotten.
-SAMPLE_BYTES = 4096  # Taken from a file's start, its middle and its end.
+SAMPLES = 8  # Spread evenly from a file's start to its end.
+SAMPLE_BYTES = 4096
 DIGEST_BYTES = 8
 
 
@@ -38,6 +40,13 @@ class _Note(NamedTuple):
     state: bytes  # Of its path, size, date and inode. While those stay the same, it is not read again.
     size: int
     sample: bytes
+    modified: int = 0
+
+    def proves(self, file: Path, stat: FileStat) -> bool:
+        """Whether a file with this sample is this file. Different pages may agree in their blank parts."""
+        if not self.size:
+            return self.name == _name_of(file.name)
+        return self.size <= SAMPLES * SAMPLE_BYTES or is_date_of_copy(stat.modified, self.modified)
 
 
 class ExcludedFiles:
@@ -48,7 +57,7 @@ class ExcludedFiles:
     ) -> None:
         self._database, self._choices = database, choices
         self._notes: dict[str, list[_Note]] = {}
-        self._samples: dict[str, dict[int, set[bytes]]] = {}
+        self._samples: dict[str, dict[int, list[_Note]]] = {}
         self._names: dict[str, set[bytes]] = {}  # Only of paths whose excluded files have all been noted.
         self._changed: set[str] = set()
         self._contents: dict[str, set[ContentId]] = {}
@@ -59,29 +68,33 @@ class ExcludedFiles:
     def has_copy(self, origin: str, file: Path, stat: FileStat) -> bool:
         """Whether a file is one that the real path `origin`, or one above or inside it, has excluded."""
         if origin not in self._samples:
-            self._samples[origin] = defaultdict(set)
+            self._samples[origin] = defaultdict(list)
             for root in origin, *self._choices.related_paths(origin):
                 for note in self._notes_of(root):
-                    self._samples[origin][note.size].add(note.sample)
-        samples = self._samples[origin].get(stat.size)
-        return bool(samples and _sample_if_readable(file, stat) in samples)
+                    self._samples[origin][note.size].append(note)
+        notes = self._samples[origin].get(stat.size, ())
+        sample = _sample_if_readable(file, stat) if notes else None
+        return any(note.sample == sample and note.proves(file, stat) for note in notes)
 
     def may_have_namesake(self, origin: str, name: str) -> bool:
         """Whether `origin` has excluded a file of this name, or may have done so without a note of it."""
-        return origin not in self._names or _digest(ascii(name).encode()) in self._names[origin]
+        return origin not in self._names or _name_of(name) in self._names[origin]
 
     def is_excluded_elsewhere(self, root: str, file: Path, stat: FileStat) -> bool:
         """Whether a path apart from `root` has excluded this file, and it is not public all the same.
 
         It is public if an edition or such a path gives it out. Another share may be for one person alone.
         """
-        origins = self._origins.get(stat.size)
-        if not (origins and stat.size and (sample := _sample_if_readable(file, stat))):
+        notes = self._origins.get(stat.size)
+        if not (notes and stat.size and (sample := _sample_if_readable(file, stat))):
             return False
-        if all(self._is_same_tree(one, root) for one in origins.get(sample, ())):
+        name = _name_of(file.name)
+        origins = {one for one, note in notes.get(sample, ()) if note.name == name or note.proves(file, stat)}
+        # A path that has excluded the file itself may be the same collection, under a new name.
+        if root in origins or all(self._is_same_tree(one, root) for one in origins):
             return False
         content = read_content(file, stat)
-        paths = filter(None, (self._choices.paths.get(hashed_record_key(one)) for one in origins[sample]))
+        paths = filter(None, (self._choices.paths.get(hashed_record_key(one)) for one in origins))
         return content not in self._listed_contents and not any(
             content in self._contents_of(link.document) for path in paths for link in path.links[:1]
         )
@@ -109,7 +122,7 @@ class ExcludedFiles:
             if note := by_state.get(state):
                 found.append(note)
             elif sample := _sample_if_readable(file, stat):
-                found.append(_Note(_digest(ascii(file.name).encode()), state, stat.size, sample))
+                found.append(_Note(_name_of(file.name), state, stat.size, sample, stat.modified))
             else:
                 is_whole = False
         present = {(note.name, note.sample) for note in found}
@@ -128,13 +141,13 @@ class ExcludedFiles:
         return self._notes[root]
 
     @cached_property
-    def _origins(self) -> dict[int, dict[bytes, set[str]]]:
-        """The real paths that have excluded each file, by its size and its sample."""
-        origins: dict[int, dict[bytes, set[str]]] = defaultdict(lambda: defaultdict(set))
+    def _origins(self) -> dict[int, dict[bytes, list[tuple[str, _Note]]]]:
+        """The real paths that have excluded each file, with their notes, by its size and its sample."""
+        origins: dict[int, dict[bytes, list[tuple[str, _Note]]]] = defaultdict(lambda: defaultdict(list))
         recorded = (one.root for one in self._choices.paths.values() if one.root and one.excluded_files)
         for root in {*recorded, *self._changed}:
             for note in self._notes_of(root):
-                origins[note.size][note.sample].add(root)
+                origins[note.size][note.sample].append((root, note))
         return origins
 
     @cached_property
@@ -175,10 +188,17 @@ def _walk_excluded(root: Path, selection: FileSelection) -> Iterator[tuple[Path,
 def _sample_if_readable(file: Path, stat: FileStat) -> bytes | None:
     last = max(0, stat.size - SAMPLE_BYTES)
     try:
-        parts = [LOCAL_DISK.read(file, at, SAMPLE_BYTES) for at in sorted({0, last // 2, last})]
+        starts = [last * n // (SAMPLES - 1) for n in range(SAMPLES)]
+        is_small = stat.size <= SAMPLES * SAMPLE_BYTES
+        spans = [(0, stat.size)] if is_small else [(at, SAMPLE_BYTES) for at in starts]
+        parts = [LOCAL_DISK.read(file, at, size) for at, size in spans]
     except OSError:
         return None
     return _digest(b"".join(parts))
+
+
+def _name_of(name: str) -> bytes:
+    return _digest(ascii(name).encode())
 
 
 def _digest(content: bytes) -> bytes:

@@ -1,5 +1,6 @@
 """Finds the folders that hold most of an earlier collection's files. Everything here blocks."""
 
+import re
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from itertools import product
@@ -15,6 +16,7 @@ from lanternfish.store.selection import PathComponents
 # If names and dates do not show where a collection is, only this many of its files are sought by content.
 MAX_FILES_SOUGHT = 15
 MAX_COPIES = 15  # A file that more collections have is taken for a common one, such as a licence.
+_BOILERPLATE = re.compile(r"licen[cs]e|copying|readme|bagit\.txt", re.IGNORECASE)
 
 # A file's size, with its name or its date. A copy keeps the name, and a renaming keeps the date.
 _Trait = tuple[int, str | int]
@@ -127,7 +129,7 @@ class Overlap(NamedTuple):
     """The published files of a collection that another folder has, as far as their traits show."""
 
     files: int
-    fills_folder: bool  # Whether they are most of that folder's bytes.
+    is_copy: bool  # Whether they are several, and not all of the kind that any collection may have.
     has_moved: bool  # Whether the collection has lost one of them.
 
 
@@ -135,11 +137,11 @@ def measure_overlap(hashes: HashesByPath, origin: Folder | None, folder: Folder)
     """`origin` is the folder of the collection that had these `hashes`, if the request has it."""
     published = {_stamp(name, file)[:2] for name, file in hashes.items()}
     stamps = [_stamp("/".join(parts), stat) for parts, stat in folder.files.items()]
-    sizes = [size for name, size, _ in stamps if (name, size) in published]
+    names = [name for name, size, _ in stamps if (name, size) in published]
     staying = {*map("/".join, origin.files)} if origin else set()
     gone = {one for name in hashes.keys() - staying for one in _traits(_stamp(name, hashes[name]))}
     has_moved = any(not gone.isdisjoint(_traits(stamp)) for stamp in stamps)
-    return Overlap(len(sizes), 2 * sum(sizes) > sum(size for _, size, _ in stamps), has_moved)
+    return Overlap(len(names), len(names) > 1 and not all(map(_BOILERPLATE.match, names)), has_moved)
 
 
 def is_as_published(old: HashedFile | None, file: Path, stat: FileStat) -> bool:

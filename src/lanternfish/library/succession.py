@@ -347,8 +347,8 @@ def rules_that_follow(
                 else:
                     others.append(file)
         overlap = measure_overlap(files_of(origin), by_root.get(origin.root), folder)
-        is_part = copies or overlap.has_moved
-        if not (before or others) and (is_part or overlap.fills_folder):
+        is_part = any(folder.files[parts].size for parts in copies) or overlap.has_moved
+        if not (before or others) and (is_part or overlap.is_copy):
             return patterns  # They also cover the files that are yet to come.
         # A single common file, such as a licence, casts doubt only on the namesakes of excluded files.
         is_close = is_part or overlap.files > 1
