@@ -7,10 +7,10 @@ said intact.
 
 **Cause.** Any longer file made the new place count as another collection, which has no baseline.
 
-**Fix.** An emptied file outweighs it, since another collection would not have empty namesakes.
+**Fix.** Emptied files outweigh it, if they are more than the longer ones.
 
 **Test.** `test_a_file_that_has_grown_hides_none_that_a_move_has_emptied` in `tests/client/test_baselines.py`.
 
 **Cost.** None.
 
-**Failed attempts.** None.
+**Failed attempts.** At first one emptied file was enough. A second tester's folder for the next year, with one empty file, was then taken for a move.

@@ -10,6 +10,7 @@
 
 **Test.** `test_an_acceptance_by_the_real_path_holds_for_a_symbolic_link_with_its_own_baseline` in `tests/client/test_baselines.py`.
 
-**Cost.** None.
+**Cost.** A removal that is accepted by the real path must be accepted through the link too.
 
-**Failed attempts.** None.
+**Failed attempts.** At first removals were passed on too. A second tester accepted one in the former folder, before the repointed link had been
+checked, and so hid that file's loss on the new disk.

@@ -651,3 +651,27 @@ def test_a_symbolic_link_that_returns_from_another_collection_erases_no_loss(tmp
     shelf.unsound(accept=True)
     shelf.path = shelf.path.resolve()
     assert shelf.unsound() == ["notes"]
+
+
+@linux_only
+def test_one_empty_file_does_not_make_another_years_folder_a_move(tmp_path):
+    (shelf := LinkedShelf(tmp_path)).share()
+    put(tmp_path / "second/voices", {"tape": b"a longer tape", "notes": b""})
+    shelf.point_at("second")
+    shelf.share()
+    assert not shelf.unsound()
+
+
+@linux_only
+def test_a_removal_that_is_accepted_in_the_former_folder_hides_no_loss_in_the_new_one(tmp_path):
+    shelf = LinkedShelf(tmp_path)
+    link, real = shelf.path, shutil.copytree(shelf.path, tmp_path / "second/voices")
+    shelf.unsound()
+    FixityCheck(shelf.library, real, FixityCheckOptions()).verify_and_log()
+    shelf.point_at("second")
+    shelf.unsound()
+    shelf.copy_to("third")
+    for place in link, real:
+        (place / "notes").unlink()
+    FixityCheck(shelf.library, real, FixityCheckOptions(accept=True)).verify_and_log()
+    assert shelf.unsound() == ["notes"]

@@ -199,3 +199,11 @@ def test_an_excluded_folder_that_is_empty_stays_excluded_after_a_merge(owner, to
     nightly(owner, top)
     put(top / "maps/voices", {"private/ivo": b"Ivo"})
     assert not any(name.endswith("ivo") for name in nightly(owner, top))
+
+
+def test_a_confirmed_file_may_be_renamed_within_its_share(owner, top):
+    folder = put(owner.folder / "for Ana", {"form": PRIVATE["ana.pdf"]})
+    confirm(owner, "share", path=str(folder), public=True)
+    (folder / "form").rename(folder / "signed")
+    owner.do("share", path=str(folder), public=True, all_new_files=True)
+    assert "signed" in settle(owner)

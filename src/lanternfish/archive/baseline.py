@@ -198,7 +198,7 @@ def bring_along(former: Sequence[Path], root: Path, baselines: Path) -> None:
 def pass_on_acceptance(root: Path, record: Path, accepted: Collection[str]) -> None:
     """If a real path and a symbolic link to it each have a baseline, what is accepted holds for both."""
     other, names = _key(root, record.parent), {*accepted}
-    if other == record:
+    if by_real_path := other == record:
         _note_successor(record, record)
         other = _noted(record, ".alias") or record
         if _noted(other, ".real") != record:  # The link has been seen to lead elsewhere.
@@ -206,7 +206,8 @@ def pass_on_acceptance(root: Path, record: Path, accepted: Collection[str]) -> N
     elif names:  # The link may have had another collection, whose baseline does not continue this one.
         _note_successor(other, other)
     if other != record:
-        _update(other, record, lambda name, _: name in names)
+        # The link may have moved on since its last check, so it is told of no removal that it has not seen.
+        _update(other, record, lambda name, is_kept: name in names and (is_kept or not by_real_path))
 
 
 def _noted(record: Path, suffix: str) -> Path | None:

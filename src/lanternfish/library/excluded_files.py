@@ -83,7 +83,7 @@ class ExcludedFiles:
     def is_excluded_elsewhere(self, root: str, file: Path, stat: FileStat) -> bool:
         """Whether a path apart from `root` has excluded this file, and it is not public all the same.
 
-        It is public if an edition or such a path gives it out. Another share may be for one person alone.
+        It is public if an edition or one of those paths gives it out. Another share may be for one person.
         """
         notes = self._origins.get(stat.size)
         if not (notes and stat.size and (sample := _sample_if_readable(file, stat))):
@@ -94,7 +94,7 @@ class ExcludedFiles:
         if root in origins or all(self._is_same_tree(one, root) for one in origins):
             return False
         content = read_content(file, stat)
-        paths = filter(None, (self._choices.paths.get(hashed_record_key(one)) for one in origins))
+        paths = filter(None, (self._choices.paths.get(hashed_record_key(one)) for one in {*origins, root}))
         return content not in self._listed_contents and not any(
             content in self._contents_of(link.document) for path in paths for link in path.links[:1]
         )

@@ -125,7 +125,7 @@ def _has_moved_to(database: Database, path: SharedPathRecord, place: Path) -> bo
     """Whether a place has most of the files of a path's latest link, or little else.
 
     Their sizes must agree too. In a place that has the path's own name, a move may have cut them short.
-    A longer file shows another collection, unless an emptied one shows a move that ran out of room.
+    Longer files show another collection, unless more emptied ones show a move that ran out of room.
     """
     document = path.links[0].document if path.links else path.removed_document
     linked, sizes = database.file_hashes_of_link(document) if document else {}, Counter[str]()
@@ -137,7 +137,7 @@ def _has_moved_to(database: Database, path: SharedPathRecord, place: Path) -> bo
         if 2 * sizes["equal"] > len(linked):
             return True
     has_name = LOCAL_DISK.resolve(place).name == os.path.basename(path.root or "")
-    is_cut = has_name and (sizes["emptied"] > 0 or not sizes["longer"])
+    is_cut = has_name and (sizes["emptied"] > sizes["longer"] or not sizes["longer"])
     if 2 * (found := sizes["equal"] + sizes["shorter"] * is_cut) > len(linked):
         return True
     present = (name for _, _, names in os.walk(place) for name in names if not name.startswith("."))
