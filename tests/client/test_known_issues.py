@@ -93,6 +93,15 @@ def test_a_person_who_has_gone_accepts_nothing_in_the_later_of_two_shares(owner,
     assert checked(owner, voices)["damaged"] == ["tape"]
 
 
+@open_bug("new_file_under_a_removed_name_is_called_damaged")
+def test_a_new_file_under_the_name_of_an_accepted_removal_is_no_damage(owner, voices):
+    owner.do("share", path=voices)
+    Path(voices, "tape").unlink()
+    checked(owner, voices, accept=True)
+    put(Path(voices), {"tape": b"another recording"})
+    assert checked(owner, voices)["damaged"] == []
+
+
 @pytest.mark.xfail(strict=True, raises=Refused, reason="journal/files-in-doubt.md")
 def test_an_unrelated_file_with_a_known_name_size_and_date_is_shared_unasked(owner):
     for text in "one", "two":
