@@ -2,10 +2,12 @@
 
 import contextlib
 import os
+import shutil
 import time
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from lanternfish.library.keys import WORKING_KEY_FILE
 from lanternfish.library.library import Library
@@ -13,6 +15,7 @@ from lanternfish.library.requests import RemoveTransfer
 from lanternfish.manifest.citation import Citation
 from lanternfish.runtime import Home, Refused
 from tests.client.restoring import back_up, restore, roll_back
+from tests.client.test_moved_collections import publish
 from tests.client.test_other_editions import rekey
 from tests.client.test_reconciling import settle, voices  # noqa: F401
 from tests.client.test_restored_homes import under_another_name
@@ -100,6 +103,36 @@ def test_a_new_file_under_the_name_of_an_accepted_removal_is_no_damage(owner, vo
     checked(owner, voices, accept=True)
     put(Path(voices), {"tape": b"another recording"})
     assert checked(owner, voices)["damaged"] == []
+
+
+@pytest.mark.parametrize(
+    "is_upgraded", [False, pytest.param(True, marks=open_bug("upgraded_share_loses_its_exclusion_in_a_move"))]
+)
+def test_an_exclusion_follows_a_symbolic_link_before_its_first_share_since_an_upgrade(owner, is_upgraded):
+    first = put(owner.folder / "first/scans", {f"{n}.pdf": b"%d" % n for n in range(8)} | {"names": b"names"})
+    (alias := owner.folder / "scans").symlink_to(first)
+    owner.call("remove", id=owner.do("share", path=str(alias), exclude=["names"])["id"])
+    with owner.client.library.database.transaction() as draft:
+        for key, path in [*draft.paths.items()] * is_upgraded:
+            draft.paths[key] = replace(path, aliases=(), excluded_files=None)  # Release 0.2.0 kept neither.
+    owner.start()
+    alias.unlink()
+    alias.symlink_to(shutil.copytree(first, owner.folder / "second/scans"))
+    shutil.rmtree(first)
+    with contextlib.suppress(Refused):
+        owner.do("share", path=str(alias), all_new_files=True)
+    assert "names" not in settle(owner)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/excluded-files.md")
+def test_two_common_logos_bring_no_exclusion_for_later_files(owner):
+    top, logos = owner.folder / "holdings", {"crest.png": b"crest", "banner.png": b"banner"}
+    publish(owner, top, exclude=[str(put(top / "voices", logos | {"ana.pdf": b"consent"}) / "*.pdf")])
+    put(top / "songs", logos)
+    publish(owner, top, all_new_files=True)
+    put(top / "songs", {"score.pdf": b"a score"})
+    publish(owner, top, all_new_files=True)
+    assert "score.pdf" in settle(owner)
 
 
 @pytest.mark.xfail(strict=True, raises=Refused, reason="journal/files-in-doubt.md")
