@@ -11,4 +11,4 @@ since a packet may have reached them.
 
 **Test.** `test_an_outage_of_the_homes_own_line_leaves_a_relay_for_downloads` in `tests/onion/test_seed_guards.py`.
 
-**Cost.** If its other guards and every directory are dead, a share does not turn to the last relay.
+**Cost.** If its other guards and every directory are dead, a share [does not turn to the last relay](seeder_stays_dark_when_its_guard_and_the_directory_die.md).

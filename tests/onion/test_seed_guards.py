@@ -445,3 +445,26 @@ def test_a_node_that_may_download_says_why_it_cannot_seed_and_does_both_afterwar
     scene.sim.run_until(lambda: mirror.seedings[0].waiting is None, 240)
     assert said and (LAST_RELAY_KEPT_MESSAGE in said) == (what_fails == "its guard")
     assert not scene.next_to_both()
+
+
+def kill_the_guard_and_every_authority(scene):
+    """Returns a hidden seeder, and the `seed` relay that it keeps free."""
+    sharer = scene.share()
+    scene.world.settle()
+    last, guard = sorted(scene.world.relays[:2], key=lambda one: scene.sent[sharer.machine, one.address])
+    for machine in guard, *scene.world.authorities:
+        machine.kill()
+    return sharer.machine, last
+
+
+@open_bug("seeder_stays_dark_when_its_guard_and_the_directory_die", TimeoutError)
+def test_a_share_takes_the_last_relay_although_no_authority_is_left_to_show_that_its_line_works(scene_with):
+    sharer, last = kill_the_guard_and_every_authority(scene := scene_with(2))
+    scene.sim.run_until(lambda: scene.sent[sharer, last.address], 4 * LAST_RELAY_TAKEN_AFTER_S)
+
+
+def test_a_share_whose_guard_is_dead_takes_the_last_relay_once_one_authority_is_back(scene_with):
+    sharer, last = kill_the_guard_and_every_authority(scene := scene_with(2))
+    scene.sim.run(2 * LAST_RELAY_TAKEN_AFTER_S)
+    scene.world.authorities[0].restart()
+    scene.sim.run_until(lambda: scene.sent[sharer, last.address], 4 * LAST_RELAY_TAKEN_AFTER_S)
