@@ -121,6 +121,21 @@ def test_traffic_on_a_full_disk_outlasts_restarts_but_not_the_month(metered, mon
     assert metered(100)[0].bytes_used_this_month == 0
 
 
+def test_every_commands_traffic_on_a_full_disk_counts_once_when_there_is_room_again(metered, monkeypatch):
+    commands = metered(1000), metered(1000)
+    with monkeypatch.context() as patch:
+        refuse_writes(patch)
+        for _, udp, turn, _ in commands:
+            udp.sent_bytes = 40 * DATAGRAM_BYTES
+            turn(15)
+    metered(1000)[0].close()
+    for meter, udp, turn, _ in commands:
+        udp.sent_bytes += DATAGRAM_BYTES
+        turn(30)
+        meter.close()
+    assert metered(1000)[0].bytes_used_this_month == 82 * DATAGRAM_BYTES
+
+
 @open_bug("unwritable_usage_file_renews_quota")
 def test_traffic_outlasts_a_restart_on_a_disk_that_refuses_even_to_overwrite(metered, monkeypatch):
     meter, udp, *_ = metered(100)

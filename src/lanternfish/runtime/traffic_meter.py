@@ -31,6 +31,7 @@ TRAFFIC_COUNT_SAVE_INTERVAL_S = 10
 # process has already saved applies too, so that what many crashes lose stays a fraction of the total.
 MAX_UNSAVED_FRACTION = 0.01
 SAVED_TRAFFIC_KEY = "traffic"
+RESERVE_LOCK_TIMEOUT_S = 2
 _MONTH_SIZE = 4
 
 # SQLite does not notice a flipped bit in a number. A trigger therefore keeps each total's complement.
@@ -63,7 +64,7 @@ class TrafficMeter:
         self._month = self._month_at(now)
         # This month's bytes in the database, which is the total of all processes that use this home folder.
         copied = max(self._copied_total(), _total_in(self._reserve.load(), self._month))
-        self._recorded = self._record(self._month, 0, copied) or max(
+        self._recorded = self._record(self._month, 0, copied)[0] or max(
             _read(self._path, self._month) or 0, copied
         )
         self._counted = 0  # The bytes of this process that are already included in `_recorded`.
@@ -101,15 +102,22 @@ class TrafficMeter:
         """Saves the traffic count. Call this after the event loop has ended."""
         self._record(self._month, self._uncounted(), self.bytes_used_this_month)
 
-    def _record(self, month: int, size: int, at_least: int) -> int | None:
-        """Like `_add`, but keeps the total in the reserve if there is a limit and the disk fails."""
-        total = _add(self._path, month, size, at_least)
-        if self.limit is not None:
-            if total is not None:
+    def _record(self, month: int, size: int, at_least: int) -> tuple[int | None, bool]:
+        """Adds `size` bytes to the database, or else to the reserve. The total is the larger of the two.
+
+        Returns the new total, or None if neither took the bytes, and whether the database did.
+        """
+        at_least = max(at_least, _total_in(self._reserve.load(), month) + size)
+        if (total := _add(self._path, month, size, at_least)) is not None:
+            if self.limit is not None:
                 self._reserve.make_room(len(_copy_of(month, total)))
-            elif at_least > _total_in(self._reserve.load(), month):
-                self._reserve.save(_copy_of(month, at_least))
-        return total
+            return total, True
+        with contextlib.suppress(OSError), contextlib.ExitStack() as locked:
+            locked.callback(self._reserve.lock(RESERVE_LOCK_TIMEOUT_S))
+            before = max(_total_in(self._reserve.load(), month), _read(self._path, month) or 0)
+            if self._reserve.save(_copy_of(month, total := max(before + size, at_least))):
+                return total, False
+        return None, False
 
     def _copied_total(self) -> int:
         return _total_in(self._driver.host.load_saved_value(SAVED_TRAFFIC_KEY) or b"", self._month)
@@ -148,13 +156,13 @@ class TrafficMeter:
         return self._uncounted() > MAX_UNSAVED_FRACTION * min(left, self._counted)
 
     def _save(self, now: float) -> None:
-        def add_and_read() -> tuple[bool, int | None]:
-            total = self._record(month, size, at_least)
-            return (True, total) if total is not None else (False, _read(self._path, month))
+        def add_and_read() -> tuple[bool, bool, int | None]:
+            total, is_in_database = self._record(month, size, at_least)
+            return total is not None, is_in_database, total or _read(self._path, month)
 
-        def saved(outcome: tuple[bool, int | None], now: float) -> None:
-            added, total = outcome
-            self._saving, self._has_save_failed = False, not added
+        def saved(outcome: tuple[bool, bool, int | None], now: float) -> None:
+            added, is_in_database, total = outcome
+            self._saving, self._has_save_failed = False, not is_in_database
             if not added:
                 self._counted -= size
                 self._recorded -= size
