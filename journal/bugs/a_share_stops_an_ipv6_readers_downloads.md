@@ -7,11 +7,16 @@ and blamed its entry relays. The other way round, a download stopped a share.
 
 **Cause.** [An earlier fix](daemon_started_before_ipv4_never_turns_to_tcp.md) sent every user to IPv4 as soon as any side in use had no guard on IPv6.
 
-**Fix.** A machine that began without a route to IPv4, and has had no answer there, tries IPv4 only if no side in use has guards on IPv6.
+**Fix.** A machine that began without a route to IPv4, and has had no answer there, stays on IPv6 while its downloads have guards there.
 
-**Test.** `test_a_side_without_ipv6_does_not_stop_the_other_on_a_machine_that_has_only_ipv6` in `tests/directory/test_blocked.py`.
+**Open.** A process has one version of IP for both sides, so two cases remain. Where only `seed` relays have IPv6, a download still stops a share. And a share still stops downloads on
+a machine that has, or had, a route to IPv4 on which nothing answers. An independent tester of the fix showed the second on real processes (`a_share_stops_downloads_where_ipv4_has_failed`).
 
-**Cost.** If such a machine could reach IPv4 by TCP alone, and only `seed` relays have IPv6, its downloads wait while it shares. A process that began with
-IPv4 and has lost it [still needs IPv6 on both sides](directorys_ipv6_keeps_a_reader_off_tcp.md), until it is restarted.
+**Test.** `test_a_side_without_ipv6_does_not_stop_the_other_on_a_machine_that_has_only_ipv6` in `tests/directory/test_blocked.py`. Three of its cases are expected failures.
 
-**Failed attempts.** None.
+**Cost.** None.
+
+**Failed attempts.** Staying on IPv6 while either side worked there mended the first open case. But [a daemon that had started before its route](seeding_daemon_started_before_ipv4_never_turns_to_tcp.md)
+then never turned to TCP, so that part was undone.
+
+**Rejected unbuilt.** Ignoring the `seed` side on every machine would mend the second. But a seeder whose IPv6 came back first after an outage could then serve nobody until its next poll.

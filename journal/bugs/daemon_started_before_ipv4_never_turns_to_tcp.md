@@ -7,7 +7,7 @@ waited for good. So would one on a machine whose only way to IPv4 is a proxy.
 
 **Cause.** [A user returned to IPv4 for lack of guards on IPv6](directorys_ipv6_keeps_a_reader_off_tcp.md) only if it had been on IPv4 before.
 
-**Fix.** It does so whenever [no side in use has guards there](a_share_stops_an_ipv6_readers_downloads.md). IPv6 without guards is of no use, whatever the machine's routes were at the start.
+**Fix.** It does so [unless its downloads have guards on IPv6](a_share_stops_an_ipv6_readers_downloads.md). IPv6 without guards is of no use, whatever the machine's routes were at the start.
 
 **Test.** `test_a_reader_who_starts_without_ipv4_takes_its_guards_there_until_a_relay_has_ipv6` in `tests/directory/test_blocked.py`.
 

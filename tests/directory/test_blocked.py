@@ -12,6 +12,7 @@ from lab.world import Original, World
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.directory import Network, Side
 from lanternfish.directory.addresses import is_ipv6
+from tests.open_bugs import open_bug
 
 TALK = Original.make("talk", [3_000_000])
 
@@ -114,17 +115,41 @@ def test_a_reader_who_starts_without_ipv4_takes_its_guards_there_until_a_relay_h
     sim.run_until(lambda: not user.host.has_ipv4, 120)
 
 
-@pytest.mark.parametrize("working", list(Side))
-@pytest.mark.parametrize("first", list(Side))
-def test_a_side_without_ipv6_does_not_stop_the_other_on_a_machine_that_has_only_ipv6(first, working):
+def use_both_sides(first, with_ipv6, has_ipv4_route=False):
+    """Only one side's relays have IPv6, and nothing answers the user over IPv4."""
     network = DualStack(relays_have_ipv6=False)
     sim = network.sim
-    relay = network.relay(side=working, address6=(f"2600:{len(sim.machines) + 1}::1", 7000))
+    relay = network.relay(side=with_ipv6, address6=(f"2600:{len(sim.machines) + 1}::1", 7000))
     network.settled().sim.run_until(lambda: listing(relay, network.a).address6)
-    user = network.user(has_ipv4=False)
+    user = network.user(has_ipv4=has_ipv4_route)
     for sides in [first], list(Side):
         user.node.keep_guards_only_for(sides, sim.now)
         sim.run(60)
+    return sim, user
+
+
+def test_a_seeder_that_started_without_ipv4_takes_download_guards_there_for_tcp():
+    sim, user = use_both_sides(Side.SEED, with_ipv6=Side.SEED)
+    assert user.node.circuit_manager(Side.DOWNLOAD).paths.sampled_guards(sim.now)
+
+
+ONE_SIDE_STOPS_THE_OTHER = open_bug("a_share_stops_an_ipv6_readers_downloads")
+
+
+@pytest.mark.parametrize(
+    ("first", "working", "has_ipv4_route"),
+    [
+        (Side.DOWNLOAD, Side.DOWNLOAD, False),
+        (Side.SEED, Side.DOWNLOAD, False),
+        pytest.param(Side.DOWNLOAD, Side.DOWNLOAD, True, marks=ONE_SIDE_STOPS_THE_OTHER),
+        pytest.param(Side.DOWNLOAD, Side.SEED, False, marks=ONE_SIDE_STOPS_THE_OTHER),
+        pytest.param(Side.SEED, Side.SEED, False, marks=ONE_SIDE_STOPS_THE_OTHER),
+    ],
+)
+def test_a_side_without_ipv6_does_not_stop_the_other_on_a_machine_that_has_only_ipv6(
+    first, working, has_ipv4_route
+):
+    sim, user = use_both_sides(first, working, has_ipv4_route)
     for _ in range(12):
         sim.run(5)
         guards = user.node.circuit_manager(working).paths.sampled_guards(sim.now)

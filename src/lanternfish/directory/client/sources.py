@@ -95,11 +95,12 @@ class SourceChooser:
         has_ipv4_answered = not all(map(is_ipv6, answered_by))
         self._has_had_ipv4 |= has_ipv4_answered
         if answered_by and asked.has_both_families:
-            # Without a guard, IPv6 is of no use, whereas TCP may still reach the guards of IPv4. A machine
-            # that may have no IPv4 at all tries that only if it gives up no side that works.
+            # Without a guard, IPv6 is of no use, whereas TCP may still reach the guards of IPv4. Nothing is
+            # seeded over TCP, so a machine that may have no IPv4 keeps downloads that work over IPv6.
             in_use = set(self.sides_in_use())
             lacking = in_use - listed.sides_with_ipv6 if listed is not None else set()
-            host.has_ipv4 = has_ipv4_answered or (bool(lacking) and (self._has_had_ipv4 or lacking == in_use))
+            keeps_downloads = not self._has_had_ipv4 and Side.DOWNLOAD in in_use - lacking
+            host.has_ipv4 = has_ipv4_answered or (bool(lacking) and not keeps_downloads)
 
     def note_silent_authorities(self, now: float) -> None:
         backoff = 2.0 ** min(self._connectivity.silent_rounds, 16)
