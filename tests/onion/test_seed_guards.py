@@ -9,6 +9,7 @@ from lab import MBIT, Weather
 from lab.world import OUT, SHARED, Original, World
 from lanternfish.directory import Side
 from lanternfish.directory.client.guards import PRIMARY_GUARD_COUNT
+from lanternfish.directory.client.tenure import REDRAW_AT_POOL_GROWTH_FACTOR
 from lanternfish.onion.circuits import CircuitManager
 from lanternfish.onion.seed_guards import (
     DOWNLOAD_WAITS_MESSAGE,
@@ -399,6 +400,20 @@ def test_a_share_takes_the_last_unused_relay_only_after_more_than_a_restart_of_i
     assert not scene.sent[sharer.machine, last.address]
     guard.kill()
     scene.sim.run_until(lambda: scene.sent[sharer.machine, last.address], 2 * LAST_RELAY_TAKEN_AFTER_S)
+
+
+@pytest.mark.parametrize("seed_relays", [7, 8, 9, 10])
+def test_a_guard_that_is_drawn_again_does_not_count_as_used(scene_with, seed_relays):
+    """When most relays return from an outage, the sample is drawn anew, mostly from its own members."""
+    scene = scene_with(seed_relays)
+    paths = (sharer := scene.share()).machine.node.circuit_manager(Side.SEED).paths
+    scene.world.settle()
+    earlier = paths.sample
+    for tenure in paths._guard_sample._tenures.values():
+        tenure.min_pool_capacity //= 2 * REDRAW_AT_POOL_GROWTH_FACTOR
+    scene.sim.run_until(lambda: paths.sampled_guards(scene.sim.now) != earlier, 120)
+    scene.sim.run(10)
+    assert all(scene.sent[sharer.machine, guard.address] for guard in paths.used_guards)
 
 
 @pytest.mark.parametrize("seed_relays", [2, 4])

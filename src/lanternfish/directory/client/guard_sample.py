@@ -68,6 +68,7 @@ class GuardSample:
         self._used = GuardRows(host, "used seeding guards") if seeds else None
         self._former = host.other_commands.former_guards() if seeds else []
         self._drawn: list[bytes] = []  # The rows of the guards that have been drawn since the last save.
+        self._earlier_terms: dict[bytes, int] = {}  # The expiry times from before the current update.
         self._restore()
 
     @property
@@ -138,6 +139,7 @@ class GuardSample:
         # A consensus from the disk, or from authorities whose clocks are behind, must not shorten a lifetime.
         # A lifetime that started at a time too far ahead is cut to the maximum.
         latest = max(unix, local) if time.may_be_behind else unix
+        self._earlier_terms = self._expiry_times
         self._expiry_times = {
             id: end if end < latest + MAX_GUARD_LIFETIME_S + DAY else int(latest + MAX_GUARD_LIFETIME_S)
             for id, end in self._expiry_times.items()
@@ -177,9 +179,9 @@ class GuardSample:
     def _admit(self, relay: Relay, pool: int, unix: float, in_place_of: Relay | None = None) -> None:
         self._budget.spend()
         is_unused = relay is not in_place_of and all(relay.id != member.id for member in self.members)
-        if not is_unused and self._unused and relay.id in self:  # It is drawn again, for a new term.
-            self._unused.reload()
-            is_unused = self.is_unused(relay)
+        if not is_unused and self._unused and (end := self._earlier_terms.get(relay.id)):
+            self._unused.reload()  # A guard that is drawn again is as unused as in its last term.
+            is_unused = _TERM.pack(relay.id, end) in self._unused
         if in_place_of is not None:
             self._expiry_times = {
                 relay.id if id == in_place_of.id else id: end for id, end in self._expiry_times.items()
