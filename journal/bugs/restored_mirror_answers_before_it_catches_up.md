@@ -12,6 +12,6 @@ waits a minute at most, so that silent relays cannot keep it out of service.
 
 **Test.** `test_a_mirror_that_was_away_catches_up_before_it_serves` in `tests/client/test_mirror_duties.py`.
 
-**Cost.** Every start of a mirror takes one lookup longer. One that is cut off for its first minute still begins with its stored edition.
+**Cost.** Every start of a mirror takes one lookup longer. [An outage](mirror_that_starts_offline_serves_a_withdrawn_file.md) does not count towards the minute.
 
 **Failed attempts.** None.

@@ -1,11 +1,12 @@
 """What a daemon says of a download that changed while nobody was looking."""
 
 import shutil
+from random import Random
 
 import pytest
 
 from tests.open_bugs import open_bug
-from tests.store.rig import put
+from tests.store.rig import contents, put
 
 
 def share(owner, folder, files):
@@ -75,3 +76,18 @@ def test_an_update_of_a_part_keeps_no_file_that_was_never_chosen(owner, reader):
         "get", link=share(owner, "second", {"index": b"new"}), to=str(shelf), only=["index"], update=True
     )
     assert not [*shelf.glob(".lanternfish/replaced/**/witnesses")]
+
+
+@pytest.mark.parametrize("wish", ["repair", "more files"])
+def test_an_update_does_not_wait_for_a_repeat_of_the_last_one(owner, reader, wish):
+    files = {name: Random(name).randbytes(600_000) for name in "ab"}
+    request = {"link": share(owner, "one", files), "to": str(shelf := reader.folder / "shelf")}
+    reader.do("get", **request, only=[] if wish == "repair" else ["a"])
+    owner.call("remove", id=owner.call("list")["transfers"][0]["id"])
+    new = share(owner, "two", files | {"notes": b"notes"})
+    (shelf / "scans/b").unlink(missing_ok=True)
+    reader.call("get", **request, update=True)
+    reader.sim.run(20)
+    reader.do("get", link=new, to=str(shelf), update=True)
+    assert contents(shelf / "scans") == files | {"notes": b"notes"}
+    assert [one["link"] for one in reader.call("list")["transfers"]] == [new]

@@ -92,3 +92,17 @@ def test_a_mirror_that_was_away_catches_up_before_it_serves(owner, reader, reque
     reader.start()
     reader.sim.run_until(lambda: served() & {"film", "maps"}, 120, step=0.01)
     assert "film" not in served()
+
+
+def test_a_mirror_that_starts_offline_catches_up_before_it_serves(world, owner, reader, request_to_mirror):
+    def served():
+        return {one.manifest.name for one in reader.client.user_node._seedings.values()}
+
+    reader.do("mirror", **request_to_mirror)
+    reader.kill()
+    owner.do("publish", paths=[str(put(owner.folder / "maps", {"a": b"a"}))], title="Films")
+    back_at = world.sim.now + 100
+    world.sim.taps.append(lambda sender, *_: sender is not reader.machine or world.sim.now > back_at)
+    reader.start()
+    reader.sim.run_until(lambda: served() & {"film", "maps"}, 300, step=0.01)
+    assert "film" not in served()

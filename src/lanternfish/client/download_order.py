@@ -24,8 +24,8 @@ class DownloadOrder:
     def arrange(self, downloads: list[DownloadTask], now: float) -> DownloadTurns:
         # An unfinished download is stopped when a newer edition is to replace it. Otherwise it would keep the
         # lock on its folder, and could block the update indefinitely.
-        updates = [task for task in downloads if task.replaced_name]
-        unsaved = (task for task in downloads if not (task.goal_reached or task.replaced_name))
+        updates = [task for task in downloads if task.brings_another_edition]
+        unsaved = (task for task in downloads if not (task.goal_reached or task.brings_another_edition))
         being_replaced = {task for task in unsaved if any(update.is_update_of(task) for update in updates)}
         downloads = [task for task in downloads if task not in being_replaced]
         fetching = [task for task in downloads if task.needs_download_guards]

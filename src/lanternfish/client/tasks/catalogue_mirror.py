@@ -55,6 +55,7 @@ MAX_QUEUED_MIRROR_DOWNLOADS = 2000
 MIRROR_STALL_TIMEOUT_S = 60.0
 MIRROR_REVIEW_INTERVAL_S = 5.0
 # A starting mirror may have missed a withdrawal, so it first looks for a newer edition, for up to this long.
+# The time begins anew after an outage, in which it could neither look nor serve.
 CATCHING_UP_PATIENCE_S = 60.0
 COPY_PRESENCE_CHECK_INTERVAL_S = 30.0  # The interval between checks that each saved copy is still on disk.
 MAX_FILES_PER_PRESENCE_CHECK = 15_000  # Among all copies. With more, each file is looked for in its turn.
@@ -196,9 +197,7 @@ class CatalogueMirror:
             parts.spawn(self._unstored, self._unstored.run())
             if self._curator:
                 parts.spawn("pruning", subscriber.prune_editions())
-            may_begin = partial(self._has_caught_up, self._host.now + CATCHING_UP_PATIENCE_S)
-            while not await self._news.wait_until(may_begin, MIRROR_REVIEW_INTERVAL_S):
-                self._report(subscriber.make_waiting_event(MIRROR_REVIEW_INTERVAL_S, self._link))
+            await self._catch_up()
             self._make_room(len(self._listed()))
             with contextlib.suppress(OSError):  # Each download reports what is wrong with the disk.
                 self._unchecked = await self._host.await_blocking_job(self.job_queue, self._recorded_copies)
@@ -208,9 +207,18 @@ class CatalogueMirror:
                 await self._follow(*edition)
             raise StoreError("the home's record of this catalogue has gone")
 
-    def _has_caught_up(self, gives_up_at: float) -> bool:
-        is_newest = self._subscriber.is_current or self.awaits_room_for_edition
-        return self._edition() is not None and (is_newest or self._host.now >= gives_up_at)
+    async def _catch_up(self) -> None:
+        def may_begin() -> bool:
+            nonlocal online_since
+            if directory_client.current is None or directory_client.is_offline:
+                online_since = host.now
+            is_newest = self._subscriber.is_current or self.awaits_room_for_edition
+            has_waited = host.now >= online_since + CATCHING_UP_PATIENCE_S
+            return self._edition() is not None and (is_newest or has_waited)
+
+        host, directory_client, online_since = self._host, self._user.directory_client, self._host.now
+        while not await self._news.wait_until(may_begin, MIRROR_REVIEW_INTERVAL_S):
+            self._report(self._subscriber.make_waiting_event(MIRROR_REVIEW_INTERVAL_S, self._link))
 
     def _listed(self) -> tuple[CatalogueEntry, ...]:
         return edition[1].collections if (edition := self._edition()) else ()

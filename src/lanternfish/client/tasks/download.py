@@ -503,6 +503,12 @@ class DownloadTask(TransferTask):
         name = self.resume_data.name or (None if request.update else request.replace)
         return name if name == request.replace else None
 
+    @property
+    def brings_another_edition(self) -> bool:
+        """Whether it is an update, and not one that repairs or adds to the edition that is already there."""
+        replaced = self.transfer.replaces_edition or ""
+        return bool(self.replaced_name) and not replaced.startswith(self.staging.name)
+
     def is_update_of(self, other: "DownloadTask") -> bool:
         """Returns whether this download is an unfinished update of the folder in which `other` is saved."""
         theirs = other.resume_data.name or other.replaced_name
