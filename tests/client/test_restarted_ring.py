@@ -6,6 +6,8 @@ from random import Random
 
 import pytest
 
+from lab.rigs.daemon import SimulatedDaemon
+from lab.world import World
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.archive.signer import CatalogueSigner
 from lanternfish.client.tasks.announcing import POINTER_LOOKUP_GRACE_S, look_up_catalogue_pointer
@@ -200,3 +202,12 @@ def test_a_popular_catalogues_newest_pointer_is_found_among_many_old_ones(
     world.sim.run(POINTER_LOOKUP_GRACE_S + 2)
     assert all(one.has_heard_enough(world.sim.now) for one in lookups)
     assert all(2 in own for own in heard)
+
+
+def test_a_hidden_publisher_on_four_relays_does_not_wait_for_those_that_it_cannot_ask(tmp_path):
+    (world := World(1, relays=4)).settle()
+    owner = SimulatedDaemon(world, tmp_path / "owner")
+    owner.do("publish", paths=[str(put(owner.folder / "voices", {"tape": b"Sound"}))], title="Harbour")
+    began = world.sim.now
+    owner.do("publish", keep=True, title="Harbour voices")
+    assert world.sim.now - began < QUORUM_PATIENCE_S

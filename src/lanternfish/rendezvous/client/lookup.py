@@ -162,10 +162,21 @@ class DescriptorLookup(Generic[DescriptorT]):
         replicas, reserves = self._ring(topic, DESCRIPTOR_REPLICAS), self._reserves(topic)
         # Two replicas have every descriptor, so one may be left out. If fewer could be reached, then three
         # reserves have it, or all that a small network has, so two of those may be left out.
-        return (
-            self.answered
-            and len(self._answerers) >= min(PARALLEL_RING_READERS, len(replicas) - 1)
-            and len(self._reserve_answerers) >= min(RESERVES_VISITED, len(reserves) - 2)
+        return self.answered and all(
+            len(answerers) >= needed or self._has_all_in_reach(answerers, relays, now)
+            for answerers, relays, needed in (
+                (self._answerers, replicas, min(PARALLEL_RING_READERS, len(replicas) - 1)),
+                (self._reserve_answerers, reserves, min(RESERVES_VISITED, len(reserves) - 2)),
+            )
+        )
+
+    def _has_all_in_reach(self, answerers: set[bytes], relays: list[Relay], now: float) -> bool:
+        """Whether the others are the guard or middle of each of a seeder's lanes, and so cannot be asked."""
+        paths = self._circuits.paths
+        guards = [guard for guard, _ in paths.lanes_in_use(now)]
+        unheard = [relay for relay in relays if relay.id not in answerers]
+        return bool(guards) and not any(
+            paths.path_from_guard(guard, now, last=relay) for guard in guards for relay in unheard
         )
 
     def _note_last_page(self, relay_id: bytes, topic: Topic) -> None:
