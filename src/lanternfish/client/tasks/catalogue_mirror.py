@@ -208,6 +208,8 @@ class CatalogueMirror:
             raise StoreError("the home's record of this catalogue has gone")
 
     async def _catch_up(self) -> None:
+        host, directory_client, online_since = self._host, self._user.directory_client, self._host.now
+
         def may_begin() -> bool:
             nonlocal online_since
             if directory_client.current is None or directory_client.is_offline:
@@ -216,7 +218,6 @@ class CatalogueMirror:
             has_waited = host.now >= online_since + CATCHING_UP_PATIENCE_S
             return self._edition() is not None and (is_newest or has_waited)
 
-        host, directory_client, online_since = self._host, self._user.directory_client, self._host.now
         while not await self._news.wait_until(may_begin, MIRROR_REVIEW_INTERVAL_S):
             self._report(self._subscriber.make_waiting_event(MIRROR_REVIEW_INTERVAL_S, self._link))
 
