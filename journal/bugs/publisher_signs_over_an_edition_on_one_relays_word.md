@@ -12,7 +12,7 @@ one empty answer after four seconds.
 waits.
 
 **Test.** `test_a_new_computer_does_not_sign_on_the_word_of_one_replica` in `tests/client/test_restarted_ring.py`. Of 12 seeds, 10
-failed before. With outages of 15, 22 and 24 s, none, none and 2 of 24 fail now.
+failed before. With outages of 15, 22 and 24 s, none, none and 2 of 24 fail now. Its case of 90 s is an expected failure.
 
 **Cost.** While two replicas or three reserves are down, or the network is congested, a start and a publication each take 25 s
 longer. An outage of about that length can still hide the edition, as can an old computer that has stopped without a mirror.

@@ -143,8 +143,13 @@ def test_an_edition_that_only_the_last_two_reserves_hold_is_not_passed_over(
     test_an_edition_that_only_the_reserves_hold_is_not_passed_over(world, owner, reader, monkeypatch, 6)
 
 
-@pytest.mark.parametrize("seed", range(2))
-def test_a_new_computer_does_not_sign_on_the_word_of_one_replica(world, owner, reader, monkeypatch, seed):
+LONG_OUTAGE = open_bug("publisher_signs_over_an_edition_on_one_relays_word", pytest.fail.Exception)
+
+
+@pytest.mark.parametrize(("seed", "outage_s"), [(0, 20), (1, 20), pytest.param(0, 90, marks=LONG_OUTAGE)])
+def test_a_new_computer_does_not_sign_on_the_word_of_one_replica(
+    world, owner, reader, monkeypatch, seed, outage_s
+):
     monkeypatch.setattr(os, "urandom", Random(seed).randbytes)
     folder = str(put(owner.folder / "voices", {"tape": b"Sound", "informants": b"Names"}))
     uri = load_or_create_signer(Home(owner.home)).uri
@@ -162,7 +167,7 @@ def test_a_new_computer_does_not_sign_on_the_word_of_one_replica(world, owner, r
     owner.kill()
     cut_off = {relay.address for relay in ring[1:]}.union(directories)
     id = reader.call("publish", paths=[folder], title="Harbour")["id"]
-    world.sim.run(20)
+    world.sim.run(outage_s)
     cut_off = set()
     with pytest.raises(Refused, match="edition"):
         reader.follow(id)
