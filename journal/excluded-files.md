@@ -15,7 +15,7 @@ So a wrong guess about a folder now costs a question. Nothing here was timed.
 
 | question | decision | rejected |
 |---|---|---|
-| What identifies a file? | Its size and eight samples of 4 KiB, read once for each state of it. A larger file than that also needs its date, and its name alone makes a question. | Name and size, which the scans of all boxes share. The date, which `cp` loses. The whole content, since excluded masters can be terabytes. |
+| What identifies a file? | Its size and eight samples of 4 KiB, read once for each state of it. A larger file than that stays excluded unasked only if it also has its date, and is otherwise a question. | Name and size, which the scans of all boxes share. The date, which `cp` loses. The whole content, since excluded masters can be terabytes. |
 | How many are noted? | 2,000 entries in each review of a path, nearest first, and 4,000 files in all. A path with more always leaves doubt. | No limit, since an excluded folder may hold years of backups. |
 | A disk that is mounted in an excluded place? | It is not touched, where the system lists its mounts. | Reading it, since it may have been excluded because it hangs. |
 | A file that moves within its collection? | The waiver covers it, as before. | A question. Scripts publish finished work by moving it out of an excluded `drafts`. |

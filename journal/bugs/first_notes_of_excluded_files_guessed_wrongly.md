@@ -15,7 +15,7 @@ file proves nothing. A file that a collection has excluded itself may move withi
 **Test.** The tests from `test_a_licence_brings_no_exclusion_to_a_folder_that_has_little_else` onwards in
 `tests/client/test_excluded_files.py`.
 
-**Cost.** A large copy with both a new name and a new date is not recognised. Two common files with other names, such as logos, still bring
+**Cost.** Pages that agree in every sample raise a question. Two common files with other names, such as logos, still bring
 the patterns for later files.
 
 **Failed attempts.** None.

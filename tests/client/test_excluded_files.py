@@ -180,7 +180,24 @@ def test_pages_that_agree_in_their_blank_parts_are_not_one_file(owner, top):
     os.utime(put(top / "voices", {"letter.pdf": page(b"a")}) / "letter.pdf", (1, 1))
     nightly(owner, top)
     put(top / "minutes", {"LICENSE": b"free", "1.pdf": page(b"b"), "letter.pdf": page(b"c")})
-    assert {"1.pdf", "letter.pdf"} <= confirm_only(owner, top, "letter.pdf")
+    assert {"1.pdf", "letter.pdf"} <= confirm_only(owner, top, r"1.pdf \(like [^,;]*\), letter.pdf")
+
+
+def test_a_large_copy_with_a_new_name_and_date_is_a_question(owner, top):
+    os.utime(put(top / "voices", {"eva.pdf": b"Eva's consent" * 9000}) / "eva.pdf", (1, 1))
+    nightly(owner, top)
+    shutil.copyfile(top / "voices/eva.pdf", top / "maps/form")
+    confirm_only(owner, top, "form")
+
+
+def test_a_copied_part_gets_the_patterns_although_its_files_are_called_licences(owner, top):
+    boats = {f"licence-190{n}.tif": b"boat" * n for n in (1, 2)}
+    put(top / "voices", boats | {f"{n}.txt": b"%d" % n for n in range(4)})
+    nightly(owner, top)
+    put(top / "boats", boats)
+    nightly(owner, top)
+    put(top / "boats", {"owners.pdf": b"Owners"})
+    assert "owners.pdf" not in nightly(owner, top)
 
 
 def test_a_draft_may_leave_its_excluded_folder_after_the_collection_was_renamed(owner, top):

@@ -81,15 +81,14 @@ class ExcludedFiles:
         return origin not in self._names or _name_of(name) in self._names[origin]
 
     def is_excluded_elsewhere(self, root: str, file: Path, stat: FileStat) -> bool:
-        """Whether a path apart from `root` has excluded this file, and it is not public all the same.
+        """Whether a path apart from `root` may have excluded this file, and it is not public all the same.
 
         It is public if an edition or one of those paths gives it out. Another share may be for one person.
         """
         notes = self._origins.get(stat.size)
         if not (notes and stat.size and (sample := _sample_if_readable(file, stat))):
             return False
-        name = _name_of(file.name)
-        origins = {one for one, note in notes.get(sample, ()) if note.name == name or note.proves(file, stat)}
+        origins = notes.get(sample, set())
         # A path that has excluded the file itself may be the same collection, under a new name.
         if root in origins or all(self._is_same_tree(one, root) for one in origins):
             return False
@@ -141,13 +140,13 @@ class ExcludedFiles:
         return self._notes[root]
 
     @cached_property
-    def _origins(self) -> dict[int, dict[bytes, list[tuple[str, _Note]]]]:
-        """The real paths that have excluded each file, with their notes, by its size and its sample."""
-        origins: dict[int, dict[bytes, list[tuple[str, _Note]]]] = defaultdict(lambda: defaultdict(list))
+    def _origins(self) -> dict[int, dict[bytes, set[str]]]:
+        """The real paths that have excluded each file, by its size and its sample."""
+        origins: dict[int, dict[bytes, set[str]]] = defaultdict(lambda: defaultdict(set))
         recorded = (one.root for one in self._choices.paths.values() if one.root and one.excluded_files)
         for root in {*recorded, *self._changed}:
             for note in self._notes_of(root):
-                origins[note.size][note.sample].append((root, note))
+                origins[note.size][note.sample].add(root)
         return origins
 
     @cached_property

@@ -16,7 +16,7 @@ from lanternfish.store.selection import PathComponents
 # If names and dates do not show where a collection is, only this many of its files are sought by content.
 MAX_FILES_SOUGHT = 15
 MAX_COPIES = 15  # A file that more collections have is taken for a common one, such as a licence.
-_BOILERPLATE = re.compile(r"licen[cs]e|copying|readme|bagit\.txt", re.IGNORECASE)
+_BOILERPLATE = re.compile(r"(licen[cs]e|copying|readme)(\.\w+)?|bagit\.txt", re.IGNORECASE)
 
 # A file's size, with its name or its date. A copy keeps the name, and a renaming keeps the date.
 _Trait = tuple[int, str | int]
@@ -141,7 +141,7 @@ def measure_overlap(hashes: HashesByPath, origin: Folder | None, folder: Folder)
     staying = {*map("/".join, origin.files)} if origin else set()
     gone = {one for name in hashes.keys() - staying for one in _traits(_stamp(name, hashes[name]))}
     has_moved = any(not gone.isdisjoint(_traits(stamp)) for stamp in stamps)
-    return Overlap(len(names), len(names) > 1 and not all(map(_BOILERPLATE.match, names)), has_moved)
+    return Overlap(len(names), len(names) > 1 and not all(map(_BOILERPLATE.fullmatch, names)), has_moved)
 
 
 def is_as_published(old: HashedFile | None, file: Path, stat: FileStat) -> bool:
