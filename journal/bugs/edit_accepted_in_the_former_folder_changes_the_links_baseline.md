@@ -1,0 +1,19 @@
+# An edit that is accepted in a link's former folder is expected in its new one
+
+**Found by.** An independent tester of the last fixes, on real processes.
+
+**How it showed.** A symbolic link and its folder each had a baseline. The link was repointed to a sound copy. Before it was checked again, the owner edited
+one file in the former folder, added another, and accepted both there. `verify` of the link then called an untouched file damaged, and the other missing.
+This is a regression.
+
+**Cause.** `pass_on_acceptance` in `archive/baseline.py` trusts a note of where the link leads, which changes only when the link is next checked. It holds back
+only removals.
+
+**Fix.** Open. It is a false alarm, which a check of the link straight after its move prevents.
+
+**Test.** The strict expected failure is a case of `test_an_edit_that_is_accepted_in_a_links_former_folder_is_not_expected_in_its_new_one` in
+`tests/client/test_last_known_issues.py`.
+
+**Cost.** None.
+
+**Failed attempts.** None was built.

@@ -1,0 +1,18 @@
+# A collection in another's former place gives out that one's excluded file
+
+**Found by.** An independent tester of the last fixes, on real processes.
+
+**How it showed.** `box1`, which excluded a file, became `box3`, and `box2` became `box1`. That file was later copied into the new `box1` under another name,
+and `--all-new-files` published it unasked, which breaks P43. It is no regression.
+
+**Cause.** The [notes of excluded files](../excluded-files.md) stay with a path. `is_excluded_elsewhere` takes those under `box1` for the new collection's own, and
+the waiver covers a file that moves within its collection.
+
+**Fix.** Open. The notes would have to follow the collection.
+
+**Test.** The strict expected failure is a case of `test_a_collection_in_anothers_former_place_is_asked_about_that_ones_excluded_file` in
+`tests/client/test_last_known_issues.py`.
+
+**Cost.** None.
+
+**Failed attempts.** None was built.
