@@ -12,7 +12,7 @@ only removals.
 **Fix.** Open. It is a false alarm, which a check of the link straight after its move prevents.
 
 **Test.** The strict expected failure is a case of `test_an_edit_that_is_accepted_in_a_links_former_folder_is_not_expected_in_its_new_one` in
-`tests/client/test_last_known_issues.py`.
+`tests/client/test_known_issues_with_controls.py`.
 
 **Cost.** None.
 

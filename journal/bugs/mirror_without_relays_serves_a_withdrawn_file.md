@@ -11,7 +11,7 @@ ends that.
 **Fix.** Open. The minute could run only while some relay answers.
 
 **Test.** The strict expected failure is a case of `test_a_mirror_that_reaches_only_directories_catches_up_before_it_serves` in
-`tests/client/test_last_known_issues.py`.
+`tests/client/test_known_issues_with_controls.py`.
 
 **Cost.** None.
 

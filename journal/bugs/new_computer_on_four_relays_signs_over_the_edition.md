@@ -12,7 +12,7 @@ new computer's guard and middle, it [asks only the two empty ones](hidden_publis
 **Fix.** Open. The lookup would have to reach the other two, or the owner be asked. With five relays, any two such publishers should have one in common.
 
 **Test.** The strict expected failure is a case of `test_a_new_computer_on_four_relays_finds_the_edition_whatever_its_lane` in
-`tests/client/test_last_known_issues.py`.
+`tests/client/test_known_issues_with_controls.py`.
 
 **Cost.** None.
 

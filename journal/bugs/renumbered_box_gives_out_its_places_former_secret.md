@@ -11,7 +11,7 @@ the waiver covers a file that moves within its collection.
 **Fix.** Open. The notes would have to follow the collection.
 
 **Test.** The strict expected failure is a case of `test_a_collection_in_anothers_former_place_is_asked_about_that_ones_excluded_file` in
-`tests/client/test_last_known_issues.py`.
+`tests/client/test_known_issues_with_controls.py`.
 
 **Cost.** None.
 

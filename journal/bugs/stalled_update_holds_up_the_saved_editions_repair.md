@@ -11,7 +11,7 @@
 **Fix.** Open. The repair could go on until the update is ready to take the folder.
 
 **Test.** The strict expected failure is a case of `test_an_update_without_a_seeder_lets_the_saved_edition_be_repaired` in
-`tests/client/test_last_known_issues.py`.
+`tests/client/test_known_issues_with_controls.py`.
 
 **Cost.** None.
 

@@ -1,4 +1,4 @@
-"""Known issues that a tester of the last fixes found. Each test has a case without the trigger."""
+"""Known issues whose tests also have a case without the trigger."""
 
 import contextlib
 import os
