@@ -443,3 +443,27 @@ They ran again, the 13 of `swarm` at 78392f98 and the rest at 6a7c45b6, and 159 
 Five more could not set their scenes, and have not been adapted. `sim_stranger_makes_relay_rebuild_the_list` reads `DirectoryClient._links`, which has gone.
 These build the short ASK that 5bd1f145 removed: `sim_old_list_requests_eat_processor`, `sim_one_address_fills_a_directorys_processor`,
 `sim_list_requests_take_the_uplink` and `resting_relay_uploads_past_quota`.
+
+## The runs on 0.3.0
+
+Each storm over whole machines had five minutes of faults. All but the first had seven cores to themselves. "Delay" is what the siege added to the
+99th percentile of the echoes, which the storm now judges. The two later commits differ only in two rules about excluded files.
+
+| commit | seed | faults | saved | delay, ms | result, of 50 checks |
+|---|---|---|---|---|---|
+| 98ced18d | 64000 | 272 | 92 | | [broke `work_finishes`](bugs/redrawn_guards_count_as_used.md), and so ended before seven checks were tried. That bug is fixed, but the seed was not run again |
+| c6b25415 | 65001 | 298 | 140 | 28 | held |
+| c6b25415 | 65002 | 298 | 151 | 32 | held |
+| c6b25415 | 65003 | 317 | 151 | 30 | held, with `unconfirmed_home_does_nothing` untried |
+| c6b25415 | 65004 | 297 | 169 | 30 | held |
+| e6258733 | 65005 | 330 | 140 | 27 | held |
+| e6258733 | 65006 | 288 | 128 | 36 | held |
+| e6258733 | 65007 | 292 | 155 | 26 | held |
+
+**An independent record.** A model that wrote none of the code ran a load of its own, with three archives, two mirrors, two gateways and readers of
+every kind, and judged it by 34 checks. Of its seven runs on 06dae33d, one found [a hang](bugs/update_waits_for_good_behind_the_last_updates_repair.md), and
+its reading found [a leak](bugs/mirror_that_starts_offline_serves_a_withdrawn_file.md). It excused the alarms of three runs after seeing them: false ones, progress that fell
+where it had damaged files, and a daemon that exited on a disk which gave only errors. On e6258733, one run with a new seed and 164 faults held every check.
+
+**Testers kept finding bugs.** Six of them, working for 16 to 60 minutes each, found 49. The last, who tried only the last fixes, found seven in 23 minutes. Most were in
+following collections that move, where each fix has bred others.
