@@ -462,7 +462,7 @@ Each storm over whole machines had five minutes of faults. All but the first had
 
 **An independent record.** A model that wrote none of the code ran a load of its own, with three archives, two mirrors, two gateways and readers of
 every kind, and judged it by 34 checks. Of its seven runs on 06dae33d, one found [a hang](bugs/update_waits_for_good_behind_the_last_updates_repair.md), and
-its reading found [a leak](bugs/mirror_that_starts_offline_serves_a_withdrawn_file.md). It excused the alarms of three runs after seeing them: false ones, progress that fell
+a separate script showed [a leak](bugs/mirror_that_starts_offline_serves_a_withdrawn_file.md). It excused the alarms of three runs after seeing them: false ones, progress that fell
 where it had damaged files, and a daemon that exited on a disk which gave only errors. On e6258733, one run with a new seed and 164 faults held every check.
 
 **Testers kept finding bugs.** Six of them, working for 16 to 60 minutes each, found 49. The last, who tried only the last fixes, found seven in 23 minutes. Most were in

@@ -17,3 +17,21 @@ archive published 65 editions. A reader fetched 10 GB, and all its 100 files wer
 link during each, since a gateway serves only what is listed. The visitor now tells
 that case from any other: the bytes so far must be right, the link must have ended, and the new edition must give the whole file. The daemon's memory was still rising, ever more slowly, while its collection grew
 from 1 to 66 MB. The reader's rose by 10 MiB in the half hour in which it finished.
+
+## The second run
+
+06dae33d passed, on four cores that it shared only in its last half hour. Relays were killed 77 times, and the archive published 66 editions. The 100
+files of the 10 GB were right, and so were the daemon's 108 downloads and the mirror's 208 files. Six of 1,315 responses were cut, each by a new edition.
+Threads and descriptors stayed level.
+
+| process | median MiB in each half hour |
+|---|---|
+| archive | 133, 135, 140, 140 |
+| gateway | 130, 129, 126, 131 |
+| mirror | 86, 89, 87, 85 |
+| reader of 10 GB | 60, 60, 60, 72 |
+| daemon that fetched each edition | 83, 89, 93, 98 |
+| directory | 46 to 47 |
+| six relays that were never killed | 47 to 53 |
+
+**The daemon's memory again did not level off,** although it stayed within the run's limit. We have not shown that its growing collection explains that.
