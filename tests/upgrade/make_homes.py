@@ -1,4 +1,4 @@
-"""Makes three people's homes with an earlier release, kills their daemons, and packs up what is left.
+"""Makes five people's homes with an earlier release, kills their daemons, and packs up what is left.
 
     python -m tests.upgrade.make_homes PATH/TO/OLD/lanternfish NETWORK_FILE tests/upgrade/NAME.tar.xz
 
@@ -136,6 +136,62 @@ def leave_histories(archivist, reader, links):
     reader.ask("get", links["ledgers"], "--to", reader.folder / "room")
 
 
+def leave_moves(curator, follower, links):
+    """Adds two homes that only fc2e646a and later have: a second catalogue, and a follower who seeds."""
+    folder = curator.folder
+
+    def publish(**terms):
+        request = {"all_new_files": True, "unattended": False, "title": "Estate"} | terms
+        id = curator.api("publish", **request)["id"]
+        links["estate's catalogue"] = curator.settled(id)["link"]
+        return {Path(one["path"]).name: one["link"] for one in curator.api("show", id=id)["collections"]}
+
+    def put_on(disk, name):
+        if (folder / name).is_symlink():
+            shutil.copytree(folder / name, folder / disk / name)
+            (folder / name).unlink()
+        (folder / name).symlink_to(folder / disk / name)
+
+    for user in curator, follower:
+        user.daemon()
+    for name in "deeds", "tapes":
+        write(curator, f"disk1/{name}", "a.txt", "b.txt", "c.txt", PRIVATE)
+        put_on("disk1", name)
+    for name in "box1", "box2", "box3", "private":
+        write(curator, f"boxes/{name}", "a.txt", "b.txt", "c.txt")
+    boxes = {"paths": [str(folder / "deeds")], "subfolders": [str(folder / "boxes")]}
+    left_out = [str(folder / "boxes/private")]
+    links["tapes"] = curator.ask("share", folder / "tapes", "--exclude", PRIVATE)["link"]
+    links["box2"] = publish(
+        **boxes,
+        without=left_out,
+        descriptions={str(folder / f"boxes/box{n}"): {"title": f"Box {n}", "rights": "CC0"} for n in (1, 2)},
+        choices={str(folder / "deeds"): {"exclude": [PRIVATE]}},
+    )["box2"]
+    for name in "deeds", "tapes", "boxes/box1", "boxes/box2":
+        curator.ask("verify", folder / name)
+
+    # One edit is accepted by publishing it, and one by a check. One box is renamed, and one taken down.
+    for name in "deeds/a.txt", "tapes/a.txt":
+        (folder / name).write_bytes(b"corrected\n")
+        os.utime(folder / name, (DATE + 86_400, DATE + 86_400))
+    curator.ask("verify", folder / "tapes", "--accept")
+    (folder / "boxes/box2").rename(folder / "boxes/crate")
+    left_out.append(str(folder / "boxes/box3"))
+    publish(**boxes, without=left_out, allow_editions=[links["box2"]])
+
+    for name in "deeds", "tapes":
+        put_on("disk2", name)
+    links |= publish(**boxes, without=left_out)
+    links["tapes, moved"] = curator.ask("share", folder / "tapes", "--all-new-files")["link"]
+    curator.ask("verify", folder / "deeds", "--every", "30d")
+    curator.wait_for(lambda: curator.api("summary", id="tapes")["state"] == "seeding")
+
+    follower.ask("catalogue", "subscribe", links["estate's catalogue"])
+    id = follower.api("get", link=links["box1"], to=str(follower.folder / "room"), seed=True)["id"]
+    follower.transfer(id=id, state="seeding", saved=bool)
+
+
 def main(command, network_file, archive):
     def keep(entry):
         entry.uid, entry.gid, entry.uname, entry.gname = 0, 0, "", ""
@@ -145,12 +201,13 @@ def main(command, network_file, archive):
     ROOT.mkdir(0o700)
     try:
         with contextlib.ExitStack() as running:
-            names = "archivist", "reader", "keeper"
+            names = "archivist", "reader", "keeper", "curator", "follower"
             users = [running.enter_context(User(ROOT / name, network_file)) for name in names]
             for user in users:
                 user.command = [command]
                 del user.environment["PYTHONPATH"]
-            links = record(*users)
+            links = record(*users[:3])
+            leave_moves(*users[3:], links)
         (ROOT / "links.json").write_text(json.dumps(links, indent=1))
         with tarfile.open(archive, "w:xz") as tar:
             for path in sorted(ROOT.iterdir()):

@@ -26,7 +26,7 @@ def is_asked_about(commit, home):
     return commit in ("c5145e2", "e2e0ed49") and home.parent.name in ("archivist", "keeper")
 
 
-@pytest.mark.parametrize("commit", ["c5145e2", "e2e0ed49", "3331745e", "a58953ad"])
+@pytest.mark.parametrize("commit", ["c5145e2", "e2e0ed49", "3331745e", "a58953ad", "fc2e646a"])
 def test_the_upgrade_asks_at_most_once_and_pauses_nothing(tmp_path, commit):
     unpack(commit, tmp_path)
     for home in tmp_path.glob("*/home"):
@@ -40,7 +40,7 @@ def test_the_upgrade_asks_at_most_once_and_pauses_nothing(tmp_path, commit):
             home.parent.name == "reader"
         )
         assert {path.name for path in home.glob("exclusions.*")} <= {"exclusions.key", "exclusions.place"}
-    assert len([*tmp_path.glob("archivist/.lanternfish?*")]) == 1
+    assert sum(".guards-" not in path.name for path in tmp_path.glob("archivist/.lanternfish?*")) == 1
 
 
 def test_an_unpacked_home_knows_no_record_outside_its_own_folder(tmp_path):
@@ -49,7 +49,7 @@ def test_an_unpacked_home_knows_no_record_outside_its_own_folder(tmp_path):
 
 
 @pytest.mark.parametrize("error", [Killed, OSError(errno.ENOSPC, "full")])
-@pytest.mark.parametrize("commit", ["e2e0ed49", "3331745e", "a58953ad"])
+@pytest.mark.parametrize("commit", ["e2e0ed49", "3331745e", "a58953ad", "fc2e646a"])
 def test_nor_does_an_upgrade_that_is_cut_short_at_any_step(tmp_path, commit, error):
     for step in range(100):
         unpack(commit, folder := tmp_path / str(step))

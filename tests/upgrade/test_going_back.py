@@ -12,7 +12,7 @@ from tests.cli.conftest import Person
 from tests.library.rig import offer
 from tests.store.rig import put
 
-LAST_FORMAT_OF_A58953AD = 4
+LAST_FORMAT_OF_FC2E646A = 5
 
 
 @pytest.fixture
@@ -23,18 +23,18 @@ def folder(tmp_path):
 @pytest.fixture
 def home(tmp_path, folder):
     offer(folder, path := tmp_path / "home")
-    (path / FORMAT_VERSION_FILE_NAME).write_bytes(encode_format_stamp(LAST_FORMAT_OF_A58953AD))
+    (path / FORMAT_VERSION_FILE_NAME).write_bytes(encode_format_stamp(LAST_FORMAT_OF_FC2E646A))
     return Home(path)
 
 
 def test_a_new_home_is_closed_to_earlier_releases(tmp_path, folder):
     offer(folder, tmp_path / "home")
-    assert Home(tmp_path / "home").check_format() > LAST_FORMAT_OF_A58953AD
+    assert Home(tmp_path / "home").check_format() > LAST_FORMAT_OF_FC2E646A
 
 
 def test_so_is_an_earlier_home_once_a_daemon_has_started_there(home):
     assert Library(home, for_daemon=True).database.choices.paths
-    assert home.check_format() > LAST_FORMAT_OF_A58953AD
+    assert home.check_format() > LAST_FORMAT_OF_FC2E646A
 
 
 @pytest.mark.parametrize("running", ["daemon", "share"])
@@ -48,9 +48,9 @@ def test_a_home_is_not_upgraded_under_an_earlier_release_that_would_miss_new_exc
     ):
         with pytest.raises(Refused, match="earlier release"):
             Library(home).exclude_files(ExcludeFiles(str(folder), ["names"]))
-        assert home.check_format() == LAST_FORMAT_OF_A58953AD
+        assert home.check_format() == LAST_FORMAT_OF_FC2E646A
     Library(home).exclude_files(ExcludeFiles(str(folder), ["names"]))
-    assert home.check_format() > LAST_FORMAT_OF_A58953AD
+    assert home.check_format() > LAST_FORMAT_OF_FC2E646A
 
 
 @pytest.mark.slow
@@ -61,6 +61,6 @@ def test_nor_under_an_earlier_release_that_checks_on_a_schedule(tmp_path, folder
     with Person(tmp_path / "keeper") as keeper:
         offer(folder, keeper.home)
         keeper.start("verify", folder, "--no-repair", "--every", "30d").wait_for("checked")
-        (keeper.home / FORMAT_VERSION_FILE_NAME).write_bytes(encode_format_stamp(LAST_FORMAT_OF_A58953AD))
+        (keeper.home / FORMAT_VERSION_FILE_NAME).write_bytes(encode_format_stamp(LAST_FORMAT_OF_FC2E646A))
         with pytest.raises(Refused, match="earlier release"):
             Library(Home(keeper.home))

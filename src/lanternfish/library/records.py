@@ -71,6 +71,9 @@ class Transfer(StoredRecord, frozen=True):
     approvals: dict[str, bytes] = {}
     # For each real path that had not changed since its last scan, the link that is approved instead.
     unchanged: dict[str, str] = {}
+    # For each real path, the edited or missing files that the pending request's answer or `add` has named.
+    accepted: dict[str, tuple[str, ...]] = {}
+    unanswered: str | None = None  # The question that keeps the pending request from being carried out.
     released: bytes = b""  # The ids of the withdrawn content that the pending request may give out again.
     # The number of the last request that finished, with new links or a refusal. It is 0 until links have been
     # issued.
@@ -219,6 +222,9 @@ class SharedPathRecord(StoredRecord, frozen=True):
     # What was listed for its collection before that moved here. These may be allowed, but are never served.
     brought_links: tuple[IssuedLink, ...] = ()
     aliases: tuple[str, ...] = ()  # The paths through symbolic links that led here when they were last named.
+    place: str | None = None  # The path as its owner first typed it, which may lead through symbolic links.
+    inventory: str | None = None  # The document with the files that a check expects.
+    has_excluded: bool = False  # Whether anything has ever been excluded from this collection.
     has_been_anonymous: bool = False  # Whether any of the `past_links` may identify a hidden publisher.
     excluded_files: str | None = None  # The document by which they are recognised. See `excluded_files.py`.
 
@@ -240,6 +246,7 @@ class SharedPathRecord(StoredRecord, frozen=True):
 
     def documents(self) -> tuple[str | None, ...]:
         return (
+            self.inventory,
             self.given_out,
             self.removed_document,
             self.amendments,
@@ -287,6 +294,7 @@ class PublishedCollection(StoredRecord, frozen=True):
     names: tuple[str, ...] = ()  # See `lasting_names`.
     foreign_links: tuple[str, ...] = ()  # The allowed editions that another computer issued.
     quoted_contents: tuple[bytes, ...] = ()  # The content id of each of the `quoted` files, if it is known.
+    takedowns: int = 0  # How many times the collection has been taken down.
 
     @property
     def key(self) -> str:
@@ -316,6 +324,9 @@ class PublishedEdition(StoredRecord, frozen=True):
     number: int = 1  # Incremented by every publication, even one that changes nothing.
     # The collections that only earlier editions listed. None if an earlier release signed this one.
     retired: tuple[PublishedCollection, ...] | None = None
+    taken_down: tuple[str, ...] | None = None  # The listed links that have been taken down since.
+    reduced: str | None = None  # The document of the edition that has been signed without them.
+    takedown: Literal["unsigned", "signed", "announced"] | None = None  # How far that edition has got.
 
 
 class ExcludedFilesRecord(StoredRecord, frozen=True):
@@ -390,6 +401,8 @@ class Settings(StoredRecord, frozen=True):
     taken_back: dict[str, Literal["firmly", "unless named"]] = {}
     # When the home was restored without a record, in nanoseconds, until its owner says that it lacks nothing.
     restored_at: int = 0
+    made_key: str | None = None  # The link of the catalogue whose key this home has made itself.
+    restored_since_signing: bool = False  # Whether the home has been restored since it last signed.
     later_catalogue: str | None = None  # The link that a restored home first published after its backup.
 
     def federation_name_for_network(self, network_digest: bytes) -> str | None:

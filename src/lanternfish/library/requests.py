@@ -20,6 +20,7 @@ Seconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_PARSED_DURATION_S)]
 BytesPerSecond = Annotated[float, msgspec.Meta(ge=MIN_RATE_LIMIT_BYTES_PER_S, le=MAX_PARSED_SIZE_BYTES)]
 BytesPerMonth = Annotated[int, msgspec.Meta(ge=1_000_000, le=MAX_PARSED_SIZE_BYTES)]
 SeederVisibility = Literal["public", "hidden"]
+Moves = tuple[tuple[str, str], ...]  # Where each folder or file was, and where it is now.
 
 
 class Request(
@@ -142,6 +143,8 @@ class ShareRequest(RequestWithExclusionRules, tag="share", frozen=True):
     all_new_files: bool = False  # Waives that confirmation. It is cleared before the request is stored.
     # False if a person will read the notice, which names the edits and removals that checks then accept.
     unattended: bool = True
+    add: tuple[str, ...] = ()  # The paths of the new, edited or missing files whose change is meant.
+    moved: Moves = ()  # See `moves.py`.
 
 
 class PublishCatalogueRequest(RequestWithExclusionRules, tag="publish", frozen=True):
@@ -161,6 +164,9 @@ class PublishCatalogueRequest(RequestWithExclusionRules, tag="publish", frozen=T
     confirm: str | None = None
     all_new_files: bool = False
     unattended: bool = True
+    add: tuple[str, ...] = ()
+    moved: Moves = ()
+    drop_unnamed: bool = False  # Lets the last edition's collections that are not named leave the catalogue.
     left_out: list[str] = []  # What `without` has named. From then on, new files need a confirmation.
     # Links of earlier editions that mirrors may go on serving, and those that they no longer may. Remembered.
     allow_editions: list[str] = []

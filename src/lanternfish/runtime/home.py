@@ -53,7 +53,7 @@ from lanternfish.wire.stamps import (
     parse_format_stamp,
 )
 
-HOME_FORMAT_VERSION = 5  # The library's records are converted, as `library/conversions.py` lists.
+HOME_FORMAT_VERSION = 6  # The library's records are converted, as `library/conversions.py` lists.
 FIRST_FORMAT_WITH_LIBRARY = 2
 NETWORK_FILE_NAME = "network.toml"
 FORMAT_WITHOUT_LIBRARY = 1
