@@ -7,7 +7,6 @@ from playwright.sync_api import expect
 
 from lab.rigs.documents import document, stream
 from tests.cli.browser import click, open_link, page, pdf, visit  # noqa: F401
-from tests.open_bugs import open_bug
 
 # ruff: noqa: F811
 
@@ -144,18 +143,24 @@ def uneven(run):
     return [*[None] * run, [], *[None] * (2 * run), [None, None], *[None] * run]
 
 
-@pytest.mark.parametrize(
-    ("run", "filler_bytes", "padding"),
-    [
-        (2, 0, 0),
-        (2, 200_000, 500),
-        (25, 200_000, 0),
-        pytest.param(25, 200_000, 500, marks=open_bug("uneven_pdf_shows_the_wrong_page")),
-    ],
-)
+@pytest.mark.parametrize(("run", "filler_bytes", "padding"), [(2, 0, 0), (2, 200_000, 500), (25, 200_000, 0)])
 def test_an_empty_subtree_shifts_no_page(page, read, run, filler_bytes, padding):
     read(numbered_pages(uneven(run), filler_bytes, " " * padding))
     assert turn_to(page, 2 * run).inner_text() == f"Leaf {2 * run}"
+    expect(page.locator("#unproved")).to_have_count(0)
+
+
+def test_a_number_that_is_too_dear_to_prove_is_marked_until_the_reader_has_it_checked(page, read):
+    read(numbered_pages(uneven(25), 200_000, " " * 500))
+    turn_to(page, 1)
+    expect(page.locator("#unproved")).to_have_count(0)
+    turn_to(page, 50)
+    expect(page.locator("#unproved")).to_be_in_viewport()
+    click(page, "Check the number")
+    sheet = page.frame_locator("#stage iframe").locator("[data-number='50']")
+    expect(sheet).to_have_text("Leaf 50")
+    expect(sheet.locator("canvas")).to_be_in_viewport()
+    expect(page.locator("#unproved")).to_have_count(0)
 
 
 def test_every_page_of_a_very_long_document_is_reached_at_any_zoom(page, read):

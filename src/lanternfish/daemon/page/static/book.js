@@ -15,7 +15,12 @@ const OPTIONAL_LIBRARY = /^vendor\/(\w+\.(wasm|pfb)|cmaps\/[\w-]+\.bcmap)$/;
 const ZOOMS = [50, 75, 100, 150, 200, 300, 400]; // A page's width, as a percentage of the frame's.
 const GATHER_RANGES_MS = 30; // Adjacent ranges that are asked for within this time are fetched together.
 
-export const Pdf = (props) => (props.file.size > MAX_PDF_BYTES ? html`<p>${t("viewer.tooLarge")}</p>` : html`<${Book} ...${props} />`);
+export function Pdf(props) {
+  // PDF.js keeps the pages that it has found, so the document is opened afresh to prove their numbers.
+  const [provesEveryNumber, setProvesEveryNumber] = useState(false);
+  if (props.file.size > MAX_PDF_BYTES) return html`<p>${t("viewer.tooLarge")}</p>`;
+  return html`<${Book} key=${String(provesEveryNumber)} ...${props} provesEveryNumber=${provesEveryNumber} onProve=${() => setProvesEveryNumber(true)} />`;
+}
 
 // Returns a function that takes a range, and later passes runs of adjacent ranges to `onRun`.
 function gatherRanges(onRun) {
@@ -30,8 +35,8 @@ function gatherRanges(onRun) {
   return (range) => asked.push(range) === 1 && setTimeout(flush, GATHER_RANGES_MS);
 }
 
-function Book({ link, file, address, failure, waiting, onClose }) {
-  const [{ pages, page, failed, locked, busy, searching, found }, setNews] = useState({ busy: 1 });
+function Book({ link, file, address, failure, waiting, onClose, provesEveryNumber, onProve }) {
+  const [{ pages, page, failed, locked, busy, searching, found, unproved }, setNews] = useState({ busy: 1 });
   const [zoom, setZoom] = useState(ZOOMS.indexOf(100));
   const [typed, setTyped] = useState(null);
   const [frame, words] = [useRef(), useRef()];
@@ -54,7 +59,7 @@ function Book({ link, file, address, failure, waiting, onClose }) {
     const shortcuts = new Map([["Escape", onClose], ["+", () => zoomBy(1)], ["-", () => zoomBy(-1)], ["/", () => words.current?.select()]]);
     function onMessage({ source, data }) {
       if (source !== frame.current.contentWindow) return;
-      const opening = { length: file.size, page: placeIn(link, file) ?? 1, language: LANGUAGE };
+      const opening = { length: file.size, page: placeIn(link, file) ?? 1, language: LANGUAGE, provesEveryNumber };
       if (data.ready) fetchLibraries(LIBRARIES).then((files) => command({ open: { ...opening, files } }), fail);
       if (typeof data.needs === "string") {
         const fetched = OPTIONAL_LIBRARY.test(data.needs) ? fetchLibraries([data.needs]) : Promise.reject();
@@ -63,7 +68,7 @@ function Book({ link, file, address, failure, waiting, onClose }) {
       if (data.begin >= 0 && data.begin < data.end && data.end <= file.size) ask({ begin: Number(data.begin), end: Number(data.end) });
       if (data.page) keepPlace(link, file, Number(data.page));
       if (document.activeElement === frame.current) shortcuts.get(data.key)?.();
-      for (const name of ["pages", "page", "failed", "locked", "busy", "searching", "found"]) if (name in data) note({ [name]: Number(data[name]) });
+      for (const name of ["pages", "page", "failed", "locked", "busy", "searching", "found", "unproved"]) if (name in data) note({ [name]: Number(data[name]) });
     }
     addEventListener("message", onMessage);
     return () => (control.abort(), removeEventListener("message", onMessage));
@@ -112,6 +117,9 @@ function Book({ link, file, address, failure, waiting, onClose }) {
         ${busy > 0 && !failed && !searching && html`<${Fetching} waiting=${waiting} />`}
         ${outcome() && html`<small id="found" role="status">${outcome()}</small>`}
         ${searching > 0 && html`<button onClick=${find(0)}>${t("viewer.stop")}</button>`}
+        ${unproved > 0 && !searching && html`
+          <small id="unproved">${t("book.unproved", { size: size(file.size / 2) })}</small>
+          <button onClick=${onProve}>${t("book.prove")}</button>`}
       </div>
     </div>
     ${failed > 0 && (locked ? html`<${Notice}>${t("viewer.locked")}<//>` : failure)}`;

@@ -1,5 +1,5 @@
 // Lets PDF.js show a page without reading the whole file. pdf.html appends this to the source of the library's worker, so it can use
-// the classes that are defined there, and patches in the calls to it.
+// the classes that are defined there, and patches in the calls to it. It also defines PROVES_EVERY_NUMBER, which the reader may ask for.
 
 // The most pieces of the file that are fetched only to check that a page has the right number.
 const MAX_CHECKED_PIECES = 8;
@@ -70,7 +70,8 @@ function lengthOfObjectAt(offset, xref) {
 //
 // That is proved if it is a page, and so are all children on one side of it. Where that would cost too much, a subtree is looked
 // for: among the children that have arrived anyway, those that are compressed together, and the shortest, since it has less to say than a page.
-async function isPageAtItsIndex(kids, index, xref) {
+// Finding none proves nothing, so pdf.html is then told that the page's `number` is unproved.
+async function isPageAtItsIndex(kids, index, xref, number) {
   if (unevenNodes.has(kids) || !kids.every((kid) => kid instanceof Ref && xref.getEntry(kid.num))) return false;
   const { stream } = xref;
   const entryOf = (kid) => xref.getEntry(kid.num);
@@ -78,7 +79,8 @@ async function isPageAtItsIndex(kids, index, xref) {
   const hasArrived = (kid) => stream.hasChunk(pieceOf(kid));
   const unchecked = (some) => some.filter((kid) => !leaves.has(kid));
   let checked = unchecked(index < kids.length / 2 ? kids.slice(0, index + 1) : kids.slice(index));
-  if (new Set(checked.filter((kid) => !hasArrived(kid)).map(pieceOf)).size > MAX_CHECKED_PIECES) {
+  const isSampled = !PROVES_EVERY_NUMBER && new Set(checked.filter((kid) => !hasArrived(kid)).map(pieceOf)).size > MAX_CHECKED_PIECES;
+  if (isSampled) {
     const isCheap = (kid) => hasArrived(kid) || !entryOf(kid).uncompressed;
     const byLength = new Map(unchecked(kids).filter((kid) => !isCheap(kid)).map((kid) => [lengthOfObjectAt(entryOf(kid).offset, xref), kid]));
     kids.shortest ??= [...byLength].sort(([a], [b]) => a - b).slice(0, MAX_CHECKED_PIECES / 2).map(([, kid]) => kid);
@@ -88,5 +90,6 @@ async function isPageAtItsIndex(kids, index, xref) {
     const child = await xref.fetchAsync(kid).catch(() => null); // One damaged page must not hide the others.
     child instanceof Dict && child.has("Kids") ? unevenNodes.add(kids) : leaves.put(kid);
   }));
+  if (isSampled && !unevenNodes.has(kids)) postMessage({ unproved: number });
   return !unevenNodes.has(kids);
 }
