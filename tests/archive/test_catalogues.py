@@ -235,7 +235,9 @@ def test_a_reader_makes_do_with_the_best_edition_on_offer_but_never_goes_back(wo
 
 def test_an_edition_signed_by_another_key_is_ignored(world):
     forged, shared_path = signed(900, listing(TALK), bytes(32))
-    Person(world).announce(SignedEditionPointer(URI.key, 900, forged.edition, forged.encode()), shared_path)
+    Person(world).announce(
+        SignedEditionPointer(URI.key, 900, forged.edition, forged.encode(), 900), shared_path
+    )
     Person(world).announce(*signed(100, listing(MAPS)))
     reader = Person(world)
     assert reader.read().catalogue == listing(MAPS)
@@ -249,7 +251,9 @@ def test_a_new_key_outranks_all_that_a_stolen_one_can_sign(world):
     Person(world).announce(forged, shared_path)
     usurping = SignedEditionPointer.sign(stolen.secret, new.lowest_edition_version + latest, forged.edition)
     record = usurping.encode()[:108] + stolen.deed
-    Person(world).announce(SignedEditionPointer(URI.key, usurping.version, forged.edition, record))
+    Person(world).announce(
+        SignedEditionPointer(URI.key, usurping.version, forged.edition, record, usurping.version)
+    )
     reader = Person(world)
     assert reader.read().newest == forged
     with pytest.raises(StoreError, match="rekey"):

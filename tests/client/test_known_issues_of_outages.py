@@ -8,7 +8,7 @@ import pytest
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.client.tasks.announcing import look_up_catalogue_pointer
 from lanternfish.directory import Side
-from lanternfish.rendezvous.client.lookup import QUORUM_PATIENCE_S
+from lanternfish.rendezvous.client.quorum_lookup import QUORUM_PATIENCE_S
 from tests.client.test_mirror_duties import request_to_mirror  # noqa: F401
 from tests.open_bugs import open_bug
 from tests.store.rig import put
@@ -35,7 +35,6 @@ def test_a_mirror_that_cannot_fetch_a_newer_edition_gives_out_nothing_that_it_wi
     assert "film" not in {one.manifest.name for one in reader.client.user_node._seedings.values()}
 
 
-@open_bug("patience_ends_in_an_old_edition")
 def test_a_readers_own_outage_does_not_make_one_answer_enough(world, reader, request_to_mirror):
     uri = CatalogueUri.parse(request_to_mirror["link"])
     reader.stream("update_catalogues", links=[str(uri)])
@@ -43,4 +42,4 @@ def test_a_readers_own_outage_does_not_make_one_answer_enough(world, reader, req
     world.sim.run_until(lambda: lookup.answered, 30, step=0.001)
     reader.machine.cut()
     world.sim.run(QUORUM_PATIENCE_S + 1)
-    assert len(lookup._answerers) > 2 or not lookup.has_heard_enough(world.sim.now)
+    assert len(lookup._answerers) > 2 or not lookup.ending(world.sim.now)

@@ -11,13 +11,13 @@ import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer, unix_time_of_version
-from lanternfish.client.tasks import catalogue_mirror, publish
+from lanternfish.client.tasks import announcing, catalogue_mirror, publish
 from lanternfish.client.tasks import mirror as mirroring
 from lanternfish.client.tasks.curator import MirrorCurator
 from lanternfish.library.keys import WORKING_KEY_FILE, rotate_working_key
 from lanternfish.library.lineage import last_published_catalogue
 from lanternfish.library.subscriptions import SubscriptionTable
-from lanternfish.rendezvous.client import DescriptorLookup
+from lanternfish.rendezvous.client import DescriptorLookup, QuorumLookup
 from lanternfish.rendezvous.client.seen_descriptors import SeenDescriptors
 from lanternfish.runtime import Refused
 from tests.client.restoring import back_up, restore, roll_back
@@ -270,10 +270,11 @@ def test_collections_wait_for_a_silent_ring_only_while_the_network_may_be_away(
 
     def look_up(user, uri, *rest):
         if uri == own or silent == "every ring relay":
-            return Mock(DescriptorLookup, answered=False, network_wait_reason=None)
+            return Mock(QuorumLookup, answered=False, network_wait_reason=None, ending=lambda now: None)
         return real(user, uri, *rest)
 
-    monkeypatch.setattr(publish, "look_up_catalogue_pointer", look_up)
+    for module in publish, announcing:
+        monkeypatch.setattr(module, "look_up_catalogue_pointer", look_up)
     owner.start()
     owner.sim.run(80)
     assert not served(owner)

@@ -14,7 +14,8 @@ from lanternfish.client.tasks.announcing import POINTER_LOOKUP_GRACE_S, look_up_
 from lanternfish.directory import Side
 from lanternfish.library.keys import load_or_create_signer
 from lanternfish.manifest import ShareUri
-from lanternfish.rendezvous.client.lookup import QUORUM_PATIENCE_S, _RingReader
+from lanternfish.rendezvous.client.lookup import _RingReader
+from lanternfish.rendezvous.client.quorum_lookup import QUORUM_PATIENCE_S
 from lanternfish.rendezvous.messages import DescriptorPage
 from lanternfish.rendezvous.relay import descriptor_store
 from lanternfish.rendezvous.service import Announcer, PublishedDescriptor
@@ -87,28 +88,37 @@ def test_a_replicas_first_page_is_not_its_whole_answer(world, owner, reader, mon
     monkeypatch.setattr(_RingReader, "_read", read_with_more_to_come)
     lookup = look_up_catalogue_pointer(reader.client.user_node, uri, Side.DOWNLOAD, lambda *_: None)
     world.sim.run(15)
-    assert lookup.answered and not lookup.has_heard_enough(world.sim.now)
+    assert lookup.answered and not lookup.ending(world.sim.now)
 
 
-@pytest.mark.parametrize("cut_off", [3, 4, 5])
+@pytest.mark.parametrize("cut_off", [3, 4, 5, 6])
 def test_an_edition_that_only_the_reserves_hold_is_not_passed_over(
     world, owner, reader, monkeypatch, cut_off
 ):
-    monkeypatch.setattr(
-        os, "urandom", Random(1).randbytes
-    )  # The catalogue's key decides its place on the ring.
+    """With fewer than four ring relays left, it is not called published until a fourth returns."""
+    monkeypatch.setattr(os, "urandom", Random(1).randbytes)  # The key decides the place on the ring.
     folder = put(owner.folder / "voices", {"tape": b"Sound"})
     catalogue = owner.do("publish", paths=[str(folder)], title="Harbour", public=True)["link"]
     reader.stream("update_catalogues", links=[catalogue])
     uri = CatalogueUri.parse(catalogue)
     lookup = look_up_catalogue_pointer(reader.client.user_node, uri, Side.DOWNLOAD, lambda *_: None)
-    replicas = {relay.address for relay in lookup._ring(lookup._topic(world.sim.now), cut_off)}
+    ring = [relay.address for relay in lookup._ring(lookup._topic(world.sim.now), cut_off)]
+    replicas = {*ring}
     lookup.close(world.sim.now)
     if cut_off > 3:  # The publication then takes so long that the relays would be delisted.
         replicas |= {authority.address for authority in world.authorities}
     world.sim.taps.append(lambda _, to, *rest: to not in replicas)
     put(folder, {"notes": b"Notes"})
-    owner.do("publish", keep=True, public=True)
+    id = owner.call("publish", keep=True, public=True)["id"]
+    if cut_off > 4:
+        task = owner.client.transfers[id]
+        world.sim.run_until(
+            lambda: "have stored the edition" in str(task.activity_status(world.sim.now)), 120
+        )
+        world.sim.run(30)
+        assert not task.success_event
+        replicas.difference_update(ring[4:])
+    owner.follow(id)
     newest = owner.client.choices.published_edition.pointer
     owner.kill()
     replicas.clear()
@@ -118,9 +128,7 @@ def test_an_edition_that_only_the_reserves_hold_is_not_passed_over(
         for own in heard
     ]
     world.sim.run(POINTER_LOOKUP_GRACE_S + 2)
-    ended = [
-        own for one, own in zip(lookups, heard, strict=True) if own and one.has_heard_enough(world.sim.now)
-    ]
+    ended = [own for one, own in zip(lookups, heard, strict=True) if own and one.ending(world.sim.now)]
     assert ended and all(newest in own for own in ended)
 
 
@@ -132,15 +140,10 @@ def test_an_update_does_not_wait_out_its_patience_for_a_few_dead_reserves(world,
     lookup = look_up_catalogue_pointer(reader.client.user_node, uri, Side.DOWNLOAD, lambda *_: None)
     ring = lookup._ring(lookup._topic(world.sim.now), 8)
     world.sim.taps.append(lambda _, to, *rest: all(to != ring[place].address for place in dead))
-    world.sim.run_until(lambda: lookup.has_heard_enough(world.sim.now), 90)
-    assert world.sim.now < lookup._first_answer_at + QUORUM_PATIENCE_S
-
-
-@open_bug("reserves_alone_hold_a_published_edition")
-def test_an_edition_that_only_the_last_two_reserves_hold_is_not_passed_over(
-    world, owner, reader, monkeypatch
-):
-    test_an_edition_that_only_the_reserves_hold_is_not_passed_over(world, owner, reader, monkeypatch, 6)
+    world.sim.run_until(lambda: lookup.answered, 90)
+    first_answer_at = world.sim.now
+    world.sim.run_until(lambda: lookup.ending(world.sim.now), 90)
+    assert lookup.ending(world.sim.now) == "quorum" and world.sim.now < first_answer_at + QUORUM_PATIENCE_S
 
 
 LONG_OUTAGE = open_bug("publisher_signs_over_an_edition_on_one_relays_word", pytest.fail.Exception)
@@ -205,7 +208,7 @@ def test_a_popular_catalogues_newest_pointer_is_found_among_many_old_ones(
     world.sim.run(130 if waits else 10)
     lookups = [*map(look_up, () if waits else heard)]
     world.sim.run(POINTER_LOOKUP_GRACE_S + 2)
-    assert all(one.has_heard_enough(world.sim.now) for one in lookups)
+    assert all(one.ending(world.sim.now) for one in lookups)
     assert all(2 in own for own in heard)
 
 

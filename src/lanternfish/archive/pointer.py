@@ -2,7 +2,7 @@
 
 import base64
 import hashlib
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from datetime import datetime, timedelta
 
 from lanternfish.crypto import KEY_SIZE, SIGNATURE_SIZE, SigningKey, derive_key, verify_signature
@@ -102,12 +102,16 @@ class SignedEditionPointer:
     version: int
     edition: ShareUri
     _signed: bytes = field(repr=False)
+    # The version of the last edition that dropped or changed anything, which may be this one. No signature
+    # fits beside a deed, so anybody can alter it, and a node believes the latest that it has heard
+    # (`combined_with`). A false one then hides no more than silence would (journal/silence-is-no-answer.md).
+    last_change: int = field(compare=False)
 
     @classmethod
     def sign(cls, secret: bytes, version: int, edition: ShareUri) -> "SignedEditionPointer":
         body = version.to_bytes(EDITION_VERSION_BYTES) + edition.encode()
         signature = SigningKey(secret).sign(_CONTEXT + body)
-        return cls(CatalogueUri.from_secret_key(secret).key, version, edition, body + signature)
+        return cls(CatalogueUri.from_secret_key(secret).key, version, edition, body + signature, version)
 
     @classmethod
     def decode(cls, uri: CatalogueUri, record: bytes) -> "SignedEditionPointer":
@@ -125,7 +129,20 @@ class SignedEditionPointer:
             raise Malformed("a pointer is not signed by the catalogue's key")
         if version > MAX_EDITION_VERSION or not 0 < edition.manifest_size <= MAX_MANIFEST_BYTES:
             raise Malformed("a pointer is out of range")
-        return cls(uri.key, version, edition, record[: len(record) - reader.remaining])
+        signed = record[: len(record) - reader.remaining]
+        since_last_change = int.from_bytes(record[len(signed) :][:EDITION_VERSION_BYTES])
+        return cls(uri.key, version, edition, signed, max(0, version - since_last_change))
+
+    def only_adds_to(self, version: int) -> bool:
+        """Whether all that the edition of this version lists is still listed, unchanged."""
+        return self.last_change <= version
+
+    def combined_with(self, other: "SignedEditionPointer | None") -> "SignedEditionPointer":
+        """Returns the newer of two pointers, with the later of the changes that they name."""
+        if other is None:
+            return self
+        newer = other if other.version > self.version else self
+        return replace(newer, last_change=max(self.last_change, other.last_change))
 
     def with_key_certificate(self, uri: CatalogueUri, deed: bytes) -> "SignedEditionPointer":
         """Attaches the deed, which certifies the working key, to a pointer that the working key signed.
@@ -145,4 +162,5 @@ class SignedEditionPointer:
 
     def encode(self) -> bytes:
         """Encodes the pointer, padded so that ring relays cannot tell it from a seeder's descriptor."""
-        return self._signed.ljust(DESCRIPTOR_SIZE, b"\0")
+        since_last_change = (self.version - self.last_change).to_bytes(EDITION_VERSION_BYTES)
+        return (self._signed + since_last_change).ljust(DESCRIPTOR_SIZE, b"\0")

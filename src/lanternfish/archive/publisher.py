@@ -1,5 +1,7 @@
 """Signs an edition of a catalogue, and serves its one file from memory."""
 
+from dataclasses import replace
+
 from lanternfish.archive.catalogue import CATALOGUE_FILE_NAME, MAX_CATALOGUE_BYTES
 from lanternfish.archive.pointer import SignedEditionPointer, key_generation_of_version
 from lanternfish.archive.signer import CatalogueSigner
@@ -33,9 +35,18 @@ class InMemoryEditionSource:
 
 
 def sign_edition(
-    signer: CatalogueSigner, document: bytes, last: SignedEditionPointer | None, unix_time: float
+    signer: CatalogueSigner,
+    document: bytes,
+    last: SignedEditionPointer | None,
+    unix_time: float,
+    *,
+    only_adds: bool = False,
 ) -> SignedEditionPointer:
-    """Signs and returns a pointer to this edition, or returns `last` if the edition is unchanged."""
+    """Signs and returns a pointer to this edition, or returns `last` if the edition is unchanged.
+
+    `only_adds` says that it lists, unchanged, everything in the edition that `last` names. Mirrors then go
+    on serving while they fetch it.
+    """
     if len(document) > MAX_CATALOGUE_BYTES:
         raise StoreError(
             f"a catalogue may have {MAX_CATALOGUE_BYTES >> 20} MiB at most; split this one in two"
@@ -56,4 +67,8 @@ def sign_edition(
             "the signing key on this computer cannot sign a newer edition of the catalogue; replace it"
             " by running `lanternfish catalogue rekey`"
         )
-    return signer.sign_pointer(version, edition)
+    pointer = signer.sign_pointer(version, edition)
+    # Mirrors may hold a thief's edition, which a new key must take down.
+    if last and only_adds and is_same_generation:
+        return replace(pointer, last_change=last.last_change)
+    return pointer

@@ -151,7 +151,7 @@ class EditionPublished(_Event, tag="published", frozen=True):
 
 
 class OutdatedEditionOffered(_Event, tag="outdated", frozen=True):
-    """The network offered only an older edition than the known one, or a newer one could not be recorded."""
+    """Only an older edition was on offer, a newer one could not be recorded, or too few relays answered."""
 
     link: str
     message: str

@@ -39,6 +39,7 @@ SHORT_LIVED_CIRCUIT_S = 1.0
 # The number of guards whose delay queues are cached for reuse. The least recently used queue is dropped from
 # the cache, but keeps serving its existing circuits.
 MAX_DELAYED_LINKS = 6
+MAX_FIRST_LINKS = 8  # More than a user has guards on one side. Older links are forgotten.
 # A levelled circuit's round trip beyond its guard is padded to this, which is two of the longest links.
 LEVELLED_RTT_S = 0.6
 
@@ -65,6 +66,8 @@ class CircuitManager:
         self._levelling: dict[Circuit, DelayedLink] = {}  # The levelled circuits that have not opened yet.
         # By first hop, the builds that have started since a circuit last opened there, with their times.
         self._unanswered_builds: dict[bytes, dict[Circuit, float]] = {}
+        # The links on which circuits have begun lately, by first hop, with the latest last.
+        self.first_links: dict[bytes, Link] = {}
         self.links = links
         links.on_unknown_circuit = UnknownCircuitResponder(links).answer_with_destroy
 
@@ -97,6 +100,9 @@ class CircuitManager:
         with them. Once the circuit is open, its whole round trip beyond the guard is then padded.
         """
         link = self.links.connect(path[0].address, path[0].key, now)
+        self.first_links.pop(path[0].id, None)
+        self.first_links[path[0].id] = link
+        evict_oldest_entries(self.first_links, MAX_FIRST_LINKS)
         if self.links.is_user:
             link.grant.start_slowly(path[0].capacity)
         if self.paths.side is Side.DOWNLOAD:

@@ -3,14 +3,19 @@
 The catalogue's publisher and any of its mirrors may announce the pointer on the ring.
 """
 
+import math
 from collections.abc import Callable
-from typing import NamedTuple
+from functools import partial
+from typing import Literal, NamedTuple
 
 from lanternfish.archive.pointer import EDITION_VERSION_BYTES, CatalogueUri, SignedEditionPointer
+from lanternfish.client.task import close_on_exit
 from lanternfish.crypto import derive_key
 from lanternfish.directory import Side
+from lanternfish.host import ConditionVariable, TaskGroup, no_op_callback
+from lanternfish.node.line_watch import LineWatch
 from lanternfish.node.user import UserNode
-from lanternfish.rendezvous.client import DescriptorLookup
+from lanternfish.rendezvous.client import Ending, QuorumLookup
 from lanternfish.rendezvous.service import Announcer, PublishedDescriptor
 
 # The name under which the secret is stored. Existing homes depend on this exact string.
@@ -19,13 +24,19 @@ ANNOUNCER_SECRET_NAME = "herald secret"
 # After the first ring relay has answered a lookup for a pointer, the other relays are given this long to
 # answer too, because the first may be out of date or dishonest.
 POINTER_LOOKUP_GRACE_S = 4.0
+ANSWER_POLL_INTERVAL_S = 0.25
+# Of the pointers on the ring, only this many of the newest are kept to fall back on.
+MAX_POINTERS_HEARD = 8
+EXPLAIN_SILENT_RING_AFTER_S, EXPLAIN_UNANNOUNCED_EDITION_AFTER_S = 6.0, 15.0
+SILENT_RING_CAUSE = "too few relays have said whether the catalogue has a newer edition"
+UNANNOUNCED_EDITION_CAUSE = "too few relays have stored the edition's announcement, so readers could miss it"
 
 
 class _FoundPointer(NamedTuple):
-    """A lookup reports only the latest version under each key, so every pointer is given a key of its own."""
+    """A lookup reports only the latest version under each key, so every edition is given a key of its own."""
 
     key: bytes
-    version: int
+    version: int  # The pointer's last change, so that one which names an earlier change cannot hide it.
     pointer: SignedEditionPointer
 
     def encode(self) -> bytes:
@@ -34,14 +45,14 @@ class _FoundPointer(NamedTuple):
 
 def look_up_catalogue_pointer(
     user: UserNode, uri: CatalogueUri, side: Side, on_pointer: Callable[[SignedEditionPointer, float], None]
-) -> DescriptorLookup[_FoundPointer]:
+) -> QuorumLookup[_FoundPointer]:
     """Reports each of a catalogue's pointers that is on the ring, in no particular order."""
 
     def decode(record: bytes) -> _FoundPointer:
         pointer = SignedEditionPointer.decode(uri, record)
-        return _FoundPointer(pointer.version.to_bytes(EDITION_VERSION_BYTES), pointer.version, pointer)
+        return _FoundPointer(pointer.version.to_bytes(EDITION_VERSION_BYTES), pointer.last_change, pointer)
 
-    lookup = DescriptorLookup(
+    return QuorumLookup(
         user.host,
         user.circuit_manager(side),
         user.directory_client,
@@ -50,15 +61,119 @@ def look_up_catalogue_pointer(
         decode,
         lambda found, now: on_pointer(found.pointer, now),
     )
-    lookup.require_whole_answer(user.host.now)
-    return lookup
+
+
+class RingAnswer(NamedTuple):
+    """What the ring has said about a catalogue's editions, who said it, and why nobody else is awaited."""
+
+    pointers: tuple[SignedEditionPointer, ...]  # The newest first.
+    answerers: frozenset[bytes]  # The ids of the ring relays that have given all that they have.
+    ending: Ending
+
+    @property
+    def newest(self) -> SignedEditionPointer | None:
+        return next(iter(self.pointers), None)
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether it cannot have missed an edition that is published, and still announced."""
+        return self.ending == "quorum"
+
+
+class PointerWatch:
+    """Asks the ring for a catalogue's newest edition, and then listens for later ones while `run` runs.
+
+    An answer lapses when the node wakes or regains its line, and the ring is then asked afresh.
+    """
+
+    def __init__(
+        self,
+        user: UserNode,
+        uri: CatalogueUri,
+        side: Side,
+        on_news: Callable[[], object],
+        line: LineWatch | None = None,
+    ) -> None:
+        """`on_news` is called when a pointer has been heard, and when the answer has come or lapsed."""
+        self.pointers: tuple[SignedEditionPointer, ...] = ()  # The newest that were heard, the newest first.
+        self.first_pointer_at = math.inf
+        self.line = line or LineWatch(user.host, user.circuit_manager(side))
+        self.lookup: QuorumLookup[_FoundPointer] | None = None
+        self._look_up = partial(look_up_catalogue_pointer, user, uri, side, self._on_pointer)
+        self._host = user.host
+        self._on_news = on_news
+        self._ending: tuple[frozenset[bytes], Ending] | None = None
+        self._breaks = 0  # The count of the line's breaks when the present lookup began.
+
+    @property
+    def newest(self) -> SignedEditionPointer | None:
+        return next(iter(self.pointers), None)
+
+    @property
+    def answer(self) -> RingAnswer | None:
+        """The ring's answer, unless it is still awaited or has lapsed."""
+        if self._ending and self.line.count_breaks() == self._breaks:
+            return RingAnswer(self.pointers, *self._ending)
+        return None
+
+    @property
+    def wait_reason(self) -> str:
+        return (self.lookup and self.lookup.network_wait_reason) or SILENT_RING_CAUSE
+
+    async def run(self, *, is_in_a_hurry: bool = False, counts_as_download: bool = True) -> None:
+        """Unless `is_in_a_hurry`, it polls less often once it has an answer that names an edition."""
+        while True:
+            self._breaks, self._ending = self.line.count_breaks(), None
+            self.lookup = lookup = self._look_up()
+            lookup.counts_as_download = counts_as_download
+            with close_on_exit(self._host, lookup), TaskGroup(self._host) as group:
+                group.spawn("answer", self._await_answer(lookup, is_in_a_hurry))
+                await self.line.wait_for_end_of_break(self._breaks)
+            self._on_news()
+
+    async def _await_answer(self, lookup: QuorumLookup[_FoundPointer], is_in_a_hurry: bool) -> None:
+        host, grace_ends_at = self._host, math.inf
+        while not (
+            (ending := lookup.ending(host.now)) and (host.now >= grace_ends_at or lookup.has_read_everything)
+        ):
+            if lookup.answered:
+                grace_ends_at = min(grace_ends_at, host.now + POINTER_LOOKUP_GRACE_S)
+            await host.sleep(ANSWER_POLL_INTERVAL_S)
+        self._ending = lookup.answerers(host.now), ending
+        self._on_news()
+        while not self.pointers:
+            await host.sleep(POINTER_LOOKUP_GRACE_S)
+        lookup.wants_more_seeders = is_in_a_hurry
+
+    def _on_pointer(self, pointer: SignedEditionPointer, now: float) -> None:
+        heard = {one.version: one for one in self.pointers}
+        heard[pointer.version] = pointer.combined_with(heard.get(pointer.version))
+        _, *older = (heard[version] for version in sorted(heard, reverse=True)[:MAX_POINTERS_HEARD])
+        self.pointers = pointer.combined_with(self.newest), *older
+        self.first_pointer_at = min(self.first_pointer_at, now)
+        self._on_news()
+
+
+async def ask_ring(
+    user: UserNode, uri: CatalogueUri, side: Side, on_wait: Callable[[str], object] = no_op_callback
+) -> RingAnswer:
+    """Waits for the ring's answer, however long that takes. `on_wait` is told why, if it takes long."""
+    host, news = user.host, ConditionVariable(user.host)
+    watch, patience = PointerWatch(user, uri, side, news.notify), EXPLAIN_SILENT_RING_AFTER_S
+    with TaskGroup(host) as group:
+        group.spawn(watch, watch.run())
+        while not (answer := await news.wait_until(lambda: watch.answer, patience)):
+            on_wait(watch.wait_reason)
+            patience = ANSWER_POLL_INTERVAL_S
+    return answer
 
 
 class CataloguePointerAnnouncer:
     """Keeps a catalogue's pointer announced on the ring, bidding with proofs of work if slots are scarce.
 
     The announcements go through guards on the seeding side. A node has two slots for each catalogue: one for
-    the edition that it serves, and one for a newer edition that it has only heard of (`is_hearsay`).
+    the edition that it serves, and one for a newer edition that it has only heard of ("hearsay"). A
+    publisher's pointer is `findable` only once so many relays hold it that no quorum can miss it.
     """
 
     def __init__(
@@ -68,20 +183,27 @@ class CataloguePointerAnnouncer:
         now: float,
         on_findable: Callable[[float], object],
         *,
-        is_hearsay: bool = False,
+        role: Literal["publisher", "mirror", "hearsay"] = "publisher",
     ) -> None:
         self.findable = False
+        self._host, self._began_at = user.host, now
         self._directory_client = user.directory_client
         self._on_findable = on_findable
         announcer = Announcer(user.host, user.circuit_manager(Side.SEED), user.directory_client, public=False)
-        slot = pointer.key + b"hearsay" * is_hearsay
+        slot = pointer.key + b"hearsay" * (role == "hearsay")
         secret = derive_key(user.host.persistent_secret(ANNOUNCER_SECRET_NAME), slot)
         topic = CatalogueUri(pointer.key).announcement_uri
         self._published = PublishedDescriptor(
             announcer, topic, secret, True, self._on_stored, bids_without_alarm=True
         )
+        self._published.needs_every_replica = role == "publisher"
         self._published.publish(pointer, now)
         self._directory_client.listeners.append(self._published.reassign_ring_relays)
+
+    @property
+    def wait_reason(self) -> str | None:
+        is_late = not self.findable and self._host.now > self._began_at + EXPLAIN_UNANNOUNCED_EDITION_AFTER_S
+        return UNANNOUNCED_EDITION_CAUSE if is_late else None
 
     def close(self, now: float) -> None:
         self._directory_client.listeners.remove(self._published.reassign_ring_relays)

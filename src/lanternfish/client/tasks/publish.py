@@ -1,7 +1,6 @@
 """Signs a new edition of the user's catalogue on request, and announces the most recently signed edition."""
 
 import contextlib
-import math
 from functools import partial
 from typing import Any
 
@@ -12,8 +11,8 @@ from lanternfish.client.events import EditionPublished, Event, WaitingEvent
 from lanternfish.client.seeds import SeedingContext
 from lanternfish.client.task import close_on_exit
 from lanternfish.client.tasks.announcing import (
-    POINTER_LOOKUP_GRACE_S,
     CataloguePointerAnnouncer,
+    ask_ring,
     look_up_catalogue_pointer,
 )
 from lanternfish.client.tasks.share import SeedingTask
@@ -40,8 +39,6 @@ USAGE_COUNT_INTERVAL_S = 60
 SILENT_RING_PATIENCE_S = 40
 # The pause between lookups of a newer edition doubles from the first of these to the second.
 FIRST_LOOKUP_INTERVAL_S, MAX_LOOKUP_INTERVAL_S = 60, 600
-EXPLAIN_SILENT_RING_AFTER_S = 6
-SILENT_RING_CAUSE = "too few relays have said whether the catalogue has a newer edition"
 
 
 class PublishTask(SeedingTask):
@@ -112,28 +109,16 @@ class PublishTask(SeedingTask):
             credited = {seeding: key for seeding, key in credited.items() if not seeding.closed}
 
     async def _look_up_newest_pointer(self, uri: CatalogueUri) -> SignedEditionPointer | None:
-        host, heard = self.host, list[SignedEditionPointer]()
-        lookup = look_up_catalogue_pointer(
-            self.client.user_node, uri, Side.SEED, lambda pointer, _: heard.append(pointer)
-        )
-        with close_on_exit(host, lookup):
-            explain_at, grace_ends_at = host.now + EXPLAIN_SILENT_RING_AFTER_S, math.inf
-            while not (lookup.answered and lookup.has_heard_enough(host.now)):
-                if lookup.answered:
-                    grace_ends_at = min(grace_ends_at, host.now + POINTER_LOOKUP_GRACE_S)
-                if host.now >= explain_at:
-                    wait = WaitingEvent("announcing", lookup.network_wait_reason or SILENT_RING_CAUSE, None)
-                    if wait != self._latest.get(WaitingEvent):
-                        self.emit_event(wait)
-                    self._ring_wait = wait
-                await host.sleep(PUBLISH_POLL_INTERVAL_S)
-            if self._ring_wait:
-                self._ring_wait = None
-                self._latest.pop(WaitingEvent, None)
-            grace_ends_at = min(grace_ends_at, host.now + POINTER_LOOKUP_GRACE_S)
-            while host.now < grace_ends_at and not lookup.has_read_everything:
-                await host.sleep(PUBLISH_POLL_INTERVAL_S)
-        return max(heard, key=lambda pointer: pointer.version, default=None)
+        def explain(cause: str) -> None:
+            self._ring_wait = WaitingEvent("announcing", cause, None)
+            if self._ring_wait != self._latest.get(WaitingEvent):
+                self.emit_event(self._ring_wait)
+
+        answer = await ask_ring(self.client.user_node, uri, Side.SEED, explain)
+        if self._ring_wait:
+            self._ring_wait = None
+            self._latest.pop(WaitingEvent, None)
+        return answer.newest
 
     async def _look_for_newer_edition(self, uri: CatalogueUri) -> None:
         newest, edition = await self._look_up_newest_pointer(uri), self.client.choices.published_edition
@@ -361,5 +346,7 @@ class PublishTask(SeedingTask):
         sent = sum(one.status(now)["sent_bytes"] for one in seedings)
         # Whatever keeps the edition itself from being announced holds up the collections too.
         waiting = self._announced[2].status(now)["waiting"] if self._announced else None
+        if self._announced and not waiting and (cause := self._announced[1].wait_reason):
+            waiting = WaitingEvent("announcing", cause, None).summary_fields()
         waiting = self._ring_wait.summary_fields() if self._ring_wait else waiting
         return {"waiting": waiting, **self._activity(), "sent_bytes": sent}

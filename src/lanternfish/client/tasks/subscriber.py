@@ -6,7 +6,6 @@ outdated.
 """
 
 import contextlib
-import heapq
 import math
 import shutil
 from collections.abc import Callable, Sequence
@@ -35,7 +34,7 @@ from lanternfish.client.task import OneShotTask, close_on_exit, user_message_for
 from lanternfish.client.tasks.announcing import (
     POINTER_LOOKUP_GRACE_S,
     CataloguePointerAnnouncer,
-    look_up_catalogue_pointer,
+    PointerWatch,
 )
 from lanternfish.client.tasks.fetching import AwaitableDownload, event_for_disk_error
 from lanternfish.directory import Side
@@ -58,14 +57,13 @@ CATALOGUE_JOB_QUEUE = "catalogues"
 EDITION_RETRY_S = 10.0
 # An edition counts as unobtainable while nothing of it has arrived for this long.
 EDITION_PATIENCE_S = 30.0
-# Of the pointers on the ring, only this many of the newest are kept to fall back on.
-MAX_POINTERS_HEARD = 8
 # A lasting link waits this much longer if a mirror offers a later edition than the held one.
 FALLBACK_GRACE_S = 2 * EDITION_PATIENCE_S
 FALLBACK_POLL_INTERVAL_S = 1
 PRUNE_INTERVAL_S = 5
 UPDATE_POLL_INTERVAL_S = 0.25
 WAIT_REPORT_INTERVAL_S = 6
+INCOMPLETE_ANSWER_MESSAGE = "Too few relays have answered, so there may be a newer edition. Try again later."
 OWN_CATALOGUE_NOTICE = (
     "This home's own catalogue is not looked up. If another computer publishes it now, give its link to"
     " `lanternfish catalogue subscribe`."
@@ -97,11 +95,11 @@ class CatalogueSubscriber:
         self.uri = uri
         # Its catalogue is cut down to what a mirror needs, since a whole one can take 100 MB.
         self.subscription: Subscription | None = None
-        self._heard: list[SignedEditionPointer] = []  # The pointers found on the ring, the newest first.
         self.refusal: str | None = None  # The reason that the newest edition cannot be used, if there is one.
         # The size of the latest edition that was fetched. Decoding may cut a catalogue to far less than this.
         self.edition_bytes = 0
         self.news = ConditionVariable(user.host)
+        self.ring = PointerWatch(user, uri, Side.DOWNLOAD, self.news.notify)
         self._user = user
         self._host = user.host
         self._subscriptions = subscriptions
@@ -112,8 +110,6 @@ class CatalogueSubscriber:
         self._seed = seed
         self._purpose = purpose
         self._public = public
-        self._first_pointer_at = self._whole_answer_at = math.inf
-        self.has_asked_ring = False
         # An update must not bring back a catalogue from which the user has unsubscribed since it began.
         self._was_followed, self.is_unsubscribed = purpose == "update", False
         self._has_stopped = False  # Nor must a job that outlives `run`, for instance on a hung disk.
@@ -131,7 +127,21 @@ class CatalogueSubscriber:
     @property
     def newest_on_ring(self) -> SignedEditionPointer | None:
         """The newest pointer found on the ring, which may be older than the stored one."""
-        return next(iter(self._heard), None)
+        return self.ring.newest
+
+    @property
+    def newest(self) -> SignedEditionPointer | None:
+        """The newest pointer that has been heard of, whether or not the home has been able to store it."""
+        known = self.subscription
+        return known.newest.combined_with(self.ring.newest) if known else self.ring.newest
+
+    @property
+    def has_asked_ring(self) -> bool:
+        return self.ring.answer is not None
+
+    @property
+    def _has_first_answer(self) -> bool:
+        return bool(self.ring.lookup and self.ring.lookup.answered)
 
     @property
     def why_unfindable(self) -> str | None:
@@ -143,7 +153,7 @@ class CatalogueSubscriber:
     def is_behind(self) -> bool:
         """Whether the stored edition is not known to be the newest."""
         known, heard = self.subscription, self.newest_on_ring
-        if not (known and heard) or self._whole_answer_at == math.inf:
+        if not (known and heard and self._has_first_answer):
             return True
         return not known.has_newest_edition or heard.version > known.newest.version
 
@@ -166,7 +176,7 @@ class CatalogueSubscriber:
             not self.newest_on_ring
             or not self.subscription
             or not self.has_asked_ring
-            or now < self._first_pointer_at + POINTER_LOOKUP_GRACE_S
+            or now < self.ring.first_pointer_at + POINTER_LOOKUP_GRACE_S
         ):
             return False
         if self.refusal:
@@ -194,9 +204,7 @@ class CatalogueSubscriber:
     @property
     def held_up_by_disk(self) -> SignedEditionPointer | None:
         """The newest pointer, if its edition is lacking, and its download cannot begin or cannot store it."""
-        known = self.subscription
-        pointers = filter(None, [self.newest_on_ring, known.newest if known else None])
-        newest = max(pointers, key=lambda one: one.version, default=None)
+        known, newest = self.subscription, self.newest
         if not newest or self.refusal or (known and (known.version or 0) >= newest.version):
             return None
         if self._storing and not self._storage_error:  # Storing a very large edition takes many seconds.
@@ -214,7 +222,7 @@ class CatalogueSubscriber:
             return "you have unsubscribed from it meanwhile"
         if self._storage_error:
             return self._storage_error
-        if self.newest_on_ring and self._whole_answer_at == math.inf:
+        if self.newest_on_ring and not self._has_first_answer:
             return "the relays that list it have just restarted, and may not know its newest edition yet"
         if not (self.is_behind or self.has_asked_ring):
             return "some of the relays that list it have not answered, and may know of a newer edition"
@@ -240,36 +248,13 @@ class CatalogueSubscriber:
             self._has_stopped = True
 
     async def _run(self) -> None:
-        def on_pointer(pointer: SignedEditionPointer, now: float) -> None:
-            self._heard = heapq.nlargest(MAX_POINTERS_HEARD, [*self._heard, pointer], lambda one: one.version)
-            unsaved_pointers.append(pointer)
-            self._first_pointer_at = min(self._first_pointer_at, now)
-            lookup.wants_more_seeders = not self._seed
-            self.news.notify()
-
-        async def note_answer() -> None:
-            while not lookup.answered:
-                await self._host.sleep(UPDATE_POLL_INTERVAL_S)
-            self._whole_answer_at = self._host.now
-            await self._host.sleep(POINTER_LOOKUP_GRACE_S)
-            while not lookup.has_heard_enough(self._host.now):
-                await self._host.sleep(UPDATE_POLL_INTERVAL_S)
-            self.has_asked_ring = True
-            self.news.notify()
-
-        unsaved_pointers: list[SignedEditionPointer] = []
-        lookup = look_up_catalogue_pointer(self._user, self.uri, Side.DOWNLOAD, on_pointer)
-        with (
-            close_on_exit(self._host, lookup),
-            TaskGroup(self._host) as editions,
-            TaskGroup(self._host) as rest,
-        ):
-            rest.spawn("asking", note_answer())
+        with TaskGroup(self._host) as editions, TaskGroup(self._host) as rest:
+            rest.spawn("asking", self.ring.run(is_in_a_hurry=not self._seed))
             if self._seed:
                 rest.spawn("passing on", self._announce_unserved_edition())
                 await self._resume_stored_edition(editions)
             while True:
-                unsaved_pointers.clear()
+                heard = self.ring.pointers
                 known = await self._remember(self.newest_on_ring)
                 if known and known.newest != self._requested and (self._seed or not known.has_newest_edition):
                     self._requested, self.refusal = known.newest, None
@@ -281,7 +266,7 @@ class CatalogueSubscriber:
                     self._fallback, self._fell_back_at = None, math.inf
                     self._tried.clear()
                     rest.spawn("falling back", self._fall_back(editions))
-                await self.news.wait_until(lambda: unsaved_pointers)
+                await self.news.wait_until(partial(lambda heard: self.ring.pointers is not heard, heard))
 
     async def _fall_back(self, editions: TaskGroup) -> None:
         """Tries the older editions on the ring in turn, for as long as the newest is unobtainable."""
@@ -309,7 +294,7 @@ class CatalogueSubscriber:
             return []
         return [
             one
-            for one in self._heard
+            for one in self.ring.pointers
             if (known.version or 0) <= one.version < known.newest.version
             and key_generation_of_version(one.version) == key_generation_of_version(known.newest.version)
             and not (self._has_edition(one) or one.version in self._tried)
@@ -325,16 +310,18 @@ class CatalogueSubscriber:
         """Tells readers of the newest edition while a mirror serves an older one, which they would trust."""
 
         def unserved() -> SignedEditionPointer | None:
-            newest = self.subscription and self.subscription.newest
+            newest = self.newest
             return newest if newest and self._seeded and not self._has_edition(newest) else None
 
         host = self._host
         while pointer := await self.news.wait_until(unserved):
             announcer = CataloguePointerAnnouncer(
-                self._user, pointer, host.now, no_op_callback, is_hearsay=True
+                self._user, pointer, host.now, no_op_callback, role="hearsay"
             )
             with close_on_exit(host, announcer):
-                await self.news.wait_until(lambda: unserved() != pointer)
+                await self.news.wait_until(
+                    lambda: not (now := unserved()) or now.encode() != pointer.encode()
+                )
 
     async def _resume_stored_edition(self, editions: TaskGroup) -> None:
         """Seeds the newest edition in the folder, even if the home knows only of an older or a newer one."""
@@ -405,9 +392,15 @@ class CatalogueSubscriber:
                         self._seeded_download = fetching.download
                         self.news.notify()
                         editions.cancel_all_except([pointer, self._requested])
-                        with close_on_exit(
-                            host, CataloguePointerAnnouncer(self._user, pointer, host.now, self._on_announced)
-                        ):
+                        heard = next((one for one in self.ring.pointers if one == pointer), None)
+                        announcer = CataloguePointerAnnouncer(
+                            self._user,
+                            pointer.combined_with(heard),
+                            host.now,
+                            self._on_announced,
+                            role="mirror",
+                        )
+                        with close_on_exit(host, announcer):
                             await fetching.news.wait_until(lambda: fetching.download.closed)
             except Malformed:
                 if pointer == self._fallback:
@@ -537,6 +530,7 @@ async def update_catalogues(
                     explain_at += WAIT_REPORT_INTERVAL_S
                     for subscriber in (one for one in subscribers if one.is_behind or not one.has_asked_ring):
                         one_shot.emit_event(subscriber.make_waiting_event(WAIT_REPORT_INTERVAL_S))
+            answers = {one: one.ring.answer for one in subscribers}
     finally:
         host.run(
             CATALOGUE_JOB_QUEUE,
@@ -568,5 +562,7 @@ async def update_catalogues(
                 continue
             message = f"Only an older edition, of {date}, was on offer. It was ignored."
             one_shot.emit_event(OutdatedEditionOffered(str(known.uri), message))
+        elif (answer := answers[subscriber]) and not answer.is_complete:
+            one_shot.emit_event(OutdatedEditionOffered(str(subscriber.uri), INCOMPLETE_ANSWER_MESSAGE))
     if failures:
         raise Refused(f"Not brought up to date. {'; '.join(failures)}. Try again later.")

@@ -1,6 +1,5 @@
 """A downloader's search for seeders, which reads descriptors from three ring relays in parallel."""
 
-import math
 from collections.abc import Callable
 from typing import Any, Generic
 
@@ -28,10 +27,6 @@ from lanternfish.rendezvous.topic import (
 from lanternfish.wire import Malformed, Reader
 
 PARALLEL_RING_READERS = 3
-# An owner that concludes something from what is missing waits this long for that many replicas to answer.
-QUORUM_PATIENCE_S = 25.0
-# Such an owner also reads this many reserves once, since they stand in for replicas that are cut off.
-RESERVES_VISITED = 2
 # The intervals between polls of a ring relay, when more seeders are wanted and when they are not. Relays push
 # changes without being asked, so polls serve to recover lost pages and to check that the circuit is alive.
 FAST_POLL_INTERVAL_S = 4.0
@@ -73,6 +68,7 @@ class DescriptorLookup(Generic[DescriptorT]):
 
     # A lasting set of middles would let a ring relay follow somebody who watches a catalogue for days.
     limits_middles = False
+    needs_whole_answer = False  # Whether even a hot topic's relays are read to their end.
 
     def __init__(
         self,
@@ -85,7 +81,6 @@ class DescriptorLookup(Generic[DescriptorT]):
         on_descriptor: Callable[[DescriptorT, float], object],
     ) -> None:
         self.answered = False  # Whether any ring relay has answered yet.
-        self.needs_whole_answer = False  # See `require_whole_answer`.
         # Set by the owner when its connections are so slow that polling would be a large part of its traffic.
         self.congested = False
         # Cleared by an owner that only counts seeders, so that mirrors do not take its lookup for demand.
@@ -98,10 +93,6 @@ class DescriptorLookup(Generic[DescriptorT]):
         self._on_descriptor = on_descriptor
         self._wants_more_seeders = True
         self._closed = False
-        self._first_answer_at = math.inf
-        self._answerers: set[bytes] = set()  # The replicas that have given a whole answer.
-        self._reserve_answerers: set[bytes] = set()
-        self._visits: list[_ReserveVisit] = []
         self._avoided_until: dict[bytes, float] = {}
         self._said_hot_until: dict[bytes, float] = {}  # The last few relays that called the topic hot.
         self._full_read_due_at = now + HOT_TOPIC_FULL_READ_INTERVAL_S
@@ -109,14 +100,6 @@ class DescriptorLookup(Generic[DescriptorT]):
             _RingReader(self, now, rotates=number == 0) for number in range(PARALLEL_RING_READERS)
         ]
         directory_client.listeners.append(self._list_changed)
-
-    def require_whole_answer(self, now: float) -> None:
-        """Prepares the lookup for an owner that concludes something from what is missing.
-
-        An answer from a relay that has just restarted then does not count for `answered`.
-        """
-        self.needs_whole_answer = True
-        self._visits = [_ReserveVisit(self, now, rotates=False) for _ in range(RESERVES_VISITED)]
 
     @property
     def wants_more_seeders(self) -> bool:
@@ -146,45 +129,8 @@ class DescriptorLookup(Generic[DescriptorT]):
                 reader.poll_now()
         self._seen.is_alarmed = alarmed
 
-    @property
-    def has_read_everything(self) -> bool:
-        """Whether each reader has read a different relay's descriptors to their end."""
-        return not self._visits and all(reader.is_up_to_date for reader in self._readers)
-
-    def has_heard_enough(self, now: float) -> bool:
-        """Whether the answers cover every stored descriptor, or the other replicas have had their time.
-
-        A replica that was cut off has missed what was announced meanwhile, and does not know it.
-        """
-        if now >= self._first_answer_at + QUORUM_PATIENCE_S:
-            return True
-        topic = self._topic(now)
-        replicas, reserves = self._ring(topic, DESCRIPTOR_REPLICAS), self._reserves(topic)
-        # Two replicas have every descriptor, so one may be left out. If fewer could be reached, then three
-        # reserves have it, or all that a small network has, so two of those may be left out.
-        return self.answered and all(
-            len(answerers) >= needed or self._has_all_in_reach(answerers, relays, now)
-            for answerers, relays, needed in (
-                (self._answerers, replicas, min(PARALLEL_RING_READERS, len(replicas) - 1)),
-                (self._reserve_answerers, reserves, min(RESERVES_VISITED, len(reserves) - 2)),
-            )
-        )
-
-    def _has_all_in_reach(self, answerers: set[bytes], relays: list[Relay], now: float) -> bool:
-        """Whether the others are the guard or middle of each of a seeder's lanes, and so cannot be asked."""
-        paths = self._circuits.paths
-        guards = [guard for guard, _ in paths.lanes_in_use(now)]
-        unheard = [relay for relay in relays if relay.id not in answerers]
-        return bool(guards) and not any(
-            paths.path_from_guard(guard, now, last=relay) for guard in guards for relay in unheard
-        )
-
-    def _note_last_page(self, relay_id: bytes, topic: Topic) -> None:
-        if self.needs_whole_answer:
-            is_replica = any(relay.id == relay_id for relay in self._ring(topic, DESCRIPTOR_REPLICAS))
-            answerers = self._answerers if is_replica else self._reserve_answerers
-            if len(answerers) < DESCRIPTOR_REPLICAS:
-                answerers.add(relay_id)
+    def _note_page(self, reader: "_RingReader", page: DescriptorPage, is_last: bool, now: float) -> None:
+        """Lets a subclass see each page. `is_last` says that the relay has no further descriptors."""
 
     @property
     def poll_interval_s(self) -> float:
@@ -228,11 +174,11 @@ class DescriptorLookup(Generic[DescriptorT]):
         if not self._closed:
             self._closed = True
             self._directory_client.listeners.remove(self._list_changed)
-            for reader in (*self._readers, *self._visits):
+            for reader in self._readers:
                 reader.close(now)
 
     def _list_changed(self, now: float) -> None:
-        for reader in (*self._readers, *self._visits):
+        for reader in self._readers:
             reader.on_relay_list_changed(now)
 
     def _should_save_traffic(self, now: float) -> bool:
@@ -270,11 +216,6 @@ class DescriptorLookup(Generic[DescriptorT]):
         further = topic.unrelated_replica(relays, self._circuits.paths.is_related)
         return ring + [relay for relay in further if relay not in ring]
 
-    def _reserves(self, topic: Topic) -> list[Relay]:
-        replicas = self._ring(topic, DESCRIPTOR_REPLICAS)
-        ring = self._ring(topic, DESCRIPTOR_REPLICAS + RESERVE_DESCRIPTOR_REPLICAS)
-        return [relay for relay in ring if relay not in replicas]
-
     def _candidates(self, topic: Topic, hot: bool, now: float) -> list[Relay]:
         """Returns the ring relays to try, in order: replicas, reserves, and relays that recently failed."""
         ring = self._ring(
@@ -287,15 +228,13 @@ class DescriptorLookup(Generic[DescriptorT]):
         )
         self._host.random.shuffle(first)
         self._avoided_until = {id: until for id, until in self._avoided_until.items() if until > now}
-        taken = [reader.relay_id for reader in self._readers]
+        taken = [reader.relay_id for reader in self._readers[:PARALLEL_RING_READERS]]
         free = [relay for relay in first + rest if relay.id not in taken]
         return sorted(free, key=lambda relay: self._avoided_until.get(relay.id, 0))
 
 
 class _RingReader:
     """Reads a topic's descriptors over one circuit, from one ring relay at a time."""
-
-    _can_answer = True  # Whether its pages count for the lookup's `answered`.
 
     def __init__(self, lookup: DescriptorLookup[Any], now: float, rotates: bool) -> None:
         self.relay_id = b""
@@ -309,7 +248,7 @@ class _RingReader:
         self._unanswered = 0
         # Marks requests as the download's first until a relay answers, so that ring relays count each
         # download only once.
-        self._first = self._can_answer
+        self._first = True
         self._signers: set[bytes] = set()  # The first few seeders that the current relay has listed.
         # The last page was cut short by our rate limit on this relay's descriptors.
         self._rate_limited = False
@@ -459,8 +398,7 @@ class _RingReader:
             self._leave(LOOKUP_RETRY_PAUSE_S, now)
             return
         self._first = False
-        if self._can_answer and not (page.refilling and lookup.needs_whole_answer):
-            lookup.answered, lookup._first_answer_at = True, min(lookup._first_answer_at, now)
+        lookup.answered |= not lookup.needs_whole_answer
         self._unanswered, self._polled_at = 0, now
         # While the relay is rate-limited, pages are accepted only in order. Otherwise a stream of new
         # descriptors could use up the limit, and the older ones would never be read.
@@ -472,8 +410,7 @@ class _RingReader:
             self._cursor = max(self._cursor, page.through)
         self._rate_limited = not accepted_all
         behind = accepted_all and self._cursor < page.latest
-        if accepted_all and not (behind or page.refilling):
-            lookup._note_last_page(self.relay_id, self._topic)
+        lookup._note_page(self, page, accepted_all and not behind, now)
         self.is_up_to_date = self._found and accepted_all and not (behind or page.hot or page.refilling)
         jitter = lookup._host.random.uniform(0.5, 1.5)
         if self._is_full_read or len(self._signers) >= SEEDERS_IN_A_CROWD:
@@ -543,40 +480,3 @@ class _RingReader:
         self.close(now)
         self._paused_until = now + pause
         self._timer.set(self._paused_until)
-
-
-class _ReserveVisit(_RingReader):
-    """Reads one reserve to its end, and moves on from any that is silent or refilling."""
-
-    _can_answer = False  # A reserve usually has nothing, and so says nothing about the replicas.
-
-    def _unread_reserves(self) -> list[Relay]:
-        lookup = self._lookup
-        passed = {*lookup._reserve_answerers, *(visit.relay_id for visit in lookup._visits)}
-        return [relay for relay in lookup._reserves(self._topic) if relay.id not in passed]
-
-    def _candidates(self, now: float) -> list[Relay]:
-        avoided_until = self._lookup._avoided_until
-        return sorted(self._unread_reserves(), key=lambda relay: max(now, avoided_until.get(relay.id, now)))
-
-    def _should_move(self, now: float) -> bool:
-        is_idle = not self._found and now > self._built_at + EMPTY_RING_RELAY_ROTATION_INTERVAL_S
-        return is_idle or super()._should_move(now)
-
-    def _build(self, now: float) -> None:
-        lookup = self._lookup
-        has_list = lookup._directory_client.current is not None
-        if now >= lookup._first_answer_at + QUORUM_PATIENCE_S or (has_list and not self._unread_reserves()):
-            self._end(now)
-        else:
-            super()._build(now)
-
-    def _read(self, encoded: bytes, now: float) -> None:
-        relay_id = self.relay_id
-        super()._read(encoded, now)
-        if relay_id in self._lookup._reserve_answerers:
-            self._end(now)
-
-    def _end(self, now: float) -> None:
-        self.close(now)
-        self._lookup._visits.remove(self)

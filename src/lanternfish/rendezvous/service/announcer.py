@@ -194,6 +194,9 @@ class PublishedDescriptor:
         self.origin = origin
         self.turns: CopyTurns | None = None  # Set by the owner of a whole copy that is not an origin.
         self.is_awaited = False  # Set by the owner if a downloader is known to be waiting for the descriptor.
+        # Set by the owner if readers conclude something from the descriptor's absence. It then counts as
+        # stored only at as many relays as there are replicas, and reserves stand in for those that refuse it.
+        self.needs_every_replica = False
         self._on_stored = on_stored
         self._uri = uri
         self._bids_without_alarm = bids_without_alarm
@@ -216,7 +219,22 @@ class PublishedDescriptor:
             stored = sum(each.is_held for each in placements)
             if stored < 2 and not (stored and all(each.is_held or each.failing for each in placements)):
                 return False
+            if self.needs_every_replica and not self._is_at_every_replica(topic, placements):
+                return False
         return bool(self._topics)
+
+    def _is_at_every_replica(self, topic: Topic, placements: list[Placement]) -> bool:
+        """Reserves may stand in. A ring that is too small to have them all needs only those in reach."""
+        relays, size = (
+            self.announcer.directory_client.current,
+            DESCRIPTOR_REPLICAS + RESERVE_DESCRIPTOR_REPLICAS,
+        )
+        if relays is None:
+            return False
+        ring = relays.ring_successors(topic.day, topic.position, size)
+        if sum(each.is_held and each.relay in ring for each in placements) >= DESCRIPTOR_REPLICAS:
+            return True
+        return len(ring) < size and all(each.is_held or each.failing or each.refused for each in placements)
 
     @property
     def holders(self) -> list[tuple[Topic, bytes]]:
@@ -342,7 +360,9 @@ class PublishedDescriptor:
             if working < DESCRIPTOR_REPLICAS:
                 placement = self._placements.get((topic, relay.id))
                 chosen.append(relay)
-                working += placement is None or not placement.failing
+                working += placement is None or not (
+                    placement.failing or (self.needs_every_replica and placement.refused)
+                )
                 hot |= placement is not None and placement.hot
                 with_room += placement is not None and placement.stored and not placement.contested
         chosen += topic.unrelated_replica(relays, self.announcer.circuits.paths.is_related)
