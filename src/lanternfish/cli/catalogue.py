@@ -159,6 +159,27 @@ def unsubscribe(common: CommonOptions, which: str) -> None:
 
 
 @catalogue.command()
+@click.argument("which")
+@click.argument("edition", type=click.IntRange(0, 2**40))
+@common
+def serve(common: CommonOptions, which: str, edition: int) -> None:
+    """Let your mirror or gateway serve EDITION, although a newer one may have withdrawn something.
+
+    Use this only if the publisher has gone for good. `lanternfish catalogue list` gives the number.
+    """
+    from lanternfish.library.requests import ServeHeldEdition
+
+    if len(chosen := _chosen(common, which)) > 1:
+        raise Refused(f"{len(chosen)} catalogues match {which!r}. Name one by its fingerprint or its link.")
+    if daemon := connect_to_running_daemon(common):
+        daemon.send_request(ServeHeldEdition(str(chosen[0].uri), edition))
+    else:
+        _subscriptions(common).serve_held_edition(chosen[0].uri, edition)
+    if not common.json:
+        print_notice("That edition may be served, until a further one may have withdrawn something.")
+
+
+@catalogue.command()
 @click.argument("link", type=CATALOGUE_LINK_PARAM_TYPE)
 @click.option(
     "--to",
@@ -263,6 +284,8 @@ def _chosen(common: CommonOptions, which: str | None) -> list["Subscription"]:
 
 def _show_heading(common: CommonOptions, subscription: "Subscription", unrecorded: int | None = None) -> None:
     """`unrecorded` is the date of a newer edition than the home has been able to record."""
+    from lanternfish.library.subscriptions import why_edition_may_not_be_served
+
     link, document = subscription.uri, subscription.catalogue
     if common.json:
         print_json(
@@ -276,6 +299,7 @@ def _show_heading(common: CommonOptions, subscription: "Subscription", unrecorde
                 "edition": subscription.version and _time(subscription.version),
                 "newest_edition": unrecorded or _time(subscription.newest.version),
                 "news": subscription.news and subscription.news.counts_by_kind(),
+                "withdrawn": subscription.withdrawn_names,
             }
         )
         return
@@ -293,9 +317,14 @@ def _show_heading(common: CommonOptions, subscription: "Subscription", unrecorde
         news := [f"{n:,} {what}" for what, n in subscription.news.counts_by_kind().items() if n]
     ):
         print_result(f"  Since the edition that you had before: {', '.join(news)}")
+    if subscription.withdrawn_names:
+        print_result(f"  Withdrawn or replaced: {', '.join(subscription.withdrawn_names)}")
     if unrecorded or not subscription.has_newest_edition:
         newest = describe_time(unrecorded or _time(subscription.newest.version))
         print_result(f"  There is a newer edition, of {newest}, that has not arrived")
+    held, waived = subscription.version, subscription.waived_version
+    if held and (cause := why_edition_may_not_be_served(subscription.newest, held, waived)):
+        print_result(f"  For mirrors and gateways, {cause}")
     print_result(f"  {link}")
 
 

@@ -2,7 +2,7 @@
 
 import contextlib
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from typing import Any
 from weakref import WeakValueDictionary
@@ -39,10 +39,18 @@ class AnthologySeeder:
     """Serves each small collection for exactly as long as the seeding that was added for it stays open."""
 
     def __init__(
-        self, user: UserNode, anthology: Anthology, members: Iterable[Seeding], *, public: bool
+        self,
+        user: UserNode,
+        anthology: Anthology,
+        members: Iterable[Seeding],
+        *,
+        public: bool,
+        may_serve: Callable[[], bool] = lambda: True,
     ) -> None:
         self.manifest = anthology
-        self._start = partial(user.start_seeding, self, public=public, listing=Listing(is_edition=True))
+        self._start = partial(
+            user.start_seeding, self, public=public, listing=Listing(is_edition=True, may_serve=may_serve)
+        )
         self._members: dict[int, Seeding] = {}
         self._seeding: Seeding | None = None
         for member in members:
@@ -159,11 +167,14 @@ class AnthologyFetcher:
 class MirrorAnthology:
     """Fetches and serves the anthology of whichever edition a mirror follows, if that is a large one."""
 
-    def __init__(self, user: UserNode, uri: CatalogueUri, public: bool) -> None:
+    def __init__(
+        self, user: UserNode, uri: CatalogueUri, public: bool, may_serve: Callable[[], bool]
+    ) -> None:
         self.saving_slots = Semaphore(user.host, MAX_CONCURRENT_SAVES)
         self._user = user
         self._uri = uri
         self._public = public
+        self._may_serve = may_serve
         self._room = Semaphore(user.host, MAX_PREFETCHED_COLLECTIONS)
         self._topic: ShareUri | None = None
         self._fetcher: AnthologyFetcher | None = None
@@ -179,7 +190,9 @@ class MirrorAnthology:
         if self._topic:
             anthology = Anthology(self._topic, ((uri, item.bytes) for uri, item in items.items()))
             self._fetcher = AnthologyFetcher(self._user, anthology)
-            self._seeder = AnthologySeeder(self._user, anthology, seedings, public=self._public)
+            self._seeder = AnthologySeeder(
+                self._user, anthology, seedings, public=self._public, may_serve=self._may_serve
+            )
 
     async def prefetch(self, uri: ShareUri | None) -> tuple[WholeCollection | None, contextlib.ExitStack]:
         """Tries to fetch a collection. Also returns its place in memory, to be released once it is saved."""
@@ -195,7 +208,7 @@ class MirrorAnthology:
     def download_options(self, whole: WholeCollection | None) -> dict[str, Any]:
         """Returns the options for `UserNode.start_download`, for a collection that the edition lists."""
         delay_s = self._user.host.random.uniform(0, PREFETCHED_ANNOUNCEMENT_SPREAD_S) if whole else 0
-        return {"listing": Listing(self._topic, delay_s), "in_memory": whole}
+        return {"listing": Listing(self._topic, delay_s, may_serve=self._may_serve), "in_memory": whole}
 
     def serve(self, seeding: Seeding | None, now: float) -> None:
         if seeding:

@@ -260,6 +260,7 @@ class Api:
         self.register_handler(lambda query: self._checks.stop_repairs(self._find(query.id)), StopRepairs)
         self.register_handler(catalogues.subscribe, requests.SubscribeToCatalogue)
         self.register_handler(catalogues.unsubscribe, requests.UnsubscribeFromCatalogue)
+        self.register_handler(catalogues.serve_held_edition, requests.ServeHeldEdition)
         self.register_handler(setup.join_by_invitation, requests.JoinByInvitation)
         self.register_handler(setup.change_settings, requests.ChangeSettings)
         self.register_handler(lambda query: setup.describe_invitation(query.text), ReadInvitation)

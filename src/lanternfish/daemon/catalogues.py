@@ -36,6 +36,7 @@ from lanternfish.library.requests import (
     NonNegativeCount,
     PublishCatalogueRequest,
     Request,
+    ServeHeldEdition,
     SubscribeToCatalogue,
     UnsubscribeFromCatalogue,
 )
@@ -219,6 +220,11 @@ class CatalogueService:
             if was_updating:
                 self._begin_update(link)
             raise
+
+    async def serve_held_edition(self, request: ServeHeldEdition) -> None:
+        uri = CatalogueUri.parse(normalise_catalogue_link(request.link))
+        table = SubscriptionTable(self._client.library.database)
+        await self._client.run_library_transaction(partial(table.serve_held_edition, uri, request.edition))
 
     async def search(self, asked: SearchCatalogues, shelves: Shelves | None = None) -> dict[str, Any]:
         """Searches every catalogue, or only the given shelves."""
@@ -506,4 +512,5 @@ def _heading(
         "edition": held and record and record.version and unix_time_of_version(record.version),
         "newest_edition": newest and unix_time_of_version(newest.version),
         "news": held and record and record.news and record.news.counts_by_kind(),
+        "withdrawn": [*record.withdrawn_names] if record else [],
     }

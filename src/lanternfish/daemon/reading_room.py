@@ -27,11 +27,12 @@ from lanternfish.daemon.api import (
     decode_request,
 )
 from lanternfish.daemon.catalogues import SearchCatalogues, Shelves
-from lanternfish.daemon.edition_watch import EditionWatch
+from lanternfish.daemon.edition_watch import CATCHING_UP_S, EditionWatch
 from lanternfish.daemon.views import TransferSnapshot, list_files
 from lanternfish.host import TaskGroup
 from lanternfish.host.bounds import evict_oldest_entries
 from lanternfish.library.gate import CopiedCollection, Edition
+from lanternfish.library.records import SubscriptionRecord
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.library.validation import parse_citation
 from lanternfish.manifest import Manifest, ShareUri
@@ -41,6 +42,7 @@ from lanternfish.runtime.errors import Refused
 # The catalogues are looked up afresh this often, in case the relays that are being watched withhold news.
 UPDATE_INTERVAL_S = 3600
 WAIT_REVIEW_INTERVAL_S, DOUBT_REVIEW_INTERVAL_S = 1, 5
+CATCHING_UP_POLL_INTERVAL_S = 0.1
 MAX_REMEMBERED_LINKS = 1000  # An older link is looked up in the catalogues again.
 _CATALOGUE_FIELDS = "link", "signer", "title", "publisher", "edition", "newest_edition", "news", "updating"
 _COLLECTION_FIELDS = "link", "name", "file_count", "total_bytes"
@@ -49,8 +51,18 @@ _COLLECTION_FIELDS = "link", "name", "file_count", "total_bytes"
 class NotOffered(Refused):
     """A refusal that a visitor may read. Any other may name the operator's files or settings."""
 
+    def __init__(self, message: str = "This reading room does not offer that.") -> None:
+        super().__init__(message)
+
+
+class CatalogueIsDark(NotOffered):
+    """A refusal that lasts only until the gateway has caught up with the catalogue."""
+
     def __init__(self) -> None:
-        super().__init__("This reading room does not offer that.")
+        super().__init__(
+            "This reading room is waiting for the catalogue's newest edition, which may have withdrawn that."
+            " Try again later."
+        )
 
 
 class ReadingRoom:
@@ -61,14 +73,16 @@ class ReadingRoom:
         self._catalogues = api.catalogues
         self._client = client
         self._host = client.host
-        # The links that have been found in the catalogues, for as long as those stay as they were.
-        self._listed: dict[str, None] = {}
+        # The catalogues in which links have been found, for as long as those stay as they were.
+        self._listed: dict[str, list[str]] = {}
         self._shelves: object = None
         client.has_visitors = True
         client.library.database.guard.note_visitors()
         self._host.spawn(self._keep_up_to_date())
-        watch = EditionWatch(client, api.catalogues, lambda: self._without_own(self._open_to_visitors()))
-        self._host.spawn(watch.run())
+        self._watch = EditionWatch(
+            client, api.catalogues, lambda: self._without_own(self._open_to_visitors())
+        )
+        self._host.spawn(self._watch.run())
         self._host.spawn(self._settle_doubts())
 
     async def answer(self, method: str, params: Any) -> Any:
@@ -76,10 +90,16 @@ class ReadingRoom:
             case "catalogues":
                 followed = await self._catalogues.describe_subscriptions()
                 offered = self.offered_catalogues()
-                return [_only(_CATALOGUE_FIELDS, one) for one in followed if one["link"] in offered]
+                dark = offered - self._not_dark(offered)
+                return [
+                    _only(_CATALOGUE_FIELDS, one) | {"dark": one["link"] in dark}
+                    for one in followed
+                    if one["link"] in offered
+                ]
             case "search":
                 asked = replace(_decode(SearchCatalogues, params), scarce_first=False)
-                found = await self._search(asked, self._links_in_doubt)
+                await self._wait_while_catching_up(self.offered_catalogues())
+                found = await self._search(asked, self._links_in_doubt, self._not_dark)
                 for one in found["collections"]:
                     if one["cover"] and not self._may_quote(one["link"]):
                         one["cover"] = None
@@ -113,14 +133,15 @@ class ReadingRoom:
         if isinstance(cited.collection, ListedCollection):
             if str(uri := CatalogueUri(cited.collection.catalogue_key)) not in self.offered_catalogues():
                 raise NotOffered
-            held = self._client.choices.catalogues[str(uri)]
+            await self._require_current([str(uri)])
+            held = self._client.choices.catalogues.get(str(uri), SubscriptionRecord())
             newest = SignedEditionPointer.decode(uri, held.newest).version if held.newest else 0
             if held.version and held.version < newest:
                 notice = f"The catalogue could not be brought up to date, so {describe_held(held.version)}"
             table = SubscriptionTable(self._client.library.database)
             find = partial(find_listed, table, uri, cited.readings(), None)
             cited, link = await self._host.await_blocking_job("visitors' citations", find)
-            if str(uri) not in self.offered_catalogues():
+            if str(uri) not in self._not_dark(self.offered_catalogues()):
                 raise NotOffered
         await self.require_offered(link, self.player.manifest_if_known(link))
         return {"link": link, "path": cited.path, "start": cited.start, "notice": notice}
@@ -160,10 +181,15 @@ class ReadingRoom:
         return frozenset(one.link for one in editions if not self._client.gate.why_withheld(one, "visitors"))
 
     async def _search(
-        self, asked: SearchCatalogues, hidden: Callable[[], list[str]] = list
+        self,
+        asked: SearchCatalogues,
+        hidden: Callable[[], list[str]] = list,
+        narrow: Callable[[frozenset[str]], frozenset[str]] = frozenset,
     ) -> dict[str, Any]:
         def offered() -> Shelves:
-            return Shelves(self.offered_catalogues(), self._client.gate.withheld_links.union(hidden()))
+            return Shelves(
+                narrow(self.offered_catalogues()), self._client.gate.withheld_links.union(hidden())
+            )
 
         while True:
             found = await self._catalogues.search(asked, shelves := offered())
@@ -171,18 +197,42 @@ class ReadingRoom:
                 return found
 
     async def require_offered(self, link: str, manifest: Manifest | None = None) -> None:
-        while link not in (listed := self._listed_links()):
+        """Waits a little if every catalogue that lists the link is dark."""
+        while not self._not_dark(catalogues := (listed := self._listed_links()).get(link, [])):
+            if catalogues:
+                self._require_not_withheld(link, manifest)
+                await self._require_current(catalogues)
+                continue
             try:
-                asked = SearchCatalogues(link=str(ShareUri.parse(link)), limit=1)
+                asked = SearchCatalogues(link=str(ShareUri.parse(link)))
             except ValueError:
                 raise NotOffered from None
             if asked.link != link or not (found := (await self._search(asked))["collections"]):
                 raise NotOffered
             note_origin(self._client.library.database, found[0]["catalogue_link"], link)
-            listed[link] = None
+            listed[link] = [one["catalogue_link"] for one in found]
             evict_oldest_entries(listed, MAX_REMEMBERED_LINKS)
+        self._require_not_withheld(link, manifest)
+
+    def _require_not_withheld(self, link: str, manifest: Manifest | None) -> None:
         if self._client.gate.why_withheld(self._as_copy(link, manifest), "visitors"):
             raise NotOffered
+
+    def _not_dark(self, catalogues: Iterable[str]) -> frozenset[str]:
+        """Leaves out those that may have withdrawn something. A publication watches the home's own."""
+        return frozenset(catalogues) - {one for one in self._without_own(catalogues) if self._watch.why_dark(one)}
+
+    async def _wait_while_catching_up(self, catalogues: Iterable[str]) -> None:
+        deadline = self._host.now + CATCHING_UP_S
+        while self._host.now < deadline and any(
+            map(self._watch.is_catching_up, self._without_own(catalogues))
+        ):
+            await self._host.sleep(CATCHING_UP_POLL_INTERVAL_S)
+
+    async def _require_current(self, catalogues: list[str]) -> None:
+        await self._wait_while_catching_up(catalogues)
+        if not self._not_dark(catalogues):
+            raise CatalogueIsDark
 
     def _as_copy(self, link: str, manifest: Manifest | None) -> CopiedCollection:
         tasks = self._client.transfers.values()
@@ -211,7 +261,7 @@ class ReadingRoom:
                 with contextlib.suppress(Refused, OSError):
                     await self.player.describe_link(link, DOUBT_REVIEW_INTERVAL_S)
 
-    def _listed_links(self) -> dict[str, None]:
+    def _listed_links(self) -> dict[str, list[str]]:
         if (shelves := (self.offered_catalogues(), self._client.choices.catalogues)) != self._shelves:
             self._shelves, self._listed = shelves, {}
         return self._listed
@@ -230,6 +280,8 @@ async def _unless_refused(answer: Awaitable[Any]) -> Any:
     """A collection that is withheld must look like one that was never listed."""
     try:
         return await answer
+    except CatalogueIsDark:
+        raise
     except Refused:
         raise NotOffered from None
 

@@ -354,6 +354,11 @@ class SubscriptionRecord(StoredRecord, frozen=True):
     is_only_cited: bool = False  # Whether it is followed only because a lasting link was opened.
     # The differences between the downloaded edition and the one downloaded before it.
     news: EditionChanges | None = None
+    withdrawn_names: tuple[
+        str, ...
+    ] = ()  # The first few collections of that one which may not be served now.
+    # The version up to which the operator has chosen to do without editions that cannot be had.
+    waived_version: int = 0
     # The links that earlier editions listed and this one does not, oldest first. Each maps to the link that
     # its entry has now, or to None if the entry has gone.
     former_links: dict[str, str | None] = {}

@@ -310,6 +310,13 @@ class UnsubscribeFromCatalogue(Request, tag="unsubscribe", frozen=True):
     link: str
 
 
+class ServeHeldEdition(Request, tag="serve_edition", frozen=True):
+    """Lets mirrors and gateways serve the home's edition of a catalogue, although a newer one is lacking."""
+
+    link: str
+    edition: int  # Its date, as `catalogues` gives it.
+
+
 class JoinByInvitation(Request, tag="join", frozen=True):
     """Accepts the invitation whose link is in `text`: joins its network, and follows its catalogues."""
 

@@ -20,12 +20,18 @@ from msgspec.structs import replace
 
 from lanternfish import system
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry, EditionChanges, lists_link
-from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
+from lanternfish.archive.pointer import (
+    CatalogueUri,
+    SignedEditionPointer,
+    format_version_date,
+    unix_time_of_version,
+)
 from lanternfish.host import evict_oldest_entries
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
 from lanternfish.library.records import SubscriptionRecord
 from lanternfish.manifest.names import composed
+from lanternfish.runtime.errors import Refused
 from lanternfish.wire import Malformed
 
 # The catalogues that are in use, by their documents' digests. One can take 100 MB, so its users share it.
@@ -33,6 +39,7 @@ _DECODED: WeakValueDictionary[str, Catalogue] = WeakValueDictionary()
 _WHOLE_EDITIONS_LOCK = threading.Lock()
 # Beyond this many links that one catalogue has stopped listing, the oldest are forgotten.
 MAX_FORMER_LINKS = 5000
+MAX_WITHDRAWN_NAMES = 20  # Further collections that an edition withdraws are not named.
 
 # Why a catalogue is fetched: to subscribe to it, to open a lasting link, or only if it is followed already.
 FetchPurpose = Literal["subscribe", "cite", "update"]
@@ -63,6 +70,8 @@ class Subscription:
     version: int | None
     catalogue: Catalogue | None
     news: EditionChanges | None = None
+    withdrawn_names: tuple[str, ...] = ()
+    waived_version: int = 0
 
     @property
     def has_newest_edition(self) -> bool:
@@ -99,7 +108,15 @@ class SubscriptionTable:
         newest = SignedEditionPointer.decode(uri, followed.newest)
         same = earlier.catalogue if earlier and earlier.version == followed.version else None
         if catalogue := same or self.load_edition(followed.document):
-            return Subscription(uri, newest, followed.version, catalogue, followed.news)
+            return Subscription(
+                uri,
+                newest,
+                followed.version,
+                catalogue,
+                followed.news,
+                followed.withdrawn_names,
+                followed.waived_version,
+            )
         return Subscription(uri, newest, None, None)
 
     def store_if_newer(
@@ -126,6 +143,27 @@ class SubscriptionTable:
     def is_followed(self, uri: CatalogueUri) -> bool:
         return str(uri) in self._database.read_snapshot().catalogues
 
+    def waived_version(self, uri: CatalogueUri) -> int:
+        followed = self._database.read_snapshot().catalogues.get(str(uri))
+        return followed.waived_version if followed else 0
+
+    def serve_held_edition(self, uri: CatalogueUri, edition: int) -> None:
+        """Lets mirrors and gateways serve the edition of this date, despite those that are known to be newer.
+
+        A later edition that may have withdrawn something stops them again.
+        """
+        with self._database.transaction() as draft:
+            followed = draft.catalogues.get(str(uri))
+            if not (followed and followed.newest and followed.version):
+                raise Refused("This home has no edition of that catalogue.")
+            if edition != (held := unix_time_of_version(followed.version)):
+                raise Refused(
+                    f"This home can serve only the edition that it has, which is {held},"
+                    f" of {format_version_date(followed.version)}."
+                )
+            newest = SignedEditionPointer.decode(uri, followed.newest)
+            draft.catalogues[str(uri)] = replace(followed, waived_version=newest.version)
+
     def store_if_newer_in_transaction(
         self,
         draft: LibrarySnapshot,
@@ -148,6 +186,7 @@ class SubscriptionTable:
                 followed = replace(
                     _with_former_links(followed, held or catalogue, catalogue),
                     news=catalogue.changes_since(held) if held else None,
+                    withdrawn_names=_withdrawn_names(held or catalogue, catalogue),
                 )
             followed = replace(followed, version=pointer.version, document=document, awaited=False)
         draft.catalogues[str(uri)] = followed
@@ -192,6 +231,25 @@ class SubscriptionTable:
             with contextlib.suppress(Malformed):
                 return _DECODED.get(digest) or _DECODED.setdefault(digest, Catalogue.decode(document))
         return None
+
+
+def why_edition_may_not_be_served(newest: SignedEditionPointer, held: int, waived: int) -> str | None:
+    """Says why a mirror or gateway that has the edition of version `held` must serve none of it, if so."""
+    if newest.only_adds_to(max(held, waived)):
+        return None
+    return (
+        f"the edition of {format_version_date(newest.version)} may have withdrawn something, and has not"
+        " arrived, so no collection is served. If its publisher has gone for good, run `lanternfish catalogue"
+        f" serve {CatalogueUri(newest.key).fingerprint} {unix_time_of_version(held)}`"
+    )
+
+
+def _withdrawn_names(held: Catalogue, new: Catalogue) -> tuple[str, ...]:
+    allowed = {item.link for item in (*new.collections, *new.allowed_editions())}
+    served = *held.collections, *held.allowed_editions()
+    return tuple(dict.fromkeys(item.name for item in served if item.link not in allowed))[
+        :MAX_WITHDRAWN_NAMES
+    ]
 
 
 def describe_replacement(newer_link: str) -> str:

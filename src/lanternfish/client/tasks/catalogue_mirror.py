@@ -2,7 +2,7 @@
 
 A mirror without a disk limit downloads every collection and deletes nothing. With a limit, the `curator`
 module chooses the collections. In both cases, a collection that is removed from the catalogue is no longer
-seeded.
+seeded. While it may have missed such a removal, the mirror is dark: it serves no collection at all.
 """
 
 import contextlib
@@ -16,7 +16,7 @@ from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.copies import MirrorFolder
 from lanternfish.archive.editions import MirrorEditionDeduplicator
 from lanternfish.archive.mirror_policy import DownloadTimeSlice
-from lanternfish.archive.pointer import CatalogueUri, unix_time_of_version
+from lanternfish.archive.pointer import CatalogueUri, format_version_date, unix_time_of_version
 from lanternfish.client.anthologies import MirrorAnthology
 from lanternfish.client.events import (
     Event,
@@ -27,13 +27,15 @@ from lanternfish.client.events import (
 from lanternfish.client.task import close_on_exit
 from lanternfish.client.tasks.curator import MirrorCurator, SharedCopyFinder
 from lanternfish.client.tasks.fetching import AwaitableDownload, event_for_disk_error
+from lanternfish.client.tasks.mirror_permit import MirrorPermit
 from lanternfish.client.tasks.saved_copy import find_gone_and_resized
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, CatalogueSubscriber
 from lanternfish.client.tasks.unstored_edition import UnstoredEditionReader
 from lanternfish.crypto import derive_key
 from lanternfish.host import PathQueue, Semaphore, TaskGroup, no_op_callback
 from lanternfish.library.subscriptions import SubscriptionTable
-from lanternfish.manifest import Manifest, ShareUri
+from lanternfish.library.wording import MAX_NAMES_SHOWN
+from lanternfish.manifest import Manifest, ShareUri, shown
 from lanternfish.node.user import SAVED_SEEDER_SECRET_KEY, UserNode
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import (
@@ -46,6 +48,8 @@ from lanternfish.store import (
     staging_folder_name,
 )
 from lanternfish.store.saved import LocalCollection
+from lanternfish.store.selection import join_truncated
+from lanternfish.swarm.download import Download
 
 MAX_CONCURRENT_MIRROR_DOWNLOADS = 3
 # The most tasks that wait for their first slot. Further collections wait without a task, since one takes
@@ -54,9 +58,8 @@ MAX_QUEUED_MIRROR_DOWNLOADS = 2000
 # A download that receives nothing for this long yields its slot to a waiting download.
 MIRROR_STALL_TIMEOUT_S = 60.0
 MIRROR_REVIEW_INTERVAL_S = 5.0
-# A starting mirror may have missed a withdrawal, so it first looks for a newer edition, for up to this long.
-# The time begins anew after an outage, in which it could neither look nor serve.
-CATCHING_UP_PATIENCE_S = 60.0
+# A mirror that may not serve stays announced for this long, since announcing a large one again takes hours.
+ANNOUNCED_WHILE_DARK_S = 60.0
 COPY_PRESENCE_CHECK_INTERVAL_S = 30.0  # The interval between checks that each saved copy is still on disk.
 MAX_FILES_PER_PRESENCE_CHECK = 15_000  # Among all copies. With more, each file is looked for in its turn.
 # A mirrored catalogue's title is truncated to this length, because its publisher is not trusted.
@@ -124,6 +127,9 @@ class CatalogueMirror:
         self._report = report
         # The collections' sizes according to their manifests, because a catalogue may state false sizes.
         self._sizes: dict[ShareUri, int] = {}
+        self._stored_bytes: dict[
+            ShareUri, int
+        ] = {}  # Of the unfinished copies that have yielded their slots.
         # The saved copies that have yet to be checked again, or cannot be read. They count as saved.
         self._unchecked: set[ShareUri] = set()
         self._items: dict[ShareUri, CatalogueEntry] = {}
@@ -161,16 +167,32 @@ class CatalogueMirror:
         self._slots = Semaphore(user.host, MAX_CONCURRENT_MIRROR_DOWNLOADS)
         # Saved copies are opened apart, or they would wait for every collection that has no seeder.
         self._opening_slots = Semaphore(user.host, MAX_CONCURRENT_MIRROR_DOWNLOADS)
-        self._anthology = MirrorAnthology(user, uri, public)
+        self._permit = MirrorPermit(user.host, self._subscriber, lambda: (self._edition() or (0,))[0])
+        self._anthology = MirrorAnthology(user, uri, public, self._permit.may_serve)
+        self._is_closed = False  # Whether it has been dark for so long that its collections have no tasks.
+        self.withdrawal_notice: str | None = None  # Names what the last edition has made it stop serving.
+        self.arriving: dict[
+            ShareUri, Download
+        ] = {}  # The downloads that have a slot, and have not been saved.
 
     @property
     def saved_and_wanted_bytes(self) -> tuple[int, int]:
-        """The total bytes of the complete collections, and of all the collections that are wanted."""
+        """The bytes that are stored of the collections that are wanted, and their total size."""
         sizes = {
             uri: self._sizes.get(uri, self._items[uri].bytes) for uri in self._wanted if uri in self._items
         }
         whole = self._unchecked.union(self.saved)
-        return sum(size for uri, size in sizes.items() if uri in whole), sum(sizes.values())
+        parts = self._stored_bytes | {
+            uri: one.verified_bytes for uri, one in self.arriving.items() if one.store
+        }
+        saved = (size if uri in whole else min(size, parts.get(uri, 0)) for uri, size in sizes.items())
+        return sum(saved), sum(sizes.values())
+
+    @property
+    def is_complete(self) -> bool:
+        if not self._wanted and self._curator and self._curator.is_empty_handed:
+            return False
+        return len(self.saved) == len(self._wanted) and self.knows_what_it_wants
 
     @property
     def knows_what_it_wants(self) -> bool:
@@ -178,7 +200,7 @@ class CatalogueMirror:
 
     @property
     def is_current(self) -> bool:
-        return self._subscriber.is_current and not self.awaits_room_for_edition
+        return self._subscriber.is_current and not (self.awaits_room_for_edition or self.darkness)
 
     @property
     def awaits_room_for_edition(self) -> bool:
@@ -197,6 +219,8 @@ class CatalogueMirror:
             parts.spawn(self._unstored, self._unstored.run())
             if self._curator:
                 parts.spawn("pruning", subscriber.prune_editions())
+            parts.spawn(self._permit, self._permit.run(self._subscriptions, self._report))
+            parts.spawn("closing", self._stop_announcing_while_dark())
             await self._catch_up()
             self._make_room(len(self._listed()))
             with contextlib.suppress(OSError):  # Each download reports what is wrong with the disk.
@@ -207,19 +231,32 @@ class CatalogueMirror:
                 await self._follow(*edition)
             raise StoreError("the home's record of this catalogue has gone")
 
+    @property
+    def darkness(self) -> WaitingEvent | None:
+        return self._permit.darkness
+
+    async def _stop_announcing_while_dark(self) -> None:
+        """Readers would wait for a mirror that stayed announced, and other holders would count its copies."""
+
+        def has_caught_up() -> bool:
+            return not self._permit.lacked_change
+
+        while True:
+            await self._news.wait_until(lambda: self._permit.served_version and not has_caught_up())
+            if not await self._news.wait_until(has_caught_up, ANNOUNCED_WHILE_DARK_S):
+                whole, self._is_closed = self._unchecked.union(self.saved), True
+                self._keepers.cancel_all_except(())
+                self._unchecked, self._before_first_turn = whole, {}
+                await self._news.wait_until(has_caught_up)
+                self._is_closed = False
+                self.set_wanted_collections([*self._wanted])
+
     async def _catch_up(self) -> None:
-        host, directory_client, online_since = self._host, self._user.directory_client, self._host.now
-
-        def may_begin() -> bool:
-            nonlocal online_since
-            if directory_client.current is None or directory_client.is_offline:
-                online_since = host.now
-            is_newest = self._subscriber.is_current or self.awaits_room_for_edition
-            has_waited = host.now >= online_since + CATCHING_UP_PATIENCE_S
-            return self._edition() is not None and (is_newest or has_waited)
-
-        while not await self._news.wait_until(may_begin, MIRROR_REVIEW_INTERVAL_S):
-            self._report(self._subscriber.make_waiting_event(MIRROR_REVIEW_INTERVAL_S, self._link))
+        while not await self._news.wait_until(
+            lambda: self._edition() and not self.darkness, MIRROR_REVIEW_INTERVAL_S
+        ):
+            if not self._edition():
+                self._report(self._subscriber.make_waiting_event(MIRROR_REVIEW_INTERVAL_S, self._link))
 
     def _listed(self) -> tuple[CatalogueEntry, ...]:
         return edition[1].collections if (edition := self._edition()) else ()
@@ -233,6 +270,7 @@ class CatalogueMirror:
         self._wanted = dict.fromkeys(uris)
         self._keepers.cancel_all_except(self._wanted)
         self._sizes = {uri: size for uri, size in self._sizes.items() if uri in self._wanted}
+        self._stored_bytes = {uri: size for uri, size in self._stored_bytes.items() if uri in self._wanted}
         self.places = {uri: path for uri, path in self.places.items() if uri in self._wanted}
         self._before_first_turn = {uri: None for uri in self._before_first_turn if uri in self._wanted}
         self._without_keeper = deque(uri for uri in self._wanted if uri not in self._keepers)
@@ -244,15 +282,13 @@ class CatalogueMirror:
         return known is not None and known.newest.vouches_for_seeder(uri, key, voucher)
 
     def _start_keepers(self) -> None:
-        while self._without_keeper and len(self._before_first_turn) < MAX_QUEUED_MIRROR_DOWNLOADS:
+        room = 0 if self._is_closed else MAX_QUEUED_MIRROR_DOWNLOADS
+        while self._without_keeper and len(self._before_first_turn) < room:
             self._before_first_turn[uri := self._without_keeper.popleft()] = None
             self._keepers.spawn(uri, self._keep_copy(uri))
 
     def _edition(self) -> tuple[int, Catalogue] | None:
-        """Returns the version and contents of the latest edition that has been downloaded, or None.
-
-        This edition is mirrored even if a newer one is known, because the newer one may have no seeders.
-        """
+        """Returns the version and contents of the latest edition that has been downloaded, or None."""
         if self.awaits_room_for_edition:
             return self._unstored.edition
         known = self._subscriber.subscription
@@ -268,22 +304,17 @@ class CatalogueMirror:
         def is_replaced() -> bool:
             return (self._edition() or [None])[0] != version
 
-        def is_complete() -> bool:
-            if not self._wanted and self._curator and self._curator.is_empty_handed:
-                return False
-            return len(self.saved) == len(self._wanted) and self.knows_what_it_wants
-
         def stands_in() -> bool:
             has_udp = self._user.tcp_fallback.transport != "tcp"
             is_findable = has_udp and self._subscriber.is_announced and not self._subscriber.why_unfindable
-            return is_complete() and self.is_current and is_findable
+            return self.is_complete and self.is_current and is_findable
 
         def may_report() -> bool:
             return is_replaced() or stands_in()
 
         self._make_room(sum(1 + len(item.earlier or ()) for item in catalogue.collections))
         self._earlier = await self._earlier_editions_held(catalogue)
-        self.title = catalogue.title[:MAX_TITLE_CHARS]
+        self.title, served = catalogue.title[:MAX_TITLE_CHARS], self._names_of_served_copies(version)
         self._items = {ShareUri.parse(item.link): item for item in catalogue.collections}
         self._anthology.follow(catalogue, self._items, self._host.now)
         self._items |= {uri: item for uri, item in self._earlier.items() if uri not in self._items}
@@ -294,21 +325,40 @@ class CatalogueMirror:
             self._curator.set_candidate_collections(self._items, reserved=self._subscriber.edition_bytes)
         else:
             self.set_wanted_collections(sorted(self._items, key=lambda uri: uri not in self._unchecked))
+        self._permit.served_version = version
+        self._news.notify()
         message = f"Following {self.title}, which lists {len(catalogue.collections)} in all."
+        if stopped := [shown(name) for name, link in served if link not in self.links]:
+            self.withdrawal_notice = (
+                f"No longer served, since the edition of {format_version_date(version)} has withdrawn or"
+                f" replaced them: {join_truncated(stopped, MAX_NAMES_SHOWN)}."
+            )
+            message += f" {self.withdrawal_notice}"
         self._report(MirrorFollowsNewEdition(self._link, unix_time_of_version(version), message))
-        await self._news.wait_until(lambda: is_replaced() or is_complete())
-        # A mirror that was away serves its edition at once, but must not pass it off as the newest.
+        await self._news.wait_until(lambda: is_replaced() or self.is_complete)
         while not is_replaced():
             if stands_in():
                 self._report_up_to_date(version)
                 await self._news.wait_until(lambda: is_replaced() or not self.is_current)
             elif await self._news.wait_until(may_report, MIRROR_REVIEW_INTERVAL_S):
                 continue
+            elif self.darkness:
+                continue  # That is reported apart, whether or not the mirror is complete.
             elif not self.is_current:
                 self._report(self._subscriber.make_waiting_event(MIRROR_REVIEW_INTERVAL_S, self._link))
-            elif is_complete():
+            elif self.is_complete:
                 cause = self._subscriber.why_unfindable or UNANNOUNCED_CAUSE
                 self._report(WaitingEvent("announcing", cause, None, self._link))
+
+    def _names_of_served_copies(self, version: int) -> list[tuple[str, str | None]]:
+        """Returns the name and link of each collection that was served before the edition of this version.
+
+        After a start, the home knows only the names of those that the edition has withdrawn.
+        """
+        if self._permit.served_version:
+            return [(self._items[uri].name, str(uri)) for uri in self._wanted if uri in self._items]
+        known, resumed = self._subscriber.subscription, self._subscriber.resumed_version
+        return [(name, None) for name in known.withdrawn_names] if known and 0 < resumed < version else []
 
     async def _earlier_editions_held(self, catalogue: Catalogue) -> dict[ShareUri, CatalogueEntry]:
         """Returns the earlier editions that the catalogue allows, and of which this mirror has a copy."""
@@ -416,9 +466,16 @@ class CatalogueMirror:
                 if held:
                     self.places[uri] = held[0]
                 turn = DownloadTimeSlice(uri.manifest_size, host.now)
-                path = await fetching.wait_until_saved(
-                    must_yield_slot, MIRROR_REVIEW_INTERVAL_S, largest, self._has_private_file
-                )
+                self.arriving[uri] = fetching.download
+                try:
+                    path = await fetching.wait_until_saved(
+                        must_yield_slot, MIRROR_REVIEW_INTERVAL_S, largest, self._has_private_file
+                    )
+                finally:
+                    del self.arriving[uri]
+                self._stored_bytes.pop(uri, None)
+                if not path:
+                    self._stored_bytes[uri] = fetching.download.verified_bytes
             download = fetching.download
             # If seeding finds damaged pieces, the download fetches them again and the loop repeats.
             while path and not download.closed:

@@ -232,16 +232,18 @@ class MirrorTask(TransferTask):
             return
         self._places = dict(mirror.places)
         names = [shown(path.name) for uri, path in mirror.places.items() if uri not in mirror.saved]
+        names = [] if mirror.darkness else names
         repair_notice = f"Being checked, or in need of repair: {join_truncated(names, 3)}." if names else None
         known = self.resume_data.verified_bytes, self.resume_data.total_bytes
         verified, total = mirror.saved_and_wanted_bytes if mirror.knows_what_it_wants else known
         skipped = join_truncated([*map(shown, mirror.skipped.values())], 3)
         skipped_notice = skipped and f"Not mirrored, since it has a file that you excluded: {skipped}."
+        notices = repair_notice, skipped_notice, mirror.withdrawal_notice, self._holdings
         self.update_resume_data(
             name=shown(mirror.title)[:MAX_TITLE_CHARS] or None,
             verified_bytes=verified,
             total_bytes=total,
-            notice=" ".join(filter(None, [repair_notice, skipped_notice, self._holdings])) or None,
+            notice=" ".join(filter(None, notices)) or None,
         )
 
     def latest_events(self) -> list[Event]:
@@ -342,17 +344,27 @@ class MirrorTask(TransferTask):
         return self.is_running and self.may_write_to_collection(link)
 
     def activity_status(self, now: float) -> dict[str, Any]:
-        following = self._mirror and self._mirror.title is not None
-        wait = self._latest.get(WaitingEvent)
-        if self._mirror and self._mirror.awaits_room_for_edition:
+        mirror, wait = self._mirror, self._latest.get(WaitingEvent)
+        following, darkness = mirror and mirror.title is not None, mirror and mirror.darkness
+        arriving = [one.status(now) for one in mirror.arriving.values()] if mirror else []
+        if mirror and mirror.awaits_room_for_edition:
             cause = "the newest edition cannot be stored. Check that the disks are there, and have room"
             wait = WaitingEvent("disk", cause, None)
+        # Once there is an edition, a wait of one collection is shown only while all the others wait too.
+        is_general = isinstance(wait, WaitingEvent) and wait.stage in ("blocked", "disk", "announcing")
+        waiting: dict[str, Any] | None
+        if darkness and not (mirror and mirror.awaits_room_for_edition):
+            waiting = darkness.summary_fields()
+        elif isinstance(wait, WaitingEvent) and (is_general or not following):
+            waiting = wait.summary_fields()
+        else:
+            waiting = arriving[0]["waiting"] if arriving and all(one["waiting"] for one in arriving) else None
         return {
-            "state": "seeding" if self._outcome else "downloading" if following else "looking",
-            # Once there is an edition, only a wait that blocks the node or the disk is shown. Any other may
-            # concern a single collection while the rest are downloading.
-            "waiting": wait.summary_fields()
-            if isinstance(wait, WaitingEvent)
-            and (wait.stage in ("blocked", "disk", "announcing") or not following)
-            else None,
+            "state": "looking"
+            if darkness or not following
+            else "seeding"
+            if self._outcome
+            else "downloading",
+            "rate": sum(one["rate"] for one in arriving),
+            "waiting": waiting,
         }

@@ -1,8 +1,7 @@
 """Follows one catalogue: finds its newest pointer, stores that pointer, and then downloads the edition.
 
 Storing the pointer first means that no older edition can later pass for the newest. While the newest cannot
-be had, the subscriber makes do with one between that and the edition that it holds, which is shown as
-outdated.
+be had, the subscriber fetches one between that and the edition that it holds, which is shown as outdated.
 """
 
 import contextlib
@@ -116,6 +115,7 @@ class CatalogueSubscriber:
         self._storage_error: str | None = None
         self._requested: SignedEditionPointer | None = None
         self._seeded: SignedEditionPointer | None = None
+        self.resumed_version = 0  # That of the edition which a mirror's folder had at the start.
         self.is_announced = False  # Whether readers have been able to find the edition that is seeded.
         self._seeded_download: Download | None = None
         self._fallback: SignedEditionPointer | None = None  # The older edition that was last tried.
@@ -134,6 +134,10 @@ class CatalogueSubscriber:
         """The newest pointer that has been heard of, whether or not the home has been able to store it."""
         known = self.subscription
         return known.newest.combined_with(self.ring.newest) if known else self.ring.newest
+
+    @property
+    def has_storage_error(self) -> bool:
+        return self._storage_error is not None
 
     @property
     def has_asked_ring(self) -> bool:
@@ -328,6 +332,7 @@ class CatalogueSubscriber:
         with contextlib.suppress(OSError, StoreError, Malformed):
             if held := await self._host.await_blocking_job(self._job_queue, self._cache.find_newest_edition):
                 pointer, path = held
+                self.resumed_version = pointer.version
                 await self._remember(pointer, path)
                 self._requested = self._seeded = pointer
                 self.news.notify()

@@ -21,7 +21,7 @@ from lanternfish.daemon.page import site
 from lanternfish.daemon.page.playback import READ_ERRORS, MediaRequestHandler
 from lanternfish.daemon.page.visitors import MAX_REQUESTS_AT_ONCE, IpAddress, VisitorConnections, Visitors
 from lanternfish.daemon.player import PATIENCE_S
-from lanternfish.daemon.reading_room import NotOffered, ReadingRoom
+from lanternfish.daemon.reading_room import CatalogueIsDark, NotOffered, ReadingRoom
 from lanternfish.directory.addresses import format_address, is_ipv6
 from lanternfish.runtime.bridge import ThreadBridge
 from lanternfish.runtime.errors import Refused, describe_os_error
@@ -88,7 +88,7 @@ class GatewayServer:
                 await response.write_eof()
             return response
         except NotOffered as refusal:
-            return _error(request, 404, str(refusal))
+            return _error(request, 503 if isinstance(refusal, CatalogueIsDark) else 404, str(refusal))
         except READ_ERRORS:
             return _error(request, 503, UNAVAILABLE)
         finally:

@@ -137,6 +137,8 @@ class Seeder:
         return max(self._connections, key=lambda connection: crowds[self._connections[connection]])
 
     def _review(self, now: float) -> None:
+        for connection in [one for one, seeding in self._connections.items() if not seeding.may_serve()]:
+            connection.close(now)
         established = Counter(
             connection.token for connection in self._connections if connection.has_pending_requests
         )
@@ -233,6 +235,7 @@ class Seeding:
         self.source = source
         self.manifest = source.manifest
         self.served = ServedContent(source.manifest)
+        self.may_serve = listing.may_serve
         self.has_lost_files = False
         self.is_reported = True  # Cleared for a seeding that is no collection of the user's.
         self.on_closed: Callable[[float], object] = no_op_callback
@@ -362,6 +365,9 @@ class Seeding:
             asked = DownloaderHello.decode(hello)
         except Malformed:
             self._host.drops["malformed hello"] += 1
+            return None
+        if not self.may_serve():
+            self._host.drops["collection may have been withdrawn"] += 1
             return None
         if not self._seeder.make_room(asked.token, self, now):
             self._host.drops["no room for a downloader"] += 1

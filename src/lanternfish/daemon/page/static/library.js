@@ -46,7 +46,7 @@ export function LibraryPage({ here, node }) {
 }
 
 function Catalogue({ catalogue, node }) {
-  const { link, title, publisher, signer, edition, newest_edition, error, updating, counting, yours } = catalogue;
+  const { link, title, publisher, signer, edition, newest_edition, dark, error, updating, counting, yours } = catalogue;
   const { act, errorMessage } = useAction();
   const [dialog, setDialog] = useState(null);
   const close = () => setDialog(null);
@@ -73,7 +73,7 @@ function Catalogue({ catalogue, node }) {
       <//>
     </div>
     ${!edition && error && html`<${Notice} bad><p>${sentence(error)}</p>${update}<//>`}
-    ${edition && newest_edition !== edition && html`<${Notice}>${t("library.behind")}<//>`}
+    ${edition && (dark || newest_edition !== edition) && html`<${Notice}>${t(dark ? "library.dark" : "library.behind")}<//>`}
     ${errorMessage} ${dialog && html`<${dialog} link=${link} node=${node} onClose=${close} />`}`;
 }
 
