@@ -1,5 +1,6 @@
 """Runs a whole daemon in the simulator. Its files are in a real folder, and each disk job runs atomically."""
 
+import re
 import sqlite3
 from pathlib import Path
 
@@ -15,6 +16,27 @@ from lanternfish.runtime.network_file import load_network_file
 
 _RUNNING: dict[Path, "SimulatedDaemon"] = {}  # The simulated daemons that are running, by folder.
 _lock, _open_database = system.lock_file, system.open_sqlite_database
+
+
+def code_in(refusal: object) -> str | None:
+    """Returns the code with which a refusal asks to be answered, if it is a question."""
+    return (
+        found[1]
+        if (found := re.search(r"repeat the command with --confirm ([\w-]+)", str(refusal)))
+        else None
+    )
+
+
+def answering(attempt):
+    """Calls `attempt(confirm)`, and says yes to each question, as a person who has read it would."""
+    given = [None]
+    while True:
+        try:
+            return attempt(given[-1])
+        except Refused as refusal:
+            if (code := code_in(refusal)) in given:
+                raise
+            given.append(code)
 
 
 class SimulatedDaemon:
@@ -107,6 +129,10 @@ class SimulatedDaemon:
         id = self.call(method, **params)["id"]
         self.follow(id)
         return self.call("summary", id=id)
+
+    def agree(self, method: str, **params) -> dict:
+        """Does as `do`, and says yes to each question that a share or a publication raises."""
+        return answering(lambda confirm: self.do(method, **params, confirm=confirm))
 
     def _pass_on(self, machine, report) -> None:
         if machine is self.machine and machine.running:
