@@ -190,7 +190,9 @@ def test_a_restarted_mirror_and_a_new_one_pass_on_both_editions(world, mirror_th
     world.sim.run(240)
     mirror_that_is_behind.mirror()
     second = Person(world).mirror()
-    world.sim.run_until(lambda: second.machine.reported("mirrored"), 120)
+    world.sim.run_until(lambda: second.role._subscriber.is_announced, 120)
+    world.sim.run(10)
+    assert second.role.darkness and not second.machine.reported("mirrored")
     mirror_that_is_behind.machine.kill()
     world.sim.run(240)
     known = Person(world).read()
@@ -312,6 +314,9 @@ def test_a_mirror_follows_editions_and_stands_in_for_the_publisher(world):
     world.sim.run_until(lambda: not mirror.subscriptions.get(URI).has_newest_edition, 60)
     mirror.mirror()
     reader = world.downloader(REVISED_MAPS)
+    world.sim.run(90)
+    assert not reader.saved_at
+    mirror.subscriptions.serve_held_edition(URI, 200)
     world.sim.run_until(lambda: reader.saved_at, 90)
 
 

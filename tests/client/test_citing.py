@@ -300,6 +300,9 @@ def test_a_visitor_is_told_if_a_lasting_link_is_read_in_an_outdated_edition(owne
     reader.start()
     room = ReadingRoom(reader.api, reader.client)
     reader.sim.run(20)
+    with pytest.raises(NotOffered, match="waiting for the catalogue's newest edition"):
+        reader.run(room.answer("resolve", {"link": cited}))
+    reader.call("serve_edition", link=catalogue, edition=reader.call("catalogues")[0]["edition"])
     found = reader.run(room.answer("resolve", {"link": cited}))
     assert found["link"] == link and "may be a newer one" in found["notice"]
 

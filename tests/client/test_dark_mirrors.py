@@ -19,6 +19,7 @@ from lanternfish.host import no_op_callback
 from lanternfish.library.keys import load_or_create_signer
 from lanternfish.rendezvous.client.lookup import _RingReader
 from lanternfish.runtime import Home, Refused
+from lanternfish.wire import Malformed
 from tests.store.rig import put
 
 
@@ -99,8 +100,6 @@ def test_a_pointer_names_the_last_edition_that_did_more_than_add():
     assert not rekeyed.only_adds_to(third.version)
     assert sign(working, rekeyed, only_adds=True).only_adds_to(rekeyed.version)
     assert len(rekeyed.encode()) == len(first.encode())
-    # Release 0.3.0 writes zeros after the signature.
-    assert SignedEditionPointer.decode(master.uri, third.encode()[:108] + bytes(117)).last_change == 102
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
@@ -116,17 +115,26 @@ def test_only_an_edition_that_may_have_withdrawn_something_darkens_a_mirror(scen
     assert ("may have withdrawn something" in str(scene.summary()["waiting"])) != only_adds
 
 
-def test_a_pointer_that_falsely_says_it_only_adds_hides_no_takedown(scene):
+@pytest.mark.parametrize("has_deed", [False, True])
+def test_nobody_else_can_change_the_edition_that_a_pointer_names_as_the_last_change(has_deed):
+    signer = CatalogueSigner.from_master_key(bytes(32))
+    if has_deed:
+        signer = CatalogueSigner.certify_working_key(signer.secret, b"w" * 32, 0, 6000)
+    takedown = sign_edition(signer, b"2", sign_edition(signer, b"1", None, 100), 200)
+    addition = sign_edition(signer, b"3", takedown, 300, only_adds=True)
+    for pointer, shift in (takedown, -100), (addition, -100), (addition, 100):
+        with pytest.raises(Malformed):
+            forged = replace(pointer, last_change=pointer.last_change + shift)
+            SignedEditionPointer.decode(signer.uri, forged.encode())
+
+
+def test_an_addition_does_not_hide_the_takedown_before_it(scene):
     scene.mirror()
     scene.owner.kill()
-    takedown = scene.sign(only_adds=False)
-    scene.announce(replace(takedown, last_change=scene.first.version))
-    scene.announce(takedown)
-    scene.announce(replace(scene.sign(only_adds=True), last_change=scene.first.version))
+    scene.sign(only_adds=False)
+    scene.announce(scene.sign(only_adds=True))
     scene.sim.run(2)
     assert not scene.is_served(scene.letters)
-    stored = scene.holder.client.choices.catalogues[scene.catalogue].newest
-    assert SignedEditionPointer.decode(scene.signer.uri, stored).last_change == takedown.version
 
 
 def test_a_mirror_that_stays_dark_stops_announcing_until_its_operator_names_the_edition(scene):

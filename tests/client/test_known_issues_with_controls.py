@@ -99,9 +99,7 @@ def test_a_new_computer_on_four_relays_finds_the_edition_whatever_its_lane(tmp_p
         new.do("publish", paths=[str(put(new.folder / "voices", files))], title="Harbour")
 
 
-@pytest.mark.parametrize(
-    "outage_s", cases("mirror_without_relays_serves_a_withdrawn_file", sound=5, faulty=110)
-)
+@pytest.mark.parametrize("outage_s", [5, 110])
 def test_a_mirror_that_reaches_only_directories_catches_up_before_it_serves(world, owner, reader, outage_s):
     def served():
         return {one.manifest.name for one in reader.client.user_node._seedings.values()}

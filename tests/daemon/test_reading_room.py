@@ -324,9 +324,7 @@ def test_a_wait_for_a_silent_seeder_is_bounded_and_makes_no_catalogue_be_looked_
     manifest = reader.run(room.fetch_manifest(link))
     reader.sim.run(30)
     owner.kill()
-    monkeypatch.setattr(
-        "lanternfish.client.tasks.announcing.DescriptorLookup", lambda *one: lookups.append(one)
-    )
+    monkeypatch.setattr("lanternfish.client.tasks.announcing.QuorumLookup", lambda *one: lookups.append(one))
     with pytest.raises(Refused, match="is arriving"):
         reader.run(room.fetch_piece(manifest, 2, [2], 30), 35)
     assert not lookups

@@ -2,7 +2,7 @@
 
 import base64
 import hashlib
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from datetime import datetime, timedelta
 
 from lanternfish.crypto import KEY_SIZE, SIGNATURE_SIZE, SigningKey, derive_key, verify_signature
@@ -102,16 +102,16 @@ class SignedEditionPointer:
     version: int
     edition: ShareUri
     _signed: bytes = field(repr=False)
-    # The version of the last edition that dropped or changed anything, which may be this one. No signature
-    # fits beside a deed, so anybody can alter it, and a node believes the latest that it has heard
-    # (`combined_with`). A false one then hides no more than silence would (journal/silence-is-no-answer.md).
-    last_change: int = field(compare=False)
+    last_change: int  # The version of the last edition that dropped or changed anything. It may be this one.
 
     @classmethod
-    def sign(cls, secret: bytes, version: int, edition: ShareUri) -> "SignedEditionPointer":
+    def sign(
+        cls, secret: bytes, version: int, edition: ShareUri, last_change: int | None = None
+    ) -> "SignedEditionPointer":
+        last_change = version if last_change is None else last_change
         body = version.to_bytes(EDITION_VERSION_BYTES) + edition.encode()
-        signature = SigningKey(secret).sign(_CONTEXT + body)
-        return cls(CatalogueUri.from_secret_key(secret).key, version, edition, body + signature, version)
+        signature = SigningKey(secret).sign(_CONTEXT + body + _encode_last_change(version, last_change))
+        return cls(CatalogueUri.from_secret_key(secret).key, version, edition, body + signature, last_change)
 
     @classmethod
     def decode(cls, uri: CatalogueUri, record: bytes) -> "SignedEditionPointer":
@@ -125,31 +125,26 @@ class SignedEditionPointer:
                 uri.key, key_certificate_bytes_to_sign(generation, signer), reader.take(SIGNATURE_SIZE)
             ):
                 raise Malformed("a deed is not signed by the catalogue's key")
-        if not verify_signature(signer, _CONTEXT + record[:_STATED], signature):
-            raise Malformed("a pointer is not signed by the catalogue's key")
-        if version > MAX_EDITION_VERSION or not 0 < edition.manifest_size <= MAX_MANIFEST_BYTES:
-            raise Malformed("a pointer is out of range")
         signed = record[: len(record) - reader.remaining]
-        since_last_change = int.from_bytes(record[len(signed) :][:EDITION_VERSION_BYTES])
-        return cls(uri.key, version, edition, signed, max(0, version - since_last_change))
+        last_change = version - int.from_bytes(record[len(signed) :][:EDITION_VERSION_BYTES])
+        stated = record[:_STATED] + _encode_last_change(version, last_change)
+        if not verify_signature(signer, _CONTEXT + stated, signature):
+            raise Malformed("a pointer is not signed by the catalogue's key")
+        is_in_range = last_change >= 0 and version <= MAX_EDITION_VERSION
+        if not (is_in_range and 0 < edition.manifest_size <= MAX_MANIFEST_BYTES):
+            raise Malformed("a pointer is out of range")
+        return cls(uri.key, version, edition, signed, last_change)
 
     def only_adds_to(self, version: int) -> bool:
         """Whether all that the edition of this version lists is still listed, unchanged."""
         return self.last_change <= version
-
-    def combined_with(self, other: "SignedEditionPointer | None") -> "SignedEditionPointer":
-        """Returns the newer of two pointers, with the later of the changes that they name."""
-        if other is None:
-            return self
-        newer = other if other.version > self.version else self
-        return replace(newer, last_change=max(self.last_change, other.last_change))
 
     def with_key_certificate(self, uri: CatalogueUri, deed: bytes) -> "SignedEditionPointer":
         """Attaches the deed, which certifies the working key, to a pointer that the working key signed.
 
         Raises `Malformed` unless the deed authorises that key.
         """
-        return self.decode(uri, self._signed + deed)
+        return self.decode(uri, self._signed + deed + _encode_last_change(self.version, self.last_change))
 
     def has_key_certificate(self, deed: bytes) -> bool:
         """Whether the pointer was signed under this deed. The catalogue's own key has the empty one."""
@@ -162,5 +157,14 @@ class SignedEditionPointer:
 
     def encode(self) -> bytes:
         """Encodes the pointer, padded so that ring relays cannot tell it from a seeder's descriptor."""
-        since_last_change = (self.version - self.last_change).to_bytes(EDITION_VERSION_BYTES)
-        return (self._signed + since_last_change).ljust(DESCRIPTOR_SIZE, b"\0")
+        last_change = _encode_last_change(self.version, self.last_change)
+        return (self._signed + last_change).ljust(DESCRIPTOR_SIZE, b"\0")
+
+
+def _encode_last_change(version: int, last_change: int) -> bytes:
+    """An edition that is itself the last change signs no such field, and has zeros in its place."""
+    return (version - last_change).to_bytes(EDITION_VERSION_BYTES) if last_change < version else b""
+
+
+def newest_of(*pointers: SignedEditionPointer | None) -> SignedEditionPointer | None:
+    return max(filter(None, pointers), key=lambda pointer: pointer.version, default=None)

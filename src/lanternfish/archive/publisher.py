@@ -1,7 +1,5 @@
 """Signs an edition of a catalogue, and serves its one file from memory."""
 
-from dataclasses import replace
-
 from lanternfish.archive.catalogue import CATALOGUE_FILE_NAME, MAX_CATALOGUE_BYTES
 from lanternfish.archive.pointer import SignedEditionPointer, key_generation_of_version
 from lanternfish.archive.signer import CatalogueSigner
@@ -67,8 +65,6 @@ def sign_edition(
             "the signing key on this computer cannot sign a newer edition of the catalogue; replace it"
             " by running `lanternfish catalogue rekey`"
         )
-    pointer = signer.sign_pointer(version, edition)
     # Mirrors may hold a thief's edition, which a new key must take down.
-    if last and only_adds and is_same_generation:
-        return replace(pointer, last_change=last.last_change)
-    return pointer
+    last_change = last.last_change if last and only_adds and is_same_generation else version
+    return signer.sign_pointer(version, edition, last_change)

@@ -75,7 +75,8 @@ class CatalogueSigner:
     def vouch_for_seeder(self, collection: ShareUri, seeder_key: bytes) -> bytes:
         return SigningKey(self.secret).sign(voucher_bytes_to_sign(collection, seeder_key))
 
-    def sign_pointer(self, version: int, edition: ShareUri) -> SignedEditionPointer:
-        return SignedEditionPointer.sign(self.secret, version, edition).with_key_certificate(
-            self.uri, self.deed
-        )
+    def sign_pointer(
+        self, version: int, edition: ShareUri, last_change: int | None = None
+    ) -> SignedEditionPointer:
+        pointer = SignedEditionPointer.sign(self.secret, version, edition, last_change)
+        return pointer.with_key_certificate(self.uri, self.deed)

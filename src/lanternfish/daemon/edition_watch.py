@@ -86,7 +86,9 @@ class EditionWatch:
         one, record = self._followed.get(link), self._client.choices.catalogues.get(link)
         if not (record and record.version and record.newest):
             return None  # There is nothing to serve.
-        newest = _decode_pointer(link, record.newest).combined_with(one.heard if one else None)
+        newest = _decode_pointer(link, record.newest)
+        if one and one.heard and one.heard.version > newest.version:
+            newest = one.heard
         if cause := why_edition_may_not_be_served(newest, record.version, record.waived_version):
             return cause
         return None if one and self._has_answer(one) else f"{SILENT_RING_CAUSE}, so no collection is served"
@@ -151,10 +153,8 @@ class EditionWatch:
 
     async def _watch(self, link: str, one: _Followed, one_shot: OneShotTask) -> None:
         def note_news() -> None:
-            if watch.newest:
-                if not one.heard or watch.newest.version > one.heard.version:
-                    one.fetch_at, one.pause = self._host.now, FIRST_RETRY_S
-                one.heard = watch.newest.combined_with(one.heard)
+            if watch.newest and not (one.heard and one.heard.version >= watch.newest.version):
+                one.heard, one.fetch_at, one.pause = watch.newest, self._host.now, FIRST_RETRY_S
             if watch.answer:
                 one.answered_in = self._spell()
 

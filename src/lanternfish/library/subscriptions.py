@@ -175,9 +175,8 @@ class SubscriptionTable:
         followed = draft.catalogues.get(str(uri), SubscriptionRecord(is_only_cited=True))
         if purpose == "subscribe":
             followed = replace(followed, is_only_cited=False)
-        if not followed.newest or (followed.version or 0) < pointer.version:
-            known = SignedEditionPointer.decode(uri, followed.newest) if followed.newest else None
-            followed = replace(followed, newest=pointer.combined_with(known).encode())
+        if not followed.newest or SignedEditionPointer.decode(uri, followed.newest).version < pointer.version:
+            followed = replace(followed, newest=pointer.encode())
         if catalogue and (followed.version or 0) <= pointer.version:
             document = self._database.add_document(catalogue.encode())
             _DECODED.setdefault(document, catalogue)

@@ -3,6 +3,7 @@
 The catalogue's publisher and any of its mirrors may announce the pointer on the ring.
 """
 
+import heapq
 import math
 from collections.abc import Callable
 from functools import partial
@@ -33,10 +34,10 @@ UNANNOUNCED_EDITION_CAUSE = "too few relays have stored the edition's announceme
 
 
 class _FoundPointer(NamedTuple):
-    """A lookup reports only the latest version under each key, so every edition is given a key of its own."""
+    """A lookup reports only the latest version under each key, so every pointer is given a key of its own."""
 
     key: bytes
-    version: int  # The pointer's last change, so that one which names an earlier change cannot hide it.
+    version: int
     pointer: SignedEditionPointer
 
     def encode(self) -> bytes:
@@ -50,7 +51,7 @@ def look_up_catalogue_pointer(
 
     def decode(record: bytes) -> _FoundPointer:
         pointer = SignedEditionPointer.decode(uri, record)
-        return _FoundPointer(pointer.version.to_bytes(EDITION_VERSION_BYTES), pointer.last_change, pointer)
+        return _FoundPointer(pointer.version.to_bytes(EDITION_VERSION_BYTES), pointer.version, pointer)
 
     return QuorumLookup(
         user.host,
@@ -146,10 +147,9 @@ class PointerWatch:
         lookup.wants_more_seeders = is_in_a_hurry
 
     def _on_pointer(self, pointer: SignedEditionPointer, now: float) -> None:
-        heard = {one.version: one for one in self.pointers}
-        heard[pointer.version] = pointer.combined_with(heard.get(pointer.version))
-        _, *older = (heard[version] for version in sorted(heard, reverse=True)[:MAX_POINTERS_HEARD])
-        self.pointers = pointer.combined_with(self.newest), *older
+        if pointer not in self.pointers:
+            heard = *self.pointers, pointer
+            self.pointers = tuple(heapq.nlargest(MAX_POINTERS_HEARD, heard, lambda one: one.version))
         self.first_pointer_at = min(self.first_pointer_at, now)
         self._on_news()
 

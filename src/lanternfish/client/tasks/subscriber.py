@@ -26,6 +26,7 @@ from lanternfish.archive.pointer import (
     SignedEditionPointer,
     format_version_date,
     key_generation_of_version,
+    newest_of,
     unix_time_of_version,
 )
 from lanternfish.client.events import Event, NodeNotice, OutdatedEditionOffered, TaskFailed, WaitingEvent
@@ -132,8 +133,7 @@ class CatalogueSubscriber:
     @property
     def newest(self) -> SignedEditionPointer | None:
         """The newest pointer that has been heard of, whether or not the home has been able to store it."""
-        known = self.subscription
-        return known.newest.combined_with(self.ring.newest) if known else self.ring.newest
+        return newest_of(self.subscription.newest if self.subscription else None, self.ring.newest)
 
     @property
     def has_storage_error(self) -> bool:
@@ -323,9 +323,7 @@ class CatalogueSubscriber:
                 self._user, pointer, host.now, no_op_callback, role="hearsay"
             )
             with close_on_exit(host, announcer):
-                await self.news.wait_until(
-                    lambda: not (now := unserved()) or now.encode() != pointer.encode()
-                )
+                await self.news.wait_until(lambda: unserved() != pointer)
 
     async def _resume_stored_edition(self, editions: TaskGroup) -> None:
         """Seeds the newest edition in the folder, even if the home knows only of an older or a newer one."""
@@ -397,10 +395,9 @@ class CatalogueSubscriber:
                         self._seeded_download = fetching.download
                         self.news.notify()
                         editions.cancel_all_except([pointer, self._requested])
-                        heard = next((one for one in self.ring.pointers if one == pointer), None)
                         announcer = CataloguePointerAnnouncer(
                             self._user,
-                            pointer.combined_with(heard),
+                            pointer,
                             host.now,
                             self._on_announced,
                             role="mirror",

@@ -1,4 +1,4 @@
-"""Known issues in which a node stops waiting for a source that is away, and goes on with an old edition."""
+"""A node that has waited long for a source that is away does not go on with an old edition."""
 
 import os
 from random import Random
@@ -10,7 +10,6 @@ from lanternfish.client.tasks.announcing import look_up_catalogue_pointer
 from lanternfish.directory import Side
 from lanternfish.rendezvous.client.quorum_lookup import QUORUM_PATIENCE_S
 from tests.client.test_mirror_duties import request_to_mirror  # noqa: F401
-from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 # ruff: noqa: F811
@@ -22,7 +21,6 @@ def fixed_keys(monkeypatch):
     monkeypatch.setattr(os, "urandom", Random(1).randbytes)
 
 
-@open_bug("patience_ends_in_an_old_edition")
 def test_a_mirror_that_cannot_fetch_a_newer_edition_gives_out_nothing_that_it_withdrew(
     owner, reader, request_to_mirror
 ):
