@@ -13,7 +13,7 @@ also runs during its own outage.
 is for. The pointer would have to say whether its edition withdraws anything. The reader could count only the time in which other
 relays answer.
 
-**Test.** The two expected failures in `tests/client/test_known_issues_of_outages.py`.
+**Test.** The two expected failures in `tests/client/test_outages.py`.
 
 **Cost.** None.
 

@@ -220,7 +220,8 @@ class ReadingRoom:
 
     def _not_dark(self, catalogues: Iterable[str]) -> frozenset[str]:
         """Leaves out those that may have withdrawn something. A publication watches the home's own."""
-        return frozenset(catalogues) - {one for one in self._without_own(catalogues) if self._watch.why_dark(one)}
+        dark = {one for one in self._without_own(catalogues) if self._watch.why_dark(one)}
+        return frozenset(catalogues) - dark
 
     async def _wait_while_catching_up(self, catalogues: Iterable[str]) -> None:
         deadline = self._host.now + CATCHING_UP_S
