@@ -12,7 +12,7 @@ from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer, unix
 from lanternfish.archive.publisher import sign_edition
 from lanternfish.archive.signer import CatalogueSigner
 from lanternfish.client.tasks.announcing import CataloguePointerAnnouncer, look_up_catalogue_pointer
-from lanternfish.client.tasks.subscriber import INCOMPLETE_ANSWER_MESSAGE
+from lanternfish.client.tasks.catalogue_update import INCOMPLETE_ANSWER_MESSAGE
 from lanternfish.daemon.reading_room import CatalogueIsDark, NotOffered, ReadingRoom
 from lanternfish.directory import Side
 from lanternfish.host import no_op_callback

@@ -32,7 +32,7 @@ def coroutine_for_request(request: requests.OneShotRequest) -> OneShotCoroutineF
                 fetch_copies, parse_share_link(request.link), folder, request.files, request.patience
             )
         case requests.UpdateCatalogues():
-            from lanternfish.client.tasks.subscriber import (
+            from lanternfish.client.tasks.catalogue_update import (
                 update_catalogues,  # Imported lazily, to keep listing files fast.
             )
 

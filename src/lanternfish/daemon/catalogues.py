@@ -26,8 +26,9 @@ from lanternfish.archive.search import (
 )
 from lanternfish.client.client import Client
 from lanternfish.client.task import OneShotTask
+from lanternfish.client.tasks.catalogue_update import update_catalogues
 from lanternfish.client.tasks.seeder_counts import count_seeders
-from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, update_catalogues
+from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE
 from lanternfish.daemon.views import media_kind_of_file
 from lanternfish.directory import Side
 from lanternfish.host import ConditionVariable, no_op_callback

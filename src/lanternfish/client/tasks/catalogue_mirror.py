@@ -17,6 +17,7 @@ from lanternfish.archive.copies import MirrorFolder
 from lanternfish.archive.editions import MirrorEditionDeduplicator
 from lanternfish.archive.mirror_policy import DownloadTimeSlice
 from lanternfish.archive.pointer import CatalogueUri, format_version_date, unix_time_of_version
+from lanternfish.archive.read_only_copy import UNWRITABLE_ERRORS, ReadOnlyCopy
 from lanternfish.client.anthologies import MirrorAnthology
 from lanternfish.client.events import (
     Event,
@@ -26,7 +27,7 @@ from lanternfish.client.events import (
 )
 from lanternfish.client.task import close_on_exit
 from lanternfish.client.tasks.curator import MirrorCurator, SharedCopyFinder
-from lanternfish.client.tasks.fetching import AwaitableDownload, event_for_disk_error
+from lanternfish.client.tasks.fetching import AwaitableDownload, event_for_disk_error, wait_until_writable
 from lanternfish.client.tasks.mirror_permit import MirrorPermit
 from lanternfish.client.tasks.saved_copy import find_gone_and_resized
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, CatalogueSubscriber
@@ -120,6 +121,9 @@ class CatalogueMirror:
         # The paths of the wanted collections that have been complete at some time, including any now under
         # repair.
         self.places: dict[ShareUri, Path] = {}
+        self.troubles: dict[
+            ShareUri, str
+        ] = {}  # Why each copy that could not be opened for writing could not.
         self._user = user
         self._host = user.host
         self._disk = disk
@@ -271,6 +275,7 @@ class CatalogueMirror:
         self._keepers.cancel_all_except(self._wanted)
         self._sizes = {uri: size for uri, size in self._sizes.items() if uri in self._wanted}
         self._stored_bytes = {uri: size for uri, size in self._stored_bytes.items() if uri in self._wanted}
+        self.troubles = {uri: cause for uri, cause in self.troubles.items() if uri in self._wanted}
         self.places = {uri: path for uri, path in self.places.items() if uri in self._wanted}
         self._before_first_turn = {uri: None for uri in self._before_first_turn if uri in self._wanted}
         self._without_keeper = deque(uri for uri in self._wanted if uri not in self._keepers)
@@ -389,7 +394,10 @@ class CatalogueMirror:
             try:
                 has_failed = await self._fetch_and_seed(uri)
             except (StoreError, OSError) as error:
-                self._report(event_for_disk_error(error, str(uri), MIRROR_STALL_TIMEOUT_S))
+                self._report(event := event_for_disk_error(error, str(uri), MIRROR_STALL_TIMEOUT_S))
+                self.troubles[uri] = event.cause if isinstance(event, WaitingEvent) else event.message
+                if isinstance(error, OSError) and error.errno in UNWRITABLE_ERRORS:
+                    has_failed = not await self._seed_read_only_copy(uri)
             finally:
                 self.started.discard(uri)
                 if has_failed:
@@ -397,6 +405,28 @@ class CatalogueMirror:
                 self.saved.pop(uri, None)
                 self.stores.pop(uri, None)
             await self._host.sleep(MIRROR_STALL_TIMEOUT_S if has_failed else MIRROR_REVIEW_INTERVAL_S)
+
+    async def _seed_read_only_copy(self, uri: ShareUri) -> bool:
+        """Seeds a saved copy until its disk can be written again. Returns False if there is no such copy."""
+        host, folder = self._host, self._copies.folder_of_copy(uri)
+        try:
+            copy = await host.await_blocking_job(
+                self.job_queue, partial(ReadOnlyCopy, self._disk, uri, folder)
+            )
+        except (StoreError, OSError):
+            return False
+        if self._has_private_file(copy.manifest):
+            return False
+        listing = self._anthology.download_options(None)["listing"]
+        seeding = self._user.start_seeding(copy, host.now, public=self.public, listing=listing)
+        with close_on_exit(host, seeding):
+            self._anthology.serve(seeding, host.now)
+            self._sizes[uri] = copy.manifest.total_bytes
+            self.saved[uri] = self.places[uri] = copy.path
+            self._news.notify()
+            await wait_until_writable(host, self.job_queue, partial(self._copies.open_copy, uri))
+        self._unchecked.add(uri)
+        return True
 
     async def _fetch_and_seed(self, uri: ShareUri) -> bool:
         """Downloads and seeds one collection until that has to stop.
@@ -462,6 +492,7 @@ class CatalogueMirror:
                     **self._anthology.download_options(whole),
                 )
                 del whole
+                self.troubles.pop(uri, None)
                 seeding.enter_context(fetching)
                 if held:
                     self.places[uri] = held[0]

@@ -8,8 +8,9 @@ from lanternfish.archive.pointer import CatalogueUri, format_version_date
 from lanternfish.client.catalogue_finder import note_origin
 from lanternfish.client.events import LinkResolved
 from lanternfish.client.task import OneShotTask, TaskContext
+from lanternfish.client.tasks.catalogue_update import OWN_CATALOGUE_NOTICE, update_catalogues
 from lanternfish.client.tasks.one_shots import run_to_end
-from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, OWN_CATALOGUE_NOTICE, update_catalogues
+from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE
 from lanternfish.library.own_links import holds_own_edition
 from lanternfish.library.subscriptions import SubscriptionTable, holding_whole_editions
 from lanternfish.library.validation import format_as_sentence

@@ -1,10 +1,12 @@
 """Wraps a callback-driven download so that a coroutine can wait for it."""
 
+import errno
 import math
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Self
 
+from lanternfish.archive.read_only_copy import UNWRITABLE_ERRORS
 from lanternfish.client.events import TaskFailed, WaitingEvent
 from lanternfish.client.task import user_message_for_error
 from lanternfish.host import ConditionVariable, Host
@@ -14,12 +16,28 @@ from lanternfish.store import DownloadDestination, StoreError
 from lanternfish.store.source import FULL_DISK_ERRORS
 from lanternfish.swarm.download import Download
 
+UNWRITABLE_RETRY_S = 60.0
+
 
 def event_for_disk_error(error: OSError | StoreError, link: str, retry_s: float) -> TaskFailed | WaitingEvent:
-    """Reports that a download could not begin. A full disk is waited out, and so is no failure."""
+    """Reports that a download could not begin. A full or read-only disk is waited out."""
     if isinstance(error, OSError) and error.errno in FULL_DISK_ERRORS:
         return WaitingEvent("disk", f"{error.strerror}. Nothing is lost: make room", retry_s, link)
+    if isinstance(error, OSError) and error.errno == errno.EROFS:
+        cause = f"{error.strerror}, so nothing can be fetched or repaired. Make the folder writable"
+        return WaitingEvent("disk", cause, retry_s, link)
     return TaskFailed(link, user_message_for_error(error))
+
+
+async def wait_until_writable(host: Host, queue: str, claim: Callable[[], DownloadDestination]) -> None:
+    """Returns once `claim` succeeds, or fails for another reason than that its disk cannot be written."""
+    while True:
+        await host.sleep(UNWRITABLE_RETRY_S)
+        try:
+            return await host.await_blocking_job(queue, lambda: claim().close())
+        except (OSError, StoreError) as error:
+            if not (isinstance(error, OSError) and error.errno in UNWRITABLE_ERRORS):
+                return None
 
 
 class AwaitableDownload:

@@ -357,6 +357,8 @@ class MirrorTask(TransferTask):
             waiting = darkness.summary_fields()
         elif isinstance(wait, WaitingEvent) and (is_general or not following):
             waiting = wait.summary_fields()
+        elif mirror and mirror.troubles and not arriving:
+            waiting = WaitingEvent("disk", next(iter(mirror.troubles.values())), None).summary_fields()
         else:
             waiting = arriving[0]["waiting"] if arriving and all(one["waiting"] for one in arriving) else None
         return {

@@ -6,13 +6,11 @@ be had, the subscriber fetches one between that and the edition that it holds, w
 
 import contextlib
 import math
-import shutil
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from lanternfish import system
 from lanternfish.archive.catalogue import (
     CATALOGUE_FILE_NAME,
     MAX_CATALOGUE_BYTES,
@@ -24,22 +22,21 @@ from lanternfish.archive.edition_cache import EditionCache
 from lanternfish.archive.pointer import (
     CatalogueUri,
     SignedEditionPointer,
-    format_version_date,
     key_generation_of_version,
     newest_of,
-    unix_time_of_version,
 )
-from lanternfish.client.events import Event, NodeNotice, OutdatedEditionOffered, TaskFailed, WaitingEvent
-from lanternfish.client.task import OneShotTask, close_on_exit, user_message_for_error
+from lanternfish.archive.publisher import InMemoryEditionSource
+from lanternfish.archive.read_only_copy import UNWRITABLE_ERRORS
+from lanternfish.client.events import Event, TaskFailed, WaitingEvent
+from lanternfish.client.task import close_on_exit, user_message_for_error
 from lanternfish.client.tasks.announcing import (
     POINTER_LOOKUP_GRACE_S,
     CataloguePointerAnnouncer,
     PointerWatch,
 )
-from lanternfish.client.tasks.fetching import AwaitableDownload, event_for_disk_error
+from lanternfish.client.tasks.fetching import AwaitableDownload, event_for_disk_error, wait_until_writable
 from lanternfish.directory import Side
 from lanternfish.host import ConditionVariable, TaskGroup, no_op_callback
-from lanternfish.library.own_links import holds_own_edition
 from lanternfish.library.subscriptions import (
     FetchPurpose,
     Subscription,
@@ -50,24 +47,15 @@ from lanternfish.node.user import UserNode
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import LOCAL_DISK, Disk, DownloadDestination, EntryKind, StoreError
 from lanternfish.swarm.disk_queue import DISK_RETRY_INTERVAL_S
-from lanternfish.swarm.download import Download
+from lanternfish.swarm.upload import Seeding
 from lanternfish.wire import Malformed
 
 CATALOGUE_JOB_QUEUE = "catalogues"
 EDITION_RETRY_S = 10.0
 # An edition counts as unobtainable while nothing of it has arrived for this long.
 EDITION_PATIENCE_S = 30.0
-# A lasting link waits this much longer if a mirror offers a later edition than the held one.
-FALLBACK_GRACE_S = 2 * EDITION_PATIENCE_S
 FALLBACK_POLL_INTERVAL_S = 1
 PRUNE_INTERVAL_S = 5
-UPDATE_POLL_INTERVAL_S = 0.25
-WAIT_REPORT_INTERVAL_S = 6
-INCOMPLETE_ANSWER_MESSAGE = "Too few relays have answered, so there may be a newer edition. Try again later."
-OWN_CATALOGUE_NOTICE = (
-    "This home's own catalogue is not looked up. If another computer publishes it now, give its link to"
-    " `lanternfish catalogue subscribe`."
-)
 
 
 class CatalogueSubscriber:
@@ -118,7 +106,7 @@ class CatalogueSubscriber:
         self._seeded: SignedEditionPointer | None = None
         self.resumed_version = 0  # That of the edition which a mirror's folder had at the start.
         self.is_announced = False  # Whether readers have been able to find the edition that is seeded.
-        self._seeded_download: Download | None = None
+        self._seeding: Seeding | None = None
         self._fallback: SignedEditionPointer | None = None  # The older edition that was last tried.
         self._tried: set[int] = set()  # The versions that have had their turn as the fallback.
         self._fell_back_at = math.inf  # Since when an older edition has stood in for the newest.
@@ -150,7 +138,7 @@ class CatalogueSubscriber:
     @property
     def why_unfindable(self) -> str | None:
         """Why readers can no longer find the edition that is seeded, if that is known."""
-        seeding = self._seeded_download.seeding if self._seeded_download else None
+        seeding = self._seeding
         return seeding.waiting.cause if seeding and seeding.findable and seeding.waiting else None
 
     @property
@@ -391,18 +379,7 @@ class CatalogueSubscriber:
                             self._storing -= 1
                         if not self._seed:
                             return
-                        self._seeded, self.is_announced = pointer, False
-                        self._seeded_download = fetching.download
-                        self.news.notify()
-                        editions.cancel_all_except([pointer, self._requested])
-                        announcer = CataloguePointerAnnouncer(
-                            self._user,
-                            pointer,
-                            host.now,
-                            self._on_announced,
-                            role="mirror",
-                        )
-                        with close_on_exit(host, announcer):
+                        with self._announcing(pointer, fetching.download.seeding, editions):
                             await fetching.news.wait_until(lambda: fetching.download.closed)
             except Malformed:
                 if pointer == self._fallback:
@@ -413,7 +390,40 @@ class CatalogueSubscriber:
                 return
             except (StoreError, OSError) as error:
                 self._report(event_for_disk_error(error, str(uri), EDITION_RETRY_S))
+                if self._seed and isinstance(error, OSError) and error.errno in UNWRITABLE_ERRORS:
+                    await self._seed_from_memory(pointer, editions)
             await host.sleep(EDITION_RETRY_S)
+
+    def _announcing(
+        self, pointer: SignedEditionPointer, seeding: Seeding | None, editions: TaskGroup
+    ) -> contextlib.AbstractContextManager[object]:
+        """Makes an edition the one that is seeded, and announces it."""
+        self._seeded, self._seeding, self.is_announced = pointer, seeding, False
+        self.news.notify()
+        editions.cancel_all_except([pointer, self._requested])
+        host = self._host
+        announcer = CataloguePointerAnnouncer(
+            self._user, pointer, host.now, self._on_announced, role="mirror"
+        )
+        return close_on_exit(host, announcer)
+
+    async def _seed_from_memory(self, pointer: SignedEditionPointer, editions: TaskGroup) -> None:
+        """Seeds the home's copy of an edition, if it has one, until the folder can be written again."""
+
+        def load() -> InMemoryEditionSource | None:
+            with contextlib.suppress(OSError, Refused):
+                if document := self._subscriptions.stored_document(self.uri):
+                    return InMemoryEditionSource(document)
+            return None
+
+        host, uri = self._host, pointer.edition
+        source = await host.await_blocking_job(self._job_queue, load)
+        if source and source.manifest.uri == uri:
+            await self._remember(None)
+            seeding = self._user.start_seeding(source, host.now, public=self._public)
+            seeding.is_reported = False
+            with close_on_exit(host, seeding), self._announcing(pointer, seeding, editions):
+                await wait_until_writable(host, self._job_queue, partial(self._cache.open_destination, uri))
 
     def _on_announced(self, now: float) -> None:
         self.is_announced = True
@@ -478,93 +488,3 @@ def as_needed_by_mirror(whole: Catalogue) -> Catalogue:
         for one in whole.collections
     )
     return Catalogue(whole.title, whole.publisher, tuple(items))
-
-
-async def update_catalogues(
-    links: Sequence[str],
-    patience: float | None,
-    one_shot: OneShotTask,
-    *,
-    purpose: FetchPurpose,
-    makes_do: bool = True,
-) -> None:
-    """Downloads the newest edition of each catalogue, using a temporary folder inside the home folder.
-
-    It gives up once it has lasted for `patience` seconds, and no edition's data has arrived for as long.
-    An update leaves out the home's own edition.
-    With `makes_do`, it gives up sooner on a stalled edition if the home has an older one.
-    """
-    host, library = one_shot.host, one_shot.client.library
-    if purpose == "update":
-        for own in [*filter(partial(holds_own_edition, library.database.choices), links)]:
-            one_shot.emit_event(NodeNotice({"event": "warning", "message": OWN_CATALOGUE_NOTICE}))
-            links = [link for link in links if link != own]
-    if not links:
-        return
-    await one_shot.use_download_guards()
-    user = one_shot.client.user_node
-    scratch = (
-        await host.await_blocking_job(CATALOGUE_JOB_QUEUE, partial(library.home.ensure_folder, "edition"))
-        / f"update-{one_shot.id}"
-    )
-    subscriptions = SubscriptionTable(library.database)
-    subscribers = [
-        CatalogueSubscriber(user, CatalogueUri.parse(link), subscriptions, scratch, purpose=purpose)
-        for link in links
-    ]
-    patience = math.inf if patience is None else patience
-    deadline = host.now + patience
-    explain_at = host.now + WAIT_REPORT_INTERVAL_S
-    try:
-        with TaskGroup(host) as group:
-            for subscriber in subscribers:
-                group.spawn(subscriber, subscriber.run())
-            while any(
-                host.now < deadline + FALLBACK_GRACE_S * (purpose == "cite" and one.has_fallback_to_try)
-                or one.is_receiving(patience, host.now)
-                or not one.is_behind  # Success must wait for the slower ring relays, whatever the patience.
-                for one in subscribers
-                if not one.has_finished_updating(host.now)
-                or (one.is_behind and not (makes_do or one.refusal))
-            ):
-                await host.sleep(UPDATE_POLL_INTERVAL_S)
-                if host.now >= explain_at:
-                    explain_at += WAIT_REPORT_INTERVAL_S
-                    for subscriber in (one for one in subscribers if one.is_behind or not one.has_asked_ring):
-                        one_shot.emit_event(subscriber.make_waiting_event(WAIT_REPORT_INTERVAL_S))
-            answers = {one: one.ring.answer for one in subscribers}
-    finally:
-        host.run(
-            CATALOGUE_JOB_QUEUE,
-            partial(shutil.rmtree, system.to_long_path_form(scratch), ignore_errors=True),
-            no_op_callback,
-            no_op_callback,
-        )
-    await host.await_blocking_job(
-        CATALOGUE_JOB_QUEUE, no_op_callback
-    )  # Wait until the temporary folder has been deleted.
-    failures = []
-    for subscriber in subscribers:
-        known, newest_on_ring = subscriber.subscription, subscriber.newest_on_ring
-        if known and newest_on_ring and newest_on_ring.version > known.newest.version:
-            version = newest_on_ring.version
-            message = f"The edition of {format_version_date(version)} is on offer, but could not be recorded."
-            one_shot.emit_event(
-                OutdatedEditionOffered(str(known.uri), message, unix_time_of_version(version))
-            )
-        if subscriber.refusal or subscriber.is_behind:
-            failures.append(f"{subscriber.uri.fingerprint}: {subscriber.refusal or subscriber.wait_reason}")
-        elif known and newest_on_ring and newest_on_ring.version < known.newest.version:
-            date = format_version_date(newest_on_ring.version)
-            if unix_time_of_version(newest_on_ring.version) > unix_time_of_version(known.newest.version):
-                failures.append(
-                    f"{known.uri.fingerprint}: the edition on offer, of {date}, is signed with a key that has"
-                    " been replaced. If the publisher made it, they must run `lanternfish catalogue rekey`"
-                )
-                continue
-            message = f"Only an older edition, of {date}, was on offer. It was ignored."
-            one_shot.emit_event(OutdatedEditionOffered(str(known.uri), message))
-        elif (answer := answers[subscriber]) and not answer.is_complete:
-            one_shot.emit_event(OutdatedEditionOffered(str(subscriber.uri), INCOMPLETE_ANSWER_MESSAGE))
-    if failures:
-        raise Refused(f"Not brought up to date. {'; '.join(failures)}. Try again later.")
