@@ -17,6 +17,7 @@ from lanternfish.store import DamagedPiecesError
 from lanternfish.swarm.download.fetch import PieceFetcher
 from lanternfish.swarm.messages import manifest_parcel_count
 from lanternfish.swarm.upload import Seeding
+from lanternfish.swarm.upload.seeding import always
 
 # A collection is left to an ordinary download once it has waited this long and no connected seeder has it.
 UNHELD_COLLECTION_PATIENCE_S = 5.0
@@ -45,11 +46,11 @@ class AnthologySeeder:
         members: Iterable[Seeding],
         *,
         public: bool,
-        may_serve: Callable[[], bool] = lambda: True,
+        may_serve: Callable[[], bool] = always,
     ) -> None:
         self.manifest = anthology
         self._start = partial(
-            user.start_seeding, self, public=public, listing=Listing(is_edition=True, may_serve=may_serve)
+            user.start_seeding, self, public=public, listing=Listing(is_edition=True), may_serve=may_serve
         )
         self._members: dict[int, Seeding] = {}
         self._seeding: Seeding | None = None
@@ -208,7 +209,7 @@ class MirrorAnthology:
     def download_options(self, whole: WholeCollection | None) -> dict[str, Any]:
         """Returns the options for `UserNode.start_download`, for a collection that the edition lists."""
         delay_s = self._user.host.random.uniform(0, PREFETCHED_ANNOUNCEMENT_SPREAD_S) if whole else 0
-        return {"listing": Listing(self._topic, delay_s, may_serve=self._may_serve), "in_memory": whole}
+        return {"listing": Listing(self._topic, delay_s), "may_serve": self._may_serve, "in_memory": whole}
 
     def serve(self, seeding: Seeding | None, now: float) -> None:
         if seeding:

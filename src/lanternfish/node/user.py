@@ -38,6 +38,7 @@ from lanternfish.swarm.download import (
 from lanternfish.swarm.download.fetch import PieceFetcher
 from lanternfish.swarm.download.tuning import DEFAULT_MULTIPATH_PARAMETERS, MultipathParameters
 from lanternfish.swarm.upload import Seeder, Seeding
+from lanternfish.swarm.upload.seeding import always
 from lanternfish.transport import DownlinkAllocator
 
 # A side that was not asked for counts as in use for this long after a path was last chosen on it.
@@ -155,9 +156,10 @@ class UserNode:
         public: bool = False,
         listing: Listing = UNLISTED,
         pieces: int = -1,
+        may_serve: Callable[[], bool] = always,
     ) -> Seeding:
         pieces &= bits.lowest_n_bits(source.manifest.piece_count)
-        seeding = self._seed(source, pieces, now, public=public, listing=listing)
+        seeding = self._seed(source, pieces, now, public=public, listing=listing, may_serve=may_serve)
         self._shares[seeding] = None
         return seeding
 
@@ -174,6 +176,7 @@ class UserNode:
         files: Collection[int] | None = None,
         task: str | None = None,
         listing: Listing = UNLISTED,
+        may_serve: Callable[[], bool] = always,
         in_memory: WholeCollection | None = None,
         tuning: MultipathParameters = DEFAULT_MULTIPATH_PARAMETERS,
     ) -> Download:
@@ -181,6 +184,7 @@ class UserNode:
             # The seeding guards are claimed before the download chooses its rendezvous points.
             self._hide_unless(public)
             self.circuit_manager(Side.SEED)
+        new_seeding = partial(self._seed, public=public, listing=listing, may_serve=may_serve)
         download = Download(
             self.host,
             uri,
@@ -188,7 +192,7 @@ class UserNode:
             now,
             viewed=self.viewed_pieces,
             new_pool=partial(self._pool_for, uri, size=circuits, tuning=tuning),
-            new_seeding=partial(self._seed, public=public, listing=listing) if seed else None,
+            new_seeding=new_seeding if seed else None,
             in_memory=in_memory,
             throttle=self._throttle,
             files=files,
@@ -409,6 +413,7 @@ class UserNode:
         on_damage: Callable[[int, float], None] | None = None,
         public: bool = False,
         listing: Listing = UNLISTED,
+        may_serve: Callable[[], bool] = always,
     ) -> Seeding:
         # A second copy, such as a mirror's, takes the next key slot, and so shares neither ring slots nor
         # introduction circuits with the first.
@@ -430,5 +435,6 @@ class UserNode:
             )
         listener, copy = self._listeners[public, slot], self._copy_label(source, pieces)
         seeding = Seeding(self._seeder, listener, source, pieces, now, on_damage, copy, listing)
+        seeding.may_serve = may_serve
         self._seedings[uri, slot] = seeding
         return seeding

@@ -417,8 +417,9 @@ class CatalogueMirror:
             return False
         if self._has_private_file(copy.manifest):
             return False
-        listing = self._anthology.download_options(None)["listing"]
-        seeding = self._user.start_seeding(copy, host.now, public=self.public, listing=listing)
+        seeding = self._user.start_seeding(
+            copy, host.now, public=self.public, may_serve=self._permit.may_serve
+        )
         with close_on_exit(host, seeding):
             self._anthology.serve(seeding, host.now)
             self._sizes[uri] = copy.manifest.total_bytes

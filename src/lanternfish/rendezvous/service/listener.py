@@ -72,13 +72,11 @@ AdmitCallback = Callable[[bytes, float], bytes | None]
 
 
 class Listing(NamedTuple):
-    """An offer's place in a catalogue that the seeder publishes or mirrors."""
+    """An offer's place in a large catalogue that the seeder publishes or mirrors."""
 
     catalogue: ShareUri | None = None  # The topic of the catalogue's seeders, if the catalogue lists it.
     delay_s: float = 0  # How long its own announcement can wait, because it has another seeder.
     is_edition: bool = False  # Whether it belongs to the catalogue as a whole, and so must never wait.
-    # False while the catalogue may have withdrawn it. It then stays announced, but nobody is served.
-    may_serve: Callable[[], bool] = lambda: True
 
 
 UNLISTED = Listing()

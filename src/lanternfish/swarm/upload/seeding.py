@@ -75,6 +75,10 @@ DAMAGE_REPORT_INTERVAL_S = 2.0
 ANNOUNCE_CHECK_INTERVAL_S = 5.0
 
 
+def always() -> bool:
+    return True
+
+
 class Seeder:
     """The resources that all of a node's seeded collections share: connection slots, cache and uplink."""
 
@@ -235,7 +239,8 @@ class Seeding:
         self.source = source
         self.manifest = source.manifest
         self.served = ServedContent(source.manifest)
-        self.may_serve = listing.may_serve
+        # False while a catalogue may have withdrawn the collection. It stays announced, but nobody is served.
+        self.may_serve: Callable[[], bool] = always
         self.has_lost_files = False
         self.is_reported = True  # Cleared for a seeding that is no collection of the user's.
         self.on_closed: Callable[[float], object] = no_op_callback
