@@ -98,7 +98,7 @@ def list_(common: CommonOptions) -> None:
 # because it hides the other collections. Turn it on after a new edition. The journal has no entry on this
 # flag; journal/first-start.md says what counts as new.
 @click.option(
-    "--news", is_flag=True, help="Only what is new or changed since the edition that you had before."
+    "--news", is_flag=True, help="Only what is new or changed since the last edition that you browsed."
 )
 # `--cite` is off because only a link to exact bytes needs no catalogue, and proves what it leads to. Turn it
 # on for links that are to be printed or bookmarked (journal/lasting-links.md).
@@ -106,9 +106,10 @@ def list_(common: CommonOptions) -> None:
 @common
 def browse(common: CommonOptions, which: str | None, news: bool, cite: bool) -> None:
     """List the collections in your catalogues. WHICH is a link, a fingerprint, or part of a title."""
-    for known in _chosen(common, which):
+    for known in (chosen := _chosen(common, which)):
         every = range(len(known.catalogue.collections) if known.catalogue else 0)
         _show(common, known, sorted(known.change_status_by_index()) if news else every, cite)
+    _subscriptions(common).note_news_seen({str(known.uri): known.version for known in chosen})
 
 
 @catalogue.command()
@@ -316,7 +317,7 @@ def _show_heading(common: CommonOptions, subscription: "Subscription", unrecorde
     if subscription.news and (
         news := [f"{n:,} {what}" for what, n in subscription.news.counts_by_kind().items() if n]
     ):
-        print_result(f"  Since the edition that you had before: {', '.join(news)}")
+        print_result(f"  Since the last edition that you browsed: {', '.join(news)}")
     if subscription.withdrawn_names:
         print_result(f"  Withdrawn or replaced: {', '.join(subscription.withdrawn_names)}")
     if unrecorded or not subscription.has_newest_edition:

@@ -417,7 +417,9 @@ class CatalogueService:
 
     def _search(self, asked: SearchCatalogues, shelves: Shelves | None, index: SearchIndex) -> dict[str, Any]:
         headings = [_heading(link, self._indexed[link], one) for link, one in self._outlines.items()]
-        news = [self._indexed[link].news for link in self._outlines]
+        records = {link: self._indexed[link] for link in self._outlines}
+        # Visitors get the last edition's news, since what the operator has seen is not their business.
+        news = [one.news if shelves else one.gathered_news or one.news for one in records.values()]
         link = asked.link and normalise_share_link(asked.link)
         hits = index.search(asked.words, asked.filters, link=link, by_title=True)
         if within := asked.catalogue and normalise_catalogue_link(asked.catalogue):
@@ -427,6 +429,9 @@ class CatalogueService:
             hits = hits.without_links(shelves.without)
         if asked.only_news:
             hits = hits.only(lambda at, place: _change_status(news[at], place) is not None)
+            if not shelves:
+                seen = {link: one.version for link, one in records.items() if link == (within or link)}
+                SubscriptionTable(self._client.library.database).note_news_seen(seen)
         if asked.scarce_first:
             hits = hits.sorted_by_link(lambda link: self.seeders.get(link, 1.5))
         found = []
@@ -504,6 +509,7 @@ def _heading(
 ) -> dict[str, Any]:
     uri = CatalogueUri.parse(link)
     newest = SignedEditionPointer.decode(uri, record.newest) if record and record.newest else None
+    news = record and (record.gathered_news or record.news)
     return {
         "link": link,
         "signer": uri.fingerprint,
@@ -512,6 +518,6 @@ def _heading(
         "collections": held and held.collections,
         "edition": held and record and record.version and unix_time_of_version(record.version),
         "newest_edition": newest and unix_time_of_version(newest.version),
-        "news": held and record and record.news and record.news.counts_by_kind(),
+        "news": held and news and news.counts_by_kind(),
         "withdrawn": [*record.withdrawn_names] if record else [],
     }

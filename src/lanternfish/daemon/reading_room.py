@@ -44,7 +44,7 @@ UPDATE_INTERVAL_S = 3600
 WAIT_REVIEW_INTERVAL_S, DOUBT_REVIEW_INTERVAL_S = 1, 5
 CATCHING_UP_POLL_INTERVAL_S = 0.1
 MAX_REMEMBERED_LINKS = 1000  # An older link is looked up in the catalogues again.
-_CATALOGUE_FIELDS = "link", "signer", "title", "publisher", "edition", "newest_edition", "news", "updating"
+_CATALOGUE_FIELDS = "link", "signer", "title", "publisher", "edition", "newest_edition", "updating"
 _COLLECTION_FIELDS = "link", "name", "file_count", "total_bytes"
 
 
@@ -92,7 +92,8 @@ class ReadingRoom:
                 offered = self.offered_catalogues()
                 dark = offered - self._not_dark(offered)
                 return [
-                    _only(_CATALOGUE_FIELDS, one) | {"dark": one["link"] in dark}
+                    _only(_CATALOGUE_FIELDS, one)
+                    | {"dark": one["link"] in dark, "news": self._last_news(one["link"])}
                     for one in followed
                     if one["link"] in offered
                 ]
@@ -125,6 +126,10 @@ class ReadingRoom:
             case "resolve":
                 return await _unless_refused(self._resolve(_decode(ResolveLink, params).link))
         raise NotOffered
+
+    def _last_news(self, catalogue: str) -> dict[str, int] | None:
+        followed = self._client.choices.catalogues.get(catalogue)
+        return followed.news.counts_by_kind() if followed and followed.news else None
 
     async def _resolve(self, text: str) -> dict[str, Any]:
         """Reads only an edition that is held and on offer, so that a visitor can start no lookup."""

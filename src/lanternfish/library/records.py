@@ -354,6 +354,9 @@ class SubscriptionRecord(StoredRecord, frozen=True):
     is_only_cited: bool = False  # Whether it is followed only because a lasting link was opened.
     # The differences between the downloaded edition and the one downloaded before it.
     news: EditionChanges | None = None
+    # The same since the last edition whose news the user has seen, if further editions have passed unseen.
+    gathered_news: EditionChanges | None = None
+    is_news_seen: bool = False
     withdrawn_names: tuple[
         str, ...
     ] = ()  # The first few collections of that one which may not be served now.

@@ -11,7 +11,7 @@ prove nothing, because anybody can give a folder any name.
 import contextlib
 import hashlib
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 from weakref import WeakValueDictionary
@@ -108,12 +108,13 @@ class SubscriptionTable:
         newest = SignedEditionPointer.decode(uri, followed.newest)
         same = earlier.catalogue if earlier and earlier.version == followed.version else None
         if catalogue := same or self.load_edition(followed.document):
+            news = followed.gathered_news or followed.news
             return Subscription(
                 uri,
                 newest,
                 followed.version,
                 catalogue,
-                followed.news,
+                news,
                 followed.withdrawn_names,
                 followed.waived_version,
             )
@@ -142,6 +143,22 @@ class SubscriptionTable:
 
     def is_followed(self, uri: CatalogueUri) -> bool:
         return str(uri) in self._database.read_snapshot().catalogues
+
+    def note_news_seen(self, versions: Mapping[str, int | None]) -> None:
+        """Lets the next edition of each catalogue replace its news, if its version is the one that was seen.
+
+        A home that cannot be written keeps the news for longer.
+        """
+
+        def unseen(followed: Mapping[str, SubscriptionRecord]) -> list[str]:
+            shown = (link for link, one in followed.items() if one.news and versions.get(link) == one.version)
+            return [link for link in shown if not followed[link].is_news_seen]
+
+        with contextlib.suppress(OSError, Refused):
+            if unseen(self._database.read_snapshot().catalogues):
+                with self._database.transaction() as draft:
+                    for link in unseen(draft.catalogues):
+                        draft.catalogues[link] = replace(draft.catalogues[link], is_news_seen=True)
 
     def waived_version(self, uri: CatalogueUri) -> int:
         followed = self._database.read_snapshot().catalogues.get(str(uri))
@@ -182,9 +199,15 @@ class SubscriptionTable:
             _DECODED.setdefault(document, catalogue)
             if followed.document not in (None, document):
                 held = self.load_edition(followed.document)
+                news = catalogue.changes_since(held) if held else None
+                unseen = None if followed.is_news_seen else followed.gathered_news or followed.news
                 followed = replace(
                     _with_former_links(followed, held or catalogue, catalogue),
-                    news=catalogue.changes_since(held) if held else None,
+                    news=news,
+                    gathered_news=_gathered(unseen, held, news, catalogue)
+                    if unseen and held and news
+                    else None,
+                    is_news_seen=False,
                     withdrawn_names=_withdrawn_names(held or catalogue, catalogue),
                 )
             followed = replace(followed, version=pointer.version, document=document, awaited=False)
@@ -241,6 +264,24 @@ def why_edition_may_not_be_served(newest: SignedEditionPointer, held: int, waive
         " arrived, so no collection is served. If its publisher has gone for good, run `lanternfish catalogue"
         f" serve {CatalogueUri(newest.key).fingerprint} {unix_time_of_version(held)}`"
     )
+
+
+def _gathered(
+    unseen: EditionChanges, held: Catalogue, news: EditionChanges, new: Catalogue
+) -> EditionChanges:
+    """Adds an edition's news to the unseen news of the `held` one. What is new stays new if it is changed."""
+    were_new, were_changed = ([held.collections[at] for at in one] for one in (unseen.new, unseen.changed))
+    new_links, changed_links = ({item.link for item in items} for items in (were_new, were_changed))
+    new_names, changed = {item.name for item in were_new}, {*news.changed}
+    still_new = {
+        at
+        for at, item in enumerate(new.collections)
+        if item.link in new_links or (at in changed and item.name in new_names)
+    }
+    changed |= {at for at, item in enumerate(new.collections) if item.link in changed_links}
+    added, never_seen = still_new.union(news.new), max(0, len(were_new) - len(still_new))
+    removed = unseen.removed + max(0, news.removed - never_seen)
+    return EditionChanges(tuple(sorted(added)), tuple(sorted(changed - added)), removed)
 
 
 def _withdrawn_names(held: Catalogue, new: Catalogue) -> tuple[str, ...]:

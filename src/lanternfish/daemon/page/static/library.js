@@ -126,7 +126,7 @@ function CollectionSearch({ here: { words = "", filters = {}, news = false, scar
   return html`
     ${changeCounts.some(Boolean) && html`
       <${Notice}>
-        <p><strong>${t("news.title")}</strong> ${joinWithDots(...changeCounts)}</p>
+        <p><strong>${t(IS_GATEWAY ? "news.title" : "news.unseenTitle")}</strong> ${joinWithDots(...changeCounts)}</p>
         <${Check} label=${t("news.only")} checked=${news} onChange=${() => narrow({ news: !news })} />
       <//>`}
     <form role="search" class="stack tight" onSubmit=${act(() => isLink(words) && follow(words))}>
