@@ -146,6 +146,7 @@ If you read only a few entries, read these five:
 | [One client](one-client.md) | How does every command use the same client code, with or without a daemon? |
 | [Requests in order](requests-in-order.md) | What should happen when a second request names a download that exists already? |
 | [One store for choices](one-store.md) | How does the design make it impossible to forget an exclusion, or to act on a refused request? |
+| [Consent](consent.md) | Which changes may a script publish, and when may a home sign unasked? |
 | [Asking first](asking-first.md) | When does a request stop and ask before it gives out a file, and why was guessing tried first? |
 | [Files in doubt](files-in-doubt.md) | Who says whether a file's changed bytes are damage or an edit, and which files stay at home? |
 | [Unchanged paths](unchanged-paths.md) | How does a request skip what has not changed, without letting rot or an edit pass? |

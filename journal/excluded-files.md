@@ -30,10 +30,7 @@ A second tester found [five more mistakes](bugs/first_notes_of_excluded_files_gu
 
 ## What is left
 
-Without the waiver, every new file is listed. With it, an excluded file goes out if it is moved within its collection. It also does if
-it reaches another collection without any published file, and was edited, or was never noted: it is newer than the last request, beyond the
-limit, on another disk, or unknown to a restored home. So it is too in a folder that only 0.2.0 has shared, without a daemon, and whose symbolic
-link is then repointed: that release recorded neither the files nor the link's name. After a merge into a listed collection, a wildcard does not cover later files, and nor does an excluded folder that was empty.
+The waiver has since been [narrowed](consent.md) to collections that never had exclusions. An excluded file that reaches one of those goes out if it was both
+edited and renamed, or if it was never noted: it is newer than the last request, beyond the limit, on another disk, or unknown to a restored home.
 
-`test_an_edited_copy_that_comes_alone_is_a_question` in `tests/client/test_excluded_files.py` is an expected failure. Asking about every
-namesake would catch it, and would stop a script at each `index.csv` and `0001.tif`.
+An edited copy is asked about if it has kept its name, and still matches its pattern. Asking about every namesake would stop a script at each `index.csv` and `0001.tif`.

@@ -7,13 +7,11 @@ lost file for her changes.
 
 **Cause.** The stored request said that a person was there, whether or not one still was.
 
-**Fix.** A request counts as a script's once its command has gone, or the daemon has restarted. A first check also lists what was
-accepted. The daemon notices a departure within about two seconds, and, of several shares, only for the one that the command was
-following.
+**Fix.** Checks accept only the edits and removals that [an answer or `--add` has named](../consent.md), so it no longer matters who is watching.
 
-**Test.** `test_a_person_who_has_gone_before_the_notice_accepts_nothing` in `tests/client/test_baselines.py`.
-What is still open is shown by the strict expected failure `test_a_person_who_has_gone_accepts_nothing_in_the_later_of_two_shares`.
+**Test.** `test_a_person_who_has_gone_accepts_nothing_in_the_later_of_two_shares`.
 
-**Cost.** Such a request's edits need `verify --accept`.
+**Cost.** An edit that needed no consent to be shared needs `--add` or `verify --accept`.
 
-**Failed attempts.** None.
+**Failed attempts.** A request first counted as a script's once its command had gone. Of several shares, the daemon noticed that only for the one that the
+command was following.

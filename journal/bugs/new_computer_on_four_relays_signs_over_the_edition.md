@@ -9,11 +9,10 @@ published with `--public`, it never happened in 10.
 **Cause.** No path of a hidden seeder ends at its lane's guard or middle, so the old computer stores its pointer on only two relays. If those are the
 new computer's guard and middle, it [asks only the two empty ones](hidden_publisher_on_four_relays_waits_25_s.md), and believes them.
 
-**Fix.** Open. The lookup would have to reach the other two, or the owner be asked. With five relays, any two such publishers should have one in common.
+**Fix.** A home that did not make the key [never signs its first edition unasked](../consent.md), whatever the relays say.
 
-**Test.** The strict expected failure is a case of `test_a_new_computer_on_four_relays_finds_the_edition_whatever_its_lane` in
-`tests/client/test_known_issues_with_controls.py`.
+**Test.** `test_a_new_computer_on_four_relays_finds_the_edition_whatever_its_lane`.
 
-**Cost.** None.
+**Cost.** One question on each new computer.
 
 **Failed attempts.** None was built.

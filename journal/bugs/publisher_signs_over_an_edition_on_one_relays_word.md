@@ -9,13 +9,13 @@
 one empty answer after four seconds.
 
 **Fix.** The publisher's lookup waits for the same quorum, before it signs and before a starting home serves its links. It says why it
-waits.
+waits. A longer outage still hid the edition, so a home without the catalogue's history now [never signs unasked](../consent.md).
 
 **Test.** `test_a_new_computer_does_not_sign_on_the_word_of_one_replica` in `tests/client/test_restarted_ring.py`. Of 12 seeds, 10
-failed before. With outages of 15, 22 and 24 s, none, none and 2 of 24 fail now. Its case of 90 s is an expected failure.
+failed before. With outages of 15, 22 and 24 s, none, none and 2 of 24 fail now. Its case of 90 s failed until the home had to ask.
 
 **Cost.** While two replicas or three reserves are down, or the network is congested, a start and a publication each take 25 s
-longer. An outage of about that length can still hide the edition, as can an old computer that has stopped without a mirror.
+longer. An outage of about that length can still hide the edition from an owner who has agreed to start afresh, as can an old computer that has stopped without a mirror.
 
 **Failed attempts.** None was built against delisting.
 The tester's scene still shows the bug on a `--testing` network, whose directory delists the four holders within seconds, so that their

@@ -8,10 +8,9 @@ and `--all-new-files` published it unasked, which breaks P43. It is no regressio
 **Cause.** The [notes of excluded files](../excluded-files.md) stay with a path. `is_excluded_elsewhere` takes those under `box1` for the new collection's own, and
 the waiver covers a file that moves within its collection.
 
-**Fix.** Open. The notes would have to follow the collection.
+**Fix.** A file that resembles an excluded one [needs an answer](../consent.md), whichever path has the note. The waiver no longer covers a collection with exclusions.
 
-**Test.** The strict expected failure is a case of `test_a_collection_in_anothers_former_place_is_asked_about_that_ones_excluded_file` in
-`tests/client/test_known_issues_with_controls.py`.
+**Test.** `test_a_collection_in_anothers_former_place_is_asked_about_that_ones_excluded_file`.
 
 **Cost.** None.
 

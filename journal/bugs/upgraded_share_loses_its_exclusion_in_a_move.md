@@ -7,10 +7,9 @@ that link, and `share --all-new-files` gave out the excluded file.
 
 **Cause.** A home notes a symbolic link, and the files that are excluded, only when it shares or publishes. Release 0.2.0 recorded neither.
 
-**Fix.** Open. One share or publication after the upgrade, before anything moves, prevents it.
+**Fix.** While a path's excluded files have never been noted, a new file elsewhere that matches its patterns [needs an answer](../consent.md).
 
-**Test.** The upgraded case of `test_an_exclusion_follows_a_symbolic_link_before_its_first_share_since_an_upgrade` in `tests/client/test_known_issues.py` is a strict
-expected failure. It imitates the earlier record by erasing those notes.
+**Test.** The upgraded case of `test_an_exclusion_follows_a_symbolic_link_before_its_first_share_since_an_upgrade`. It imitates the earlier record by erasing those notes.
 
 **Cost.** None.
 

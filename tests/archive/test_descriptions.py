@@ -65,7 +65,7 @@ def owner(world, tmp_path):
 
 def publish(owner, **params):
     keep = bool(owner.client.library.database.read_snapshot().published_edition)
-    return owner.do("publish", **{"title": "Harbour", "keep": keep} | params)["link"]
+    return owner.agree("publish", **{"title": "Harbour", "keep": keep} | params)["link"]
 
 
 def listed(daemon, **params):
@@ -367,7 +367,6 @@ def test_a_new_computer_takes_the_key_from_its_backup_and_the_descriptions_from_
         publish(
             reader,
             subfolders=[str(shutil.copytree(owner.holdings, reader.folder / "restored"))],
-            all_new_files=True,
         )
         == link
     )
@@ -447,10 +446,8 @@ def test_a_new_computer_does_not_take_over_a_field_that_may_have_been_redacted(o
     shutil.copy(owner.home / "catalogue.key", reader.home)
     put(Path(owner.voices), {"bag-info.txt": b"Title: Voices\n"})
     with pytest.raises(Refused, match="these fields: contributor"):
-        publish(reader, all_new_files=True, paths=[owner.voices])
-    publish(
-        reader, all_new_files=True, paths=[owner.voices], descriptions={owner.voices: {"contributor": ""}}
-    )
+        publish(reader, paths=[owner.voices])
+    publish(reader, paths=[owner.voices], descriptions={owner.voices: {"contributor": ""}})
     assert listed(reader)["voices"]["about"] == {"title": "Voices"}
 
 

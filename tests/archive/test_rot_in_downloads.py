@@ -295,7 +295,7 @@ def test_a_share_from_inside_a_moved_download_does_not_give_out_its_rot(
         argv = [typed, "--home", str(library.home.path), "--all-new-files", *options]
         click.testing.CliRunner().invoke(transfers.share, argv, catch_exceptions=False)
         request = asked.pop()
-        share(library, Path(request.path), rules=request.selection_rules, all_new_files=True)
+        share(library, Path(request.path), rules=request.selection_rules, agrees=True)
 
     get(tmp_path / "room", TWO)
     rot(move(tmp_path / "room/maps") / "b/tape")
@@ -303,7 +303,7 @@ def test_a_share_from_inside_a_moved_download_does_not_give_out_its_rot(
     monkeypatch.setenv("PWD", str(tmp_path / "room" / entered))
     asked = []
     monkeypatch.setattr(
-        transfers, "perform_transfers", lambda _, __, wanted, *___, **____: asked.extend(wanted)
+        transfers, "perform_with_consent", lambda _, __, wanted, *___, **____: asked.extend(wanted)
     )
     with pytest.raises(Refused, match="tape changed while the size and date did not"):
         share_from_shell()

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from lab.rigs.daemon import answering
 from lanternfish.client.tasks.fixity_check import FixityCheck
 from lanternfish.library import links
 from lanternfish.library.damage import hashes_of_latest_link
@@ -35,7 +36,7 @@ class Shelf:
         for name, content in (files or {}).items():
             (self.path / name).unlink() if content is None else put(self.path, {name: content})
         request = ShareRequest(str(self.path), all_new_files=True, unattended=not person, **terms)
-        [self.id] = self.library.add_transfers(request)
+        [self.id] = answering(lambda code: self.library.add_transfers(replace(request, confirm=code)))
         transfer = self.library.database.choices.transfers[self.id]
         meanwhile()
         reading = links.scan_path(self.library, self.id, transfer, str(self.path))
@@ -364,7 +365,7 @@ def test_a_restores_hold_follows_a_symbolic_link_to_a_new_disk(tmp_path):
         draft.paths[hashed_record_key(held.root)] = held
     shelf.copy_to("second")
     with pytest.raises(Refused, match="--confirm"):
-        shelf.share()
+        shelf.library.add_transfers(ShareRequest(str(shelf.path), all_new_files=True))
 
 
 @linux_only

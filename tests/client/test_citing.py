@@ -27,7 +27,7 @@ def test_a_lasting_link_follows_corrections_and_outlasts_its_publisher(owner, re
     place = {"catalogue": owner.call("key")["link"], "name": "Manuals", "path": "notes", "start": 3}
     cited = reader.call("cite", link=old, **place)
     put(owner.folder / "Manuals", {"notes": b"right!"})
-    owner.do("publish", keep=True)
+    owner.agree("publish", keep=True)
     found = reader.call("resolve", link=f"See {cited}.")
     assert (found["path"], found["start"], found["notice"]) == ("notes", 3, None)
     assert found["link"] == owner.call("resolve", link=cited)["link"] != old
@@ -46,7 +46,7 @@ def test_a_lasting_link_follows_corrections_and_outlasts_its_publisher(owner, re
 
 def test_a_mirror_serves_an_older_edition_only_while_the_catalogue_allows_it(world, owner, reader):
     def mirrored(**terms):
-        owner.do("publish", keep=True, **terms)
+        owner.agree("publish", keep=True, **terms)
         reader.stream("update_catalogues", links=[catalogue])
         world.sim.run(15)
         return served(reader)
@@ -66,7 +66,7 @@ def test_a_mirror_serves_an_older_edition_only_while_the_catalogue_allows_it(wor
 
 
 def allowed_after(owner, **terms):
-    owner.do("publish", keep=True, **terms)
+    owner.agree("publish", keep=True, **terms)
     [entry] = last_published_catalogue(owner.client.library.database).collections
     return [edition.link for edition in entry.earlier or ()]
 
@@ -132,7 +132,7 @@ def test_a_lasting_link_takes_a_mirrors_edition_if_nobody_serves_the_newest(worl
     old, catalogue = publish(owner, reader, {"notes": b"wrong"}), owner.call("key")["link"]
     cited = reader.call("cite", link=old, catalogue=catalogue, name="Manuals")
     put(owner.folder / "Manuals", {"notes": b"right!"})
-    owner.do("publish", keep=True)
+    owner.agree("publish", keep=True)
     corrected, mirror = owner.call("resolve", link=cited)["link"], SimulatedDaemon(world, tmp_path / "mirror")
     mirror.do("mirror", link=catalogue, to=str(mirror.folder / "copies"))
     mirror.kill()
@@ -241,7 +241,7 @@ def test_a_former_public_publisher_finds_the_edition_of_its_new_computer(world, 
     shutil.copy(owner.home / "catalogue.key", successor.home)
     with pytest.raises(Refused, match="newer"):
         publish_papers(successor, "letters", public=True)
-    _, newer = publish_papers(successor, "letters", public=True, all_new_files=True)
+    _, newer = publish_papers(successor, "letters", public=True)
     found = owner.call("resolve", link=owner.call("cite", link=link, catalogue=catalogue, name="letters"))
     assert (found["link"], found["notice"]) == (newer, None)
 
@@ -265,7 +265,7 @@ def test_a_reader_is_told_of_a_newer_edition_that_has_changed_one_of_its_names(o
     reader.do("get", link=old, to=str(reader.folder), only=["tape"])
     path = str(put((owner.folder / "Manuals").rename(owner.folder / folder), {"notes": b"right!"}))
     reader.stream(
-        "update_catalogues", links=[owner.do("publish", paths=[path], lasting_names={path: name})["link"]]
+        "update_catalogues", links=[owner.agree("publish", paths=[path], lasting_names={path: name})["link"]]
     )
     newer = reader.call("resolve", link=old)["newer_link"]
     assert newer == owner.client.choices.published_edition.listings[0].link
@@ -276,7 +276,7 @@ def test_a_reader_is_told_of_a_newer_edition_that_has_changed_one_of_its_names(o
 def test_a_reader_is_told_of_a_renamed_edition_that_allows_the_earlier_one(owner, reader):
     old = publish(owner, reader, {"notes": b"wrong", "tape": b"tape"})
     path = str(put(owner.folder / "Manuals", {"notes": b"right!"}))
-    catalogue = owner.do("publish", paths=[path], lasting_names={path: "Guides"}, allow_editions=[old])
+    catalogue = owner.agree("publish", paths=[path], lasting_names={path: "Guides"}, allow_editions=[old])
     reader.stream("update_catalogues", links=[catalogue["link"]])
     newer = reader.call("resolve", link=old)["newer_link"]
     assert newer == owner.client.choices.published_edition.listings[0].link
@@ -295,7 +295,7 @@ def test_a_visitor_is_told_if_a_lasting_link_is_read_in_an_outdated_edition(owne
     assert reader.run(room.answer("resolve", {"link": cited}))["notice"] is None
     reader.kill()
     put(owner.folder / "papers", {"minutes.txt": b"Corrected"})
-    owner.do("publish", keep=True)
+    owner.agree("publish", keep=True)
     owner.kill()
     reader.start()
     room = ReadingRoom(reader.api, reader.client)

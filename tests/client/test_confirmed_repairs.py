@@ -127,7 +127,7 @@ def test_files_that_are_exactly_the_current_edition_are_intact(
     edit(path / "tape")
     (path / "interviews/notes").unlink()
     assert not checked(node, path)["intact"]
-    node.do("publish", paths=[str(path)], title="Harbour", unattended=False)
+    node.agree("publish", paths=[str(path)], title="Harbour")
     assert checked(node, path, accept=is_download)["accepted"] == ["interviews/notes", "tape"]
     assert checked(node, path)["intact"] and state_of(node, "Harbour") == "intact"
     rot(path / "tape")
@@ -135,7 +135,7 @@ def test_files_that_are_exactly_the_current_edition_are_intact(
 
 
 def test_a_repair_restores_the_current_edition(world, owner, voices, names):
-    owner.do("share", path=str(put(Path(voices), {"tape": b"corrected"})), unattended=False)
+    owner.do("share", path=str(put(Path(voices), {"tape": b"corrected"})), add=[f"{voices}/tape"])
     follower = SimulatedDaemon(world, owner.folder.parent / "follower")
     follower.do("share", path=str(shutil.copytree(voices, follower.folder / "voices")))
     Path(voices, "tape").unlink()

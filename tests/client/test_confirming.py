@@ -7,10 +7,8 @@ import sqlite3
 from pathlib import Path
 
 import pytest
-from msgspec.structs import replace
 
 from lanternfish.library.library import Library
-from lanternfish.library.records import SharedPathRecord
 from lanternfish.library.requests import ShareRequest
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import LOCAL_DISK, FileSelectionRules
@@ -27,7 +25,7 @@ def maps(owner):
 
 
 def asked_about(owner, method, **params):
-    with pytest.raises(Refused, match="may be private") as refusal:
+    with pytest.raises(Refused, match=r"(be|or) private") as refusal:
         owner.call(method, **params)
     return {
         os.path.relpath(path, owner.folder / "holdings") for path in files_in_question(str(refusal.value))
@@ -80,7 +78,7 @@ def test_the_waiver_covers_one_request(owner, voices, maps):
 @pytest.mark.parametrize("event", ["lifted", "damaged"])
 def test_the_condition_is_permanent(owner, voices, maps, event):
     owner.do("share", path=voices, exclude=["*.csv"])
-    owner.do("share", path=voices, lift_exclusions=True, all_new_files=True)
+    owner.agree("share", path=voices, lift_exclusions=True)
     owner.call("remove", id="voices")
     if event == "damaged":
         owner.kill()
@@ -100,7 +98,7 @@ def test_a_confirmation_for_an_edition_that_failed_lapses_with_the_next_edition(
     owner.do("publish", paths=[voices], title="Harbour", exclude=["*.csv"])
     with pytest.raises(Refused, match="not a valid bag"):
         confirm(owner, "publish", paths=[maps, str(put(owner.folder / "bag", INVALID_BAG))])
-    owner.do("publish", paths=[voices])
+    owner.agree("publish", paths=[voices])
     assert asked_about(owner, "publish", paths=[voices, maps]) == {"maps/sheet"}
 
 
@@ -165,23 +163,20 @@ def test_a_home_whose_stopped_daemon_has_a_public_request_shares_nothing_as_hidd
         offer(folder, home)
 
 
-@pytest.mark.parametrize("consent", ["confirmed", "waived"])
+@pytest.mark.parametrize("consent", ["confirmed", "named"])
 def test_consent_to_share_a_file_is_no_consent_to_list_it_in_a_first_edition(owner, voices, consent):
     owner.do("share", path=voices, exclude=["*.csv"])
     put(Path(voices), {"for a friend": b"not for everybody"})
     if consent == "confirmed":
         confirm(owner, "share", path=voices)
     else:
-        owner.do("share", path=voices, all_new_files=True)
+        owner.do("share", path=voices, add=[f"{voices}/for a friend"])
     assert "voices/for a friend" in asked_about(owner, "publish", paths=[voices], title="Harbour")
 
 
-def test_a_share_that_an_earlier_release_confirmed_does_not_stand_in_for_a_first_edition(owner, voices):
+def test_a_share_that_was_confirmed_before_a_restart_does_not_stand_in_for_a_first_edition(owner, voices):
     owner.do("share", path=voices, exclude=["*.csv"])
     confirm(owner, "share", path=str(put(Path(voices), {"for a friend": b"not for everybody"})))
-    with owner.client.library.database.transaction() as draft:
-        for key, path in draft.paths.items():
-            draft.paths[key] = replace(path, needed_consent=SharedPathRecord().needed_consent)  # Not stored.
     owner.start()
     owner.do("share", path=voices)
     assert "voices/for a friend" in asked_about(owner, "publish", paths=[voices], title="Harbour")

@@ -9,7 +9,7 @@ from lanternfish.library import excluded_files
 from lanternfish.runtime import Refused
 from lanternfish.store import mounts
 from lanternfish.store.disk import LocalDisk
-from tests.client.test_moved_collections import entries, publish
+from tests.client.test_moved_collections import entries, publish, terms
 from tests.client.test_reconciling import confirm, settle
 from tests.store.rig import put
 
@@ -30,6 +30,14 @@ def nightly(owner, top):
     return settle(owner)
 
 
+def by_a_person(owner, top):
+    """Expects a script to be stopped, and then agrees."""
+    with pytest.raises(Refused, match="--confirm"):
+        nightly(owner, top)
+    owner.agree("publish", **terms(top))
+    return settle(owner)
+
+
 def confirm_only(owner, top, name):
     """Expects a question about this file alone, and agrees."""
     with pytest.raises(Refused, match=rf"private: in [^;]*: {name} \(like [^,;]*\)\. Nothing") as refusal:
@@ -44,6 +52,10 @@ def confirm_only(owner, top, name):
 def test_one_of_several_excluded_files_stays_excluded_beside_one_published_file(owner, top, folder, bring):
     new = put(top / folder, {"1.wav": PUBLIC["1.wav"], "panel": b"a panel for the exhibition"})
     bring(top / "voices/ana.pdf", new / "ana.pdf")
+    with pytest.raises(Refused, match="may be private"):
+        nightly(owner, top)
+    assert "ana.pdf" not in settle(owner)
+    owner.agree("publish", **terms(top), exclude=[str(new / "ana.pdf")])
     assert nightly(owner, top) == {*PUBLIC, "north.tif", "key.pdf", "panel"}
 
 
@@ -59,7 +71,7 @@ def test_a_script_shares_no_copy_of_an_excluded_file(owner, top):
     copy = shutil.copytree(top / "voices", owner.folder / "copy")
     with pytest.raises(Refused, match=r"copy: ana\.pdf \(like"):
         owner.call("share", path=str(copy), public=True, all_new_files=True)
-    owner.do("share", path=str(copy), public=True, all_new_files=True, exclude=["*.pdf"])
+    owner.agree("share", path=str(copy), public=True, exclude=["*.pdf"])
     assert not settle(owner) & PRIVATE.keys()
 
 
@@ -71,26 +83,26 @@ def test_an_edited_copy_of_an_excluded_file_beside_one_published_file_is_a_quest
 def test_an_excluded_folder_stays_excluded_for_later_files_after_a_merge(owner, top):
     owner.call("exclude", path=str(put(top / "voices", {"private/eva": b"Eva"})), exclude=["private"])
     (top / "voices").rename(top / "maps/voices")
-    nightly(owner, top)
+    with pytest.raises(Refused, match="would be withdrawn"):
+        nightly(owner, top)
+    owner.agree(
+        "publish", **terms(top), exclude=[str(top / "maps/voices" / one) for one in ("private", "*.pdf")]
+    )
     put(top / "maps/voices", {"private/ivo": b"Ivo", "3.wav": b"third voice"})
-    assert {name.rpartition("/")[2] for name in nightly(owner, top)} == {
-        *PUBLIC,
-        "north.tif",
-        "key.pdf",
-        "3.wav",
-    }
+    assert by_a_person(owner, top) == {*PUBLIC, "north.tif", "key.pdf", "3.wav"}
 
 
 def test_a_licence_brings_no_exclusion_from_a_collection_whose_excluded_files_have_gone(owner, top):
     for name in *PRIVATE, "2.wav":
         (top / "voices" / name).unlink()
     put(top / "songs", {"LICENSE": b"free", "score.pdf": b"a long score"})
-    assert "score.pdf" in nightly(owner, top)
+    publish(owner, top, all_new_files=True, add=[str(top / "voices/2.wav")])
+    assert "score.pdf" in settle(owner)
 
 
 def test_a_moved_recording_withdraws_no_edit_of_a_collections_own_file(owner, top):
     (top / "voices/1.wav").rename(put(top / "maps", {"key.pdf": b"a better key"}) / "1.wav")
-    assert "key.pdf" in confirm_only(owner, top, "key.pdf")
+    assert "key.pdf" in by_a_person(owner, top)
 
 
 def test_a_namesake_of_the_same_size_is_not_taken_for_an_excluded_file(owner, top):
@@ -101,7 +113,7 @@ def test_a_namesake_of_the_same_size_is_not_taken_for_an_excluded_file(owner, to
 
 def test_two_common_files_bring_no_exclusion_for_later_files(owner, top):
     put(top / "voices", {"README": b"read"})
-    nightly(owner, top)
+    by_a_person(owner, top)
     put(top / "songs", {"LICENSE": b"free", "README": b"read", "song": b"a very long song"})
     nightly(owner, top)
     put(top / "songs", {"score.pdf": b"score"})
@@ -111,7 +123,7 @@ def test_two_common_files_bring_no_exclusion_for_later_files(owner, top):
 def test_a_draft_may_leave_the_excluded_folder_of_its_own_collection(owner, top):
     owner.call("exclude", path=str(put(top / "maps", {"drafts/east.tif": b"east"})), exclude=["drafts"])
     (top / "maps/drafts/east.tif").rename(top / "maps/east.tif")
-    assert "east.tif" in nightly(owner, top)
+    assert "east.tif" in confirm_only(owner, top, "east.tif")
 
 
 def test_content_that_is_public_anyway_raises_no_question(owner, top):
@@ -145,11 +157,10 @@ def test_an_excluded_file_is_read_once_and_an_excluded_disk_never(owner, top, mo
         LocalDisk, "stat", lambda *its: touched.extend({"nas"} & {*its[1].parts}) or stat(*its)
     )
     put(voices, {"3.wav": b"third voice"})
-    nightly(owner, top)
+    by_a_person(owner, top)
     assert "3.wav" in touched and not {"nas", *PRIVATE}.intersection(touched)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/excluded-files.md")
 def test_an_edited_copy_that_comes_alone_is_a_question(owner, top):
     put(top / "maps", {"ana.pdf": PRIVATE["ana.pdf"] + b", amended"})
     confirm_only(owner, top, "ana.pdf")
@@ -168,7 +179,7 @@ def test_a_licence_brings_no_exclusion_to_a_folder_that_has_little_else(owner, t
 def test_a_copied_part_gets_the_patterns_although_its_own_files_are_larger(owner, top):
     put(top / "tapes", {"1.wav": PUBLIC["1.wav"], "2.wav": PUBLIC["2.wav"], "3.wav": b"third" * 99})
     put(top / "voices", {f"{n}.txt": b"%d" % n for n in range(4)})
-    nightly(owner, top)
+    by_a_person(owner, top)
     put(top / "tapes", {"eva.pdf": b"Eva's consent"})
     assert "eva.pdf" not in nightly(owner, top)
 
@@ -193,9 +204,9 @@ def test_a_large_copy_with_a_new_name_and_date_is_a_question(owner, top):
 def test_a_copied_part_gets_the_patterns_although_its_files_are_called_licences(owner, top):
     boats = {f"licence-190{n}.tif": b"boat" * n for n in (1, 2)}
     put(top / "voices", boats | {f"{n}.txt": b"%d" % n for n in range(4)})
-    nightly(owner, top)
+    by_a_person(owner, top)
     put(top / "boats", boats)
-    nightly(owner, top)
+    owner.agree("publish", **terms(top))
     put(top / "boats", {"owners.pdf": b"Owners"})
     assert "owners.pdf" not in nightly(owner, top)
 
@@ -203,24 +214,27 @@ def test_a_copied_part_gets_the_patterns_although_its_files_are_called_licences(
 def test_a_draft_may_leave_its_excluded_folder_after_the_collection_was_renamed(owner, top):
     owner.call("exclude", path=str(put(top / "maps", {"drafts/east.tif": b"east"})), exclude=["drafts"])
     atlas = (top / "maps").rename(top / "atlas")
-    nightly(owner, top)
+    owner.agree("publish", **terms(top), exclude=[str(atlas / "drafts")])
     (atlas / "drafts/east.tif").rename(atlas / "east.tif")
-    assert "east.tif" in nightly(owner, top)
+    assert "east.tif" in confirm_only(owner, top, "east.tif")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/excluded-files.md")
-def test_an_excluded_folder_that_is_empty_stays_excluded_after_a_merge(owner, top):
+def test_an_excluded_folder_that_is_empty_is_not_given_out_by_a_script_after_a_merge(owner, top):
     (top / "voices/private").mkdir()
     owner.call("exclude", path=str(top / "voices"), exclude=["private"])
     (top / "voices").rename(top / "maps/voices")
-    nightly(owner, top)
+    for name in PRIVATE:
+        (top / "maps/voices" / name).unlink()
+    by_a_person(owner, top)
     put(top / "maps/voices", {"private/ivo": b"Ivo"})
-    assert not any(name.endswith("ivo") for name in nightly(owner, top))
+    with pytest.raises(Refused, match="ivo"):
+        nightly(owner, top)
+    assert "ivo" not in settle(owner)
 
 
 def test_a_confirmed_file_may_be_renamed_within_its_share(owner, top):
     folder = put(owner.folder / "for Ana", {"form": PRIVATE["ana.pdf"]})
     confirm(owner, "share", path=str(folder), public=True)
     (folder / "form").rename(folder / "signed")
-    owner.do("share", path=str(folder), public=True, all_new_files=True)
+    owner.do("share", path=str(folder), public=True, all_new_files=True, add=[str(folder / "form")])
     assert "signed" in settle(owner)

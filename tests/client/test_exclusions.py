@@ -80,7 +80,7 @@ def test_an_exclusion_stored_by_an_earlier_release_applies_to_parent_and_child_f
     if record == "damaged":
         rules_file.write_bytes(b"rot")
     try:
-        manifest = offer(tmp_path / shared, tmp_path / "home", all_new_files=True).shared_path.manifest
+        manifest = offer(tmp_path / shared, tmp_path / "home", agrees=True).shared_path.manifest
     except Refused:
         assert record == "damaged" and shared != "holdings"
     else:
@@ -559,6 +559,10 @@ def test_a_folder_that_was_left_out_comes_back_only_once_that_is_confirmed(owner
     for without in [[]] * was_listed + [[str(donors)]] * 2:
         owner.do("publish", without=without, **request)
     donors.rename(donors.with_name(name))
+    if name == "donors":
+        owner.do("publish", **request)
+        assert "addresses" not in settle(owner)
+        request["paths"] = [str(donors)]
     assert f"{name}/addresses" in question(owner, "publish", **request)[0]
     confirm(owner, "publish", **request)
     owner.do("publish", **request)
@@ -596,13 +600,10 @@ def test_keep_drops_no_folder_that_an_unfinished_command_merely_did_not_name(own
     maps, donors, new = (str(put(owner.folder / name, {"f": b"f"})) for name in ("maps", "donors", "new"))
     owner.do("publish", paths=[voices, maps, donors], title="Harbour")
     owner.kill()
-    asked_by_a_command(paths=[new])
-    assert asked_by_a_command(paths=[new], keep=True) == [voices, maps, donors, new]
-    asked_by_a_command(paths=[maps])
-    assert asked_by_a_command(paths=[maps], keep=True) == [voices, maps, donors]
-    asked_by_a_command(paths=[voices])
-    with pytest.raises(Refused, match=r"did not finish, left out .*donors, .*maps"):
-        asked_by_a_command(keep=True)
+    for paths in [new], [maps], [voices]:
+        with pytest.raises(Refused, match=r"would be withdrawn: .*donors"):
+            asked_by_a_command(paths=paths)
+        assert asked_by_a_command(paths=paths, keep=True) == [voices, maps, donors] + [new] * (new in paths)
     assert asked_by_a_command(keep=True, paths=[maps], without=[donors]) == [voices, maps]
     for paths in [], [], [voices, maps]:
         assert asked_by_a_command(keep=True, paths=paths) == [voices, maps]
@@ -699,7 +700,11 @@ def test_a_withdrawn_collection_does_not_come_back_after_a_move_or_damage(owner,
         with contextlib.closing(sqlite3.connect(owner.home / "library.db")) as database, database:
             database.execute("DELETE FROM withheld")
         owner.start()
-    assert "wills/will" in question(owner, "publish", subfolders=[str(holdings)])[0]
+    with contextlib.suppress(Refused):
+        owner.do("publish", subfolders=[str(holdings)])
+    assert "will" not in settle(owner)
+    named = {"subfolders": [str(holdings)], "paths": [str(holdings / "wills")]}
+    assert "wills/will" in question(owner, "publish", **named)[0]
 
 
 def test_an_edition_that_lifts_exclusions_lists_what_it_would_give_out(owner, voices):

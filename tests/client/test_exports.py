@@ -65,4 +65,5 @@ def test_an_exported_row_does_not_land_on_the_collection_that_has_taken_its_fold
         with pytest.raises(Refused, match="Line 2: the folder is 'box-2', but the lasting_link"):
             owner.call(method, **terms(top), csv=heading + maps)
     corrected = heading + maps.replace("box-2", "box-3", 1)
-    assert publish(owner, top, csv=corrected) == {"2~box-2": "Restricted", "box-3": "Public domain"}
+    owner.agree("publish", **terms(top), csv=corrected)
+    assert publish(owner, top) == {"2~box-2": "Restricted", "box-3": "Public domain"}

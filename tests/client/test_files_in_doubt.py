@@ -298,12 +298,13 @@ def test_renaming_a_folder_does_not_give_out_its_rot(owner, decay, renamed, was)
         check(owner.home, folder)
     (owner.folder / renamed).rename((owner.folder / renamed).with_name("renamed"))
     folder = next(owner.folder.glob("*/*/tape")).parent
-    request = {"paths": [str(folder)], "title": "Harbour", "unattended": False}
+    request = {"paths": [str(folder)], "title": "Harbour"}
     if was == "unnoticed":
-        owner.do("publish", **request)
+        owner.agree("publish", **request)
         assert [Path(name).name for name in check(owner.home, folder)["damaged"]] == ["notes"]
     else:
-        owner.do("publish", confirm=damage_code(owner, "publish", **request), **request)
+        assert damage_code(owner, "publish", **request)
+        owner.agree("publish", **request)
         assert check(owner.home, folder)["intact"]
 
 

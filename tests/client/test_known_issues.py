@@ -15,7 +15,7 @@ from lanternfish.library.requests import RemoveTransfer
 from lanternfish.manifest.citation import Citation
 from lanternfish.runtime import Home, Refused
 from tests.client.restoring import back_up, restore, roll_back
-from tests.client.test_moved_collections import publish
+from tests.client.test_moved_collections import publish, terms
 from tests.client.test_other_editions import rekey
 from tests.client.test_reconciling import settle, voices  # noqa: F401
 from tests.client.test_restored_homes import under_another_name
@@ -82,7 +82,6 @@ def test_a_link_without_a_checksum_that_is_cut_leads_to_no_shorter_name(owner):
         assert owner.call("resolve", link=whole[:-1])["link"] == meant
 
 
-@open_bug("interrupted_publish_accepts_damage_unnamed")
 def test_a_person_who_has_gone_accepts_nothing_in_the_later_of_two_shares(owner, voices):
     paths = str(put(owner.folder / "maps", {"sheet": b"sheet"})), voices
     for path in paths:
@@ -105,9 +104,7 @@ def test_a_new_file_under_the_name_of_an_accepted_removal_is_no_damage(owner, vo
     assert checked(owner, voices)["damaged"] == []
 
 
-@pytest.mark.parametrize(
-    "is_upgraded", [False, pytest.param(True, marks=open_bug("upgraded_share_loses_its_exclusion_in_a_move"))]
-)
+@pytest.mark.parametrize("is_upgraded", [False, True])
 def test_an_exclusion_follows_a_symbolic_link_before_its_first_share_since_an_upgrade(owner, is_upgraded):
     first = put(owner.folder / "first/scans", {f"{n}.pdf": b"%d" % n for n in range(8)} | {"names": b"names"})
     (alias := owner.folder / "scans").symlink_to(first)
@@ -129,7 +126,7 @@ def test_two_common_logos_bring_no_exclusion_for_later_files(owner):
     top, logos = owner.folder / "holdings", {"crest.png": b"crest", "banner.png": b"banner"}
     publish(owner, top, exclude=[str(put(top / "voices", logos | {"ana.pdf": b"consent"}) / "*.pdf")])
     put(top / "songs", logos)
-    publish(owner, top, all_new_files=True)
+    owner.agree("publish", **terms(top))
     put(top / "songs", {"score.pdf": b"a score"})
     publish(owner, top, all_new_files=True)
     assert "score.pdf" in settle(owner)

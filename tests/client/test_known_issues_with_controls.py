@@ -12,7 +12,7 @@ from lab.world import World
 from lanternfish.directory import Side
 from lanternfish.runtime import Refused
 from tests.client.test_download_reports import share
-from tests.client.test_moved_collections import publish
+from tests.client.test_moved_collections import publish, terms
 from tests.client.test_other_editions import rekey
 from tests.client.test_reconciling import settle
 from tests.client.test_saved_downloads import checked
@@ -31,16 +31,14 @@ def cases(name, *, sound, faulty, raises=AssertionError):
     return [sound, pytest.param(faulty, marks=open_bug(name, raises))]
 
 
-@pytest.mark.parametrize(
-    "name", cases("renumbered_box_gives_out_its_places_former_secret", sound="box4", faulty="box1")
-)
+@pytest.mark.parametrize("name", ["box4", "box1"])
 def test_a_collection_in_anothers_former_place_is_asked_about_that_ones_excluded_file(owner, name):
     top = owner.folder / "holdings"
     first = put(top / "box1", SCANS | {"names.csv": b"the informants"})
     second = put(top / "box2", {f"{n}.tif": b"photograph %d" % n for n in range(9)})
     publish(owner, top, exclude=[str(first / "names.csv")])
     first, second = first.rename(top / "box3"), second.rename(top / name)
-    publish(owner, top, all_new_files=True)
+    owner.agree("publish", **terms(top), exclude=[str(first / "names.csv")])
     shutil.copy2(first / "names.csv", second / "list.csv")
     with contextlib.suppress(Refused):
         publish(owner, top, all_new_files=True)
@@ -72,15 +70,7 @@ def first_two_hops(daemon):
     return {guard.id, paths._lane_middles[guard.id].id}
 
 
-@pytest.mark.parametrize(
-    "are_apart",
-    cases(
-        "new_computer_on_four_relays_signs_over_the_edition",
-        sound=False,
-        faulty=True,
-        raises=pytest.fail.Exception,
-    ),
-)
+@pytest.mark.parametrize("are_apart", [False, True])
 def test_a_new_computer_on_four_relays_finds_the_edition_whatever_its_lane(tmp_path, are_apart):
     (world := World(8, relays=4)).settle()
     old, files = SimulatedDaemon(world, tmp_path / "old"), {"tape": b"sound", "names": b"informants"}
@@ -107,7 +97,7 @@ def test_a_mirror_that_reaches_only_directories_catches_up_before_it_serves(worl
     link = owner.do("publish", paths=[str(put(owner.folder / "film", {"a": b"reel"}))], title="Films")["link"]
     reader.do("mirror", link=link, to=str(reader.folder / "mirror"))
     reader.kill()
-    owner.do("publish", paths=[str(put(owner.folder / "maps", {"a": b"map"}))], title="Films")
+    owner.agree("publish", paths=[str(put(owner.folder / "maps", {"a": b"map"}))], title="Films")
     back_at, directories = world.sim.now + outage_s, {authority.address for authority in world.authorities}
     world.sim.taps.append(
         lambda sender, to, *_: sender is not reader.machine or to in directories or world.sim.now > back_at

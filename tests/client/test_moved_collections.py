@@ -53,7 +53,8 @@ def answer(owner, top, doubt):
         publish(owner, top, all_new_files=True)
     code = owner.call("preview_edition", **terms(top))["match_question"]["code"]
     assert str(refusal.value).endswith(code)
-    return publish(owner, top, confirm=code)
+    owner.agree("publish", **terms(top))
+    return publish(owner, top)
 
 
 def cited(owner, name):

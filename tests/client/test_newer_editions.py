@@ -18,7 +18,7 @@ CORRECTED = FILES | {"notes": b"right"}
 def publish(owner, reader, files):
     """Publishes a folder called Manuals, and returns its link once the reader's catalogue has it."""
     folder = put(owner.folder / "Manuals", files)
-    published = owner.do("publish", paths=[str(folder)], title="Harbour")
+    published = owner.agree("publish", paths=[str(folder)], title="Harbour")
     reader.stream("update_catalogues", links=[published["link"]])
     return owner.call("show", id=published["id"])["collections"][0]["link"]
 

@@ -49,15 +49,12 @@ def test_a_restored_home_signs_over_a_newer_edition_only_with_consent(owner, voi
     link = owner.do("publish", keep=True, exclude=["informants", "*.csv"])["link"]
     newer = newest_known(owner, link)
     roll_back(owner, backup)
-    if consent == "confirm":
-        with pytest.raises(Refused, match="newer edition"):
-            owner.do("publish", keep=True)
-        assert settle(owner) == set() and newest_known(owner, link) == newer
-        text, _ = question(owner, "publish", keep=True)
-        assert all(words in text for words in ("newer edition", "informants", "names.csv"))
-        confirm(owner, "publish", keep=True, exclude=["informants"])
-    else:
-        owner.do("publish", keep=True, exclude=["informants"], all_new_files=True)
+    with pytest.raises(Refused, match="newer edition"):
+        owner.do("publish", keep=True, all_new_files=consent == "waive")
+    assert settle(owner) == set() and newest_known(owner, link) == newer
+    text, _ = question(owner, "publish", keep=True, all_new_files=consent == "waive")
+    assert all(words in text for words in ("newer edition", "informants", "names.csv"))
+    confirm(owner, "publish", keep=True, exclude=["informants"])
     assert newest_known(owner, link).version > newer.version and "more" in served(owner)
     owner.do("publish", keep=True)
 
@@ -117,7 +114,7 @@ def test_an_edition_that_was_ended_after_the_backup_is_not_allowed_again(owner, 
     owner.do("publish", paths=[voices], title="Harbour")
     old = owner.client.choices.published_edition.listings[0].link
     put(Path(voices), {"tape": b"redacted"})
-    owner.do("publish", keep=True, allow_editions=[old])
+    owner.agree("publish", keep=True, allow_editions=[old])
     backup = back_up(owner)
     with contextlib.nullcontext() if is_signed else pytest.raises(Refused):
         owner.do("publish", keep=True, end_editions=[old], **({} if is_signed else {"csv": ""}))
@@ -134,7 +131,7 @@ def test_nothing_is_inherited_from_a_thiefs_edition(world, owner, reader, voices
     shutil.copy(owner.home / WORKING_KEY_FILE, thief.home)
     forgery = str(put(thief.folder / "voices", {"a": b"forged"}))
     lies = {"title": "Lie", "publisher": "Lie", "descriptions": {forgery: "Lie"}}
-    thief.do("publish", paths=[forgery], all_new_files=True, **lies)
+    thief.agree("publish", paths=[forgery], **lies)
     home = owner if computer == "same" else reader
     home.stream("update_catalogues", links=[link])
     thief.kill()

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from lab.rigs.daemon import answering
 from lanternfish.client.client import WAITING_FOR_NETWORK
 from lanternfish.runtime import Refused
 from tests.client.test_reconciling import served, voices  # noqa: F401
@@ -17,8 +18,8 @@ from tests.store.rig import put
 def test_a_request_fails_if_another_for_its_folder_has_cancelled_its_rules(owner, voices, flag):
     owner.do("share", path=str(put(Path(voices), {".htaccess": b"rules"})), exclude=["*.csv"])
     owner.client.set_network_suspended(WAITING_FOR_NETWORK, owner.sim.now)  # This holds up both requests.
-    id = owner.call("share", path=voices, all_new_files=True, **flag)["id"]
-    owner.call("publish", paths=[voices], title="Harbour", all_new_files=True)
+    id = answering(lambda code: owner.call("share", path=voices, confirm=code, **flag))["id"]
+    answering(lambda code: owner.call("publish", paths=[voices], title="Harbour", confirm=code))
     owner.client.set_network_suspended(None, owner.sim.now)
     with pytest.raises(Refused, match="later request"):
         owner.follow(id)

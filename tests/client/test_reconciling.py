@@ -39,7 +39,7 @@ def served(daemon):
 
 def question(owner, method, **params):
     """The text and the code of the question with which a request is refused."""
-    with pytest.raises(Refused, match="may be private") as refusal:
+    with pytest.raises(Refused, match=r"(be|or) private") as refusal:
         owner.call(method, **params)
     return with_whole_paths(str(refusal.value)), str(refusal.value).split()[-1]
 
@@ -275,7 +275,7 @@ def test_a_mistyped_pattern_leaves_a_downloads_file_selection_unchanged(world, o
 def publish_without_the_daemon(owner, path):
     owner.kill()
     library = Library(Home(owner.home))
-    [id] = library.add_transfers(PublishCatalogueRequest([path], "Harbour"))
+    [id] = library.add_transfers(PublishCatalogueRequest([path], "Harbour", drop_unnamed=True))
     transfer = library.database.choices.transfers[id]
     readings = {path: links.scan_path(library, id, transfer, path)}
     draft = editions.draft_edition(library, transfer, readings)
@@ -289,7 +289,7 @@ def test_an_abandoned_request_is_not_signed_over_a_later_edition(owner, voices, 
     if not is_first:
         owner.do("publish", paths=[maps], title="Harbour")
     owner.machine.job_seconds = 1
-    owner.call("publish", paths=[voices], title="Harbour")
+    owner.call("publish", paths=[voices], title="Harbour", drop_unnamed=True)
     owner.machine.job_seconds = 0.001
     publish_without_the_daemon(owner, maps)
     assert settle(owner) == {"map"} and "another edition" in owner.call("summary", id="Harbour")["notice"]

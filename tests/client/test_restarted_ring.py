@@ -6,13 +6,13 @@ from random import Random
 
 import pytest
 
-from lab.rigs.daemon import SimulatedDaemon
+from lab.rigs.daemon import SimulatedDaemon, code_in
 from lab.world import World
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.archive.signer import CatalogueSigner
 from lanternfish.client.tasks.announcing import POINTER_LOOKUP_GRACE_S, look_up_catalogue_pointer
 from lanternfish.directory import Side
-from lanternfish.library.keys import load_or_create_signer
+from lanternfish.library.keys import signer_for_publishing
 from lanternfish.manifest import ShareUri
 from lanternfish.rendezvous.client.lookup import _RingReader
 from lanternfish.rendezvous.client.quorum_lookup import QUORUM_PATIENCE_S
@@ -22,7 +22,6 @@ from lanternfish.rendezvous.service import Announcer, PublishedDescriptor
 from lanternfish.rendezvous.topic import Topic, topic_day_number
 from lanternfish.runtime import Home, Refused
 from lanternfish.wire import Reader
-from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 
@@ -146,16 +145,13 @@ def test_an_update_does_not_wait_out_its_patience_for_a_few_dead_reserves(world,
     assert lookup.ending(world.sim.now) == "quorum" and world.sim.now < first_answer_at + QUORUM_PATIENCE_S
 
 
-LONG_OUTAGE = open_bug("publisher_signs_over_an_edition_on_one_relays_word", pytest.fail.Exception)
-
-
-@pytest.mark.parametrize(("seed", "outage_s"), [(0, 20), (1, 20), pytest.param(0, 90, marks=LONG_OUTAGE)])
+@pytest.mark.parametrize(("seed", "outage_s"), [(0, 20), (1, 20), (0, 90)])
 def test_a_new_computer_does_not_sign_on_the_word_of_one_replica(
     world, owner, reader, monkeypatch, seed, outage_s
 ):
     monkeypatch.setattr(os, "urandom", Random(seed).randbytes)
     folder = str(put(owner.folder / "voices", {"tape": b"Sound", "informants": b"Names"}))
-    uri = load_or_create_signer(Home(owner.home)).uri
+    uri = signer_for_publishing(owner.client.library.database).uri
     Home(reader.home).write_file_atomically("catalogue.key", (owner.home / "catalogue.key").read_text())
     world.sim.run(5)
     topic = Topic.for_day(
@@ -169,11 +165,15 @@ def test_a_new_computer_does_not_sign_on_the_word_of_one_replica(
     owner.do("publish", paths=[folder], title="Harbour", exclude=["informants"])
     owner.kill()
     cut_off = {relay.address for relay in ring[1:]}.union(directories)
-    id = reader.call("publish", paths=[folder], title="Harbour")["id"]
+    with pytest.raises(Refused, match=r"may lack the catalogue's history.*informants") as question:
+        reader.call("publish", paths=[folder], title="Harbour")
+    # Even an owner who agrees to start afresh is told of an edition that a short outage has hidden.
+    if is_short := outage_s < QUORUM_PATIENCE_S:
+        id = reader.call("publish", paths=[folder], title="Harbour", confirm=code_in(question.value))["id"]
     world.sim.run(outage_s)
     cut_off = set()
     with pytest.raises(Refused, match="edition"):
-        reader.follow(id)
+        reader.follow(id) if is_short else reader.do("publish", paths=[folder], title="Harbour")
     assert not reader.client.choices.published_edition
 
 

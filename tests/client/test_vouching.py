@@ -42,7 +42,7 @@ def test_a_publisher_vouches_for_nothing_that_its_catalogue_does_not_list(owner,
     owner.do("get", link=borrowed, to=str(owner.folder / "room"), seed=True)
     owner.do("publish", paths=[film, maps], title="Films")
     assert vouched() == {"film", "maps"}
-    id = owner.do("publish", paths=[maps], title="Films")["id"]
+    id = owner.agree("publish", paths=[maps], title="Films")["id"]
     assert vouched() == {"maps"}
     owner.call("pause", id=id)
     assert not vouched()

@@ -26,7 +26,7 @@ FILES = {"minutes.txt": b"Carried", "members.txt": b"Names and addresses"}
 
 
 def publish(owner, name="papers", **terms):
-    done = owner.do("publish", paths=[str(put(owner.folder / name, FILES))], title="Harbour", **terms)
+    done = owner.agree("publish", paths=[str(put(owner.folder / name, FILES))], title="Harbour", **terms)
     return done["link"], owner.call("show", id=done["id"])["collections"][0]["link"]
 
 

@@ -159,7 +159,7 @@ def test_after_the_loss_of_the_library_a_path_is_shared_only_with_its_exclusions
     for _ in range(2):
         with pytest.raises(Refused, match="--exclude"):
             offer(folder, home)
-    restated = offer(folder, home, rules=FileSelectionRules(exclude=("names",)), all_new_files=True)
+    restated = offer(folder, home, rules=FileSelectionRules(exclude=("names",)), agrees=True)
     assert restated.shared_path.manifest.uri == link
     assert offer(folder, home).shared_path.manifest.uri == link
     other = put(tmp_path / "maps", {"map": b"public"})

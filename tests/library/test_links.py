@@ -90,7 +90,7 @@ def test_an_exclusion_that_would_break_a_bag_issues_no_link_but_withdraws_the_fi
         sharing.offer(folder, home, rules=FileSelectionRules(exclude=("tape",)))
     with pytest.raises(Refused, match="which you have excluded"):
         sharing.resume(folder, home)
-    lifted = sharing.offer(folder, home, rules=FileSelectionRules(exclude=("",)), all_new_files=True)
+    lifted = sharing.offer(folder, home, rules=FileSelectionRules(exclude=("",)), agrees=True)
     assert links(lifted) == before
 
 
@@ -201,7 +201,7 @@ def test_rot_in_a_file_that_was_excluded_for_a_while_is_noticed(folder, home):
     before = links(sharing.offer(folder, home))
     sharing.offer(folder, home, rules=FileSelectionRules(exclude=("reel",)))
     rot(folder / "reel/tape")
-    offering = sharing.offer(folder, home, rules=FileSelectionRules(exclude=("",)), all_new_files=True)
+    offering = sharing.offer(folder, home, rules=FileSelectionRules(exclude=("",)), agrees=True)
     assert links(offering)[:1] == before and "cannot finish: reel/tape" in offering.notice
 
 

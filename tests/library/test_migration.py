@@ -122,7 +122,7 @@ def test_an_old_exclusion_holds_however_it_was_typed(tmp_path, typed, in_daemon)
         with pytest.raises(Refused, match="names"):
             offer(folder, home, all_new_files=False)
     else:
-        manifest = offer(folder, home, all_new_files=True).shared_path.manifest
+        manifest = offer(folder, home, agrees=True).shared_path.manifest
         assert [file.path for file in manifest.files] == [("tape",)]
 
 

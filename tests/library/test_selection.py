@@ -30,8 +30,8 @@ def folder(tmp_path):
     return tmp_path / "talks"
 
 
-def offer(folder, all_new_files=False, **rules):
-    return sharing.offer(folder, folder.parent / "home", False, FileSelectionRules(**rules), all_new_files)
+def offer(folder, agrees=False, **rules):
+    return sharing.offer(folder, folder.parent / "home", False, FileSelectionRules(**rules), agrees=agrees)
 
 
 def names(offering):
@@ -48,7 +48,7 @@ def test_hidden_and_system_files_stay_at_home_unless_asked_for(folder):
 def test_an_exclusion_lasts_until_it_is_lifted(folder, pattern):
     assert names(offer(folder, exclude=(pattern,))) == PUBLIC[:2]
     assert names(offer(folder)) == PUBLIC[:2]
-    assert names(offer(folder, all_new_files=True, exclude=("",))) == PUBLIC
+    assert names(offer(folder, agrees=True, exclude=("",))) == PUBLIC
 
 
 def test_all_unacceptable_names_are_listed_at_once_and_can_be_skipped(folder):
@@ -83,7 +83,7 @@ def test_accepting_an_edit_records_the_link_that_sharing_gives(folder, tmp_path)
     (folder / "notes.txt").write_text("edited")
     inspection = FixityCheck(Library(Home(tmp_path / "home")), folder, FixityCheckOptions(accept=True))
     inspection.verify_and_log()
-    assert inspection.holding.manifest.uri == offer(folder, all_new_files=True).shared_path.manifest.uri
+    assert inspection.holding.manifest.uri == offer(folder, agrees=True).shared_path.manifest.uri
 
 
 def test_a_bag_is_shared_whole_or_not_at_all(folder):

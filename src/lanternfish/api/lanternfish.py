@@ -161,17 +161,28 @@ class Lanternfish:
         self._thread.join()
 
     def share(
-        self, path: StrPath, *, public: bool = False, confirm: str | None = None, all_new_files: bool = False
+        self,
+        path: StrPath,
+        *,
+        public: bool = False,
+        confirm: str | None = None,
+        add: Sequence[StrPath] = (),
+        all_new_files: bool = False,
     ) -> str:
         """Seeds a file or folder in place until `close`. Returns its link, once others can find it.
 
-        `confirm` is the code from a refusal that listed new files, and `all_new_files` waives that question.
+        `confirm` is the code from a refusal that listed files. Without it, `add` lets out the new, edited or
+        missing files that it names, and `all_new_files` the new files of a path that never had exclusions.
         What the command would remark on, such as damaged or omitted files, is issued as a `UserWarning`.
         """
-        sharing = self._perform(
-            ShareRequest(_absolute(path), bool(public), confirm=confirm, all_new_files=bool(all_new_files)),
-            None,
+        request = ShareRequest(
+            _absolute(path),
+            bool(public),
+            confirm=confirm,
+            add=tuple(map(_absolute, _listed(add))),
+            all_new_files=bool(all_new_files),
         )
+        sharing = self._perform(request, None)
         assert isinstance(sharing, ShareAnnounced)
         return sharing.link
 
@@ -302,6 +313,7 @@ class Lanternfish:
         lasting_names: Mapping[Any, str] | None = None,
         public: bool = False,
         confirm: str | None = None,
+        add: Sequence[StrPath] = (),
         all_new_files: bool = False,
     ) -> str:
         """Adds collections to the home's catalogue, and seeds all that it lists until `close`.
@@ -328,6 +340,7 @@ class Lanternfish:
             lasting_names={_absolute(path): str(name) for path, name in (lasting_names or {}).items()},
             public=bool(public),
             confirm=confirm,
+            add=tuple(map(_absolute, _listed(add))),
             all_new_files=bool(all_new_files),
         )
         published = self._perform(request, None)

@@ -226,7 +226,7 @@ def limits(function: CommandFunction) -> CommandFunction:
 
 
 def rules(function: CommandFunction) -> CommandFunction:
-    """Adds the options that choose a collection's files, as `rules`, `confirm` and `all_new_files`."""
+    """Adds the options that choose a collection's files, as `rules`, `confirm`, `add` and `all_new_files`."""
 
     # `--hidden` gives out a folder's hidden and system files too, which is not a measured gain. It is off
     # because files such as `.env` and `.git/config` reveal their owner (journal/library.md). Turn it on if
@@ -252,13 +252,23 @@ def rules(function: CommandFunction) -> CommandFunction:
         help="Leave out what cannot be shared. Remembered.",
     )
     @click.option(
-        "--confirm", metavar="CODE", help="Give out the files that a refusal has listed with this code."
+        "--confirm", metavar="CODE", help="Agree to the changes that a refusal has listed with this code."
+    )
+    @click.option(
+        "--add",
+        metavar="FILE",
+        multiple=True,
+        help="Give out this new or edited file, or accept that it has gone, without asking. Repeatable.",
     )
     # `--all-new-files` saves the one confirmation that new files need in a home with exclusions. The time
-    # saved was not measured. It is off because a private file that was renamed would go out unasked
-    # (journal/bugs/confirming_one_list_releases_another_file.md). Turn it on only for unattended scripts, on
-    # folders that hold nothing private.
-    @click.option("--all-new-files", is_flag=True, help="Give out new files without asking, this time only.")
+    # saved was not measured. It is off because a private file from another collection, which was edited and
+    # renamed, would go out unasked (journal/consent.md). Turn it on only for scripts, on folders that hold
+    # nothing private.
+    @click.option(
+        "--all-new-files",
+        is_flag=True,
+        help="Give out the new files of folders that never had exclusions, without asking. Not remembered.",
+    )
     @functools.wraps(function)
     def command(
         *first: Any,
@@ -289,8 +299,9 @@ def expand_wildcards(arguments: Sequence[str]) -> list[str]:
     """
     expanded = []
     for before, argument in zip(["", *arguments], arguments, strict=False):
-        if before in ("--exclude", "--only", "--without"):
-            expanded.append(os.path.expanduser(argument) if before == "--without" else argument)
+        if before in ("--exclude", "--only", "--without", "--add"):
+            is_path = before in ("--without", "--add")
+            expanded.append(os.path.expanduser(argument) if is_path else argument)
         else:
             path = os.path.expandvars(os.path.expanduser(argument))
             expanded += [path] if os.path.lexists(path) else sorted(glob.glob(path, recursive=True)) or [path]
@@ -306,11 +317,17 @@ def refuse_expanded_wildcards(paths: Sequence[str | Path], others: Sequence[str]
     """
     named, shared = {*map(Path, paths)}, {Path(path).resolve() for path in (*paths, *others)}
     for option, value, following in zip(sys.argv, sys.argv[1:], sys.argv[2:], strict=False):
-        if option not in ("--exclude", "--without", "--csv") or not following or Path(following) not in named:
+        if (
+            option not in ("--exclude", "--without", "--add", "--csv")
+            or not following
+            or Path(following) not in named
+        ):
             continue
         is_inside = Path(os.path.abspath(value)).is_relative_to(os.path.abspath(following))
         is_expanded = (
-            os.path.lexists(value) and not is_inside and (option != "--csv" or os.path.isfile(following))
+            os.path.lexists(value)
+            and not is_inside
+            and (option not in ("--add", "--csv") or os.path.isfile(following))
         )
         if is_expanded or (option != "--csv" and not shared.isdisjoint(Path(following).resolve().parents)):
             raise Refused(

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
+from lanternfish.cli.consent import perform_with_consent
 from lanternfish.cli.named_paths import WatchedPath, watched
 from lanternfish.cli.options import (
     CommonOptions,
@@ -29,12 +30,10 @@ from lanternfish.cli.output import (
 )
 from lanternfish.cli.work import (
     is_attended,
-    perform_transfers,
     withdrawing_first,
 )
 from lanternfish.host import Event
 from lanternfish.manifest import shown
-from lanternfish.runtime import Refused
 
 if TYPE_CHECKING:
     from lanternfish.client.client import Limits
@@ -104,7 +103,7 @@ if TYPE_CHECKING:
 # nothing is published with it. Turn it on to check an edition first. The journal has no entry on this flag;
 # journal/asking-first.md says how a preview is made.
 @click.option("--preview", is_flag=True, help="Only show how this edition would differ from the last.")
-# `--yes` lets a script that runs at a terminal withdraw collections. It is off because a forgotten `--keep`
+# `--yes` lets a script withdraw collections. It is off because a forgotten `--keep`
 # would withdraw a whole archive (journal/unchanged-paths.md).
 @click.option("--yes", is_flag=True, help="Do not ask before withdrawing collections that are not named.")
 @rules
@@ -129,6 +128,7 @@ def publish(
     yes: bool,
     rules: "RequestWithExclusionRules",
     confirm: str | None,
+    add: tuple[str, ...],
     all_new_files: bool,
     limits: "Limits",
 ) -> None:
@@ -174,7 +174,8 @@ def publish(
         all_new_files=all_new_files,
         allow_editions=[*allow_edition],
         end_editions=[*end_edition],
-        unattended=not is_attended(common),
+        add=tuple(map(os.path.abspath, add)),
+        drop_unnamed=yes,
         lasting_names={os.path.abspath(path): name for path, name in cite_as},
         keep=keep,
         subfolders=[*map(os.path.abspath, subfolders)],
@@ -194,42 +195,35 @@ def publish(
             library.database, typed, choices=choices, cwd=Path.cwd(), must_exist=not preview
         )
         refuse_expanded_wildcards(paths, wanted.paths)
-        if skipped := skipped_subfolders(typed.subfolders, wanted.paths):
-            print_notice(f"Left out as hidden or system folders: {', '.join(skipped)}. Name one to list it.")
+        skipped = skipped_subfolders(typed.subfolders, wanted.paths)
+        for kind, why in ("skipped", "as hidden or system folders"), ("left_out", "as you have asked"):
+            if skipped[kind]:
+                print_notice(f"Left out {why}: {', '.join(skipped[kind])}. Name one to list it.")
     wanted = replace(wanted, confirm=confirm or code)
     if preview:
         from lanternfish.daemon.edition_preview import preview_edition
 
-        (print_json if common.json else _show_changes)(
-            preview_edition(library, wanted) | {"skipped": skipped}
-        )
+        (print_json if common.json else _show_changes)(preview_edition(library, wanted) | skipped)
     else:
         if is_attended(common) and not yes:
-            wanted = _ask_about_what_ends(library, wanted)
-        perform_transfers(
+            wanted = _ask_about_lasting_links(library, wanted)
+        perform_with_consent(
             common, "publish", [wanted], limits, print_event_json if common.json else print_event
         )
 
 
-def _ask_about_what_ends(library: "Library", request: "PublishCatalogueRequest") -> "PublishCatalogueRequest":
-    """Asks about collections that are neither listed nor left out by name, and about renamed ones' links."""
+def _ask_about_lasting_links(
+    library: "Library", request: "PublishCatalogueRequest"
+) -> "PublishCatalogueRequest":
+    """Asks whether renamed collections are to keep their lasting links."""
     from msgspec.structs import replace
 
     from lanternfish.daemon.edition_preview import preview_edition
     from lanternfish.library.publication import paths_dropped_by
-    from lanternfish.store.selection import join_truncated
 
-    if not paths_dropped_by(choices := library.database.read_snapshot(), request.paths):
+    if not paths_dropped_by(library.database.read_snapshot(), request.paths):
         return request
-    rows, unwanted = preview_edition(library, request)["collections"], {*request.left_out}
-    roots = {one.path: one.root for edition in choices.editions.values() for one in edition.listings}
-    removed = (one["path"] for one in rows if one["status"] == "removed")
-    if dropped := [shown(path) for path in removed if unwanted.isdisjoint((path, roots.get(path)))]:
-        print_notice(
-            f"This would withdraw {len(dropped):,} of your collections: {join_truncated(dropped, 20)}."
-        )
-        if not click.confirm("Withdraw them?", err=True):
-            raise Refused("Nothing was published. To list them too, add --keep.")
+    rows = preview_edition(library, request)["collections"]
     names, taken = {**request.lasting_names}, {one["lasting_name"] for one in rows}
     for one in rows:
         if (old := one["former_lasting_name"]) and one["path"] not in names and old not in taken:
@@ -292,7 +286,8 @@ def _show_changes(preview: dict[str, Any]) -> None:
     if question := preview["match_question"]:
         print_result(f"{question['text']} If that is right, add --confirm {question['code']}")
     if question := preview["question"]:
-        print_result(f"{question['text']} To give them all out, add --confirm {question['code']}")
+        for line in *question["lines"], f"To go ahead, add --confirm {question['code']}":
+            print_result(line)
     counts = ", ".join(f"{count:,} {status}" for status, count in preview["counts"].items())
     print_notice(f"Collections: {counts}. Nothing has been published yet.")
 

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 
 import click
 
+from lanternfish.cli.consent import perform_with_consent
 from lanternfish.cli.named_paths import WatchedPath, watched
 from lanternfish.cli.options import (
     SECONDS_PARAM_TYPE,
@@ -24,7 +25,6 @@ from lanternfish.cli.process import error_for_early_stop
 from lanternfish.cli.work import (
     EventHandler,
     connect_to_running_daemon,
-    is_attended,
     perform_transfers,
     run_on_in_process_node,
     run_one_shot_request,
@@ -178,6 +178,7 @@ def share(
     public: bool,
     rules: "RequestWithExclusionRules",
     confirm: str | None,
+    add: tuple[str, ...],
     all_new_files: bool,
     limits: "Limits",
 ) -> None:
@@ -204,11 +205,11 @@ def share(
             exclude_as_is=True,
             confirm=confirm or code,
             all_new_files=all_new_files,
-            unattended=not is_attended(common),
+            add=tuple(map(os.path.abspath, add)),
         ).with_rules(its_rules)
         for path, its_rules in each.items()
     ]
-    perform_transfers(common, "share", wanted, limits, print_event_json if common.json else EventPrinter())
+    perform_with_consent(common, "share", wanted, limits, print_event_json if common.json else EventPrinter())
 
 
 @click.command()

@@ -67,7 +67,7 @@ def preview_edition(library: Library, request: PublishCatalogueRequest) -> dict[
         "publisher": (last and last.publisher) if request.publisher is None else request.publisher,
         **review.questions_as_json(),
         "kept_from": request.kept_from or (last_number, []),
-        "skipped": skipped,
+        **skipped,
         "counts": {status: counts[status] for status in COLLECTION_CHANGE_STATUSES},
         "collections": sorted(
             rows, key=lambda row: (COLLECTION_CHANGE_STATUSES.index(row["status"]), row["name"].casefold())

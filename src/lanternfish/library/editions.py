@@ -27,16 +27,15 @@ from lanternfish.library.contents import ContentId, content_id
 from lanternfish.library.cover_files import describe_unfit_cover
 from lanternfish.library.descriptions import CollectionMetadata, MetadataResolver
 from lanternfish.library.gate import Gate, OwnCollection
-from lanternfish.library.keys import load_or_create_signer
+from lanternfish.library.keys import signer_for_publishing
 from lanternfish.library.lasting_names import choose_lasting_names, describe_new_names
 from lanternfish.library.library import Library
 from lanternfish.library.likeness import Folder
 from lanternfish.library.lineage import (
     describe_unlisted_later_folders,
-    find_newer_edition,
     holds_newest_edition,
     last_published_catalogue,
-    refusal_for_newer_edition,
+    require_consent_to_sign,
     require_previous_edition,
 )
 from lanternfish.library.publication import CANNOT_ALLOW_MESSAGE
@@ -187,7 +186,7 @@ def commit_published_edition(
     unix_time: float,
 ) -> None:
     signer, subscriptions, catalogue = (
-        load_or_create_signer(library.home),
+        signer_for_publishing(library.database),
         SubscriptionTable(library.database),
         edition.catalogue,
     )
@@ -197,10 +196,7 @@ def commit_published_edition(
     except Malformed as error:
         raise Refused(f"Readers would refuse this edition, because {error}. Split it in two.") from None
     with links.request_completion_transaction(library, id, transfer, *readings.values()) as draft:
-        if newer := find_newer_edition(library.database, draft):
-            if newer.version > transfer.supersedes:
-                raise refusal_for_newer_edition(newer)
-            draft.mark_as_having_excluded()
+        require_consent_to_sign(library.database, draft, transfer)
         end_links_in_doubt(library.database, draft, [reading.root for reading in readings.values()])
         followed = draft.catalogues.get(str(signer.uri))
         newest = (

@@ -70,6 +70,17 @@ def load_or_create_signer(home: Home) -> CatalogueSigner:
     )
 
 
+def signer_for_publishing(database: Database) -> CatalogueSigner:
+    """Returns the catalogue's signer. A key that has to be made is first recorded as the home's own."""
+    if not has_catalogue_key(home := database.home):
+        link = str(CatalogueUri.from_secret_key(secret := os.urandom(SECRET_BYTES)))
+        with database.transaction() as draft:
+            settings = replace(draft.current_settings, made_key=link, restored_since_signing=False)
+            draft.settings[SINGLE_ROW_KEY] = settings
+        home.write_file_atomically(f"{CATALOGUE_KEY_NAME}.key", secret.hex() + "\n")
+    return load_or_create_signer(home)
+
+
 def require_key_of_edition(home: Home, link: str | None) -> None:
     """Refuses to publish with a missing or damaged key, which would silently start a new catalogue."""
     if link and not (has_catalogue_key(home) and str(load_or_create_signer(home).uri) == link):

@@ -176,7 +176,8 @@ class Library:
                     request, without=[*map(os.path.realpath, filter(os.path.isabs, request.without))]
                 )
             choices = self.database.choices
-            if new := {*taken_back.stated_by(request, choices)} - taken_back.firmly(choices):
+            present = filter(os.path.exists, request.without) if follows_links else ()
+            if new := {*taken_back.stated_by(request, choices), *present} - taken_back.firmly(choices):
                 with self.database.transaction() as draft:
                     taken_back.record(draft, sorted(new))
 
@@ -269,7 +270,7 @@ class Library:
             follow_moves(stored := stored.copy(), moves)
         before = before_first_withdrawal(stored, transfers)
 
-        def review_with(following: dict[str, FileSelectionRules], suspects: set[Path]) -> "SharingReview":
+        def review_with(following: dict[str, FileSelectionRules]) -> "SharingReview":
             draft, ids = before.copy(), dict[str, str]()
             add_exclusions(self.database, draft, following)
             for transfer in transfers:
@@ -278,17 +279,17 @@ class Library:
                 propose_rules_of(self.database, draft, id, transfer)
                 ids |= dict.fromkeys(transfer.roots.values(), id)
             return review_files_to_share(
-                self.database, before, draft, ids, self.can_ask, only_excluding, suspects
+                self.database, before, draft, ids, self.can_ask, only_excluding
             )._replace(following=following, moves=moves)
 
-        review = review_with({}, set())
+        review = review_with({})
         if not review.succession.listed:
             return review
         folders = {
             path: Folder(root, review.selections[root].selection.files, {}) for path, root in roots.items()
         }
         following = rules_that_follow(self.database, before, review.succession, folders, review.excluded)
-        return review_with(*following) if any(following) else review
+        return review_with(following) if following else review
 
     def snapshot_with_daemon_transfers(self) -> LibrarySnapshot:
         """Returns a database snapshot that includes the daemon's transfers, even if it is not running."""
@@ -519,7 +520,7 @@ class Library:
                 from lanternfish.library.publication import require_possible_terms
 
                 require_possible_terms(self.database, request, review.succession)
-        if review.question and all(request.confirm != review.question.code for request in requests):
+        if review.question and not review.waiting:
             raise review.question.to_refusal_error()
         return review
 

@@ -7,6 +7,8 @@ files that this home does not know to be private.
 
 from collections.abc import Collection
 
+from msgspec.structs import replace
+
 from lanternfish.archive.catalogue import Catalogue
 from lanternfish.archive.pointer import (
     CatalogueUri,
@@ -17,13 +19,15 @@ from lanternfish.archive.pointer import (
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
 from lanternfish.library.keys import has_catalogue_key, load_or_create_signer
-from lanternfish.library.records import hashed_record_key
+from lanternfish.library.records import SINGLE_ROW_KEY, Transfer, hashed_record_key
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.store.selection import join_truncated
 
 MAX_LATER_FOLDERS_SHOWN = 100
+NO_EDITION_FOUND = 1  # As `Transfer.supersedes`, the consent to start afresh. Every edition is newer.
+_ASK_AGAIN = "Publish again, to see the files and confirm them."
 
 
 def last_published_catalogue(database: Database) -> Catalogue | None:
@@ -71,6 +75,50 @@ def find_newer_edition(database: Database, choices: LibrarySnapshot) -> SignedEd
     return newest
 
 
+def may_sign_unasked(database: Database, choices: LibrarySnapshot) -> bool:
+    """Whether the home knows its catalogue's whole history. The relays' silence proves nothing.
+
+    It does if it made the key or signed the last known edition, and has not been restored since.
+    """
+    if not has_catalogue_key(database.home):
+        return not choices.own_catalogue
+    settings = choices.current_settings
+    if settings.restored_since_signing or database.is_unconfirmed or find_newer_edition(database, choices):
+        return False
+    if choices.published_edition:
+        return True
+    link = str(load_or_create_signer(database.home).uri)
+    # An edition that is held, and is not newer, was signed here by a release that kept no record of it.
+    return link == settings.made_key or bool(link in choices.catalogues and choices.catalogues[link].newest)
+
+
+def require_consent_to_sign(database: Database, draft: LibrarySnapshot, transfer: Transfer) -> None:
+    """Refuses to sign over what the request's question did not mention. Call this in the transaction."""
+    newer = find_newer_edition(database, draft)
+    if newer and newer.version > transfer.supersedes:
+        raise refusal_for_newer_edition(newer)
+    if not (transfer.supersedes or may_sign_unasked(database, draft)):
+        raise Refused(f"{describe_missing_history(database, draft, transfer.roots.values())} {_ASK_AGAIN}")
+    if newer:
+        draft.mark_as_having_excluded()
+    settings = draft.current_settings
+    if settings.made_key or settings.restored_since_signing:
+        draft.settings[SINGLE_ROW_KEY] = replace(settings, made_key=None, restored_since_signing=False)
+
+
+def describe_missing_history(database: Database, choices: LibrarySnapshot, roots: Collection[str]) -> str:
+    """Says why a home may not sign an edition of these real paths unasked."""
+    if newer := find_newer_edition(database, choices):
+        return f"{describe_newer_edition(newer)} {describe_unlisted_later_folders(choices, roots)}"
+    is_restored = choices.current_settings.restored_since_signing or database.is_unconfirmed
+    return (
+        f"This home {'has been restored, and ' * is_restored}may lack the catalogue's history. It has found"
+        " no newer edition so far, but there may be one that left out some of these files, or lists other"
+        " collections. If another copy of the key may be in use, or the key was replaced after the backup,"
+        " first run `lanternfish catalogue rekey`. To confirm is to start afresh."
+    )
+
+
 def holds_newest_edition(database: Database, choices: LibrarySnapshot) -> bool:
     """Whether no edition is known to be newer than the `last_published_catalogue`."""
     if not (newer := find_newer_edition(database, choices)):
@@ -100,7 +148,8 @@ def describe_unlisted_later_folders(choices: LibrarySnapshot, roots: Collection[
 
     A restored home knows of its later folders from the record beside it, although it has never read them.
     """
-    unread = (one.root for one in choices.paths.values() if one.root and not (one.links or one.given_out))
+    paths = (one for one in choices.paths.values() if one.root not in choices.current_settings.taken_back)
+    unread = (one.root for one in paths if one.root and not (one.links or one.given_out))
     later = join_truncated(
         sorted(shown(root) for root in unread if root not in roots), MAX_LATER_FOLDERS_SHOWN
     )
@@ -109,7 +158,7 @@ def describe_unlisted_later_folders(choices: LibrarySnapshot, roots: Collection[
 
 
 def refusal_for_newer_edition(newer: SignedEditionPointer) -> Refused:
-    return Refused(f"{describe_newer_edition(newer)} Publish again, to see the files and confirm them.")
+    return Refused(f"{describe_newer_edition(newer)} {_ASK_AGAIN}")
 
 
 def _load(database: Database, document: str | None) -> Catalogue | None:

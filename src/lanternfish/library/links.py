@@ -24,6 +24,11 @@ from lanternfish.library.damage import (
     describe_altered_copies,
     hashes_of_latest_link,
 )
+from lanternfish.library.differences import (
+    approval_of,
+    files_vouched_for,
+    require_files_unchanged_since_review,
+)
 from lanternfish.library.exclusion_rules import EffectiveExclusionRules
 from lanternfish.library.issued_links import (
     adopt_early_link,
@@ -52,12 +57,6 @@ from lanternfish.library.requests import (
     ShareRequest,
     exclusion_rules_for_path,
     seeder_visibility_of,
-)
-from lanternfish.library.review import (
-    FILE_METADATA_HASH_BYTES,
-    approval_of,
-    files_vouched_for,
-    require_files_unchanged_since_review,
 )
 from lanternfish.library.served_links import (
     excluded_from,
@@ -199,12 +198,16 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
     state = state_of_files(cache, Path(root), shared_path.listing)
     if library.can_ask and (in_doubt := by_place(Path(root), shared_path.in_doubt)):
         raise damage_question({at: content_of_hashed(one) for at, one in in_doubt.items()}).to_refusal_error()
+    known = (file.path for one in earlier.values() for file in one.manifest.files)
+    expected = ("/".join(parts) for parts in {*known} if parts and not rules.omits_path(parts))
     if root in transfer.approvals:
-        require_files_unchanged_since_review(Path(root), shared_path.file_hashes(), transfer.approvals[root])
+        require_files_unchanged_since_review(
+            Path(root), shared_path.file_hashes(), transfer.approvals[root], expected
+        )
     elif approved := transfer.unchanged.get(root):
         if approved != str(shared_path.manifest.uri):
             approval = approval_of(earlier[approved].file_hashes() if approved in earlier else {})
-            require_files_unchanged_since_review(Path(root), shared_path.file_hashes(), approval)
+            require_files_unchanged_since_review(Path(root), shared_path.file_hashes(), approval, expected)
     else:
         _require_nothing_new(choices.paths.get(hashed_record_key(root)), earlier.values(), shared_path)
     withdraw_consent_to_repair(shared_path, earlier.get(links[0].link) if links else None)
@@ -233,9 +236,7 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
     warning = hidden_files_warning("An earlier link still", still_served, shared_path.left_out)
     saved = str(download.manifest.uri) if download else None
     # A file that has gone since the request was reviewed is no removal that a person has asked to publish.
-    reviewed = len(transfer.approvals.get(root, b"")) // FILE_METADATA_HASH_BYTES - len(vouched)
-    is_attended = not transfer.request.unattended and reviewed == len(manifest.files)
-    is_attended = is_attended and library.deserted_rounds.get(id) != transfer.round
+    is_attended = root in transfer.accepted
     origin = _collection_continued_by(choices, transfer, path)
     replaced = _files_replaced_by(library, choices, transfer, root, origin) if is_attended else None
     record = choices.paths.get(hashed_record_key(root), SharedPathRecord())
@@ -344,8 +345,6 @@ def issue_share_link(library: Library, draft: LibrarySnapshot, id: str, reading:
     path = draft.paths.get(hashed_record_key(reading.root)) or SharedPathRecord(reading.root)
     if path.copy_hold == "found":
         raise Refused(f"{shown(reading.root)} was not given out, since {COPIED_HOME_REASON}. Ask again")
-    if reading.is_attended and library.deserted_rounds.get(id) == draft.transfers[id].round:
-        raise ScanSupersededError
     last = path.last_scan
     if (
         reading.kept

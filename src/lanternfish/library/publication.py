@@ -26,11 +26,10 @@ from lanternfish.library.spreadsheets import read_descriptions_from_csv
 from lanternfish.library.stated_rules import bind_rules
 from lanternfish.library.succession import Succession, links_listed_for
 from lanternfish.library.validation import absolute_path, normalise_share_link, require_readable_path
-from lanternfish.library.wording import MAX_NAMES_SHOWN
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import KEEP_STORED_RULES, LOCAL_DISK, STAGING_FOLDER, EntryKind
-from lanternfish.store.selection import is_hidden_file, join_truncated
+from lanternfish.store.selection import is_hidden_file
 
 CANNOT_ALLOW_MESSAGE = (
     "An edition can be allowed only if your catalogue used to list it for one of these collections,"
@@ -52,9 +51,8 @@ def interpret_publication(
     symbolic links, is listed once, under the first path.
     """
     choices = choices or database.read_snapshot()
-    listed = (
-        [listing.path for listing in choices.published_edition.listings] if choices.published_edition else []
-    )
+    listings = choices.published_edition.listings if choices.published_edition else ()
+    listed = [listing.path for listing in listings]
     unsigned = _unsigned_request(request, choices)
     if request.keep and not choices.published_edition:
         raise Refused(
@@ -66,14 +64,10 @@ def interpret_publication(
         for folder in request.subfolders
         for path in _subfolders(require_readable_path(folder), {*listed})
     ]
-    listings = choices.published_edition.listings if choices.published_edition else ()
-    taken = {one.path for one in listings if one.root in choices.current_settings.taken_back}
-    named = [*map(absolute_path, request.paths), *(path for path in inner if path not in taken)]
-    still_out = (
-        _still_left_out(request, named, listed, unsigned, choices)
-        if request.keep
-        else taken.intersection(inner)
-    )
+    out, roots = choices.current_settings.taken_back, {one.path: one.root for one in listings}
+    still_out = {path for path in (*listed, *inner) if roots.get(path, path) in out}
+    still_out |= {path for path in inner if out and str(_root_of(path)) in out}
+    named = [*map(absolute_path, request.paths), *(path for path in inner if path not in still_out)]
     kept = [path for path in listed if request.keep and path not in still_out]
     by_root: dict[Path, str] = {}
     for path in *kept, *named:
@@ -167,7 +161,7 @@ def interpret_publication(
         # If this request fails too, the next one must know what was left out on purpose.
         left_out=[
             *(str(_root_of(path)) for path in (*request.left_out, *request.without)),
-            *sorted(str(root) for root in map(_root_of, still_out) if root not in by_root),
+            *sorted(roots[path] for path in still_out & roots.keys() if _root_of(path) not in by_root),
         ],
         allow_editions=allowed,
         end_editions=sorted(ended),
@@ -242,41 +236,6 @@ def _unsigned_request(
     return stored
 
 
-def _still_left_out(
-    request: PublishCatalogueRequest,
-    named: Collection[str],
-    listed: Sequence[str],
-    unsigned: PublishCatalogueRequest | None,
-    choices: LibrarySnapshot,
-) -> set[str]:
-    """Returns the `listed` paths that `--keep` does not restore, as a failed request left them out.
-
-    The daemon shows a failed request until it is removed. A command may have been cancelled for the very
-    reason that it lacked `--keep`, so of its omissions only those made with `--without` are certain.
-    """
-    listings = choices.published_edition.listings if choices.published_edition else ()
-    taken = {one.path for one in listings if one.root in choices.current_settings.taken_back}
-    if unsigned is None:
-        return taken
-    asked = {*unsigned.paths}
-    omitted = {path for path in listed if path not in asked}
-    _, of_a_command = choices.current_settings.unsigned_publication or (None, None)
-    if unsigned is not of_a_command:
-        return omitted | taken
-    unwanted = {*unsigned.left_out}
-    certain = taken | {path for path in omitted if str(_root_of(path)) in unwanted}
-    settled = {*map(_root_of, (*named, *request.without))}
-    unsure = [path for path in sorted(omitted - certain) if _root_of(path) not in settled]
-    # Unless `--keep` has some other folder to keep, it can only have been added for the omitted ones.
-    if unsure and any(path in asked and _root_of(path) not in settled for path in listed):
-        raise Refused(
-            "An earlier `publish`, which did not finish, left out these folders of the last edition:"
-            f" {join_truncated([shown(path) for path in unsure], MAX_NAMES_SHOWN)}."
-            " Name each one to keep it, or give it to --without."
-        )
-    return certain
-
-
 def _without(unwanted: Sequence[str], by_root: Mapping[Path, str], known: Collection[Path]) -> list[Path]:
     """Returns the paths to publish without the `unwanted` ones.
 
@@ -301,10 +260,15 @@ def _subfolders(folder: str, listed: Collection[str]) -> list[str]:
     raise Refused(f"{shown(folder)} has no subfolders. Add it as one collection instead.")
 
 
-def skipped_subfolders(folders: Sequence[str], paths: Collection[str]) -> list[str]:
-    """Returns the subfolders that are not among the `paths` because they are hidden, or named like a bin."""
-    found = (one for folder in folders for one in _folders_in(require_readable_path(folder), ()))
-    return [shown(path) for path, is_hidden in found if is_hidden and path not in paths]
+def skipped_subfolders(folders: Sequence[str], paths: Collection[str]) -> dict[str, list[str]]:
+    """Returns the subfolders that are not among the `paths`: the hidden ones, and those left out."""
+    found = [one for folder in folders for one in _folders_in(require_readable_path(folder), ())]
+    roots = {*map(_root_of, paths)} if found else set()
+    absent = [(shown(path), is_hidden) for path, is_hidden in found if _root_of(path) not in roots]
+    return {
+        "skipped": [path for path, is_hidden in absent if is_hidden],
+        "left_out": [path for path, is_hidden in absent if not is_hidden],
+    }
 
 
 def _folders_in(folder: str, listed: Collection[str]) -> Iterator[tuple[str, bool]]:

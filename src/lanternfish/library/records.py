@@ -212,8 +212,6 @@ class SharedPathRecord(StoredRecord, frozen=True):
     # The exclusions that were committed ahead of their request's review. See `first_withdrawal.py`.
     unreviewed: tuple[str, ...] = ()
     unreviewed_code: str | None = None  # The `confirm` that their request will carry, if a command made them.
-    # Whether any file went out only on a confirmation or the waiver. None if an earlier release did not say.
-    needed_consent: bool | None = None
     guarded_by: str | None = None  # Only format 3 set this, to name its home's key. See `earlier_homes.py`.
     # Set if the home was found to be a copy that may lack this path's later exclusions. Its links are not
     # served until a request that was accepted after that has issued one.

@@ -77,4 +77,4 @@ def _in_place_of(old: Transfer, new: Transfer, is_same: bool) -> Transfer:
 
 
 def _without_consent(request: TransferRequest) -> TransferRequest:
-    return replace(request, confirm=None, all_new_files=False, unattended=False)
+    return replace(request, confirm=None, all_new_files=False, add=(), unattended=False)

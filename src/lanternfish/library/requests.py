@@ -140,9 +140,8 @@ class ShareRequest(RequestWithExclusionRules, tag="share", frozen=True):
     exclude_as_is: bool = False  # True if the caller has already resolved and checked the exclusion patterns.
     # The confirmation code from an earlier refusal that listed possibly private files.
     confirm: str | None = None
-    all_new_files: bool = False  # Waives that confirmation. It is cleared before the request is stored.
-    # False if a person will read the notice, which names the edits and removals that checks then accept.
-    unattended: bool = True
+    all_new_files: bool = False  # See `review.py`. It is cleared before the request is stored.
+    unattended: bool = True  # It has no effect. Release 0.3.0 documented it, and stored it.
     add: tuple[str, ...] = ()  # The paths of the new, edited or missing files whose change is meant.
     moved: Moves = ()  # See `moves.py`.
 

@@ -103,6 +103,8 @@ def confirm_home(library: Library, *, up_to_date: bool = False) -> HomeSummary:
         with errors_as_refusals(), library.using_reserve(), database.transaction() as draft:
             if ends_doubt:
                 draft.settings[SINGLE_ROW_KEY] = replace(draft.current_settings, restored_at=0)
+            if not is_confirmed:
+                draft.settings[SINGLE_ROW_KEY] = replace(draft.current_settings, restored_since_signing=True)
             if database.guard.standing == "adrift":
                 raise Refused(LEFT_NETWORK_MESSAGE)
             database.restamp("confirmed")

@@ -306,20 +306,13 @@ class _Matcher:
         return self._load(document) if (document := self._choices.document_of_listing(one)) else {}
 
 
-class Following(NamedTuple):
-    """What a publication's folders bring with them from the places where their files were."""
-
-    rules: dict[str, FileSelectionRules]  # The restrictions to add, by real path.
-    suspects: set[Path]  # The files that their owner must confirm, in spite of any waiver.
-
-
 def rules_that_follow(
     database: Database,
     choices: LibrarySnapshot,
     succession: Succession,
     folders: Mapping[str, Folder],
     excluded: ExcludedFiles,
-) -> Following:
+) -> dict[str, FileSelectionRules]:
     """Where a path holds another collection than it did, the exclusions of both places apply.
 
     Hidden files go out only if the collection itself has had them. From a folder that has merely some of a
@@ -335,7 +328,7 @@ def rules_that_follow(
         )
 
     def sort_out(origin: PublishedCollection, path: str, patterns: set[str]) -> set[str]:
-        """Returns the exclusions that a part of a collection gets, and notes the files that are in doubt."""
+        """Returns the exclusions that a part of a collection gets."""
         folder, before = folders[path], succession.predecessors.get(path)
         rules, own = FileSelectionRules(exclude=tuple(patterns)), files_of(before) if before else {}
         copies, others = set[PathComponents](), list[Path]()
@@ -350,11 +343,6 @@ def rules_that_follow(
         is_part = any(folder.files[parts].size for parts in copies) or overlap.has_moved
         if not (before or others) and (is_part or overlap.is_copy):
             return patterns  # They also cover the files that are yet to come.
-        # A single common file, such as a licence, casts doubt only on the namesakes of excluded files.
-        is_close = is_part or overlap.files > 1
-        suspects.update(
-            one for one in others if is_close or excluded.may_have_namesake(origin.root, one.name)
-        )
         # An excluded folder that has arrived stays excluded as a whole, unless it now has other files too.
         mixed = {parts[:n] for parts in folder.files.keys() - copies for n in range(len(parts))}
         tops = (
@@ -365,7 +353,7 @@ def rules_that_follow(
         )
         return {ROOT_ANCHORED_PATTERN_PREFIX + glob.escape("/".join(top)) for top in tops}
 
-    added, suspects, occupied = {}, set[Path](), {one.root for one in succession.listed}
+    added, occupied = {}, {one.root for one in succession.listed}
     by_root = {folder.root: folder for folder in folders.values()}
     for path, (root, _, _) in folders.items():
         before = succession.predecessors.get(path)
@@ -382,7 +370,7 @@ def rules_that_follow(
         hidden = False if is_strangers and stored(root).hidden else None
         if patterns or hidden is False:
             added[root] = FileSelectionRules(hidden, tuple(sorted(patterns)) or None)
-    return Following(added, suspects)
+    return added
 
 
 def patterns_leaving(choices: LibrarySnapshot, origin: str, root: str) -> Iterator[str]:

@@ -5,6 +5,7 @@ later request may name one again, which counts only if that request is signed. N
 """
 
 import contextlib
+import os
 from collections.abc import Collection
 from typing import Literal
 
@@ -63,7 +64,9 @@ def firmly(choices: LibrarySnapshot) -> set[str]:
 def note_signed(draft: LibrarySnapshot, listed: Collection[str]) -> None:
     """Forgets what has been named again. The rest is kept, since a backup's edition may still list it."""
     known = {*draft.paths, *(key for path in draft.paths.values() for key in path.past_links)}
-    kept = (one for one in firmly(draft) if one in listed or hashed_record_key(one) in known)
+    kept = (
+        one for one in firmly(draft) if one in listed or os.path.isabs(one) or hashed_record_key(one) in known
+    )
     _store(draft, dict.fromkeys(sorted(kept), "firmly"))
 
 

@@ -197,7 +197,8 @@ class SeedingTask(TransferTask):
             if (error := self.error) != reported_error and error:
                 self.emit_event(TaskFailed(self.link, error))
             reported_notice, reported_error = notice, error
-            in_doubt = self._paths_in_doubt()
+            in_doubt, wait = self._paths_in_doubt(), self._wait_for_owner()
+            in_doubt += self.transfer.roots.values() if self.transfer.unanswered else ()
             # A request that finds its seeds running must not succeed on the word of an earlier one.
             cut_off = (
                 None if self._outcome else next(filter(None, (one.outage for one in self._seeds())), None)
@@ -209,7 +210,7 @@ class SeedingTask(TransferTask):
                 if seed.shared_path and seed.is_announced and seed.offer.link not in findable:
                     findable.add(seed.offer.link)
                     self.emit_event(ShareAnnounced(seed.shared_path.manifest.name, seed.offer.link))
-            if in_doubt and (wait := self._wait_for_repairs(in_doubt)) != self._latest.get(WaitingEvent):
+            if wait and wait != self._latest.get(WaitingEvent):
                 self.emit_event(wait)
             if (outcome := None if in_doubt or cut_off else self._current_outcome()) != self._outcome:
                 self._outcome = outcome
@@ -224,7 +225,11 @@ class SeedingTask(TransferTask):
         """Their intact files are served, but their links may name content that the owner has replaced."""
         return [root for root, damage in self._damage.items() if damage.notice]
 
-    def _wait_for_repairs(self, roots: list[str]) -> WaitingEvent:
+    def _wait_for_owner(self) -> WaitingEvent | None:
+        if question := self.transfer.unanswered:
+            return WaitingEvent("question", f"only what was given out before is served. {question}", None)
+        if not (roots := self._paths_in_doubt()):
+            return None
         names = join_truncated([shown(PurePath(root).name) for root in roots], MAX_NAMES_SHOWN)
         cause = (
             f"files of {names} have changed although their size and date have not, so only the others are"
@@ -327,8 +332,8 @@ class SeedingTask(TransferTask):
     def _activity(self) -> dict[str, Any]:
         if self.transfer.has_pending_request:
             return {"state": "reading"}
-        if in_doubt := self._paths_in_doubt():
-            return {"state": "waiting", "waiting": self._wait_for_repairs(in_doubt).summary_fields()}
+        if wait := self._wait_for_owner():
+            return {"state": "waiting", "waiting": wait.summary_fields()}
         return {"state": "seeding" if self.goal_reached else "announcing"}
 
 

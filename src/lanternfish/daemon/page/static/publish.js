@@ -72,9 +72,11 @@ function useQuestions(preview) {
   const [answers, setAnswers] = useState([]);
   const asked = Object.keys(ANSWER_LABELS).filter((name) => preview?.[name]).map((name) => ({ name, ...preview[name] }));
   const given = asked.map(({ code }) => code).filter((code) => answers.includes(code));
-  const questions = asked.map(({ name, text, code }) => html`
+  const questions = asked.map(({ name, text, lines = [text], code }) => html`
     <${Notice} key=${name} bad>
-      <p id=${name} dir="auto">${text}</p>
+      <div id=${name} class="stack tight">
+        ${lines.map((line) => html`<p dir="auto">${line.endsWith(":") ? html`<strong>${line}</strong>` : line} </p>`)}
+      </div>
       ${name === "damage_question" && html`<p>${t("review.repairFirst")}</p>`}
       <${Check} label=${t(ANSWER_LABELS[name])} checked=${given.includes(code)}
         onChange=${() => setAnswers(given.includes(code) ? given.filter((one) => one !== code) : [...given, code])} />
@@ -192,7 +194,7 @@ function Edition({ publication, hasEdition }) {
     const { descriptions, choices, lasting_names } = request();
     const naming = { title: terms.title.trim(), publisher: terms.publisher.trim() };
     await call("publish", { ...terms, ...naming, paths: listed.map(({ path }) => path), left_out: draft.without, descriptions, choices, lasting_names, confirm,
-      kept_from: preview.kept_from, unattended: false });
+      kept_from: preview.kept_from });
     update(() => ({ draft: {}, heading: {}, sent: { draft, heading, follows: preview.kept_from[0], answered: publication?.question?.code } }));
     scrollTo(0, 0);
   }
@@ -259,6 +261,7 @@ function Edition({ publication, hasEdition }) {
           ${altered.length ? joinWithDots(...Object.keys(STATUS_COLOURS).map((kind) => preview.counts[kind] && t(`news.${kind}Count`, { count: preview.counts[kind] }))) : t(isRenamed ? "publish.renamed" : "publish.same")}
         </p>`}
       ${isBegun && preview?.skipped.length > 0 && html`<p id="skipped" dir="auto">${t("publish.skipped", { names: preview.skipped.join(", ") })}</p>`}
+      ${isBegun && preview?.left_out.length > 0 && html`<p id="left-out" dir="auto">${t("publish.leftOut", { names: preview.left_out.join(", ") })}</p>`}
       ${collections.length > 1 && html`
         <input type="search" value=${words} aria-label=${t("publish.search")} placeholder=${t("publish.search")}
           autocomplete="off" spellcheck=${false} dir="auto" onInput=${({ target }) => setWords(target.value)} />`}
@@ -413,7 +416,7 @@ function Share({ path, openly, question }) {
   const { form, rules, preview, isBlocked } = useReview(path);
   const { questions, confirm, isUnanswered } = useQuestions({ ...preview, late_question: question });
   const { act, busy, errorMessage } = useAction();
-  const share = async () => open({ page: "collection", id: (await call("share", { path, ...rules, public: openly, confirm, unattended: false })).id });
+  const share = async () => open({ page: "collection", id: (await call("share", { path, ...rules, public: openly, confirm })).id });
   return html`
     <section class="panel stack">
       <h2 dir="auto">${path}</h2>
