@@ -14,6 +14,8 @@ import pytest
 
 import lanternfish
 from lanternfish.cli.options import TEST_NETWORK_WARNING
+from lanternfish.daemon.remote import DaemonClient
+from lanternfish.runtime import Home
 from tests.store.rig import put
 
 TIMEOUT = 120
@@ -126,6 +128,10 @@ class Person(contextlib.ExitStack):
         running.wait_for("ready")
         return running
 
+    def overview(self):
+        """What `list --json` prints. Asking the daemon directly costs a three-hundredth as much."""
+        return DaemonClient(Home(self.home)).call("list")
+
     def transfer(self, **expected):
         """Waits until the daemon lists a transfer with the given field values, and returns it."""
 
@@ -134,7 +140,11 @@ class Person(contextlib.ExitStack):
                 want(transfer[k]) if callable(want) else transfer[k] == want for k, want in expected.items()
             )
 
-        return wait_for(lambda: list(filter(matches, self.ask("list")["transfers"])))[0]
+        def found(overview):
+            return list(filter(matches, overview["transfers"]))
+
+        # The command runs only once there is something to see, and what it prints is what counts.
+        return wait_for(lambda: found(self.overview()) and found(self.ask("list")))[0]
 
     def offer(self, name, files):
         """Writes a collection, shares it, and returns its link."""

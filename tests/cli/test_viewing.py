@@ -277,7 +277,7 @@ def test_a_download_that_a_correction_has_stranded_goes_on_with_the_new_edition(
     click(page, "Download all")
     expect(page.locator("#state")).to_have_text("Downloaded")
     assert reader.has("downloads/talks") == files | {"notes.txt": b"right"}
-    reader.wait_for(lambda: len(reader.ask("list")["transfers"]) == 1)
+    reader.wait_for(lambda: len(reader.overview()["transfers"]) == 1)
 
 
 def test_a_download_whose_folder_was_deleted_is_still_viewed_and_can_be_fetched_anew(page, reader, archivist):

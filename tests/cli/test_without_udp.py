@@ -169,7 +169,7 @@ def test_thousands_of_idle_and_slow_connections_cost_a_relay_little_memory(volun
 def test_the_warning_that_udp_is_blocked_ends_with_the_block(reader, firewall, link):
     reader.daemon()
     getting = reader.start("get", link, "--to", reader.folder / "room", "--seed")
-    reader.wait_for(lambda: reader.ask("list")["warnings"])
+    reader.wait_for(lambda: reader.overview()["warnings"])
     firewall.unlink()
     getting.wait_for("sharing")
     assert reader.ask("list")["warnings"] == []
