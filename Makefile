@@ -6,7 +6,7 @@ BIN := .venv/bin
 # The tests start thousands of processes. With this set, each would compile the source anew.
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: compiled demo playground test check budget long-test slow-test firefox-test tiers dist dist-test fuzz mutations coverage lint pins clean
+.PHONY: compiled demo playground test check budget other-tests long-test slow-test firefox-test tiers dist dist-test fuzz mutations coverage lint pins clean
 
 ## Download through a small network on this machine, and lose a relay on the way.
 demo: .venv/installed
@@ -32,20 +32,23 @@ check: .venv/installed-dev
 budget: .venv/installed-dev
 	$(BIN)/python -m lab.budget
 
-## The tests that `make test` leaves out for their processor time.
+## All that `make test` leaves out, in one queue with a worker for each core. RECORD gets the durations and failures.
+RECORD ?= runs/tests
+QUEUE = $(BIN)/pytest -q -n auto --queue=$(RECORD) --durations 15
+other-tests: .venv/installed-dev
+	$(QUEUE) -m "long or slow"
+
+## Only those that it leaves out for their processor time.
 long-test: .venv/installed-dev
-	$(BIN)/pytest -q -n auto --maxprocesses 18 --dist worksteal -m "long and not slow and not longest"
+	$(QUEUE) -m "long and not slow"
 
-## Times both of those sets, and divides them anew. Run it on a quiet machine.
-tiers: .venv/installed-dev
-	$(BIN)/pytest -q -n auto --dist worksteal -m "not slow" --write-tiers
-
-## The tests that start real processes, or run for long. The solitary ones come nearest to their time limits.
-SOLITARY := many_collections or brimming or siege or stray_answers or (on_a_mesh and rations)
+## Only those that start real processes, or run for long.
 slow-test: .venv/installed-dev
-	$(BIN)/pytest -q -n auto --maxprocesses 5 -m longest -k "$(SOLITARY)" --durations 5
-	$(BIN)/pytest -q -n auto --maxprocesses 15 -m longest -k "not ($(SOLITARY))" --durations 10
-	$(BIN)/pytest -q -n auto --maxprocesses 18 --dist worksteal -m "slow and not longest" --durations 10
+	$(QUEUE) -m slow
+
+## Times the tests that are not slow, and chooses those of `make test` anew. Run it on a quiet machine.
+tiers: .venv/installed-dev
+	$(QUEUE) -m "not slow" --write-tiers
 
 ## The page's tests in Firefox. The pinned Playwright needs a newer Firefox than Debian has, so an older one comes here.
 firefox-test: .venv/installed-dev
@@ -71,7 +74,7 @@ dist-test: dist
 	$(BIN)/mypy --platform win32 --cache-dir .mypy_cache/win32 -p lanternfish.system
 	$(BIN)/mypy --platform darwin --cache-dir .mypy_cache/darwin -p lanternfish.system
 	cd dist && sha256sum --check --quiet SHA256SUMS
-	DIST=dist setarch -R $(BIN)/pytest -q -n 4 --dist worksteal tests/installed --durations 6
+	DIST=dist setarch -R $(BIN)/pytest -q -n auto --maxprocesses 4 --dist worksteal tests/installed --durations 6
 
 ## Fuzz every decoder and state machine for FUZZ_S seconds each. Atheris has wheels for few platforms, so it comes here.
 FUZZ_S ?= 10

@@ -14,7 +14,7 @@ from hypothesis import HealthCheck, settings
 
 from lanternfish.compiled import COMPILED
 
-pytest_plugins = ["tests.tiers"]
+pytest_plugins = ["tests.tiers", "tests.scheduling"]
 
 settings.register_profile("explore", deadline=None, suppress_health_check=[HealthCheck.too_slow])
 settings.register_profile("repeatable", settings.get_profile("explore"), derandomize=True, database=None)
@@ -38,8 +38,9 @@ NEEDS_A_DISK = re.compile("kill|crash|full_disk|test_processes|test_updating")
 
 @pytest.fixture(autouse=True)
 def real_disk(request):
-    """`.ci/run` keeps the slow tests' files in memory, and names a real disk for those that need one."""
-    disk = os.environ.get("DISK_TMPDIR") if NEEDS_A_DISK.search(request.node.nodeid) else None
+    """`.ci/run` keeps the slow tests' files in memory, and names a real disk for all that need one."""
+    needs_one = not request.node.get_closest_marker("slow") or NEEDS_A_DISK.search(request.node.nodeid)
+    disk = os.environ.get("DISK_TMPDIR") if needs_one else None
     with pytest.MonkeyPatch.context() as patch:
         if disk:
             patch.setattr(tempfile, "tempdir", disk)

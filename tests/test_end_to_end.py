@@ -10,7 +10,7 @@ import pytest
 
 from lab import originals, records
 
-pytestmark = [pytest.mark.slow, pytest.mark.timeout(400)]
+pytestmark = [pytest.mark.slow, pytest.mark.realtime, pytest.mark.timeout(400)]
 
 
 class Shell:

@@ -2,9 +2,6 @@
 
 `make test` runs each file's quickest tests until they add up to `FILE_ALLOWANCE_S`, and every test that is
 quicker than `QUICK_S`. A new test is in that tier until `make tiers` has timed it.
-
-The tests that `longest.txt` names get the marker `longest`. Each takes minutes on one core, or counts traffic
-that a crowded machine inflates, so `make slow-test` runs them with nothing else beside them.
 """
 
 from collections import Counter
@@ -14,7 +11,6 @@ from pathlib import Path
 import pytest
 
 LONG_TESTS = Path(__file__).with_name("long.txt")
-LONGEST_TESTS = Path(__file__).with_name("longest.txt")
 FILE_ALLOWANCE_S = 4.0
 QUICK_S = 0.3
 
@@ -48,20 +44,14 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     )
 
 
-def pytest_configure(config: pytest.Config) -> None:
-    config.addinivalue_line("markers", "longest: a test that needs a core to itself")
-
-
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
     first, step = config.getoption("part")
     items[:] = items[first::step]
-    long, longest = ({*path.read_text(encoding="utf-8").splitlines()} for path in (LONG_TESTS, LONGEST_TESTS))
+    long = {*LONG_TESTS.read_text(encoding="utf-8").splitlines()}
     for item in items:
         if function_of(item.nodeid) in long:
             item.add_marker(pytest.mark.long)
-        if item.nodeid in longest:
-            item.add_marker(pytest.mark.longest)
 
 
 def pytest_terminal_summary(terminalreporter: pytest.TerminalReporter, config: pytest.Config) -> None:

@@ -35,13 +35,18 @@ jobs:
 
   everything:
     runs-on: ubuntu-latest
-    timeout-minutes: 180
+    timeout-minutes: 360
     steps:
       - uses: actions/checkout@v4
       - uses: actions/setup-python@v5
         with:
           python-version: "3.11"
       - run: .ci/run
+      - uses: actions/upload-artifact@v4
+        if: always()
+        with:
+          name: record
+          path: runs/ci
       - uses: actions/upload-artifact@v4
         with:
           name: dist

@@ -76,6 +76,7 @@ def test_guards_are_found_only_without_the_fix(attack, side, relays, seconds):
     ],
     ids=lambda value: getattr(value, "__name__", str(value)).rpartition(".")[2],
 )
+@pytest.mark.cores(PROCESSES)
 def test_an_adapted_attack_finds_a_guard_only_without_its_fix(attack, seconds):
     unfixed, fixed = (partial(hits_among_3000_relays, attack.attack, seconds, each) for each in (False, True))
     # The weakest of these attacks wins one run in four without its fix, so the fix is tried where it won.

@@ -118,6 +118,7 @@ def test_a_visitor_reaches_the_listed_files_and_nothing_else(reader, archivist, 
 
 
 @pytest.mark.parametrize("seeder_dies", [False, True])
+@pytest.mark.cores(3)
 def test_fifty_browsers_at_once_get_the_right_bytes_for_the_price_of_one(reader, archivist, seeder_dies):
     tape = os.urandom(8_000_000)
     boxes = {f"box{box}": {f"{n}.jpg": os.urandom(300_000) for n in range(4)} for box in range(10)}

@@ -64,6 +64,7 @@ def download_beforehand(original, folder):
 
 
 @pytest.mark.timeout(900)
+@pytest.mark.cores(2)
 def test_collections_that_are_only_seeded_hold_no_descriptors(archivist, reader):
     downloads, shares = 1500, 500
     root, links = archivist.folder, []

@@ -40,6 +40,7 @@ def scan(kind, mode, size=(1001, 600), **options):
         return file.getvalue()
 
 
+@pytest.mark.cores(3)
 def test_a_photo_and_some_seconds_of_sound_cost_little_more_than_themselves(page, reader, archivist):
     photos = {
         name: picture("teal") + os.urandom(size) for name, size in [("a.png", 700_000), ("b.png", 9 << 20)]
@@ -137,6 +138,7 @@ def test_thumbnails_are_made_only_on_screen_and_large_ones_only_when_asked(page,
     look(page, "thumbnails")
 
 
+@pytest.mark.cores(3)
 def test_a_long_pdf_is_read_by_ranges_with_a_page_box_zoom_search_and_the_keyboard(page, reader, archivist):
     visit(page, reader)
     open_link(page, archivist.offer("books", {"book.pdf": book(1000, 40_000)}))
@@ -185,6 +187,7 @@ def test_a_long_pdf_is_read_by_ranges_with_a_page_box_zoom_search_and_the_keyboa
     expect_page(507)
 
 
+@pytest.mark.cores(3)
 def test_searching_a_whole_pdf_costs_little_more_than_the_file(page, reader, archivist):
     visit(page, reader)
     open_link(page, archivist.offer("books", {"book.pdf": (content := book(200, 40_000))}))

@@ -10,7 +10,7 @@ import pytest
 
 from tests.cli.conftest import Person, free_addresses, wait_for
 
-pytestmark = pytest.mark.slow
+pytestmark = [pytest.mark.slow, pytest.mark.realtime]
 
 GUIDE = Path(__file__).parents[2] / "docs" / "guides" / "founder.md"
 KEYGEN, CREATE, RUN, RELAY, STATUS, REPLACE = re.findall(r"```sh\nlanternfish (.*)\n```", GUIDE.read_text())

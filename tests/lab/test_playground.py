@@ -12,7 +12,7 @@ from lanternfish.runtime import Home, running_command_statuses
 from tests.cli.browser import link_behind
 from tests.cli.conftest import TIMEOUT, wait_for
 
-pytestmark = pytest.mark.slow
+pytestmark = [pytest.mark.slow, pytest.mark.realtime]
 
 
 def test_it_opens_onto_an_invitation_to_a_sample_archive_and_leaves_nothing_running(tmp_path):

@@ -12,7 +12,7 @@ from tests.promises import planted
 from tests.promises.everyday import archives
 from tests.promises.everyday.rig import TIMEOUT, Rig
 
-pytestmark = [pytest.mark.slow, pytest.mark.timeout(3 * TIMEOUT)]
+pytestmark = [pytest.mark.slow, pytest.mark.realtime, pytest.mark.timeout(3 * TIMEOUT)]
 
 
 def test_every_promise_is_tried_and_holds_in_everyday_use():

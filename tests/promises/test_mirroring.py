@@ -6,7 +6,7 @@ import pytest
 
 from tests.promises.everyday.__main__ import may_mount
 
-pytestmark = [pytest.mark.slow, pytest.mark.timeout(900)]
+pytestmark = [pytest.mark.slow, pytest.mark.realtime, pytest.mark.timeout(900)]
 
 
 @pytest.mark.skipif(not may_mount(), reason="it needs mounts of its own")

@@ -9,7 +9,7 @@ from tests.promises.record import CHECKS, Part
 from tests.promises.storm import DOWNLOADERS_HARMS, Storm, figures
 from tests.promises.test_simulated import BUGS as SIMULATED_BUGS
 
-pytestmark = [pytest.mark.slow, pytest.mark.timeout(3 * TIMEOUT)]
+pytestmark = [pytest.mark.slow, pytest.mark.realtime, pytest.mark.timeout(3 * TIMEOUT)]
 
 
 def planted(bug: str, role: str = "downloader", **fields) -> Part:

@@ -9,7 +9,7 @@ import pytest
 
 from tests.promises.everyday.rig import TIMEOUT
 
-pytestmark = [pytest.mark.slow, pytest.mark.timeout(3 * TIMEOUT)]
+pytestmark = [pytest.mark.slow, pytest.mark.realtime, pytest.mark.timeout(3 * TIMEOUT)]
 
 
 def test_updates_hold_beside_repairs_and_kills():

@@ -100,6 +100,7 @@ def recovers_in_time(trouble: str, seed: int) -> bool:
 @pytest.mark.slow
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize("trouble", TROUBLES)
+@pytest.mark.cores(PROCESSES)
 def test_a_download_is_soon_back_at_speed(trouble):
     with ProcessPoolExecutor(min(PROCESSES, os.cpu_count() or 1), get_context("fork")) as pool:
         in_time = list(pool.map(partial(recovers_in_time, trouble), SEEDS))
