@@ -7,7 +7,6 @@ a single seed's figure cannot be compared with its own past.
 
 import json
 from concurrent.futures import ProcessPoolExecutor
-from functools import partial
 from pathlib import Path
 from statistics import fmean
 from unittest.mock import patch
@@ -52,10 +51,14 @@ def play(name: str, seed: int) -> dict[str, float]:
     }
 
 
-def measure(name: str, seeds: range) -> Runs:
+def measure(seeds: range) -> dict[str, Runs]:
+    """Plays every workload on every seed, all at once as far as there are cores."""
     with ProcessPoolExecutor() as pool:
-        runs = list(pool.map(partial(play, name), seeds))
-    return {figure: [float(f"{run[figure]:.4g}") for run in runs] for figure in WORSE}
+        started = {name: [pool.submit(play, name, seed) for seed in seeds] for name in WORKLOADS}
+    return {
+        name: {figure: [float(f"{run.result()[figure]:.4g}") for run in runs] for figure in WORSE}
+        for name, runs in started.items()
+    }
 
 
 def recorded(name: str) -> Runs:

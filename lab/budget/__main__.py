@@ -13,9 +13,8 @@ from lab import budget
 def main(record: bool) -> None:
     """Print each workload's figures by seed, and fail if any is over the budget."""
     seeds = budget.RECORDED_SEEDS if record else budget.CHECKED_SEEDS
-    results, is_over = {}, False
-    for name in budget.WORKLOADS:
-        results[name] = runs = budget.measure(name, seeds)
+    results, is_over = budget.measure(seeds), False
+    for name, runs in results.items():
         excesses = [] if record else budget.excesses(runs, budget.recorded(name))
         click.echo("\n".join([f"{name}: {json.dumps(runs)}", *excesses]))
         is_over |= bool(excesses)
