@@ -14,10 +14,10 @@ from pathlib import Path
 from lanternfish.cli import main
 from lanternfish.link import CellKind
 from lanternfish.link.cell import LOSS_MASK
-from lanternfish.link.incoming import IncomingLink
-from lanternfish.link.meters import LossMeter
-from lanternfish.link.outgoing import OutgoingLink
-from lanternfish.link.sealed import SealedLink
+from lanternfish.link.encrypted.incoming import IncomingLink
+from lanternfish.link.encrypted.outgoing import OutgoingLink
+from lanternfish.link.encrypted.sealed import SealedLink
+from lanternfish.link.lines.meters import LossMeter
 from lanternfish.swarm.upload import connection
 from lanternfish.transport import Receiver, Sender
 from lanternfish.transport.frames import ANSWER

@@ -20,8 +20,9 @@ from lab.benchmarks.emulated import emulated, exchange_datagrams, judge, mbit_un
 from lab.options import new_parser
 from lanternfish.crypto import PrivateKey, hybrid
 from lanternfish.host import Host
-from lanternfish.link import CELL_WIRE_BYTES, Links, handshake
-from lanternfish.link.outgoing import OutgoingLink
+from lanternfish.link import CELL_WIRE_BYTES, Links
+from lanternfish.link.encrypted import handshake
+from lanternfish.link.encrypted.outgoing import OutgoingLink
 from lanternfish.wire import sizes
 
 AMPLE = {"count": 1, "up_mbit": 100, "down_mbit": 200}

@@ -17,7 +17,7 @@ from lab.workload import percentile
 from lab.world import Original, World
 from lanternfish.directory.relays import ONION_KEY_EXTENSION_TYPE
 from lanternfish.host import SAVED_CONSENSUS_KEY
-from lanternfish.link import uplink
+from lanternfish.link.scheduling import uplink
 from lanternfish.wire.extensions import Extensions
 
 WEATHER = Weather(rtt=0.19, loss=0.03, jitter=0.005)

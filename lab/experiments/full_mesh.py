@@ -16,7 +16,7 @@ from lab import MBIT, Weather
 from lab.options import new_parser
 from lab.workload import percentile
 from lab.world import Original, World
-from lanternfish.link import uplink
+from lanternfish.link.scheduling import uplink
 from lanternfish.relay.next_hops import NextHopHandshake, NextHops
 
 RTT = 0.19

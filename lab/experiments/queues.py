@@ -11,7 +11,8 @@ from collections import deque
 from lab import MBIT
 from lab.rigs.link import LinkTestbed, arrivals, cells_per_second, delays
 from lab.workload import percentile
-from lanternfish.link import CellKind, Uplink, links
+from lanternfish.link import CellKind, Uplink
+from lanternfish.link.encrypted import links
 
 MBITS = 50
 WARM_TIME, MEASURED_TIME = 30, 30

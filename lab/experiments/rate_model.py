@@ -15,9 +15,9 @@ import math
 from dataclasses import dataclass
 
 from lab.lines.__main__ import main as play_scenes
-from lanternfish.link import line, uplink_estimator
 from lanternfish.link.cell import CELL_WIRE_BYTES
-from lanternfish.link.line import Reading
+from lanternfish.link.lines import line, uplink_estimator
+from lanternfish.link.lines.line import Reading
 from lanternfish.transport import downlink
 
 MIN_LINE_BYTES_PER_S = 32_000.0  # No line is taken to be slower than this.

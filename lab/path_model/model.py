@@ -13,7 +13,7 @@ from random import Random
 
 from lanternfish.crypto import SessionKeys
 from lanternfish.host import Host
-from lanternfish.link.line import Reading
+from lanternfish.link.lines.line import Reading
 from lanternfish.transport import Receiver, Sender
 
 MBIT = 1e6 / 8 / 1400  # The cells per second in one megabit per second.

@@ -8,7 +8,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from lab import MBIT, Weather
 from lab.world import Original, World
 from lanternfish.crypto import sealing, symmetric_state
-from lanternfish.link import incoming, outgoing
+from lanternfish.link.encrypted import incoming, outgoing
 from lanternfish.rendezvous import topic
 from lanternfish.runtime import EventLoopDriver, SavedState, UdpSockets
 

@@ -8,8 +8,8 @@ import pytest
 from lab.rigs.directory import Federation, directory_client, listing
 from lanternfish.directory.consensus import SignatureSubject
 from lanternfish.link import MAX_MESSAGE_BYTES, Link
-from lanternfish.link.incoming import IncomingLink
-from lanternfish.link.outgoing import OutgoingLink
+from lanternfish.link.encrypted.incoming import IncomingLink
+from lanternfish.link.encrypted.outgoing import OutgoingLink
 
 
 def damage(data: bytes, random: Random) -> bytes:

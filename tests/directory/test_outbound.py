@@ -25,8 +25,8 @@ from lanternfish.directory.messages import MessageType
 from lanternfish.directory.periods import MINUTE, PRODUCTION_TIMINGS
 from lanternfish.directory.relays import SUBNET_EXTENSION_TYPE
 from lanternfish.directory.versions import ProtocolVersionRange
-from lanternfish.link import links
-from lanternfish.link.outgoing import OutgoingLink
+from lanternfish.link.encrypted import incoming_links
+from lanternfish.link.encrypted.outgoing import OutgoingLink
 from lanternfish.node.relay import RelayNode
 from lanternfish.onion.circuits import LEVELLED_RTT_S
 from lanternfish.relay.admission import PER_RELAY_CIRCUIT_LIMITS
@@ -333,7 +333,7 @@ def test_newcomers_do_not_push_out_the_standing_links_of_a_listed_relay(monkeypa
     sim, tables = federation.settled().sim, [federation.a.node.links, federation.relays[0].node.links]
     sim.run(20)
     before = [table.standing[key_of(relay)] for table in tables]
-    monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 8)
+    monkeypatch.setattr(incoming_links, "MAX_INCOMING_LINKS", 8)
     for _ in range(20):
         newcomer = federation.user()
         newcomer.node.links.connect(federation.relays[0].address, key_of(federation.relays[0]), sim.now)
@@ -423,7 +423,7 @@ def test_standing_links_leave_room_for_an_authoritys_colleagues_and_for_newcomer
     for _ in range(24):
         federation.relay(nat="firewall")
     sim = federation.settled(300).sim
-    monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 24)
+    monkeypatch.setattr(incoming_links, "MAX_INCOMING_LINKS", 24)
     for authority in federation.a, federation.b, federation.c:
         authority.node.links.shrink_to_memory_limit(sim.now)
     serial, newcomer = directory_client(federation.a).consensus.serial, federation.user()

@@ -21,8 +21,8 @@ from lanternfish.directory.consensus import Consensus, SignedHeader, decode_rela
 from lanternfish.directory.enrolment import encode_relay_description, read_relay_description
 from lanternfish.directory.messages import ConsensusPart, ConsensusRequest
 from lanternfish.directory.records import decode_relay, encode_relay
-from lanternfish.link import handshake
-from lanternfish.link.meters import DelayMeter
+from lanternfish.link.encrypted import handshake
+from lanternfish.link.lines.meters import DelayMeter
 from lanternfish.manifest import BadManifest, Manifest, ShareUri, verify_piece
 from lanternfish.manifest.encoding import ManifestFile, encode_manifest
 from lanternfish.manifest.names import shown

@@ -24,8 +24,9 @@ from lanternfish.directory.messages import (
     document_id,
 )
 from lanternfish.host import Host
-from lanternfish.link import MAX_MESSAGE_BYTES, CellKind, Link, Links, handshake
+from lanternfish.link import MAX_MESSAGE_BYTES, CellKind, Link, Links
 from lanternfish.link.cell import CELL_KIND_SHIFT, TIMESTAMP_FLAG
+from lanternfish.link.encrypted import handshake
 from lanternfish.node.authority import AuthorityNode
 from lanternfish.node.relay import RelayNode
 from lanternfish.node.user import UserNode

@@ -15,7 +15,7 @@ from lab.world import OUT, SHARED, Original
 from lanternfish.crypto import CellDecryptor, CellEncryptor, Initiator, Responder, SessionKeys
 from lanternfish.directory.client import client as following
 from lanternfish.host import Host
-from lanternfish.link.link import LoopbackLink
+from lanternfish.link.encrypted.link import LoopbackLink
 from lanternfish.node.user import UserNode
 from lanternfish.onion import END_TO_END_DATA_COMMAND, Circuit, CloseReason, circuits
 from lanternfish.rendezvous.descriptors import IntroCircuitAddress, SeederKeys

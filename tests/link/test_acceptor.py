@@ -5,8 +5,9 @@ import pytest
 from lab import MBIT
 from lab.rigs.link import LinkCircuitEnd, LinkTestbed, arrivals, cells_per_second
 from lanternfish.crypto import hybrid
-from lanternfish.link import CellKind, acceptor, handshake, links
-from lanternfish.link.outgoing import OutgoingLink
+from lanternfish.link import CellKind
+from lanternfish.link.encrypted import acceptor, handshake, incoming_links
+from lanternfish.link.encrypted.outgoing import OutgoingLink
 from lanternfish.wire import sizes
 
 
@@ -156,7 +157,7 @@ def test_a_token_that_a_stranger_collected_lapses():
 
 
 def test_one_address_gets_only_so_many_links_and_cannot_evict_those_in_use(monkeypatch):
-    monkeypatch.setattr(links, "MAX_INCOMING_LINKS_PER_NETBLOCK", 3)
+    monkeypatch.setattr(incoming_links, "MAX_INCOMING_LINKS_PER_NETBLOCK", 3)
     rig = LinkTestbed()
     relay, user = rig.relay(100), rig.user()
     ends = []

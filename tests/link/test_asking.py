@@ -1,9 +1,9 @@
 """A relay that gives way to its household still has most of its small rate for circuits."""
 
 from lanternfish.link.cell import CELL_WIRE_BYTES
-from lanternfish.link.line import MIN_LINE_BYTES_PER_S
-from lanternfish.link.uplink_estimator import UplinkEstimator
-from lanternfish.link.witnesses import NEIGHBOURS_PINGED_FOR_DELAY, TIME_TO_DENY_S, DelaySample
+from lanternfish.link.lines.line import MIN_LINE_BYTES_PER_S
+from lanternfish.link.lines.uplink_estimator import UplinkEstimator
+from lanternfish.link.lines.witnesses import NEIGHBOURS_PINGED_FOR_DELAY, TIME_TO_DENY_S, DelaySample
 
 
 def test_a_lasting_queue_is_put_to_the_neighbours_in_time_but_does_not_fill_the_uplink_with_pings():

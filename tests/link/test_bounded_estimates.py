@@ -6,9 +6,9 @@ import pytest
 
 from lab import MBIT
 from lab.rigs.link import LinkTestbed, neighbours
-from lanternfish.link.line import LineEstimator, Reading
-from lanternfish.link.uplink_estimator import INITIAL_UPLINK_BYTES_PER_S, UplinkEstimator
-from lanternfish.link.witnesses import DelaySample
+from lanternfish.link.lines.line import LineEstimator, Reading
+from lanternfish.link.lines.uplink_estimator import INITIAL_UPLINK_BYTES_PER_S, UplinkEstimator
+from lanternfish.link.lines.witnesses import DelaySample
 
 
 def beside_an_upload(line, delivered, start_s, stop_s):

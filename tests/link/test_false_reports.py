@@ -14,9 +14,10 @@ from lanternfish.directory import RelayList
 from lanternfish.host import Host
 from lanternfish.link import CellKind
 from lanternfish.link.cell import CELL_KIND_SHIFT, LOSS_MASK, LOSS_SHIFT, TIMESTAMP_FLAG
-from lanternfish.link.meters import DelayMeter, LossMeter, ReportReader
-from lanternfish.link.uplink_estimator import UplinkEstimator
-from lanternfish.link.witnesses import DelaySample
+from lanternfish.link.encrypted.reports import ReportReader
+from lanternfish.link.lines.meters import DelayMeter, LossMeter
+from lanternfish.link.lines.uplink_estimator import UplinkEstimator
+from lanternfish.link.lines.witnesses import DelaySample
 from tests.open_bugs import open_bug
 
 LOSSY = {"rtt": (0.08, 0.3), "loss": 0.03, "jitter": 0.005}

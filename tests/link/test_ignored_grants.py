@@ -4,7 +4,7 @@ import pytest
 
 from lab import MBIT
 from lab.rigs.link import LinkTestbed, arrivals, cells_per_second
-from lanternfish.link.pace import GRANT_STRUCT
+from lanternfish.link.scheduling.pace import GRANT_STRUCT
 
 
 def busy_relay(down_mbit, honest_mbit):

@@ -3,7 +3,8 @@ from itertools import pairwise
 import pytest
 
 from lab.rigs.link import LinkTestbed, arrivals
-from lanternfish.link import MAX_MESSAGE_BYTES, CellKind, incoming, outgoing
+from lanternfish.link import MAX_MESSAGE_BYTES, CellKind
+from lanternfish.link.encrypted import incoming, outgoing
 from lanternfish.wire import sizes
 
 

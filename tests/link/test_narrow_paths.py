@@ -3,7 +3,7 @@ import pytest
 from lab import MBIT, Weather
 from lab.rigs.link import LinkTestbed
 from lab.world import Original, World
-from lanternfish.link import probe
+from lanternfish.link.encrypted import probe
 
 TALK = Original.make("talk", [3_000_000])
 NARROW = 1280 - 20  # the simulator counts IPv4's header, and IPv6's is that much longer

@@ -6,8 +6,14 @@ from lab import MBIT
 from lab.rigs.link import LinkTestbed, arrivals, cells_per_second, delays
 from lab.rigs.onion import CircuitTestbed
 from lanternfish.link import CellKind
-from lanternfish.link.outgoing import OutgoingLink
-from lanternfish.link.quiet import MAX_QUIET_TURNS, NEW_CIRCUIT_NOISE, QUIET_NOISE, Noise, QuietQueue
+from lanternfish.link.encrypted.outgoing import OutgoingLink
+from lanternfish.link.scheduling.quiet import (
+    MAX_QUIET_TURNS,
+    NEW_CIRCUIT_NOISE,
+    QUIET_NOISE,
+    Noise,
+    QuietQueue,
+)
 from tests.open_bugs import open_bug
 
 BOUND_S = 0.095 + 0.02

@@ -7,7 +7,8 @@ import pytest
 
 from lab import MBIT
 from lab.rigs.link import LinkTestbed, arrivals, cells_per_second, delays, neighbours
-from lanternfish.link import CellKind, grants
+from lanternfish.link import CellKind
+from lanternfish.link.scheduling import grants
 from tests.open_bugs import open_bug
 
 LOSSY = {"rtt": (0.08, 0.3), "loss": 0.03, "jitter": 0.005}

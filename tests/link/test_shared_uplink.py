@@ -5,7 +5,7 @@ import pytest
 from lab import MBIT
 from lab.lines.scenes import play
 from lab.rigs.link import LinkTestbed, neighbours
-from lanternfish.link.line import LineEstimator, Reading
+from lanternfish.link.lines.line import LineEstimator, Reading
 
 
 @pytest.mark.parametrize("tcp", ["cubic", "bbr"])

@@ -8,8 +8,9 @@ import pytest
 from lab import MBIT
 from lab.rigs.link import LinkCircuitEnd, LinkTestbed
 from lanternfish.crypto import hybrid
-from lanternfish.link import CellKind, Links, handshake, late_arrivals, links, probe
-from lanternfish.link.outgoing import OutgoingLink
+from lanternfish.link import CellKind, Links
+from lanternfish.link.encrypted import handshake, incoming_links, late_arrivals, probe
+from lanternfish.link.encrypted.outgoing import OutgoingLink
 from lanternfish.link.sources import AllowancePerSource, SharedRation, netblock_of, subnet_of
 from lanternfish.wire import sizes
 from tests.open_bugs import open_bug
@@ -78,7 +79,7 @@ HOARDERS = {
 
 @pytest.mark.parametrize("hoarder", HOARDERS)
 def test_in_a_full_link_table_the_largest_holder_gives_way_and_cannot_grow_back(monkeypatch, hoarder):
-    monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 40)
+    monkeypatch.setattr(incoming_links, "MAX_INCOMING_LINKS", 40)
     rig = LinkTestbed()
     relay = rig.relay(100)
     relay.node.links.is_relay, relay.node.links.protects_relay_links = LISTED.__eq__, True
@@ -100,7 +101,7 @@ def test_in_a_full_link_table_the_largest_holder_gives_way_and_cannot_grow_back(
 
 
 def test_a_listed_relay_gets_no_more_links_than_anybody_else(monkeypatch):
-    monkeypatch.setattr(links, "MAX_INCOMING_LINKS_PER_NETBLOCK", 3)
+    monkeypatch.setattr(incoming_links, "MAX_INCOMING_LINKS_PER_NETBLOCK", 3)
     rig = LinkTestbed()
     relay = rig.relay(100)
     relay.node.links.is_relay = LISTED.__eq__
@@ -164,7 +165,7 @@ def test_an_allowance_belongs_to_one_source_and_is_forgotten_once_it_is_whole():
 
 
 def test_a_newcomer_gets_a_link_although_each_is_held_by_another_source(monkeypatch):
-    monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 10)
+    monkeypatch.setattr(incoming_links, "MAX_INCOMING_LINKS", 10)
     rig = LinkTestbed()
     stranger = Stranger(rig, relay := rig.relay(100))
     for number in range(10):
@@ -176,7 +177,7 @@ def test_a_newcomer_gets_a_link_although_each_is_held_by_another_source(monkeypa
 
 
 def test_a_newcomer_replaces_an_idle_link_although_hundreds_of_relays_links_are_older(monkeypatch):
-    monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 400)
+    monkeypatch.setattr(incoming_links, "MAX_INCOMING_LINKS", 400)
     rig = LinkTestbed()
     stranger = Stranger(rig, relay := rig.relay(100))
     table = relay.node.links
@@ -196,7 +197,7 @@ def test_a_newcomer_replaces_an_idle_link_although_hundreds_of_relays_links_are_
 
 
 def test_a_user_gets_a_link_although_a_neighbour_in_the_same_source_holds_them_all(monkeypatch):
-    monkeypatch.setattr(links, "MAX_INCOMING_LINKS_PER_NETBLOCK", 3)
+    monkeypatch.setattr(incoming_links, "MAX_INCOMING_LINKS_PER_NETBLOCK", 3)
     rig = LinkTestbed()
     provider = Stranger(rig, rig.relay(100))
     for port in range(3):
@@ -224,7 +225,7 @@ def test_subnets_are_those_of_providers():
 def test_a_household_that_holds_a_sources_links_cannot_take_back_those_of_its_neighbours(
     monkeypatch, hoarder
 ):
-    monkeypatch.setattr(links, "MAX_INCOMING_LINKS_PER_NETBLOCK", 6)
+    monkeypatch.setattr(incoming_links, "MAX_INCOMING_LINKS_PER_NETBLOCK", 6)
     rig = LinkTestbed()
     provider, honest = Stranger(rig, relay := rig.relay(100)), []
     for number in range(16):
@@ -236,7 +237,7 @@ def test_a_household_that_holds_a_sources_links_cannot_take_back_those_of_its_ne
     assert all(end.cells for end in honest) and (len(held), held.count("2600:1:2:200::1")) == (6, 2)
     for link in list(relay.node.links._incoming):
         link.close(rig.now)
-    assert not relay.node.links._links_per_subnet
+    assert not relay.node.links._incoming._links_per_subnet
 
 
 @pytest.mark.parametrize(
@@ -252,7 +253,7 @@ def test_a_household_that_holds_a_sources_links_cannot_take_back_those_of_its_ne
     ids=["one link in each subnet", "behind the same IPv4 address"],
 )
 def test_a_newcomer_gets_a_link_although_nothing_sets_the_holders_apart(monkeypatch, limit, address):
-    monkeypatch.setattr(links, limit, 10)
+    monkeypatch.setattr(incoming_links, limit, 10)
     rig = LinkTestbed()
     everybody = Stranger(rig, rig.relay(100))
     for number in range(10):
@@ -271,7 +272,7 @@ def addresses_with_links(relay):
 def test_a_source_that_holds_links_cannot_take_the_only_link_of_a_user_in_a_large_subnet(
     monkeypatch, is_listed
 ):
-    monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 10)
+    monkeypatch.setattr(incoming_links, "MAX_INCOMING_LINKS", 10)
     rig = LinkTestbed()
     everybody = Stranger(rig, relay := rig.relay(100))
     relay.node.links.is_relay = lambda address: is_listed and address == LISTED
@@ -282,7 +283,7 @@ def test_a_source_that_holds_links_cannot_take_the_only_link_of_a_user_in_a_larg
 
 
 def test_a_botnet_in_many_subnets_cannot_take_the_links_of_a_large_subnets_users(monkeypatch):
-    monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 20)
+    monkeypatch.setattr(incoming_links, "MAX_INCOMING_LINKS", 20)
     rig = LinkTestbed()
     everybody = Stranger(rig, relay := rig.relay(100))
     users = [f"30.7.{number}.1" for number in range(10)]
@@ -294,9 +295,9 @@ def test_a_botnet_in_many_subnets_cannot_take_the_links_of_a_large_subnets_users
 
 def flood_from_new_subnets(monkeypatch, seconds):
     """Twenty users have half of a table, and a stranger then opens four links a second from new subnets."""
-    monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 40)
+    monkeypatch.setattr(incoming_links, "MAX_INCOMING_LINKS", 40)
     monkeypatch.setattr(late_arrivals, "ENDED_TURNS_BURST", 2)
-    monkeypatch.setattr(links, "RECENTLY_HEARD_S", 1000)
+    monkeypatch.setattr(incoming_links, "RECENTLY_HEARD_S", 1000)
     rig = LinkTestbed()
     everybody = Stranger(rig, relay := rig.relay(100))
     users = [f"30.{number // 10}.{number}.1" for number in range(20)]
@@ -324,7 +325,7 @@ def test_newcomers_get_links_at_once_while_a_flood_from_new_subnets_goes_on(monk
 
 
 def test_a_protected_link_does_not_shield_the_rest_of_its_subnet(monkeypatch):
-    monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 10)
+    monkeypatch.setattr(incoming_links, "MAX_INCOMING_LINKS", 10)
     rig = LinkTestbed()
     provider = Stranger(rig, relay := rig.relay(100))
     for number in range(10):

@@ -8,7 +8,8 @@ from lab import MBIT
 from lab.rigs.link import LinkTestbed, arrivals, cells_per_second, delays
 from lanternfish.crypto import PrivateKey
 from lanternfish.host import Host
-from lanternfish.link import CellKind, Links, uplink
+from lanternfish.link import CellKind, Links
+from lanternfish.link.scheduling import uplink
 
 
 def pair(mbit=5):

@@ -5,12 +5,12 @@ import pytest
 from lab import MBIT, Weather
 from lab.rigs.link import LinkTestbed, cells_per_second, delays, neighbours
 from lab.world import Original, World
-from lanternfish.link import uplink
 from lanternfish.link.cell import LOSS_MASK
-from lanternfish.link.line import LineEstimator, Reading
-from lanternfish.link.meters import TIMESTAMP_MODULUS, LinkBaseDelay, LossMeter
-from lanternfish.link.uplink_estimator import UplinkEstimator
-from lanternfish.link.witnesses import DelaySample
+from lanternfish.link.lines.line import LineEstimator, Reading
+from lanternfish.link.lines.meters import TIMESTAMP_MODULUS, LinkBaseDelay, LossMeter
+from lanternfish.link.lines.uplink_estimator import UplinkEstimator
+from lanternfish.link.lines.witnesses import DelaySample
+from lanternfish.link.scheduling import uplink
 
 LOSSY = {"rtt": (0.08, 0.3), "loss": 0.03, "jitter": 0.005}
 

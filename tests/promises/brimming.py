@@ -21,7 +21,7 @@ from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Network, Relay, RelayList, Side, public_key_text
 from lanternfish.host import Host, no_op_callback
 from lanternfish.link import Links
-from lanternfish.link.links import MAX_INCOMING_LINKS
+from lanternfish.link.encrypted.incoming_links import MAX_INCOMING_LINKS
 from lanternfish.node.relay import RelayNode
 from lanternfish.onion import Circuit
 from lanternfish.onion.layers import PING_COMMAND

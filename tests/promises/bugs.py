@@ -15,7 +15,7 @@ from lanternfish.directory.client import PathSelector, guard_sample
 from lanternfish.directory.client.guards import Guards
 from lanternfish.directory.consensus import SignatureSubject
 from lanternfish.library.subscriptions import SubscriptionTable
-from lanternfish.link import uplink
+from lanternfish.link.scheduling import uplink
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime.udp import UdpSockets
 from lanternfish.store import LocalDisk, PieceStore, SharedPath

@@ -31,11 +31,12 @@ from lanternfish.directory.messages import NO_DOCUMENT_ID, ConsensusRequest, Mes
 from lanternfish.directory.relay import cache
 from lanternfish.directory.relays import ONION_KEY_EXTENSION_TYPE
 from lanternfish.host import Host, budget, no_op_callback
-from lanternfish.link import CellKind, Links, acceptor, handshake
-from lanternfish.link.links import MAX_INCOMING_LINKS
-from lanternfish.link.meters import DelayMeter
-from lanternfish.link.outgoing import OutgoingLink
-from lanternfish.link.uplink import MAX_QUEUED_CELLS
+from lanternfish.link import CellKind, Links
+from lanternfish.link.encrypted import acceptor, handshake
+from lanternfish.link.encrypted.incoming_links import MAX_INCOMING_LINKS
+from lanternfish.link.encrypted.outgoing import OutgoingLink
+from lanternfish.link.lines.meters import DelayMeter
+from lanternfish.link.scheduling.uplink import MAX_QUEUED_CELLS
 from lanternfish.onion import Circuit
 from lanternfish.onion.layers import PING_COMMAND
 from lanternfish.relay.hop import CIRCUIT_IDLE_TIMEOUT_S

@@ -32,8 +32,9 @@ from lanternfish.crypto import PrivateKey, hybrid
 from lanternfish.directory import Network, Relay, Side, consensus, keys, records
 from lanternfish.directory.messages import ConsensusRequest, MessageType, document_id
 from lanternfish.host import Host, no_op_callback
-from lanternfish.link import CellKind, Links, handshake
-from lanternfish.link.meters import DelayMeter
+from lanternfish.link import CellKind, Links
+from lanternfish.link.encrypted import handshake
+from lanternfish.link.lines.meters import DelayMeter
 from lanternfish.onion import Circuit
 from lanternfish.onion.layers import PING_COMMAND
 from lanternfish.rendezvous import proof_of_work

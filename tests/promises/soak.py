@@ -23,7 +23,7 @@ from lab.rigs.daemon import SimulatedDaemon
 from lab.world import World
 from lanternfish.daemon.reading_room import ReadingRoom
 from lanternfish.directory.periods import HOUR, MINUTE
-from lanternfish.link.incoming import INCOMING_LINK_IDLE_TIMEOUT_S
+from lanternfish.link.encrypted.incoming import INCOMING_LINK_IDLE_TIMEOUT_S
 from lanternfish.runtime import Refused
 from tests.store.rig import put
 

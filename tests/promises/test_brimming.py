@@ -1,7 +1,7 @@
 import pytest
 
-from lanternfish.link.links import MAX_INCOMING_LINKS
-from lanternfish.link.uplink import MAX_QUEUED_CELLS
+from lanternfish.link.encrypted.incoming_links import MAX_INCOMING_LINKS
+from lanternfish.link.scheduling.uplink import MAX_QUEUED_CELLS
 from lanternfish.relay.admission import MAX_CIRCUITS_PER_RELAY
 from lanternfish.rendezvous.relay.descriptor_store import MAX_STORED_DESCRIPTORS
 from tests.promises import brimming

@@ -12,7 +12,7 @@ import pytest
 
 from lab import MBIT, Weather
 from lab.world import OUT, Original, World
-from lanternfish.link import grants
+from lanternfish.link.scheduling import grants
 from lanternfish.store import DownloadDestination
 from lanternfish.transport import Receiver
 from tests.promises.bugs import around

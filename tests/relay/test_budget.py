@@ -28,9 +28,11 @@ from lanternfish.directory.messages import NO_DOCUMENT_ID, ConsensusRequest
 from lanternfish.directory.relay import DirectoryCache, cache
 from lanternfish.host import Host, budget
 from lanternfish.host.budget import KIB, MIB
-from lanternfish.link import CellKind, Links, links, uplink
-from lanternfish.link.incoming import INCOMING_LINK_IDLE_TIMEOUT_S
-from lanternfish.link.meters import DelayMeter
+from lanternfish.link import CellKind, Links
+from lanternfish.link.encrypted import incoming_links
+from lanternfish.link.encrypted.incoming import INCOMING_LINK_IDLE_TIMEOUT_S
+from lanternfish.link.lines.meters import DelayMeter
+from lanternfish.link.scheduling import uplink
 from lanternfish.node.relay import RelayNode
 from lanternfish.operator import memory_usage
 from lanternfish.relay import admission, circuit_table
@@ -238,7 +240,7 @@ def test_a_relay_leaves_no_garbage_that_only_a_full_collection_would_free(reques
 
 
 def test_a_relay_that_outgrows_its_budget_sheds_idle_links_and_cells(monkeypatch, thresholds):
-    monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 16)
+    monkeypatch.setattr(incoming_links, "MAX_INCOMING_LINKS", 16)
     monkeypatch.setattr(uplink, "MAX_QUEUED_CELLS", 800)
     rig, size = LinkTestbed(), [budget.MEMORY_WITH_FULL_TABLES_BYTES]
     relay = rig.machine("relay")

@@ -7,8 +7,9 @@ import pytest
 from lab import Weather
 from lab.rigs.onion import ECHO, SAY, CircuitTestbed
 from lanternfish.host import no_op_callback
-from lanternfish.link import CellKind, Link, links
-from lanternfish.link.outgoing import DummyLink
+from lanternfish.link import CellKind, Link
+from lanternfish.link.encrypted import incoming_links
+from lanternfish.link.encrypted.outgoing import DummyLink
 from lanternfish.onion import CloseReason, lane_delay
 from lanternfish.onion.outbound import OutboundCircuit
 from lanternfish.relay import next_hops, padding
@@ -242,7 +243,7 @@ def test_a_handshake_that_failed_is_made_again():
 
 def test_a_flood_of_links_at_a_middle_does_not_close_a_guards_idle_link(monkeypatch):
     """Otherwise the only guard whose link survived would be the one that carries the victim's circuit."""
-    monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 4)
+    monkeypatch.setattr(incoming_links, "MAX_INCOMING_LINKS", 4)
     bed = CircuitTestbed()
     for user in bed.user, bed.add_user("other"):  # The second user causes a dummy handshake.
         bed.build(user=user).circuit.close(bed.sim.now)

@@ -17,8 +17,8 @@ from lanternfish.crypto import PrivateKey
 from lanternfish.host import Host, no_op_callback
 from lanternfish.host.streams import HostStreams
 from lanternfish.link import CELL_WIRE_BYTES, CellKind
-from lanternfish.link.streams import StreamAddress
-from lanternfish.link.uplink import CellTransmitter, FlowQueue
+from lanternfish.link.encrypted.streams import StreamAddress
+from lanternfish.link.scheduling.uplink import CellTransmitter, FlowQueue
 from lanternfish.node.tcp_fallback import CARRIES_NOTHING, DialFailure
 from lanternfish.runtime import Refused, UdpSockets
 from lanternfish.runtime.streams import carrier, connection, dialler, listener, pacer

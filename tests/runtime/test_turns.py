@@ -7,8 +7,8 @@ from unittest.mock import Mock
 
 from lanternfish.host import Host
 from lanternfish.link import FlowQueue, Links
-from lanternfish.link.report_batch import MAX_BATCHED_REPORTS, REPORT_BATCH_S, ReportBatch
-from lanternfish.link.uplink import CellTransmitter
+from lanternfish.link.encrypted.report_batch import MAX_BATCHED_REPORTS, REPORT_BATCH_S, ReportBatch
+from lanternfish.link.scheduling.uplink import CellTransmitter
 from lanternfish.runtime.pauses import LoopPauseLog
 from lanternfish.runtime.turns import Turns
 

@@ -8,7 +8,7 @@ import pytest
 
 from lab.path_model.model import Connection, Fifo, Station, Wire, World
 from lab.path_model.scenarios import AMPLE, between, watch
-from lanternfish.link.line import LineEstimator, Reading
+from lanternfish.link.lines.line import LineEstimator, Reading
 from lanternfish.transport import DownlinkAllocator
 from tests.open_bugs import open_bug
 

@@ -5,7 +5,7 @@
  * Trains of cells arrive at random, and keep 50 ms queued at a relay that shapes to MBIT (if MBIT is negative, no
  * queue is kept up). With MBIT 0, 1,500 cells are always in flight. Half the circuits carry data each way, and one
  * cell in 13 goes against the data. Every returned cell is decrypted and checked. Timestamps and echoes follow
- * link/sealed.py. It never blocks on its socket, so the relay does
+ * link/encrypted/sealed.py. It never blocks on its socket, so the relay does
  * not pay for waking it. Run it in a network namespace of its own. */
 #include "cells.h"
 

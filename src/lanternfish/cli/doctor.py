@@ -26,7 +26,7 @@ from lanternfish.daemon.remote import DaemonClient
 from lanternfish.directory import RelayList
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.host import no_op_callback
-from lanternfish.link.probe import PathMtuProbe
+from lanternfish.link.encrypted.probe import PathMtuProbe
 from lanternfish.runtime import Home, Refused, UdpSockets, describe_os_error
 from lanternfish.runtime.network_file import remember_network
 from lanternfish.runtime.units import format_duration, format_size

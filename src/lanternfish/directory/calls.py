@@ -17,8 +17,9 @@ from collections.abc import Callable
 from lanternfish.crypto import PrivateKey, derive_key
 from lanternfish.directory.addresses import pack_address
 from lanternfish.host import Host, TokenBucket, evict_oldest_entries
-from lanternfish.link import Links, handshake
+from lanternfish.link import Links
 from lanternfish.link.cell import SESSION_INDEX_SIZE
+from lanternfish.link.encrypted import handshake
 from lanternfish.wire import Address
 
 COPIES_PER_REACHABILITY_CALL = 2

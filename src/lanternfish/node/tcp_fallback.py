@@ -14,7 +14,7 @@ from lanternfish.directory.client.connectivity import UDP_SUSPECTED
 from lanternfish.host import Host, evict_oldest_entries
 from lanternfish.link import Links
 from lanternfish.link.cell import SESSION_INDEX_SIZE
-from lanternfish.link.handshake import pad_to_cell_size
+from lanternfish.link.encrypted.handshake import pad_to_cell_size
 from lanternfish.onion import CircuitManager
 from lanternfish.onion.circuit import GUARD_SILENCE_TIMEOUT_S
 from lanternfish.wire import Address

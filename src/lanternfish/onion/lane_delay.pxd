@@ -1,8 +1,8 @@
 cimport cython
 
 from lanternfish.host.timers cimport Timer
-from lanternfish.link.link cimport Link
-from lanternfish.link.uplink cimport CellTransmitter, Uplink
+from lanternfish.link.encrypted.link cimport Link
+from lanternfish.link.scheduling.uplink cimport CellTransmitter, Uplink
 
 @cython.final
 cdef class _FixedDelayQueue:

@@ -11,8 +11,8 @@ from typing import Any
 
 from lanternfish.host import Host
 from lanternfish.link import CellKind
-from lanternfish.link.link import Link
-from lanternfish.link.uplink import CellTransmitter, Uplink
+from lanternfish.link.encrypted.link import Link
+from lanternfish.link.scheduling.uplink import CellTransmitter, Uplink
 
 # The most cells that are held in each direction, which allows 700 Mbit/s at the longest delay. Further cells
 # are dropped. If they were released early instead, an attacker could remove the delay with a flood.

@@ -1,7 +1,7 @@
 cimport cython
 
 from lanternfish.crypto.sealing cimport CellDecryptor, CellEncryptor
-from lanternfish.link.uplink cimport FlowQueue
+from lanternfish.link.scheduling.uplink cimport FlowQueue
 
 cdef object DATA_CELL_KIND
 cdef Py_ssize_t ONION_LAYER_OVERHEAD

@@ -14,7 +14,7 @@ from typing import Protocol
 
 from lanternfish.host import Host
 from lanternfish.link.cell import CELL_WIRE_BYTES
-from lanternfish.link.line import RANDOM_LOSS, LineEstimator, Reading
+from lanternfish.link.lines.line import RANDOM_LOSS, LineEstimator, Reading
 from lanternfish.transport.signals import MAX_RANDOM_LOSS_FRACTION
 
 BUDGET_UPDATE_INTERVAL_S = 0.1  # The seconds between updates of the budget.

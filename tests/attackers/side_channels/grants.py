@@ -8,7 +8,7 @@ from contextlib import ExitStack
 from unittest.mock import patch
 
 from lanternfish.directory import Relay
-from lanternfish.link import grants, pace
+from lanternfish.link.scheduling import grants, pace
 from tests.attackers.side_channels.rig import Result, Setting
 from tests.attackers.side_channels.timed_bursts import BURST_CELLS, Bursts, compare
 

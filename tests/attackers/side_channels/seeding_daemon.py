@@ -16,7 +16,7 @@ from lab.rigs.rendezvous import SimulatedUser
 from lanternfish.directory import Side
 from lanternfish.host import no_op_callback
 from lanternfish.link import CellKind
-from lanternfish.link.incoming import IncomingLink
+from lanternfish.link.encrypted.incoming import IncomingLink
 from tests.attackers.side_channels.rig import Prober, Setting, get, running, sharing
 
 OTHER_CLIENTS = 9

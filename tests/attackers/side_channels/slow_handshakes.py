@@ -12,9 +12,10 @@ from unittest.mock import patch
 
 from lab.rigs.lanes import mesh
 from lanternfish.directory import Relay, Side
-from lanternfish.link import CELL_WIRE_BYTES, handshake
-from lanternfish.link.acceptor import COOKIE_UPLINK_FRACTION
-from lanternfish.link.outgoing import OutgoingLink
+from lanternfish.link import CELL_WIRE_BYTES
+from lanternfish.link.encrypted import handshake
+from lanternfish.link.encrypted.acceptor import COOKIE_UPLINK_FRACTION
+from lanternfish.link.encrypted.outgoing import OutgoingLink
 from lanternfish.relay.next_hops import REMEMBERED_HANDSHAKE_LIFETIME_S
 from lanternfish.relay.padding import PADDED_RTT_S
 from tests.attackers.side_channels.long_links import rank

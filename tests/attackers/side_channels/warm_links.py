@@ -12,7 +12,7 @@ from random import Random
 from lab.rigs.lanes import mesh
 from lab.rigs.onion import without_dummy_handshakes
 from lanternfish.directory import Relay, Side
-from lanternfish.link.outgoing import KEEPALIVE_INTERVAL_S, OUTGOING_LINK_IDLE_TIMEOUT_S
+from lanternfish.link.encrypted.outgoing import KEEPALIVE_INTERVAL_S, OUTGOING_LINK_IDLE_TIMEOUT_S
 from tests.attackers.side_channels.rig import Hunt, Prober, Result, Setting, running
 
 OPEN_ANYWAY = 0.1  # of the links from guards to those middles, because of other users

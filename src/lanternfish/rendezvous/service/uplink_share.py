@@ -6,7 +6,7 @@ transfer. Announcements therefore wait before they start, where waiting causes n
 
 from lanternfish.host import TokenBucket
 from lanternfish.link import CELL_WIRE_BYTES
-from lanternfish.link.uplink import Uplink
+from lanternfish.link.scheduling.uplink import Uplink
 
 ANNOUNCEMENT_UPLINK_FRACTION = 0.25
 # About what one announcement sends: four copies of its CREATE, a confirmation, and three of its DESTROY.

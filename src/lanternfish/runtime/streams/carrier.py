@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Any
 
 from lanternfish.host import Host
-from lanternfish.link.streams import StreamAddress
+from lanternfish.link.encrypted.streams import StreamAddress
 from lanternfish.runtime.errors import describe_os_error
 from lanternfish.runtime.streams.connection import Connection
 from lanternfish.runtime.udp import UdpSockets

@@ -6,7 +6,7 @@ from typing import Protocol
 
 from lanternfish.host.streams import MIN_LAG_S
 from lanternfish.link.cell import CELL_WIRE_BYTES
-from lanternfish.link.streams import MAX_BATCH_CELLS, Stream
+from lanternfish.link.encrypted.streams import MAX_BATCH_CELLS, Stream
 from lanternfish.system.tcp import TcpUsage, measure_usage, restart_rate_search
 from lanternfish.wire import Address, Malformed
 from lanternfish.wire.sizes import CELL_SIZE

@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 
 from lanternfish.directory.addresses import is_public_address
 from lanternfish.host import Host, evict_oldest_entries
-from lanternfish.link.streams import Stream
+from lanternfish.link.encrypted.streams import Stream
 from lanternfish.node.tcp_fallback import CARRIES_NOTHING, MAX_TRACKED_NEIGHBOURS, DialFailure, TcpFallback
 from lanternfish.runtime.streams.carrier import Outbox, StreamCarrier, describe_failure
 from lanternfish.runtime.streams.connection import Codec, Connection

@@ -24,7 +24,7 @@ from websockets.uri import WebSocketURI
 
 from lanternfish.host.bounds import TokenBucket
 from lanternfish.host.streams import MIN_LAG_S
-from lanternfish.link.handshake import keyed_blake2s
+from lanternfish.link.encrypted.handshake import keyed_blake2s
 from lanternfish.system.tcp import as_private_file
 from lanternfish.wire import Address, Malformed
 from lanternfish.wire.sizes import CELL_SIZE

@@ -16,8 +16,8 @@ from typing import Any
 from lanternfish.host import Host
 from lanternfish.host.budget import KIB, MIB
 from lanternfish.link import Uplink
+from lanternfish.link.encrypted.streams import Stream, StreamAddress
 from lanternfish.link.sources import SharedRation, Source, netblock_of, subnet_of
-from lanternfish.link.streams import Stream, StreamAddress
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.streams.carrier import REVIEW_INTERVAL_S, Outbox, StreamCarrier
 from lanternfish.runtime.streams.connection import Codec, Connection

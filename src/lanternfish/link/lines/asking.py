@@ -8,7 +8,7 @@ from collections.abc import Callable, Container
 
 from lanternfish.host import TokenBucket
 from lanternfish.link.cell import CELL_WIRE_BYTES
-from lanternfish.link.witnesses import NEIGHBOURS_PINGED_FOR_DELAY, TIME_TO_DENY_S
+from lanternfish.link.lines.witnesses import NEIGHBOURS_PINGED_FOR_DELAY, TIME_TO_DENY_S
 
 ASKING_FRACTION_OF_RATE = 0.05
 MIN_QUESTIONS_PER_S = 1 / TIME_TO_DENY_S  # However slow the line is, a false report can be denied in time.

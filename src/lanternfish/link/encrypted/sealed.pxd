@@ -1,11 +1,11 @@
 cimport cython
 
 from lanternfish.host.timers cimport Timer
-from lanternfish.link.link cimport Link
-from lanternfish.link.report_batch cimport ReportBatch
-from lanternfish.link.session cimport Session
-from lanternfish.link.timestamps cimport Timestamps
-from lanternfish.link.uplink cimport FlowQueue
+from lanternfish.link.encrypted.link cimport Link
+from lanternfish.link.encrypted.report_batch cimport ReportBatch
+from lanternfish.link.encrypted.session cimport Session
+from lanternfish.link.lines.timestamps cimport Timestamps
+from lanternfish.link.scheduling.uplink cimport FlowQueue
 from lanternfish.wire.buffers cimport copy_part, read_word
 
 cdef long long CELL_KIND_SHIFT, CIRCUIT_ID_MASK, KIND_AND_CIRCUIT_MASK, LOSS_MASK, LOSS_SHIFT, TIMESTAMP_FLAG

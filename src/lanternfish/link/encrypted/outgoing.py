@@ -9,13 +9,13 @@ from typing import Protocol
 
 from lanternfish.crypto.hybrid import Initiator
 from lanternfish.host import budget, no_op_callback
-from lanternfish.link import handshake
 from lanternfish.link.cell import SESSION_INDEX_SIZE, CellKind
-from lanternfish.link.link import Link
-from lanternfish.link.meters import DelayMeter
-from lanternfish.link.sealed import LinkTable, SealedLink
-from lanternfish.link.session import Session
-from lanternfish.link.uplink import CellAwaitingLink, FlowQueue
+from lanternfish.link.encrypted import handshake
+from lanternfish.link.encrypted.link import Link
+from lanternfish.link.encrypted.sealed import LinkTable, SealedLink
+from lanternfish.link.encrypted.session import Session
+from lanternfish.link.lines.meters import DelayMeter
+from lanternfish.link.scheduling.uplink import CellAwaitingLink, FlowQueue
 from lanternfish.wire import Address, Malformed
 
 # The retransmission schedule for a handshake: the number of HELLO copies in each round, and the seconds to

@@ -1,7 +1,7 @@
 cimport cython
 
-from lanternfish.link.sealed cimport SealedLink
-from lanternfish.link.session cimport Session
+from lanternfish.link.encrypted.sealed cimport SealedLink
+from lanternfish.link.encrypted.session cimport Session
 from lanternfish.wire.buffers cimport copy_part
 
 cdef Py_ssize_t CELL_SIZE, SESSION_INDEX_SIZE

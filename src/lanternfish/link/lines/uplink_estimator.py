@@ -6,12 +6,12 @@ Rates are in bytes per second.
 import math
 from collections.abc import Callable, Container
 
-from lanternfish.link.asking import RationedAsking
 from lanternfish.link.cell import CELL_WIRE_BYTES
-from lanternfish.link.line import MIN_LINE_BYTES_PER_S, SURGE_S, LineEstimator
-from lanternfish.link.line import MIN_QUEUE_DELAY_S as MIN_QUEUE_DELAY_S
-from lanternfish.link.witnesses import NEIGHBOURS_PINGED_FOR_DELAY as NEIGHBOURS_PINGED_FOR_DELAY
-from lanternfish.link.witnesses import DelaySample, Witnesses
+from lanternfish.link.lines.asking import RationedAsking
+from lanternfish.link.lines.line import MIN_LINE_BYTES_PER_S, SURGE_S, LineEstimator
+from lanternfish.link.lines.line import MIN_QUEUE_DELAY_S as MIN_QUEUE_DELAY_S
+from lanternfish.link.lines.witnesses import NEIGHBOURS_PINGED_FOR_DELAY as NEIGHBOURS_PINGED_FOR_DELAY
+from lanternfish.link.lines.witnesses import DelaySample, Witnesses
 
 USABLE_FRACTION_OF_RATE_LIMIT = 0.98  # The rate never exceeds this fraction of the configured ceiling.
 # The initial rate when no ceiling is configured and no rate was saved by an earlier run.

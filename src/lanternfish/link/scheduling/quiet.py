@@ -10,10 +10,7 @@ import heapq
 import itertools
 import math
 from collections.abc import Hashable
-from typing import TYPE_CHECKING
-
-if TYPE_CHECKING:
-    from lanternfish.link.uplink import FlowQueue
+from typing import Any
 
 # A cell adds no noise if it follows the one before by this long, 1/8 at half of it, and 1 in a burst.
 QUIET_GAP_S = 1.0
@@ -115,7 +112,7 @@ class QuietQueue:
     __slots__ = ("_claims", "_claims_since", "_first_refused", "_order", "_waiting", "turns")
 
     def __init__(self) -> None:
-        self.turns: list[tuple[float, int, FlowQueue, Hashable]] = []
+        self.turns: list[tuple[float, int, Any, Hashable]] = []
         self._order = itertools.count()
         self._waiting: dict[Hashable, int] = {}  # The turns of each user's quiet and new circuits.
         self._claims: list[
@@ -124,7 +121,7 @@ class QuietQueue:
         self._claims_since = -math.inf
         self._first_refused = math.inf  # From this serial on, they did not fit in the last window.
 
-    def add_first_rank(self, flow_queue: "FlowQueue", rank: float, spacing_s: float, now: float) -> None:
+    def add_first_rank(self, flow_queue: Any, rank: float, spacing_s: float, now: float) -> None:
         """Adds a turn in the first ranks, if older circuits leave room there."""
         if now >= self._claims_since + FIRST_RANK_WINDOW_S:
             room = FIRST_RANK_FRACTION * (now - self._claims_since) / spacing_s
@@ -138,7 +135,7 @@ class QuietQueue:
             self.add(flow_queue, CATCH_UP_NOISE, None)
         self.add(flow_queue, rank, flow_queue.user)
 
-    def add(self, flow_queue: "FlowQueue", noise: float, user: Hashable) -> None:
+    def add(self, flow_queue: Any, noise: float, user: Hashable) -> None:
         """Adds a turn. A burst that one user spreads over many circuits ranks as it would on one."""
         if len(self.turns) >= MAX_QUIET_TURNS:
             self.turns.sort()
@@ -158,7 +155,7 @@ class QuietQueue:
         """The lead at which the next turn gives way. Noisier circuits cannot use up the first rank's."""
         return 2 * MAX_LEAD_CELLS if self.turns[0][0] <= BUNCHED_NOISE else MAX_LEAD_CELLS
 
-    def pop(self) -> tuple["FlowQueue", float]:
+    def pop(self) -> tuple[Any, float]:
         """Returns the flow queue whose turn is next, and what its cell adds to the lead."""
         rank, _, flow_queue, user = heapq.heappop(self.turns)
         self._forget_turn(user)

@@ -22,12 +22,12 @@ from lanternfish.link.cell import (
     TIMESTAMP_FLAG,
     CellKind,
 )
-from lanternfish.link.link import Link, LinkDispatcher
-from lanternfish.link.meters import DelayMeter, LossMeter
-from lanternfish.link.report_batch import ReportBatch
-from lanternfish.link.session import Session
+from lanternfish.link.encrypted.link import Link, LinkDispatcher
+from lanternfish.link.encrypted.report_batch import ReportBatch
+from lanternfish.link.encrypted.session import Session
+from lanternfish.link.lines.meters import DelayMeter, LossMeter
+from lanternfish.link.scheduling.uplink import MAX_CREDIT_CELLS, Uplink
 from lanternfish.link.sources import netblock_of
-from lanternfish.link.uplink import MAX_CREDIT_CELLS, Uplink
 from lanternfish.wire import Address
 from lanternfish.wire.buffers import copy_part, read_word
 from lanternfish.wire.sizes import CELL_BODY_SIZE

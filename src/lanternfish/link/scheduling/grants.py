@@ -14,15 +14,20 @@ who do not. journal/grants.md has the measurements.
 
 import math
 from bisect import bisect
+from collections.abc import Sized
 from dataclasses import dataclass, field
 from typing import Protocol
 
 from lanternfish.host import Host
 from lanternfish.link.cell import CELL_WIRE_BYTES
-from lanternfish.link.link import CircuitEndpoint
-from lanternfish.link.pace import GRANT_LIFETIME_S, GRANT_STRUCT, MIN_STARTING_CELLS_PER_S, starting_rate
-from lanternfish.link.uplink import Uplink
-from lanternfish.link.witnesses import DelaySample, Witnesses
+from lanternfish.link.lines.witnesses import DelaySample, Witnesses
+from lanternfish.link.scheduling.pace import (
+    GRANT_LIFETIME_S,
+    GRANT_STRUCT,
+    MIN_STARTING_CELLS_PER_S,
+    starting_rate,
+)
+from lanternfish.link.scheduling.uplink import Uplink
 from lanternfish.wire.sizes import CELL_SIZE
 
 MIN_LINK_CELLS_PER_S, MIN_CIRCUIT_CELLS_PER_S = 8.0, 1.2  # No grant is lower than these.
@@ -80,9 +85,11 @@ MIN_IGNORED_FRACTION, OVERRUN_S = 0.02, 5.0
 class GrantedLink(Protocol):
     """The parts of an encrypted link that grants need."""
 
-    circuits: dict[int, CircuitEndpoint]
     arrivals: dict[int, int] | None
     closed: bool
+
+    @property
+    def circuits(self) -> Sized: ...
 
     @property
     def reporter(self) -> tuple[str, bool]: ...

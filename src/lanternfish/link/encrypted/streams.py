@@ -6,8 +6,8 @@ A stream carries the unchanged datagrams of one reader, so nobody else waits for
 import math
 
 from lanternfish.link.cell import CELL_WIRE_BYTES, CellKind
-from lanternfish.link.link import Link
-from lanternfish.link.uplink import CellTransmitter, FlowQueue, Uplink
+from lanternfish.link.encrypted.link import Link
+from lanternfish.link.scheduling.uplink import CellTransmitter, FlowQueue, Uplink
 
 # A stream takes between so many cells in one turn of the event loop. The number doubles while the socket
 # accepts them all, and starts again when it does not. Any others stay in the fair queue.

@@ -1,8 +1,8 @@
 cimport cython
 
 from lanternfish.host.timers cimport Timer
-from lanternfish.link.pace cimport Grant, Pace
-from lanternfish.link.quiet cimport Noise, QuietQueue
+from lanternfish.link.scheduling.pace cimport Grant, Pace
+from lanternfish.link.scheduling.quiet cimport Noise, QuietQueue
 
 cdef long long CELL_KIND_SHIFT, _DATA, _DATA_KIND
 cdef object DATA_CELL_KIND, heappop, heappush

@@ -5,8 +5,8 @@ from typing import Protocol
 
 from lanternfish.host import Host
 from lanternfish.link.cell import SESSION_INDEX_SIZE
-from lanternfish.link.sealed import SealedLink
-from lanternfish.link.session import Session
+from lanternfish.link.encrypted.sealed import SealedLink
+from lanternfish.link.encrypted.session import Session
 from lanternfish.wire import Address
 from lanternfish.wire.buffers import copy_part
 from lanternfish.wire.sizes import CELL_SIZE

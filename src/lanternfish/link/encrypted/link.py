@@ -7,7 +7,7 @@ from typing import Protocol
 
 from lanternfish.host import Host
 from lanternfish.link.cell import CELL_KIND_SHIFT, CIRCUIT_CELL_KINDS, CIRCUIT_ID_MASK, CellKind
-from lanternfish.link.uplink import CellTransmitter, FlowQueue, Uplink
+from lanternfish.link.scheduling.uplink import CellTransmitter, FlowQueue, Uplink
 from lanternfish.wire import Address, Malformed, Reader, sizes
 from lanternfish.wire.reader import length_prefixed
 

@@ -2,45 +2,29 @@
 
 import itertools
 import math
-from collections import Counter
-from collections.abc import Callable, Collection, Container, Iterable
+from collections.abc import Callable, Container
 from typing import Any
 
 from lanternfish.crypto import PrivateKey
-from lanternfish.host import Host, TokenBucket, budget, no_op_callback
-from lanternfish.link import handshake
-from lanternfish.link.acceptor import LinkAcceptor
+from lanternfish.host import Host, TokenBucket, no_op_callback
 from lanternfish.link.cell import CELL_WIRE_BYTES, SESSION_INDEX_SIZE, CellKind
-from lanternfish.link.grants import Grants
-from lanternfish.link.incoming import IncomingLink
-from lanternfish.link.intake import Intake
-from lanternfish.link.late_arrivals import LateArrivals
-from lanternfish.link.link import Link, LoopbackLink
-from lanternfish.link.meters import ReportReader
-from lanternfish.link.outgoing import DummyLink, OutgoingLink
-from lanternfish.link.pace import Pace
-from lanternfish.link.report_batch import ReportBatch
-from lanternfish.link.sealed import SealedLink
-from lanternfish.link.sources import IPV6_HOUSEHOLD_BITS, Source, ipv6_number_of, netblock_of, subnet_of
-from lanternfish.link.uplink import Uplink
-from lanternfish.link.uplink_estimator import NEIGHBOURS_PINGED_FOR_DELAY, UplinkEstimator
-from lanternfish.link.user_reports import UserReportReader
-from lanternfish.link.witnesses import Witnesses
+from lanternfish.link.encrypted import handshake
+from lanternfish.link.encrypted.acceptor import LinkAcceptor
+from lanternfish.link.encrypted.incoming import IncomingLink
+from lanternfish.link.encrypted.incoming_links import IncomingLinks, close_oldest
+from lanternfish.link.encrypted.intake import Intake
+from lanternfish.link.encrypted.link import Link, LoopbackLink
+from lanternfish.link.encrypted.outgoing import DummyLink, OutgoingLink
+from lanternfish.link.encrypted.report_batch import ReportBatch
+from lanternfish.link.encrypted.reports import ReportReader, UserReportReader
+from lanternfish.link.encrypted.sealed import SealedLink
+from lanternfish.link.lines.uplink_estimator import NEIGHBOURS_PINGED_FOR_DELAY, UplinkEstimator
+from lanternfish.link.lines.witnesses import Witnesses
+from lanternfish.link.scheduling.grants import Grants
+from lanternfish.link.scheduling.pace import Pace
+from lanternfish.link.scheduling.uplink import Uplink
+from lanternfish.link.sources import Source, netblock_of
 from lanternfish.wire import Address, sizes
-
-# The limit on incoming links. In a full table, `_loser_in_full_table` chooses which link gives way.
-MAX_INCOMING_LINKS = budget.INCOMING_LINKS.max_entries
-# The limit for each source, listed relays included. It is generous because many users may share one address
-# behind NAT. At the limit, `_loser_in_full_source` chooses which of the source's own links gives way.
-MAX_INCOMING_LINKS_PER_NETBLOCK = 128
-MAX_EVICTION_CANDIDATES = 128
-# A search of the whole table takes about 2 ms, so a flood of handshakes must not cause one each.
-FAILED_SEARCH_PAUSE_S = 1.0
-# An idle link that was heard this recently may be a newcomer's, which is about to carry its first circuit.
-RECENTLY_HEARD_S = 10.0
-# The links of listed relays are protected from eviction, up to this fraction of the link table. The rest of
-# the table stays available to other nodes, such as users and authorities.
-MAX_PROTECTED_LINKS_FRACTION = 0.75
 
 # The rate limit on HELLO retransmissions, across all links that are opening. Retransmissions beyond it are
 # skipped.
@@ -115,15 +99,7 @@ class Links:
         self.by_token: dict[bytes, OutgoingLink] = {}
         self.held = 0  # The number of cells that are waiting for their links to open.
         self._outgoing: dict[tuple[Address, bytes] | DummyLink, OutgoingLink] = {}
-        # The incoming links, oldest first, each with its opener's address, source and IPv6 number.
-        self._incoming: dict[SealedLink, tuple[Address, Source, int]] = {}
-        self._by_source: dict[Source, dict[SealedLink, None]] = {}
-        self._links_per_subnet: Counter[Source] = Counter()  # Listed relays are not counted.
-        self._late_arrivals = LateArrivals()
-        self._newest_by_address: dict[Address, SealedLink] = {}
-        # The relays' links that are protected from eviction when the link table is full.
-        self._protected: set[SealedLink] = set()
-        self._may_search_table_at = -math.inf
+        self._incoming = IncomingLinks(host, self)
         self._max_outgoing = max_outgoing
         self._hello_retries = TokenBucket(HELLO_RETRY_BURST)
         self._loop: LoopbackLink | None = None
@@ -172,7 +148,7 @@ class Links:
                 )
             return self._loop
         if (address, key) not in self._outgoing:
-            self._close_idle(self._outgoing.values(), self._max_outgoing * self.host.room - 1, now)
+            self._close_idle_outgoing(1, now)
             self._outgoing[address, key] = OutgoingLink(self, address, key, now, low_retry=low_retry)
             if self.is_user:
                 self._outgoing[address, key].grant.shared_pace = Pace()
@@ -206,7 +182,7 @@ class Links:
         """
         link: Link
         if (address, key) in self._outgoing:
-            self._close_idle(self._outgoing.values(), self._max_outgoing * self.host.room - 1, now)
+            self._close_idle_outgoing(1, now)
             link = DummyLink(self, address, key, now)
             self._outgoing[link] = link
         else:
@@ -237,7 +213,7 @@ class Links:
     def queued_message_count(self, link: Link) -> int:
         """Counts the messages queued in the uplink for all the links of the source that opened `link`."""
         if isinstance(link, SealedLink) and link in self._incoming:
-            return sum(each.queued_message_count for each in self._by_source[self._incoming[link][1]])
+            return sum(each.queued_message_count for each in self._incoming.from_source_of(link))
         return link.queued_message_count
 
     def status(self, now: float) -> dict[str, Any]:
@@ -253,8 +229,8 @@ class Links:
 
     def shrink_to_memory_limit(self, now: float) -> None:
         """Closes idle links until the link tables fit the host's memory `room`."""
-        self._close_idle(self._incoming, MAX_INCOMING_LINKS * self.host.room, now)
-        self._close_idle(self._outgoing.values(), self._max_outgoing * self.host.room, now)
+        self._incoming.shrink_to_memory_limit(now)
+        self._close_idle_outgoing(0, now)
         self.uplink.shrink_to_memory_limit()
 
     def is_session_index_free(self, index: bytes) -> bool:
@@ -277,20 +253,7 @@ class Links:
             return
         if self.standing.get(link.neighbour_key) is link:
             del self.standing[link.neighbour_key]
-        self._protected.discard(link)
-        opened_from, source, _ = self._incoming.pop(link)
-        if self._newest_by_address.get(opened_from) is link:
-            del self._newest_by_address[opened_from]
-        del self._by_source[source][link]
-        if not self._by_source[source]:
-            del self._by_source[source]
-        self._count_in_subnet(source, -1)
-
-    def _count_in_subnet(self, source: Source, change: int) -> None:
-        if isinstance(source, str):
-            self._links_per_subnet[subnet := subnet_of(source)] += change
-            if not self._links_per_subnet[subnet]:
-                del self._links_per_subnet[subnet]
+        self._incoming.remove(link)
 
     def _admit(self, acceptor: LinkAcceptor, datagram: bytes, source: Address, now: float) -> None:
         opened = acceptor.half_open[datagram[:SESSION_INDEX_SIZE]]
@@ -300,122 +263,16 @@ class Links:
             return
         acceptor.forget_half_open_link(opened.session.index)
         holder = acceptor.source_at(opened.address)
-        if not self._make_room(holder, opened.address, now):
+        if not self._incoming.make_room(holder, opened.address, now):
             self.host.drops["too many links"] += 1
             return
         link = IncomingLink(self, acceptor, opened, now)
-        self._incoming[link] = opened.address, holder, ipv6_number_of(opened.address)
-        self._by_source.setdefault(holder, {})[link] = None
-        self._count_in_subnet(holder, 1)
-        self._newest_by_address[opened.address] = link
+        self._incoming.add(link, opened.address, holder)
         link.receive(opened.session, cell, source, now)
 
-    def _is_idle(self, link: SealedLink) -> bool:
-        """Whether a link may be closed to make room for another."""
-        return not (link.circuits or link.standing or self._protect_from_eviction(link))
-
-    def _protect_from_eviction(self, link: SealedLink) -> bool:
-        """Protects a listed relay's link from eviction, if the quota allows.
-
-        Returns whether the link is protected.
-        """
-        self._protected.discard(link)
-        key = link.neighbour_key
-        has_place = len(self._protected) < MAX_PROTECTED_LINKS_FRACTION * MAX_INCOMING_LINKS * self.host.room
-        is_standing = self.standing.get(key) is link and self.is_outbound_relay(key)
-        is_newest = self.protects_relay_links and self._newest_by_address.get(link.address) is link
-        if has_place and (is_standing or (is_newest and self.is_relay(link.address))):
-            self._protected.add(link)
-        return link in self._protected
-
-    def _close_idle(self, links: Collection[SealedLink], limit: float, now: float) -> None:
-        """Closes the oldest idle links until no more than `limit` links remain."""
-        idle = filter(self._is_idle, links)
-        for link in list(itertools.islice(idle, math.ceil(max(0, len(links) - limit)))):
-            link.close(now)
-
-    def _make_room(self, source: Source, address: Address, now: float) -> bool:
-        """Closes a link if that is needed for `source` to have one more. Returns whether there is room."""
-        own = self._by_source.get(source, {})
-        if len(own) >= MAX_INCOMING_LINKS_PER_NETBLOCK:
-            loser = self._loser_in_full_source(own, address)
-        elif len(self._incoming) >= int(MAX_INCOMING_LINKS * self.host.room):
-            loser = self._loser_in_full_table(source, now)
-        else:
-            return True
-        if loser:
-            loser.close(now)
-        return loser is not None
-
-    def _loser_in_full_source(self, links: Collection[SealedLink], address: Address) -> SealedLink | None:
-        """Chooses the link that gives way to a newcomer at `address` among those of its own source.
-
-        That is the oldest idle link, or else the least used link of the household that holds the most.
-        """
-        if idle := next(filter(self._is_idle, links), None):
-            return idle
-        own = ipv6_number_of(address)
-        for bits in IPV6_HOUSEHOLD_BITS:
-            groups: dict[int, list[SealedLink]] = {}
-            for link in links:
-                groups.setdefault(self._incoming[link][2] >> 128 - bits, []).append(link)
-            most, links = max(groups.values(), key=len), groups.get(own >> 128 - bits, [])
-            if len(most) > len(links) + 1:
-                return self._least_used(most)
-            if not links:
-                break
-        return None
-
-    def _loser_in_full_table(self, newcomer: Source, now: float) -> SealedLink | None:
-        """Chooses the link that gives way to a source, if any does.
-
-        The first choice is an idle link that has been silent for some time. The second is the least used link
-        of the source that holds the most. The third, only for a newcomer's first link, is a late arrival's
-        in the subnet that has the most of them. The next is any idle link of a source that holds more than
-        the newcomer, in a subnet that holds no fewer. The last is the late arrival's whose turn has ended.
-        """
-        held, held_nearby = (
-            len(self._by_source.get(newcomer, ())),
-            self._links_per_subnet[subnet_of(newcomer)],
-        )
-        just_used = None
-        for link in list(itertools.islice(self._incoming, MAX_EVICTION_CANDIDATES)):
-            if self._is_idle(link):
-                if now - link.heard_at >= RECENTLY_HEARD_S:
-                    return link
-                count = len(self._by_source[holder := self._incoming[link][1]])
-                if count > held and max(count, self._links_per_subnet[subnet_of(holder)]) >= held_nearby:
-                    just_used = just_used or link
-            # The link moves to the back, so that the next eviction search examines other links.
-            self._incoming[link] = self._incoming.pop(link)
-        if silent := self._silent_idle_link(now):
-            return silent
-        most = max(self._by_source.values(), key=len, default={})
-        loser = self._least_used(most if len(most) > held + 1 else ())
-        if loser or held:
-            return loser or just_used
-        return (
-            self._first_loser(self._late_arrivals.in_largest_subnet(self._by_source, newcomer))
-            or just_used
-            or self._first_loser(self._late_arrivals.at_end_of_turn(self._by_source, newcomer, now))
-        )
-
-    def _silent_idle_link(self, now: float) -> SealedLink | None:
-        """Searches the whole table for a long-silent idle link, unless such a search has just failed."""
-        if now >= self._may_search_table_at:
-            for link in self._incoming:
-                is_silent = now - link.heard_at >= RECENTLY_HEARD_S
-                if is_silent and link not in self._protected and self._is_idle(link):
-                    return link
-            self._may_search_table_at = now + FAILED_SEARCH_PAUSE_S
-        return None
-
-    def _first_loser(self, sources: Iterable[Source]) -> SealedLink | None:
-        return next(filter(None, (self._least_used(self._by_source[source]) for source in sources)), None)
-
-    def _least_used(self, links: Iterable[SealedLink]) -> SealedLink | None:
-        exposed = (link for link in links if not self._protect_from_eviction(link))
-        return min(exposed, key=lambda link: (bool(link.circuits), link.heard_at), default=None)
+    def _close_idle_outgoing(self, free_places: int, now: float) -> None:
+        limit = self._max_outgoing * self.host.room - free_places
+        close_oldest(self._outgoing.values(), lambda link: not (link.circuits or link.standing), limit, now)
 
     def _ping_other_neighbours(self, neighbours: Container[str], now: float) -> bool:
         links = itertools.chain(self._outgoing.values(), reversed(self._incoming))

@@ -18,7 +18,7 @@ from typing import NamedTuple
 
 from lanternfish.host import evict_oldest_entries
 from lanternfish.link.cell import CELL_WIRE_BYTES
-from lanternfish.link.line import MIN_QUEUE_DELAY_S, RANDOM_LOSS, TARGET_DELAY_S, Reading
+from lanternfish.link.lines.line import MIN_QUEUE_DELAY_S, RANDOM_LOSS, TARGET_DELAY_S, Reading
 
 REPORTS_OUTVOTED_BY_A_DENIAL = 3  # One witness that sees no trouble outvotes this many that report some.
 NEIGHBOURS_PINGED_FOR_DELAY = 3  # Weak evidence is put to this many other neighbours at a time.

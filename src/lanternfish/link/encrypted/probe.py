@@ -10,8 +10,8 @@ one rate limit to both answers, so a busy responder is not mistaken for a small 
 from collections.abc import Sequence
 
 from lanternfish.host import Host
-from lanternfish.link import handshake
 from lanternfish.link.cell import SESSION_INDEX_SIZE
+from lanternfish.link.encrypted import handshake
 from lanternfish.wire import Address
 
 NONCE_SIZE = 24

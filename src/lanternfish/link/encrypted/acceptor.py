@@ -12,12 +12,12 @@ from dataclasses import dataclass
 
 from lanternfish.crypto import PrivateKey, derive_key, hybrid
 from lanternfish.host import Host, TokenBucket, budget, evict_oldest_entries
-from lanternfish.link import handshake, probe
 from lanternfish.link.cell import CELL_WIRE_BYTES, SESSION_INDEX_SIZE
-from lanternfish.link.session import Session
+from lanternfish.link.encrypted import handshake, probe
+from lanternfish.link.encrypted.session import Session
+from lanternfish.link.encrypted.streams import StreamAddress
+from lanternfish.link.scheduling.uplink import Uplink
 from lanternfish.link.sources import SharedRation, Source, UnprovenRation, household_of, netblock_of
-from lanternfish.link.streams import StreamAddress
-from lanternfish.link.uplink import Uplink
 from lanternfish.wire import Address, Malformed
 
 # The rate limits on handshakes, each of which takes about 0.2 ms of processor time. An address is "proven"

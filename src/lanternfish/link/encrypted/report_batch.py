@@ -5,7 +5,7 @@ turn would cost it more than forwarding the cells. journal/cell-plane.md has the
 """
 
 from lanternfish.host import Host
-from lanternfish.link.meters import MeasuredLink, ReportReader
+from lanternfish.link.encrypted.reports import MeasuredLink, ReportReader
 
 # At a relay whose event loop spaces its turns, a report waits for at most this long.
 REPORT_BATCH_S = 0.04

@@ -5,7 +5,7 @@ scheduler is start-time fair queueing: each flow queue has a tag in virtual time
 lowest tag is served next, and sending a cell advances that tag by the inverse of the flow queue's weight. A
 flow queue that was idle rejoins slightly behind the current virtual time, so its first cells go ahead of all
 bulk traffic, however much there is. Virtual time stands still while many flow queues spend such credit, so
-the cells of quiet circuits do not rely on it: `link/quiet.py` sends them ahead of the fair queue.
+the cells of quiet circuits do not rely on it: `link/scheduling/quiet.py` sends them ahead of the fair queue.
 """
 
 import math
@@ -16,9 +16,9 @@ from operator import attrgetter
 
 from lanternfish.host import Host, budget
 from lanternfish.link.cell import CELL_KIND_SHIFT, CELL_WIRE_BYTES, DATA_CELL_KIND, CellKind
-from lanternfish.link.pace import MAX_UNPACED_NOISE, PACE_CATCH_UP_S, Grant, Pace
-from lanternfish.link.quiet import BUNCHED_NOISE, BUSY_NOISE, Noise, QuietQueue
-from lanternfish.link.uplink_estimator import DELAY_SAMPLES_PER_S, UplinkEstimator
+from lanternfish.link.lines.uplink_estimator import DELAY_SAMPLES_PER_S, UplinkEstimator
+from lanternfish.link.scheduling.pace import MAX_UNPACED_NOISE, PACE_CATCH_UP_S, Grant, Pace
+from lanternfish.link.scheduling.quiet import BUNCHED_NOISE, BUSY_NOISE, Noise, QuietQueue
 from lanternfish.wire import Address
 
 # A flow queue that was idle rejoins this many cells behind the current virtual time.

@@ -1,4 +1,4 @@
-from lanternfish.link.uplink cimport CellTransmitter, FlowQueue, Uplink
+from lanternfish.link.scheduling.uplink cimport CellTransmitter, FlowQueue, Uplink
 
 cdef class Link(CellTransmitter):
     cdef public object address, neighbour_key, outgoing, standing, closed, _dispatcher, _host

@@ -3,11 +3,11 @@
 import hmac
 import math
 
-from lanternfish.link import handshake
-from lanternfish.link.acceptor import HalfOpenLink, LinkAcceptor
 from lanternfish.link.cell import CELL_KIND_SHIFT, CellKind
-from lanternfish.link.sealed import LinkTable, SealedLink
-from lanternfish.link.session import Session
+from lanternfish.link.encrypted import handshake
+from lanternfish.link.encrypted.acceptor import HalfOpenLink, LinkAcceptor
+from lanternfish.link.encrypted.sealed import LinkTable, SealedLink
+from lanternfish.link.encrypted.session import Session
 from lanternfish.wire import Address, Malformed
 
 # Longer than the initiator's idle timeout, so that the initiator is normally the one to close an idle link.

@@ -3,12 +3,9 @@
 import math
 import struct
 from random import Random
-from typing import TYPE_CHECKING
+from typing import Any
 
 from lanternfish.link.cell import CELL_WIRE_BYTES, CellKind
-
-if TYPE_CHECKING:
-    from lanternfish.link.uplink import FlowQueue
 
 GRANT_LIFETIME_S = 10.0
 GRANT_STRUCT = struct.Struct(">IH")  # A rate in bytes a second, and the cells that may be sent beyond it.
@@ -105,4 +102,4 @@ class Pace:
 
     def __init__(self) -> None:
         self.free_at = -math.inf
-        self.waiting: list[FlowQueue] = []
+        self.waiting: list[Any] = []  # The uplink's flow queues, which only the uplink looks into.
