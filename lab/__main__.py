@@ -1,9 +1,9 @@
 """The lab's commands: `python -m lab --help`. docs/lab.md explains them."""
 
 import json
+import multiprocessing
 import signal
 import sys
-import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -11,8 +11,9 @@ from typing import Any
 import click
 import msgspec
 
-from lab import days, records
+from lab import days, ledger, records
 from lab import demo as demonstration
+from lab.clerk import keep_digest
 from lab.fingerprint import fingerprint as take_fingerprint
 from lab.layout import Layout
 from lab.performance import documents
@@ -143,7 +144,8 @@ def day(number: int) -> None:
 @click.option("--index", type=int, required=True, help="This machine's place among them, from 0.")
 @click.option("--epoch", type=float, required=True, help="The Unix time at which downloads begin.")
 @click.option("--warmup", default=60.0, help="The seconds before that, over which everyone else arrives.")
-@click.option("--folder", type=PATH, required=True, help="For the record, and the originals.")
+@click.option("--linger", default=90.0, help="The seconds to go on after any machine last had a download.")
+@click.option("--folder", type=PATH, required=True, help="For the record, the digest and the originals.")
 @click.option("--homes", type=PATH, required=True, help="For the nodes' state, and what they download.")
 def machine(
     workload: Path,
@@ -153,10 +155,11 @@ def machine(
     index: int,
     epoch: float,
     warmup: float,
+    linger: float,
     folder: Path,
     homes: Path,
 ) -> None:
-    """Run this machine's share of a workload, until its deadline. After a crash, run it again as it was."""
+    """Run this machine's share of a workload, until all is saved. After a crash, run it again as it was."""
     addresses = hosts.split(",")
     layout = Layout(draw_cast(workload, seed, scale), len(addresses), warmup)
     end = epoch + layout.cast.workload.deadline_s
@@ -164,10 +167,18 @@ def machine(
     # The layout is freed before forking, so that each node's process does not hold the whole population in
     # memory.
     del layout
+    clerk = multiprocessing.get_context("fork").Process(
+        target=keep_digest, args=(folder, homes, addresses, index, end, linger)
+    )
+    clerk.start()
     try:
-        rack.run(until=lambda: time.time() > end)
+        rack.run(until=lambda: not clerk.is_alive())
     finally:
         rack.close()
+        clerk.kill()
+        clerk.join()
+        records.digest(folder, homes).save(folder / records.DIGEST_FILE)
+    sys.exit(bool(clerk.exitcode))
 
 
 @lab.command()
@@ -213,6 +224,8 @@ def report(
     except ValueError as error:
         raise click.ClickException(str(error)) from None
     show_table([{"dropped": reason, "count": count} for reason, count in merged.drops().most_common(20)])
+    for table in ledger.tables(merged):
+        show_table(table)
     if plot:
         from lab import plots  # matplotlib is slow to import
 

@@ -9,7 +9,7 @@ from lab.workload import Cast, Fault, Member, Role
 from lanternfish.directory import Network, format_address, public_key_text
 from lanternfish.wire import Address
 
-FIRST_PORT = 10_000
+CLERK_PORT, FIRST_PORT = 9999, 10_000
 PORTS = range(FIRST_PORT, 16_000)  # These are well below the system's ephemeral ports.
 
 # When each role starts, as shares of the warm-up that comes before the workload's time zero.

@@ -8,6 +8,7 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from itertools import takewhile
 from pathlib import Path
 
 import msgspec
@@ -16,9 +17,20 @@ from lab import originals
 from lanternfish.host import Event
 
 RACK = "rack"  # The source name of events about the machine itself, as opposed to one of its nodes.
+RECORD_FILE, DIGEST_FILE = "record.jsonl", "machine.digest"
 SAMPLE_INTERVAL = 10
 # The cumulative counters in each sample, which restart from zero when a process restarts.
-COUNTERS = ("cpu_s", "sent", "received", "released", "late")
+COUNTERS = (
+    "observed_s",
+    "cpu_s",
+    "runnable_s",
+    "disk_s",
+    "connection_s",
+    "sent",
+    "received",
+    "released",
+    "late",
+)
 
 
 class Recorder:
@@ -30,7 +42,7 @@ class Recorder:
     def __init__(self, folder: Path, epoch: float) -> None:
         self.folder = folder
         self._epoch = epoch
-        self._file = os.open(folder / "record.jsonl", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+        self._file = os.open(folder / RECORD_FILE, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
 
     def now(self) -> float:
         return time.time() - self._epoch
@@ -41,7 +53,7 @@ class Recorder:
 
 
 def read(folder: Path) -> Iterator[Event]:
-    with (folder / "record.jsonl").open("rb") as file:
+    with (folder / RECORD_FILE).open("rb") as file:
         yield from (json.loads(line) for line in file if line.endswith(b"\n"))
 
 
@@ -60,7 +72,15 @@ class Life:
     most_cores: float = 0  # The most processor time for each second, between any two samples.
     most_missed_lists: int = 0  # The most periods in a row for which an authority had no new list.
     verified: int = 0
+    manifest_s: float | None = None
     first_verified_s: float | None = None
+    half_verified_s: float | None = None
+    all_verified_s: float | None = None
+    observed_s: float = 0
+    runnable_s: float = 0  # The time for which its event loop was ready to run, but had no core.
+    connection_s: float = 0  # The sum of the lifetimes of a download's connections.
+    waits: dict[str, float] = field(default_factory=dict)  # The seconds for which a download awaited each.
+    sent: dict[int, float] = field(default_factory=dict)  # A relay's bytes, by sampling interval.
     longest_stall_s: float = 0
     # The verified bytes before and after each restart of the downloader.
     resumed: list[tuple[int, int]] = field(default_factory=list)
@@ -83,7 +103,9 @@ class Digest:
     drops: dict[str, int] = field(default_factory=dict)
 
     def save(self, path: Path) -> None:
-        path.write_bytes(gzip.compress(msgspec.json.encode(self)))
+        draft = path.with_name(f"{path.name}.draft")
+        draft.write_bytes(gzip.compress(msgspec.json.encode(self)))
+        draft.replace(path)
 
     @classmethod
     def load(cls, path: Path) -> "Digest":
@@ -91,35 +113,63 @@ class Digest:
 
 
 def digest(folder: Path, homes: Path) -> Digest:
-    """Summarises a machine's event record, and compares its downloaded files with the originals."""
-    summary = _Summary()
-    for event in read(folder):
-        summary.hear(event)
-    result = summary.digest
-    result.series = {name: dict(series) for name, series in summary.series.items()}
-    result.drops = dict(summary.drops)
-    for name, collection in summary.wanted.items():
-        life = result.lives[name]
-        wrong, missing = originals.compare(
-            folder / "originals" / collection, homes / name / "out" / collection
-        )
-        life.checked = not wrong and not missing
-        if life.saved_s is None and name in summary.gained_s:
-            life.longest_stall_s = max(life.longest_stall_s, result.end_s - summary.gained_s[name])
-        if wrong or (missing and life.saved_s is not None):
-            life.violations.append(f"{wrong} wrong files, {missing} missing")
-    return result
+    """Summarises a machine's event record, and compares all its downloaded files with the originals."""
+    return Summary(folder, homes).conclude()
 
 
-class _Summary:
-    def __init__(self) -> None:
+class Summary:
+    """Follows a machine's record as it grows. Each saved download is compared with its original."""
+
+    def __init__(self, folder: Path, homes: Path) -> None:
         self.digest = Digest()
         self.series: dict[str, defaultdict[int, float]] = defaultdict(lambda: defaultdict(float))
         self.drops: Counter[str] = Counter()
         self.wanted: dict[str, str] = {}
+        self._folder, self._homes = folder, homes
+        self._read_to = 0
+        self._compared: set[str] = set()
         self._samples: dict[str, Event] = {}  # The latest sample of counters from each running process.
         # The last time that each downloader verified new data since it was last started.
         self.gained_s: dict[str, float] = {}
+
+    @property
+    def has_unsaved_downloads(self) -> bool:
+        return any(self.digest.lives[name].saved_s is None for name in self.wanted)
+
+    def update(self) -> Digest:
+        with (self._folder / RECORD_FILE).open("rb") as file:
+            file.seek(self._read_to)
+            for line in takewhile(lambda line: line.endswith(b"\n"), file):
+                self._read_to += len(line)
+                self.hear(json.loads(line))
+        self.digest.series = {name: dict(series) for name, series in self.series.items()}
+        self.digest.drops = dict(self.drops)
+        for name in self.wanted:
+            if self.digest.lives[name].saved_s is not None:
+                self._compare(name)
+        return self.digest
+
+    def conclude(self) -> Digest:
+        """Also checks the unsaved downloads, whose files must no longer be changing."""
+        self.update()
+        for name in self.wanted:
+            self._compare(name)
+            life = self.digest.lives[name]
+            if life.saved_s is None and name in self.gained_s:
+                life.longest_stall_s = max(life.longest_stall_s, self.digest.end_s - self.gained_s[name])
+        return self.digest
+
+    def _compare(self, name: str) -> None:
+        if name in self._compared:
+            return
+        self._compared.add(name)
+        life, collection = self.digest.lives[name], self.wanted[name]
+        wrong, missing = originals.compare(
+            self._folder / "originals" / collection, self._homes / name / "out" / collection
+        )
+        life.checked = not wrong and not missing
+        if wrong or (missing and life.saved_s is not None):
+            life.violations.append(f"{wrong} wrong files, {missing} missing")
 
     def hear(self, event: Event) -> None:
         who, kind, t = event["who"], event["event"], event["t"]
@@ -139,10 +189,13 @@ class _Summary:
                 self.gained_s.pop(who, None)
             case "wiped":
                 life.verified, life.saved_s = 0, None
+                self._compared.discard(who)
             case "ready" | "sharing" if life.ready_s is None:
                 life.ready_s = t
             case "online" if life.online_s is None:
                 life.online_s = t
+            case "manifest" if life.manifest_s is None:
+                life.manifest_s = t
             case "sample":
                 self._sample(life, event)
             case "progress":
@@ -166,10 +219,19 @@ class _Summary:
 
     def _sample(self, life: Life, event: Event) -> None:
         before, self._samples[event["who"]] = self._samples.get(event["who"], {}), event
-        for counter in COUNTERS:
-            self._add(f"{life.role} {counter}", event["t"], event[counter] - before.get(counter, 0))
-        for reason, count in event["drops"].items():
-            self.drops[f"{life.role} {reason}"] += count - before.get("drops", {}).get(reason, 0)
+        gains = {counter: event[counter] - before.get(counter, 0) for counter in COUNTERS}
+        for counter, gain in gains.items():
+            self._add(f"{life.role} {counter}", event["t"], gain)
+        life.observed_s += gains["observed_s"]
+        life.runnable_s += gains["runnable_s"]
+        life.connection_s += gains["connection_s"]
+        for reason, count in _gains("drops", before, event):
+            self.drops[f"{life.role} {reason}"] += round(count)
+        for wait, seconds in _gains("waits", before, event):
+            life.waits[wait] = life.waits.get(wait, 0) + seconds
+            self._add(f"downloader waits for {wait}", event["t"], seconds)
+        for use, size in _gains("capacity", before, event):
+            self._add(f"relay capacity: {use}", event["t"], size)
         life.peak_mib = max(life.peak_mib, round(event["peak_mib"], 1))
         if before and (elapsed := event["t"] - before["t"]) >= 1:
             life.most_cores = max(life.most_cores, round((event["cpu_s"] - before["cpu_s"]) / elapsed, 2))
@@ -177,6 +239,8 @@ class _Summary:
             life.most_missed_lists = max(life.most_missed_lists, event["status"]["periods_without_list"])
         if life.role == "relay":
             life.most_circuits = max(life.most_circuits, event["status"]["circuits"])
+            interval = _interval_of(event["t"])
+            life.sent[interval] = life.sent.get(interval, 0) + gains["sent"]
         if uploaded := _content_sent(event) - _content_sent(before):
             self._add("public content" if life.public else "hidden content", event["t"], max(0, uploaded))
 
@@ -193,10 +257,24 @@ class _Summary:
             self._add("verified", t, verified - life.verified)
             if life.first_verified_s is None:
                 life.first_verified_s = t
+            if life.half_verified_s is None and 2 * verified >= event["total_bytes"]:
+                life.half_verified_s = t
+            if life.all_verified_s is None and verified == event["total_bytes"]:
+                life.all_verified_s = t
         life.verified = verified
 
     def _add(self, series: str, t: float, amount: float) -> None:
-        self.series[series][math.floor(t / SAMPLE_INTERVAL) * SAMPLE_INTERVAL] += amount
+        self.series[series][_interval_of(t)] += amount
+
+
+def _interval_of(t: float) -> int:
+    return math.floor(t / SAMPLE_INTERVAL) * SAMPLE_INTERVAL
+
+
+def _gains(group: str, before: Event, sample: Event) -> Iterator[tuple[str, float]]:
+    """Yields how much each of a group of named counters has grown between two samples."""
+    for name, total in sample.get(group, {}).items():
+        yield name, total - before.get(group, {}).get(name, 0)
 
 
 def _content_sent(sample: Event) -> int:

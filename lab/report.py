@@ -169,9 +169,12 @@ class Report:
     def drops(self) -> Counter[str]:
         return sum((Counter(digest.drops) for digest in self.digests), Counter())
 
+    def public_collections(self) -> set[str]:
+        return {name for seeder in self.cast.of("seeder") if seeder.public for name in seeder.collections}
+
     def _kinds(self) -> dict[str, list[Member]]:
         """The timed downloads, divided once by their collection's seeders and once by its size."""
-        public = {name for seeder in self.cast.of("seeder") if seeder.public for name in seeder.collections}
+        public = self.public_collections()
         sizes = {
             member: self.cast.size(member.collections[0]) for member in self.judged if not member.patient
         }

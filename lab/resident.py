@@ -4,10 +4,12 @@ import math
 import os
 import re
 import time
+from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 
 from lab.access import EmulatedUdp
+from lab.activities import download_activity, relay_activity
 from lab.internet import MBIT, Weather
 from lab.layout import PORTS, secret
 from lab.records import Recorder
@@ -24,9 +26,11 @@ from lanternfish.node.user import UserNode
 from lanternfish.runtime.driver import EventLoopDriver
 from lanternfish.runtime.saved_state import SavedState
 from lanternfish.store import DownloadDestination, SharedPath
+from lanternfish.swarm.download.download import Download
 from lanternfish.wire import Address
 
 MEMORY_FILE = "memory.sqlite"
+OBSERVATION_GAP_S = 0.5, 1.5  # It varies, so that it cannot fall into step with the node's own timers.
 FAREWELL_TIME = 1.0  # A downloader that does not seed has this many seconds to close its circuits.
 
 
@@ -60,6 +64,14 @@ class Resident:
             memory.save()
         self._driver = EventLoopDriver(self._udp, memory)
         self._driver.listeners.append(self._hear)
+        self._download: Download | None = None
+        self._seconds = dict.fromkeys(("observed_s", "disk_s", "connection_s"), 0.0)
+        self._waits: defaultdict[str, float] = defaultdict(float)
+        self._capacity: defaultdict[str, float] = defaultdict(float)  # A relay's bytes, used and unused.
+        self._observed_at, self._observed_bytes = self._driver.now(), 0
+        self._observe_timer = self._driver.host.timer(self._observe)
+        if member.role != "idler":
+            self._observe_timer.set(self._observed_at)
         self._node = self._assemble(address, self._driver.now())
         self._sample_timer = self._driver.host.timer(self._sample, self._driver.now())
         self._shape_timer = self._driver.host.timer(self._shape, self._driver.now())
@@ -97,7 +109,9 @@ class Resident:
             else:
                 uri = site.links[name]
                 destination = DownloadDestination(uri, self._home / "out")
-                user.start_download(uri, destination, now, seed=member.stay, background=member.patient)
+                self._download = user.start_download(
+                    uri, destination, now, seed=member.stay, background=member.patient
+                )
         return user
 
     def _hear(self, event: Event, now: float) -> None:
@@ -111,6 +125,24 @@ class Resident:
         changes = (at for outage in self._member.outages for at in (outage.start_s, outage.end_s) if at > t)
         self._shape_timer.set(now + min(changes, default=math.inf) - t)
 
+    def _observe(self, now: float) -> None:
+        """Charges the time since the last observation to whatever the node is doing now."""
+        node, download = self._node, self._download
+        seconds, self._observed_at = now - self._observed_at, now
+        self._observe_timer.set(now + self._driver.host.random.uniform(*OBSERVATION_GAP_S))
+        self._seconds["observed_s"] += seconds
+        self._seconds["disk_s"] += seconds * bool(self._driver._workers._running)
+        if isinstance(node, RelayNode):
+            sent, self._observed_bytes = self._udp.up.bytes - self._observed_bytes, self._udp.up.bytes
+            offered = seconds * self._member.capacity(self._site.recorder.now())[0] * MBIT
+            self._capacity["sent"] += sent
+            self._capacity[f"unused, {relay_activity(node)}"] += offered - sent
+        elif isinstance(node, UserNode) and download and not download.saved:
+            self._waits[download_activity(node, download, now)] += seconds
+            self._seconds["connection_s"] += seconds * len(
+                download.fetch.pool.connections if download.fetch else ()
+            )
+
     def _sample(self, now: float) -> None:
         if os.getppid() != self._parent:
             self._driver.stop(now)
@@ -121,6 +153,10 @@ class Resident:
             event="sample",
             peak_mib=int(peak_kib) / 1024,
             cpu_s=time.process_time(),
+            runnable_s=int(Path("/proc/self/schedstat").read_text().split()[1]) / 1e9,
+            **self._seconds,
+            waits=self._waits,
+            capacity=self._capacity,
             sent=udp.up.bytes,
             received=udp.down.bytes,
             released=udp.in_transit.released,

@@ -90,14 +90,18 @@ def test_the_demo_succeeds():
     assert "Killed relay" in demo.stderr
 
 
-def test_two_machines_shares_merge_into_one_report(tmp_path):
-    def lab(*argv):
-        return [sys.executable, "-m", "lab", *map(str, argv)]
+def lab(*argv):
+    return [sys.executable, "-m", "lab", *map(str, argv)]
 
+
+def start_two_machines(tmp_path, downloads, *options):
+    """Returns the workload, each machine's options for its folders, and their processes."""
     small = json.loads(subprocess.check_output(lab("population", 1, f"--network-part={1 / 300}")))
     small["collections"] = [{"name": "c0", "files": [{"count": 10, "bytes": [0, 200_000]}]}]
     small["seeders"] = [group for group in small["seeders"] if group["collections"] == ["c0"]]
-    small["downloaders"] = [small["downloaders"][0] | {"count": 3, "wants": {"c0": 1}, "start_s": [0, 1]}]
+    small["downloaders"] = [
+        small["downloaders"][0] | {"count": downloads, "wants": {"c0": 1}, "start_s": [0, 1]}
+    ]
     small["idlers"][0]["count"] = 5
     workload = tmp_path / "workload.json"
     workload.write_text(json.dumps(small))
@@ -105,7 +109,28 @@ def test_two_machines_shares_merge_into_one_report(tmp_path):
     # Everybody starts at once and waits for the others, so it does not matter how late the machines come up.
     shared = workload, f"--hosts={subnet}.1,{subnet}.2", f"--epoch={time.time()}", "--warmup=0"
     places = [[f"--folder={tmp_path / str(n)}", f"--homes={tmp_path / str(n) / 'homes'}"] for n in range(2)]
-    machines = [subprocess.Popen(lab("machine", *shared, f"--index={n}", *places[n])) for n in range(2)]
+    commands = [lab("machine", *shared, *options, f"--index={n}", *places[n]) for n in range(2)]
+    return workload, places, [*map(subprocess.Popen, commands)]
+
+
+def test_a_machine_serves_until_the_other_ones_download_is_saved_and_both_leave_digests(tmp_path):
+    workload, _, machines = start_two_machines(tmp_path, 1, "--linger=20")
+    try:
+        assert [machine.wait() for machine in machines] == [0, 0]
+    finally:
+        for machine in machines:
+            machine.terminate()
+            machine.wait()
+    digests = [tmp_path / str(n) / records.DIGEST_FILE for n in range(2)]
+    *tables, last = subprocess.check_output(lab("report", workload, *digests, "--machines=2")).splitlines()
+    figures = json.loads(last)
+    assert (figures["downloads_checked"], figures["violations"]) == (1, [])
+    assert min(records.Digest.load(path).end_s for path in digests) > figures["seconds_p95"]
+    assert any(b"the relay list" in line for line in tables)
+
+
+def test_two_machines_shares_merge_into_one_report(tmp_path):
+    workload, places, machines = start_two_machines(tmp_path, 3)
 
     def who_said(event, role):
         lines = [line for path in tmp_path.glob("*/record.jsonl") for line in records.read(path.parent)]

@@ -15,7 +15,7 @@ STARTED, SAVED = {"event": "started"}, {"event": "saved"}
 
 
 def progress(verified):
-    return {"event": "progress", "verified_bytes": verified}
+    return {"event": "progress", "verified_bytes": verified, "total_bytes": 10}
 
 
 def verdict(folder, story, *, spoil=None, away=(), machines=17):
