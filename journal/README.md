@@ -20,6 +20,7 @@ If you read only a few entries, read these five:
 | entry | the question that it answers |
 |---|---|
 | [Links](links.md) | How does a link resist handshake floods, and detect a dead neighbour without constant keepalives? |
+| [The three parts of `link`](parts-of-link.md) | How are encryption, scheduling and the measuring of lines kept apart? |
 | [Our policies](policies.md) | Which retries, timeouts and limits did we choose, where the protocol leaves a choice? |
 | [Narrow paths](narrow-paths.md) | Should all cells be small, or should large cells be fragmented where the path MTU is low? |
 | [The post-quantum handshake](hybrid-handshake.md) | How does a hybrid handshake fit into one 1,280-byte packet? |
@@ -179,4 +180,5 @@ If you read only a few entries, read these five:
 | [Many machines](many-machines.md) | What broke with 3,000 relays and 40,000 users as real processes? |
 | [A fifth of the peak](fifth-of-the-peak.md) | What kept relays idle when 2,000 large downloads ran on real machines, and what would the whole peak give? |
 | [The whole peak](whole-peak.md) | What do relays at their real speeds give on real machines, and how soon does a disaster pass? |
+| [Where the time goes](where-the-time-goes.md) | What does a download wait for in a large, full network, and how far is it from the limit? |
 | [Overload at scale](overload-at-scale.md) | With limited processors, do 3,000 relays survive a rush of newcomers, and the loss of half of the relays? |
