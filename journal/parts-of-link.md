@@ -41,4 +41,4 @@ fc2e646a and of the divided package gave the same count and hash in all eight ru
 | `yardstick/workloads/smoke.json` | 1 | 229,068 | 672d815521331b94 |
 | `yardstick/workloads/smoke.json` | 2 | 280,424 | 4cc6b1234fc00207 |
 
-Those runs fill no table of links, so the eviction's proof is its tests, in which only the imports changed.
+Those runs fill no table of links, so the eviction's proof is its tests, in which only imports and the paths of two attributes changed.

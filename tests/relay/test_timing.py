@@ -255,7 +255,7 @@ def test_a_flood_of_links_at_a_middle_does_not_close_a_guards_idle_link(monkeypa
         assert attempt.circuit.is_open
         attempt.circuit.close(bed.sim.now)
         bed.sim.run(1)
-    assert from_guard.is_open and len(middle._incoming) == len(middle._newest_by_address) == 4
+    assert from_guard.is_open and len(middle._incoming) == len(middle._incoming._newest_by_address) == 4
 
 
 def test_creates_that_cross_a_middles_answer_do_not_use_its_shared_rate_limit():

@@ -16,7 +16,7 @@ class HostStreams:
     """A node's open streams. In the simulator, and wherever UDP works, there are none."""
 
     def __init__(self) -> None:
-        # The `link.streams.Stream` for each address. The driver sends that address's datagrams over it.
+        # The `link.encrypted.streams.Stream` for each address. The driver sends its datagrams over it.
         self.open: dict[Address, Any] = {}
         # How long TCP held up the datagram that is being delivered. It is zero for UDP, and only then.
         self.lag_s = 0.0
