@@ -9,16 +9,12 @@ the edition was signed. The command never claimed success before that, but it di
 **Cause.** A dropped collection is served until the new edition has been stored, so such a request should fail instead of
 waiting. But the refusal had to be recorded on the same full disk. Until it was, the request stayed pending and was tried again.
 
-**Fix.** A refusal may now use the home's reserve, as a pause or a removal does. If even that fails, the daemon holds the refusal in
-memory, and tries only to record it. The command fails at once, and both it and `list` say that the last edition is still served, and that
-a restart before there is room would repeat the request.
+**Fix.** A collection that is left out is now [taken down](../takedowns.md) when the request is accepted. So the request may wait for
+room like any other, and `list` says that mirrors have not been told. A refusal may use the home's reserve, as a pause or a removal does.
 
-A pending request does not withdraw what it drops, since P48 promises that the last edition is served whole until the next is signed.
+**Test.** `test_a_dropped_collection_is_not_served_while_its_edition_waits_for_room` in `tests/client/test_full_home.py`.
 
-**Test.** `test_a_dropped_collection_is_not_served_while_its_edition_waits_for_room` in `tests/client/test_full_home.py`, and the two
-tests that follow it. `test_a_refusal_that_was_never_recorded_stands_after_a_restart` is an expected failure.
-
-**Cost.** The owner has to publish again once there is room. Each refusal rewrites the reserve of 128 KiB.
+**Cost.** Each refusal rewrites the reserve of 128 KiB.
 
 **Failed attempts.** Exempting such an edition from [the wait for a link](a_full_disk_refuses_a_first_start.md) helped only
-if there was room for the refusal.
+if there was room for the refusal. Holding the refusal in memory failed the command at once, but a restart carried the request out after all.

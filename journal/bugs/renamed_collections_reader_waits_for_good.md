@@ -7,15 +7,12 @@ link then waited for good, after `catalogue update` too.
 
 **Cause.** Editions were paired only if both the folder's name and the lasting name were the same.
 
-**Fix.** They are paired by the lasting name alone, which passes to no other collection unless the publisher says so.
+**Fix.** They are paired by the entry's random id ([takedowns](../takedowns.md)), or by the lasting name where either has none.
+Failing that, a link is paired with the one entry that allows it as an earlier edition. A folder is one collection whatever it is
+cited as, which settles the doubt below.
 
-Failing that, a link is paired with the one entry that allows it as an earlier edition.
-
-Open: any other correction that is published together with a new lasting name is not followed. To a reader, that looks exactly like
-another collection that has taken the folder's name. An entry would have to name the link that it replaces.
-
-**Test.** `test_a_reader_is_told_of_a_newer_edition_that_has_changed_one_of_its_names` in `tests/client/test_citing.py`. Its
-second case is the expected failure. `test_a_reader_is_told_of_a_renamed_edition_that_allows_the_earlier_one` follows it.
+**Test.** `test_a_reader_is_told_of_a_newer_edition_that_has_changed_one_of_its_names` in `tests/client/test_citing.py`.
+`test_a_reader_is_told_of_a_renamed_edition_that_allows_the_earlier_one` follows it.
 
 **Cost.** None.
 

@@ -9,10 +9,11 @@ again, a cited link saved the other one, with status 0.
 
 **Fix.** The record beside the home has each listed collection's place and names. A restored home takes them on, and counts the
 collections that it does not know as retired ones, which are matched by their paths. Without the record, it knows only the
-backup's names, as the guide says.
+backup's names. So a lasting link also has its collection's random id, and is refused where that differs. `--cite-as` with the whole
+link restores it ([takedowns](../takedowns.md)).
 
-**Test.** `test_a_restored_home_gives_no_later_collections_lasting_link_to_another` in `tests/client/test_scope_of_requests.py`.
-What is still open is shown by the strict expected failure `test_a_home_that_is_restored_without_its_record_swaps_no_lasting_links`.
+**Test.** `test_a_restored_home_gives_no_later_collections_lasting_link_to_another` in `tests/client/test_scope_of_requests.py`, and
+`test_a_home_that_is_restored_without_its_record_swaps_no_lasting_links` in `tests/client/test_takedowns.py`.
 
 **Cost.** The record has one more entry for each collection.
 

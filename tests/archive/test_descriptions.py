@@ -187,7 +187,7 @@ def test_an_edition_is_withdrawn_once_a_file_that_it_quotes_is_excluded(owner, r
         owner.start() if step == 100 else owner.sim.run(0.2)
     if by != "publish":
         [summary] = [one for one in owner.call("list")["transfers"] if one["kind"] == "publish"]
-        assert f"quotes {owner.maps}/{file}" in summary["error"]
+        assert summary["takedown"]["collections"] == [owner.maps] and "maps" not in listed(owner)
     owner.machine.job_seconds = 0
     publish(owner)
     reader.stream("update_catalogues", links=[link])

@@ -18,7 +18,6 @@ from tests.client.test_reconciling import served
 from tests.daemon.test_reading_room import follow
 from tests.daemon.test_reading_room import publish as publish_papers
 from tests.manifest.test_citation import as_printed_by_0_2
-from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 
@@ -257,7 +256,7 @@ def test_a_short_patience_does_not_cut_the_wait_for_slower_ring_relays(owner, re
     ("folder", "name"),
     [
         ("Guides", "Manuals"),
-        pytest.param("Manuals", "Guides", marks=open_bug("renamed_collections_reader_waits_for_good")),
+        ("Manuals", "Guides"),
     ],
 )
 def test_a_reader_is_told_of_a_newer_edition_that_has_changed_one_of_its_names(owner, reader, folder, name):

@@ -195,7 +195,7 @@ def test_a_new_computer_lists_every_file_and_no_flag_answers_for_it(owner, reade
 
 
 def test_a_home_whose_first_publication_failed_after_making_the_key_is_not_asked(owner, monkeypatch):
-    def fail(*_):
+    def fail(*_, **__):
         raise Refused("It failed.")
 
     put(top := owner.folder / "holdings", {"maps/north.tif": b"north"})

@@ -12,10 +12,9 @@ from lanternfish.library import editions, links
 from lanternfish.library.library import DISK_RESERVE_FILE
 from lanternfish.runtime import Refused
 from tests.archive.plans import restore_files
-from tests.client.test_reconciling import voices  # noqa: F401
+from tests.client.test_reconciling import INVALID_BAG, voices  # noqa: F401
 from tests.client.test_restored_homes import served
 from tests.client.test_saved_downloads import checked
-from tests.open_bugs import open_bug
 from tests.store.rig import contents, put, rot
 
 # ruff: noqa: F811
@@ -120,23 +119,17 @@ def drop_a_collection_on_a_full_disk(owner, voices):
     return id
 
 
-def test_a_dropped_collection_is_not_served_while_its_edition_waits_for_room(owner, voices):
-    drop_a_collection_on_a_full_disk(owner, voices)
-    assert not (waits(owner) and "sheet" in served(owner))
-
-
-def test_a_refusal_that_cannot_be_recorded_is_reported_and_then_stands(owner, voices):
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_dropped_collection_is_not_served_while_its_edition_waits_for_room(owner, voices, restarts):
     id = drop_a_collection_on_a_full_disk(owner, voices)
-    with pytest.raises(Refused, match="still served"):
-        owner.follow(id)
-    assert "still served" in owner.call("summary", id=id)["notice"]
+    assert waits(owner) and "sheet" not in served(owner)
+    assert "Mirrors have not been told" in owner.call("summary", id=id)["notice"]
+    if restarts:
+        owner.start()
     owner.full = False
-    owner.sim.run(100)
-    owner.start()
-    owner.sim.run(100)
-    assert "last request failed" in owner.call("summary", id=id)["notice"] and "sheet" in served(owner)
-    owner.do("publish", keep=True, without=[str(owner.folder / "maps")])
+    owner.follow(id)
     assert "sheet" not in served(owner)
+    assert [one["name"] for one in owner.call("search")["collections"]] == ["voices"]
 
 
 def test_the_reserve_makes_room_for_a_refusal(owner, voices, monkeypatch):
@@ -145,7 +138,11 @@ def test_the_reserve_makes_room_for_a_refusal(owner, voices, monkeypatch):
 
     full = property(is_full, lambda daemon, value: daemon.__dict__.update(full=value))
     monkeypatch.setattr(type(owner), "full", full, raising=False)
-    id = drop_a_collection_on_a_full_disk(owner, voices)
+    owner.do("publish", paths=[voices], title="Voices")
+    owner.machine.job_seconds = 1
+    id = owner.call("publish", keep=True, paths=[str(put(owner.folder / "bag", INVALID_BAG))])["id"]
+    owner.full, owner.machine.job_seconds = True, 0.001
+    owner.sim.run(100)
     assert "last request failed" in owner.call("summary", id=id)["notice"]
 
 
@@ -200,14 +197,3 @@ def test_a_removed_share_remembers_the_hashes_whose_cache_was_cut_short(owner, v
     rot(Path(voices, "new"))
     [file] = checked(owner, voices)["plan"]["files"]  # Only its remembered date shows that it is no edit.
     assert (file["name"], file["change"]) == ("new", "corrupted")
-
-
-@open_bug("dropping_edition_waits_on_a_full_disk")
-def test_a_refusal_that_was_never_recorded_stands_after_a_restart(owner, voices):
-    with pytest.raises(Refused, match="still served"):
-        owner.follow(drop_a_collection_on_a_full_disk(owner, voices))
-    owner.kill()
-    owner.full = False
-    owner.start()
-    owner.sim.run(100)
-    assert "sheet" in served(owner)

@@ -52,24 +52,6 @@ def test_a_restored_publisher_does_not_say_published_with_a_replaced_key(owner, 
         owner.do("publish", keep=True, title="Third")
 
 
-@open_bug("restored_publisher_swaps_lasting_links")
-def test_a_home_that_is_restored_without_its_record_swaps_no_lasting_links(owner, voices):
-    def cited():
-        return {one["lasting_name"]: one["link"] for one in owner.call("search")["collections"]}
-
-    owner.do("publish", paths=[voices], title="Harbour")
-    backup = back_up(owner)
-    early, late = (str(put(owner.folder / year / "photos", {"a": year.encode()})) for year in ("10", "20"))
-    for path in late, early:
-        owner.do("publish", keep=True, paths=[path])
-    before = cited()
-    owner.kill()
-    owner.sim.run(200)  # The relays forget the newer editions.
-    roll_back(owner, backup)
-    owner.do("publish", keep=True, paths=[early, late])
-    assert cited() == before
-
-
 @open_bug("wrapped_lasting_link_gets_another_collection")
 def test_a_link_without_a_checksum_that_is_cut_leads_to_no_shorter_name(owner):
     paths = [str(put(owner.folder / name, {"index": name.encode()})) for name in ("box1", "box10")]

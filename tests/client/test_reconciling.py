@@ -62,7 +62,7 @@ def test_a_link_with_an_excluded_file_is_closed_before_the_exclusion_is_confirme
         assert "names.csv" not in served(owner)
         owner.sim.run(0.1)
     assert settle(owner) == {"tape", "notes"}
-    assert "not served: voices" in owner.call("summary", id="Harbour")["notice"]
+    assert "leave the mirrors: voices" in owner.call("summary", id="Harbour")["notice"]
 
 
 @pytest.mark.parametrize("jobs", range(8))

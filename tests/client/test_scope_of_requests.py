@@ -52,7 +52,7 @@ def test_an_exclusion_reaches_a_kept_folder_only_as_a_path_into_it(
         Library(Home(owner.home)),
         PublishCatalogueRequest([voices], keep=True, exclude=(pattern,)),
     )
-    withdraw_before_reading(library, [request], owner.folder / cwd)
+    withdraw_before_reading(library.database, [request], owner.folder / cwd)
     at_once = filter(library.database.read_snapshot().own_exclusion_patterns, (voices, maps))
     for paths in at_once, interpret_publication(library.database, request, cwd=owner.folder / cwd).choices:
         assert [Path(path).name for path in paths] == reached

@@ -241,7 +241,7 @@ def test_a_first_exclusion_whose_request_never_finished_counts_for_the_next_one(
     where = {"path": voices} if method == "share" else {"paths": [voices], "title": "Harbour"}
     owner.do(method, **where)
     # A command got this far, and was then refused or killed.
-    withdraw_before_reading(Library(Home(owner.home)), [ShareRequest(voices, exclude=("*.csv",))])
+    withdraw_before_reading(Library(Home(owner.home)).database, [ShareRequest(voices, exclude=("*.csv",))])
     assert not settle(owner)
     put(Path(voices), {"names.txt": b"private, and edited"})
     assert "names.txt" in question(owner, method, exclude=["*.csv"], **where)[0]
@@ -251,7 +251,7 @@ def test_a_first_exclusion_whose_request_never_finished_counts_for_the_next_one(
 def test_an_unfinished_first_exclusion_also_counts_for_a_request_with_patterns_as_is(owner, voices, first):
     owner.do("share", path=voices)
     request = ShareRequest(voices, exclude=("*.csv",), exclude_as_is=first == "program")
-    withdraw_before_reading(Library(Home(owner.home)), [request])
+    withdraw_before_reading(Library(Home(owner.home)).database, [request])
     assert not settle(owner)
     put(Path(voices), {"names.txt": b"private, and edited"})
     assert "names.txt" in question(owner, "share", path=voices, exclude=["*.csv"], exclude_as_is=True)[0]

@@ -62,11 +62,11 @@ def test_all_unacceptable_names_are_listed_at_once_and_can_be_skipped(folder):
     assert names(offer(folder, skip_bad_names=True)) == PUBLIC
 
 
-def test_a_link_with_hidden_files_lives_on_until_they_are_excluded(folder):
-    old = offer(folder, hidden=True).shared_path.manifest.uri
+def test_a_link_with_hidden_files_ends_once_they_are_left_out(folder):
+    offer(folder, hidden=True)
     offering = offer(folder, hidden=False)
-    assert [one.shared_path.manifest.uri for one in offering.earlier] == [old]
-    assert "still gives out hidden files" in offering.notice
+    assert offering.earlier == []
+    assert "still" not in offering.notice and "The old one is no longer served" in offering.notice
     assert offer(folder, exclude=(".*",)).earlier == []
     assert offer(folder, exclude=("",)).earlier == []
 

@@ -42,6 +42,7 @@ from lanternfish.library.requests import (
     ShareRequest,
     UpdateCatalogues,
     seeder_visibility_of,
+    takes_something_back,
 )
 from lanternfish.library.restores import HomeSummary, confirm_home, describe_home
 from lanternfish.library.subscriptions import describe_replacement
@@ -407,7 +408,11 @@ class Lanternfish:
         self._require_confirmed_home()
         if self._timeout_s < math.inf:
             self._bridge.run(await_disks_of(self._client.host, request, self._timeout_s))
-        with self._as_caller_of(request) as callers, self._submitted(request, callers) as (task, round):
+        with (
+            self._telling_of_takedown(request),
+            self._as_caller_of(request) as callers,
+            self._submitted(request, callers) as (task, round),
+        ):
             callers.task, call = task, _Call()
             try:
                 while isinstance(
@@ -424,6 +429,19 @@ class Lanternfish:
                     if notice := self._bridge.run(_notice_of(task)):
                         warnings.warn(notice, stacklevel=3)
             return found
+
+    @contextlib.contextmanager
+    def _telling_of_takedown(self, request: _Request) -> Iterator[None]:
+        """Warns of what a refused publication has taken down all the same, once the mirrors can know."""
+        try:
+            yield
+        except Refused:
+            if isinstance(request, PublishCatalogueRequest) and takes_something_back(request):
+                from lanternfish.client.tasks.publish import wait_for_takedown
+
+                if found := self._bridge.run(wait_for_takedown(self._client, self._timeout_s)):
+                    warnings.warn(found["message"], stacklevel=5)
+            raise
 
     @contextlib.contextmanager
     def _submitted(self, request: _Request, callers: _Callers) -> Iterator[tuple[TransferTask, int]]:

@@ -19,7 +19,8 @@ def search_catalogues(database: Database, words: str, filters: Mapping[str, str]
     uris, index, found = [*held], SearchIndex(held.values()), []
     with closing(index.database):
         for at, item, _ in index.search(words, filters):
-            about, lasting = item.to_dublin_core(), ListedCollection(uris[at].key, item.lasting_name)
+            about = item.to_dublin_core()
+            lasting = ListedCollection(uris[at].key, item.lasting_name, item.id or "")
             found.append(
                 CollectionInfo(
                     item.name,

@@ -4,8 +4,9 @@ All text in a catalogue comes from its publisher, and is untrusted. Every limit 
 `Catalogue.decode`, so code that holds a `Catalogue` need not check them again.
 """
 
+import re
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Annotated
 
 import msgspec
@@ -14,6 +15,7 @@ from msgspec.structs import replace
 from lanternfish.archive.covers import is_cover_safe_to_decode
 from lanternfish.archive.dublin_core import MAX_DESCRIPTION_CHARACTERS, DublinCore
 from lanternfish.manifest import ShareUri
+from lanternfish.manifest.citation import is_collection_id
 from lanternfish.wire import Malformed
 
 CATALOGUE_FILE_NAME = "catalogue.json"
@@ -38,6 +40,7 @@ MAX_SUBJECTS = 300_000  # In a catalogue with more than this in all, the later c
 MAX_ALLOWED_EDITIONS = 32  # A collection's further earlier editions are ignored.
 
 _BEFORE_ENTRY_LINK = b'\n   "link": "'  # The link of an earlier edition is indented further.
+_ENTRY_START, _ENTRY_END = b"\n  {", b"\n  }"
 
 NonNegativeCount = Annotated[int, msgspec.Meta(ge=0, le=1 << 50)]
 # An alias is needed because the catalogue entry has a field named `bytes`, which hides the built-in type.
@@ -69,6 +72,14 @@ class CatalogueEntry(msgspec.Struct, frozen=True):
     earlier: tuple[AllowedEdition, ...] | msgspec.UnsetType = msgspec.UNSET
 
     cited_as: str | msgspec.UnsetType = msgspec.UNSET  # The name in its lasting link, if that is not `name`.
+    # Drawn at random when the collection is first listed, and kept from one edition to the next.
+    id: str | msgspec.UnsetType = msgspec.UNSET
+    # This changes whenever a link of the collection is taken down, and not when one is merely replaced.
+    takedowns: NonNegativeCount | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def links(self) -> tuple[str, ...]:
+        return self.link, *(old.link for old in self.earlier or ())
 
     @property
     def lasting_name(self) -> str:
@@ -77,6 +88,26 @@ class CatalogueEntry(msgspec.Struct, frozen=True):
     def to_dublin_core(self) -> DublinCore:
         """Returns the collection's metadata, without its empty elements."""
         return replace(self.about or DublinCore(), description=self.description).truncated_to_limits()
+
+
+class EntryIndex:
+    """Finds entries by their links, or as the continuation of an earlier edition's entry."""
+
+    def __init__(self, entries: Sequence[CatalogueEntry]) -> None:
+        self._by_link = {link: one for one in entries for link in one.links}
+        self._by_id, self._by_name = dict[str, list[CatalogueEntry]](), dict[str, list[CatalogueEntry]]()
+        for one in entries:
+            self._by_id.setdefault(one.id or "", []).append(one)
+            self._by_name.setdefault(one.lasting_name, []).append(one)
+
+    def with_link(self, link: str) -> CatalogueEntry | None:
+        return self._by_link.get(link)
+
+    def continuing(self, id: str, lasting_name: str) -> CatalogueEntry | None:
+        """Returns the only entry with this id. The name decides only where either has no id."""
+        found = self._by_id.get(id) if id else None
+        found = found or [one for one in self._by_name.get(lasting_name, ()) if not (id and one.id)]
+        return found[0] if len(found) == 1 else None
 
 
 class EditionChanges(msgspec.Struct, frozen=True):
@@ -112,6 +143,38 @@ class Catalogue(msgspec.Struct, frozen=True, weakref=True):
             for old in item.earlier or ()
         ]
 
+    def without(self, links: set[str]) -> "Catalogue":
+        """Returns this edition without these links, whether they are listed or allowed."""
+
+        def reduced(item: CatalogueEntry) -> CatalogueEntry:
+            if not (ended := links.intersection(item.links)):
+                return item
+            earlier = tuple(old for old in item.earlier or () if old.link not in ended)
+            return replace(
+                item, earlier=earlier or msgspec.UNSET, takedowns=(item.takedowns or 0) + len(ended)
+            )
+
+        return replace(
+            self, collections=tuple(reduced(one) for one in self.collections if one.link not in links)
+        )
+
+    def only_adds_to(self, earlier: "Catalogue") -> bool:
+        """Whether everything that the earlier edition gives out or says of a collection is still here."""
+        items = {item.link: item for item in self.collections}
+
+        def is_kept(old: CatalogueEntry) -> bool:
+            new = items.get(old.link)
+            # A growing catalogue has less room for each cover and each list of names.
+            return bool(
+                new
+                and (new.name, new.lasting_name) == (old.name, old.lasting_name)
+                and new.to_dublin_core() == old.to_dublin_core()
+                and {*old.links} <= {*new.links}
+                and (new.cover or not old.cover)
+            )
+
+        return all(map(is_kept, earlier.collections))
+
     def changes_since(self, earlier: "Catalogue") -> EditionChanges:
         known = {(item.link, item.description, item.about) for item in earlier.collections}
         # Several collections may have one name, so each earlier one accounts for only one that is listed now.
@@ -131,18 +194,21 @@ class Catalogue(msgspec.Struct, frozen=True, weakref=True):
     def links_dropped_since(self, earlier: "Catalogue") -> dict[str, str | None]:
         """Maps each link that is no longer listed to the link that its entry has now, or to None.
 
-        An entry is known by its lasting name. If several such entries have changed, none can be followed.
-        Failing that, it is the one entry that allows the link as its earlier edition.
+        An entry is known by its id, or else by its lasting name. If several such entries have changed, none
+        can be followed. Failing that, it is the one entry that allows the link as its earlier edition.
         """
         dropped, added = _entries_only_in(earlier, self), _entries_only_in(self, earlier)
-        counts = [Counter(item.lasting_name for item in items) for items in (dropped, added)]
-        now = {item.lasting_name: item.link for item in added}
-        now = {name: link for name, link in now.items() if counts[0][name] == counts[1][name] == 1}
+        index = EntryIndex(added)
+        now = {
+            one.link: new.link for one in dropped if (new := index.continuing(one.id or "", one.lasting_name))
+        }
+        claims = Counter(now.values())
+        now = {old: new for old, new in now.items() if claims[new] == 1}
         allowing: dict[str, str | None] = {}
         for item in self.collections:
             for old in item.earlier or ():
                 allowing[old.link] = None if old.link in allowing else item.link
-        return {item.link: now.get(item.lasting_name) or allowing.get(item.link) for item in dropped}
+        return {item.link: now.get(item.link) or allowing.get(item.link) for item in dropped}
 
     @classmethod
     def decode(cls, document: bytes) -> "Catalogue":
@@ -180,6 +246,14 @@ def lists_link(document: bytes, link: str) -> bool:
     return _BEFORE_ENTRY_LINK + f'{link}"'.encode() in document
 
 
+def entry_with_link(document: bytes, link: str) -> CatalogueEntry | None:
+    """Decodes only the entry that lists or allows a link, in a catalogue that `Catalogue.encode` wrote."""
+    if not (found := re.search(rb'\n +"link": "%s"' % re.escape(link.encode()), document)):
+        return None
+    start, end = document.rindex(_ENTRY_START, 0, found.start()), document.index(_ENTRY_END, found.end())
+    return msgspec.json.decode(document[start : end + len(_ENTRY_END)], type=CatalogueEntry)
+
+
 def count_entries(document: bytes) -> int:
     """Counts the entries of a catalogue that `Catalogue.encode` wrote. It decodes nothing."""
     return document.count(_BEFORE_ENTRY_LINK)
@@ -213,6 +287,7 @@ def _within_limits(item: CatalogueEntry, room_for_names: int, room_for_subjects:
         item,
         name=item.name[:MAX_NAME_CHARACTERS],
         cited_as=item.cited_as and item.cited_as[:MAX_NAME_CHARACTERS],
+        id=item.id if item.id and is_collection_id(item.id) else msgspec.UNSET,
         link=item.link.strip().lower(),
         description=item.description[:MAX_DESCRIPTION_CHARACTERS],
         names=item.names and file_names_that_fit(item.names, room_for_names),

@@ -341,7 +341,7 @@ def _show(
     for place in places:
         assert subscription.catalogue
         item = subscription.catalogue.collections[place]
-        lasting = str(ListedCollection(subscription.uri.key, item.lasting_name))
+        lasting = str(ListedCollection(subscription.uri.key, item.lasting_name, item.id or ""))
         if common.json:
             head = {"event": "collection", "signer": subscription.uri.fingerprint, "news": news.get(place)}
             print_json(head | msgspec.to_builtins(item) | {"lasting_link": lasting})

@@ -35,6 +35,10 @@ def note_signal(number: int) -> None:
         context.meta[_LAST_SIGNAL] = number
 
 
+def was_signalled() -> bool:
+    return _LAST_SIGNAL in click.get_current_context().meta
+
+
 def error_for_early_stop(message: str) -> Refused:
     """Returns the error with which a command ends if it was stopped before it had done what was asked."""
     is_ctrl_c = click.get_current_context().meta.get(_LAST_SIGNAL) == signal.SIGINT

@@ -183,7 +183,7 @@ def publish(
         **asdict(rules),
     )
     excluding = [] if preview else [typed]
-    with withdrawing_first(library, excluding, (*paths, *subfolders)) as code, errors_as_refusals():
+    with withdrawing_first(common, library, excluding, (*paths, *subfolders)) as code, errors_as_refusals():
         # These are read only now, since an exclusion must take effect even if they are refused.
         described = ((path, "description", text) for path, text in describe)
         typed = replace(typed, descriptions=_descriptions([*described, *elements]))

@@ -192,8 +192,8 @@ def share(
     from lanternfish.library.stated_rules import bind_rules
 
     library, places = Library(common.home), [*map(os.path.abspath, paths)]
-    typed = [ShareRequest(place, exclude=rules.exclude) for place in places]
-    with withdrawing_first(library, typed, paths) as code:
+    typed = [ShareRequest(place, hidden=rules.hidden, exclude=rules.exclude) for place in places]
+    with withdrawing_first(common, library, typed, paths) as code:
         refuse_expanded_wildcards(paths)
         each = bind_rules(library.database, rules, places, cwd=Path.cwd())
     for download in filter(None, map(moved_download_entered_as, paths)):

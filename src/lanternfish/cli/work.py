@@ -80,24 +80,37 @@ def ensure_daemon_uses_same_network(common: CommonOptions, daemon: DaemonClient,
 
 @contextlib.contextmanager
 def withdrawing_first(
-    library: "Library", requests: "Sequence[ShareRequest | PublishCatalogueRequest]", paths: Sequence[str]
+    common: CommonOptions,
+    library: "Library",
+    requests: "Sequence[ShareRequest | PublishCatalogueRequest]",
+    paths: Sequence[str],
 ) -> Iterator[str | None]:
     """Withdraws what the requests exclude, and only then checks that the typed paths exist.
 
     A refusal, here or inside the block, says which files were withdrawn. If any were, this yields the code
     for the request's `confirm`, without which the daemon would take it for a second exclusion.
+
+    What leaves the catalogue is named at once. The command says whether the mirrors know before it ends.
     """
-    from lanternfish.library.first_withdrawal import withdraw_before_reading
-    from lanternfish.library.requests import takes_something_back
+    from lanternfish.cli.takedowns import TakedownReport
+    from lanternfish.library.first_withdrawal import take_back, withdraw_before_reading
+    from lanternfish.library.requests import ShareRequest, takes_something_back
     from lanternfish.library.validation import errors_as_refusals, refusal_after_withdrawal
 
     is_excluding = all(paths) and any(map(takes_something_back, requests))
     code = os.urandom(8).hex()
-    withdrawn = withdraw_before_reading(library, requests, Path.cwd(), code) if is_excluding else []
+    withdrawn: list[str] = []
     try:
-        for request in requests if is_excluding else ():
+        if is_excluding:
             with errors_as_refusals():
-                library.take_back(request, follows_links=True)
+                report = TakedownReport(common, library)
+                click.get_current_context().call_on_close(report.conclude)
+                withdrawn += withdraw_before_reading(library.database, requests, Path.cwd(), code)
+                report.name_what_leaves()
+                for request in requests:
+                    withdrawn += take_back(library.database, request, follows_links=True)
+                if isinstance(requests[0], ShareRequest):  # It signs no edition, and may never end.
+                    report.wait_and_tell()
         for path in paths:
             click.Path(exists=True).convert(path, None, click.get_current_context())
         yield code if withdrawn else None

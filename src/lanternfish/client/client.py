@@ -21,7 +21,7 @@ from lanternfish.client.agenda import Agenda
 from lanternfish.client.catalogue_finder import find_catalogue
 from lanternfish.client.download_order import DownloadOrder
 from lanternfish.client.download_queue import MAX_ACTIVE_DOWNLOADS
-from lanternfish.client.events import Event, TaskFailed, WaitingEvent, event_from_json
+from lanternfish.client.events import Event, SeedingTakenDown, TaskFailed, WaitingEvent, event_from_json
 from lanternfish.client.newer_editions import NewerEditionWatcher
 from lanternfish.client.publication_line import PublicationLine
 from lanternfish.client.seeds import SeedManager
@@ -493,7 +493,8 @@ class Client:
             self.agenda.reconsider_all()
         if before.settings != self.choices.settings:
             self._apply_limits()
-        for one in self._by_subject.get("", ()) if before.paths != self.choices.paths else ():
+        has_changed = (before.paths, before.editions) != (self.choices.paths, self.choices.editions)
+        for one in self._by_subject.get("", ()) if has_changed else ():
             if one.is_outdated_by_exclusions():
                 one.stop(now)  # It restarts without what the gate now withholds.
 
@@ -520,7 +521,9 @@ class Client:
             ):
                 task.stop(now)
                 task.failure = None
-            task.transfer = transfer
+            before, task.transfer = task.transfer, transfer
+            if isinstance(task, DownloadTask) and not before.taken_down_by and (why := task.takedown_notice):
+                task.emit_event(SeedingTakenDown(task.request.link, transfer.taken_down_by or "", why))
             task.news.notify()
         self._by_subject.setdefault(task.subject, []).append(task)
 

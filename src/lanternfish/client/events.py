@@ -89,6 +89,14 @@ class NewerEditionListed(_Event, tag="newer_edition", frozen=True):
     message: str
 
 
+class SeedingTakenDown(_Event, tag="taken_down", frozen=True):
+    """A download is no longer seeded, because the catalogue that it came from has taken it down."""
+
+    link: str
+    catalogue: str
+    message: str
+
+
 class HashingStarted(_Event, tag="reading", frozen=True):
     """A path is being read and hashed so that it can be shared."""
 
@@ -218,6 +226,7 @@ Event = (
     | FileMovedAside
     | DownloadSaved
     | NewerEditionListed
+    | SeedingTakenDown
     | HashingStarted
     | ShareAnnounced
     | TransferChangedNotice

@@ -1,4 +1,4 @@
-"""Keeps track of the downloads that a followed catalogue has replaced, and tells the unfinished ones.
+"""Keeps track of the downloads that a followed catalogue has replaced or taken down.
 
 Only stored catalogues are consulted. If a stalled download made the node look its catalogues up, a seeder
 could stall it on purpose, and so learn which catalogues its reader follows.
@@ -11,6 +11,7 @@ from lanternfish import system
 from lanternfish.client.events import NewerEditionListed
 from lanternfish.client.task import TaskContext
 from lanternfish.client.tasks.download import DownloadTask
+from lanternfish.library import followed_takedowns
 from lanternfish.library.subscriptions import NewerEdition, SubscriptionTable
 from lanternfish.runtime.errors import Refused
 
@@ -24,6 +25,7 @@ class NewerEditionWatcher:
         self.by_link: dict[str, NewerEdition] = {}  # By the link of a download.
         self._client = client
         self._judged: object = None  # The catalogues and the links from which `by_link` was worked out.
+        self._obeyed: object = None  # The choices in which no seeded download has an edition left to read.
 
     def downloads_replaced_by(self, link: str) -> list[DownloadTask]:
         replaced = {old for old, newer in self.by_link.items() if newer.link == link}
@@ -36,6 +38,8 @@ class NewerEditionWatcher:
         while True:
             await self._client.host.sleep(NEWER_EDITION_POLL_INTERVAL_S)
             with contextlib.suppress(OSError, Refused):  # The next round tries again.
+                await self._obey_takedowns()
+            with contextlib.suppress(OSError, Refused):
                 await self.refresh()
             for task in self._downloads() if self.by_link else ():
                 if (
@@ -44,6 +48,14 @@ class NewerEditionWatcher:
                     and (newer := self.by_link.get(task.request.link))
                 ):
                     self._tell(task, newer.link)
+
+    async def _obey_takedowns(self) -> None:
+        database = self._client.library.database
+        if (choices := database.choices) is not self._obeyed:
+            if any(followed_takedowns.has_unread_edition(choices, one) for one in choices.transfers.values()):
+                obey = partial(followed_takedowns.obey, database)
+                await self._client.run_library_transaction(obey, "newer editions")
+            self._obeyed = choices
 
     async def refresh(self) -> None:
         host, library = self._client.host, self._client.library

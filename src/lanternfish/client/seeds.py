@@ -268,8 +268,8 @@ class SeedManager:
         if (edition := choices.published_edition if self._is_publishing else None) is self._edition:
             return
         self._catalogued, self._edition = {}, edition
-        if edition and (topic := CatalogueUri.parse(edition.link).seeders_topic(len(edition.listings))):
-            self._catalogued = {listing.link: topic for listing in edition.listings}
+        if edition and (topic := CatalogueUri.parse(edition.link).seeders_topic(len(edition.listed()))):
+            self._catalogued = {listing.link: topic for listing in edition.listed()}
         for seed in self._seeds.values():
             if seed.seeding:
                 seed.seeding.set_catalogue(self.catalogue_of(seed.offer.link), now)

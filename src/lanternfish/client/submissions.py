@@ -52,16 +52,15 @@ async def store_requests(
 async def _withdraw_before_reading(
     client: TaskContext, wanted: Sequence[requests.TransferRequest]
 ) -> list[str]:
-    """Withdraws what a request with several paths excludes, even while one of their disks hangs."""
+    """Withdraws what requests exclude, even while one of their disks is missing or hangs."""
     offers = [one for one in wanted if isinstance(one, requests.RequestWithExclusionRules)]
-    has_several = len(offers) > 1 or isinstance(wanted[0], requests.PublishCatalogueRequest)
     if not any(map(requests.takes_something_back, offers)):
-        return []
-    if not (has_several or any(path.unreviewed for path in client.choices.restricted_paths().values())):
         return []
     from lanternfish.library.first_withdrawal import withdraw_before_reading
 
-    return await client.run_library_transaction(partial(withdraw_before_reading, client.library, offers))
+    return await client.run_library_transaction(
+        partial(withdraw_before_reading, client.library.database, offers)
+    )
 
 
 async def store_change(client: TaskContext, task: TransferTask, request: requests.TransferChange) -> int:

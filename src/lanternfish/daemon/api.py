@@ -14,6 +14,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec.structs import asdict, replace
 
+from lanternfish.archive.catalogue import entry_with_link
 from lanternfish.archive.mirror_policy import TARGET_SEEDER_COUNT
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.client.catalogue_finder import note_origin
@@ -22,6 +23,7 @@ from lanternfish.client.client import Client
 from lanternfish.client.one_shot_requests import coroutine_for_request
 from lanternfish.client.task import TransferTask
 from lanternfish.client.tasks.citations import resolve_link
+from lanternfish.client.tasks.publish import wait_for_takedown
 from lanternfish.daemon import folders
 from lanternfish.daemon.catalogues import UPDATE_TIMEOUT_S, CatalogueService, SearchCatalogues
 from lanternfish.daemon.checks import FixityScheduler
@@ -33,6 +35,7 @@ from lanternfish.daemon.views import TransferSnapshot, TransferStatusViews, list
 from lanternfish.host import PathQueue
 from lanternfish.library import keys, requests
 from lanternfish.library.earlier_editions import find_earlier_edition
+from lanternfish.library.first_withdrawal import withdraw_before_reading
 from lanternfish.library.library import NO_SUCH_TRANSFER_MESSAGE
 from lanternfish.library.requests import NonNegativeCount, Request
 from lanternfish.library.spreadsheets import export_descriptions
@@ -43,10 +46,11 @@ from lanternfish.library.validation import (
     normalise_catalogue_link,
     normalise_share_link,
     parse_citation,
+    refusal_after_withdrawal,
     require_readable_path,
     with_absolute_log_path,
 )
-from lanternfish.manifest.citation import Citation, ListedCollection
+from lanternfish.manifest.citation import Citation, ListedCollection, is_collection_id
 from lanternfish.manifest.names import composed, invalid_name_reason, shown
 from lanternfish.manifest.share_uri import SHARE_URI_SCHEME
 from lanternfish.runtime.errors import Refused, describe_os_error
@@ -119,6 +123,7 @@ class CiteLink(Request, tag="cite", frozen=True):
     name: str | None = None
     path: str | None = None
     start: NonNegativeCount | None = None
+    collection_id: str | None = None  # By default, that of the held entry with this link and this name.
 
 
 class ExportDescriptions(Request, tag="export", frozen=True):
@@ -272,7 +277,7 @@ class Api:
         self.register_handler(self._show, ShowTransfer)
         self.register_handler(self._earlier_edition, FindEarlierEdition)
         self.register_handler(self._resolve, ResolveLink)
-        self.register_handler(cite_link, CiteLink)
+        self.register_handler(self._cite, CiteLink)
         self.register_handler(self._usage, ShowUsage, ExportDescriptions)
         self.register_handler(self._files, ListTransferFiles)
         self.register_handler(self._look, InspectLink)
@@ -481,6 +486,19 @@ class Api:
     async def _resolve(self, query: ResolveLink) -> dict[str, Any]:
         return asdict(await resolve_link(self._client, parse_citation(query.link), UPDATE_TIMEOUT_S))
 
+    async def _cite(self, query: CiteLink) -> str:
+        database, link = self._client.library.database, str(parse_citation(query.link).collection)
+        held = query.catalogue and self._client.choices.catalogues.get(
+            normalise_catalogue_link(query.catalogue)
+        )
+        if held and (document := held.document) and not query.collection_id:
+            entry = await self._host.await_blocking_job(
+                "views", lambda: entry_with_link(database.load_document(document) or b"", link)
+            )
+            if entry and entry.lasting_name == query.name:
+                query = replace(query, collection_id=entry.id or None)
+        return await cite_link(query)
+
     async def _usage(self, query: ShowUsage | ExportDescriptions) -> object:
         totals, database = (
             UsageTotals(self._host.load_saved_value(SAVED_USAGE_KEY)),
@@ -508,10 +526,24 @@ class Api:
             queue, partial(list_files, contents, query.indices, query.search, query.offset, query.limit)
         )
 
-    async def _exclude(self, query: requests.ExcludeFiles) -> None:
-        excluding = partial(self._client.library.exclude_files, query)
-        await self._client.run_library_transaction(excluding, PathQueue("validating", query.path))
+    async def _exclude(self, query: requests.ExcludeFiles) -> dict[str, Any] | None:
+        client, path = self._client, absolute_path(query.path)
+        # These read no folder, so they take effect even if its disk is missing or hangs.
+        stated: list[requests.ShareRequest | requests.PublishCatalogueRequest] = [
+            requests.ShareRequest(path, hidden=query.hidden, exclude=query.exclude),
+            requests.PublishCatalogueRequest(without=[path] * query.whole),
+        ]
+        names = await client.run_library_transaction(
+            partial(withdraw_before_reading, client.library.database, stated)
+        )
+        try:
+            if query.exclude:
+                excluding = partial(client.library.exclude_files, query)
+                await client.run_library_transaction(excluding, PathQueue("validating", query.path))
+        except Refused as refusal:
+            raise refusal_after_withdrawal(refusal, names) from None
         refuse_empty_pattern(query.exclude)  # Only now, so that the other patterns are in force.
+        return await wait_for_takedown(client, 0)
 
     async def _preview(self, query: PreviewShare) -> dict[str, Any]:
         library = self._client.library
@@ -554,10 +586,11 @@ async def cite_link(query: CiteLink) -> str:
     for name in filter(None, [query.name, *(query.path or "").split("/")]):
         if fault := invalid_name_reason(name):
             raise Refused(f"No link can name '{shown(name)}', since it {fault}.")
+    if query.collection_id and not is_collection_id(query.collection_id):
+        raise Refused("That is not a collection's id. Give the `collection_id` that `search` returns.")
     if query.catalogue and query.name:
-        collection = ListedCollection(
-            CatalogueUri.parse(normalise_catalogue_link(query.catalogue)).key, query.name
-        )
+        key = CatalogueUri.parse(normalise_catalogue_link(query.catalogue)).key
+        collection = ListedCollection(key, query.name, query.collection_id or "")
     return str(Citation(collection, query.path, query.start if query.path else None))
 
 

@@ -443,6 +443,7 @@ class CatalogueService:
                 | {
                     "title": about.title or item.name,
                     "lasting_name": item.lasting_name,
+                    "collection_id": item.id or None,
                     "about": about.specified_elements(),
                     "cover": _cover_url(item),
                 }

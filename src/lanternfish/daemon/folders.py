@@ -96,5 +96,6 @@ def preview_share(library: Library, path: Path, stated: RequestWithExclusionRule
         "excluded": listed(selection.excluded),
         "unacceptable": listed([*selection.unacceptable]),
         "trouble": trouble or fault,
+        "is_given_out": any(map(library.database.choices.issued_links_of_path, review.selections)),
         **review.questions_as_json(),
     }

@@ -174,6 +174,8 @@ class TransferStatusViews:
             known = replace(known, part=deleted.rest)
         if error := transfer.transfer.passed_over:
             notices.append(f"An earlier request for it has failed, and is not tried again: {error}")
+        if isinstance(transfer, DownloadTask):
+            notices.append(transfer.takedown_notice)
         newer = (
             self._client.newer_editions.by_link.get(request.link)
             if isinstance(request, DownloadRequest)
@@ -202,6 +204,8 @@ class TransferStatusViews:
             "error": transfer.error,
             "newer_edition": newer and newer._asdict(),
             "notice": " ".join(filter(None, notices)) or None,
+            "takedown": transfer.describe_takedown() if isinstance(transfer, PublishTask) else None,
+            "taken_down_by": transfer.transfer.taken_down_by,
         }
 
     def transfer_details(

@@ -4,12 +4,11 @@
 may leave the home.
 """
 
-import os
 from collections import Counter
 from collections.abc import Collection
 from dataclasses import dataclass, field, fields
 from functools import cached_property
-from itertools import chain, compress, zip_longest
+from itertools import chain, compress
 from operator import attrgetter
 from typing import Any, NamedTuple, Self
 
@@ -43,7 +42,6 @@ from lanternfish.library.requests import (
     SeederVisibility,
     ShareRequest,
 )
-from lanternfish.manifest import shown
 from lanternfish.store import FileSelectionRules
 
 COPIED_HOME_REASON = "this home has been moved, restored or damaged, and may lack later exclusions"
@@ -231,7 +229,7 @@ class LibrarySnapshot:
         ]
         holders += [listing for edition in self.editions.values() for listing in edition.listings]
         holders += [listing for edition in self.editions.values() for listing in edition.retired or ()]
-        digests = [holder.document for holder in holders]
+        digests = [holder.document for holder in holders] + [one.reduced for one in self.editions.values()]
         digests += chain.from_iterable(self.derived.of(self.paths, SharedPathRecord.documents).values())
         return {*filter(None, digests), *(mark.document for mark in self.withheld.values())}
 
@@ -394,28 +392,13 @@ class LibrarySnapshot:
             return "a record of exclusions has been lost to damage"
         if path.copy_hold:
             return COPIED_HOME_REASON
+        if link in self.current_settings.taken_back:
+            return "you have taken its link down"
         if self.may_lack_exclusions(root):
             return "a newer edition of your catalogue, which this home did not sign, may have withdrawn files"
         if any(one.link == link and not one.public for one in path.links):
             return "its link was last given out as a hidden one"
         return "its link has been ended by an exclusion or a removal"
-
-    @cached_property
-    def fault_of_own_edition(self) -> str | None:
-        """Why the last edition is not served, if its covers or metadata may be from an excluded file."""
-        for listing in self.published_edition.listings if self.published_edition else ():
-            path = self.paths.get(hashed_record_key(listing.root))
-            for name, content in zip_longest(listing.quoted, listing.quoted_contents):
-                if not (path and path.rules) or path.doubted or path.copy_hold:
-                    return self.why_not_served(listing.root, listing.link)
-                rules = self.effective_rules(listing.root, FileSelectionRules(exclude=path.rules.exclude))
-                if (
-                    rules.barred_by
-                    or rules.excludes(tuple(name.split("/")))
-                    or content in self.withdrawn_contents
-                ):
-                    return f"it quotes {shown(os.path.join(listing.root, name))}, which you have excluded"
-        return None
 
     @cached_property
     def links_to_serve(self) -> dict[tuple[str, str], ServableLink]:
@@ -435,7 +418,7 @@ class LibrarySnapshot:
         known, edition = self.derived.offers, self.published_edition
         exclusions = [(key, path.root, path.rules) for key, path in self.restricted_paths().items()]
         # Under a newer edition from elsewhere, a path's offers also depend on which other paths exist.
-        terms = exclusions, edition, self.outdating_version and object()
+        terms = exclusions, edition, self.current_settings.taken_back, self.outdating_version and object()
         if terms != known.terms:
             known = _Offers(terms, {}, {}, {}, {})
         paths, ids = changed_keys(known.paths, self.paths), changed_keys(known.transfers, self.transfers)
@@ -457,7 +440,7 @@ class LibrarySnapshot:
             request := transfer.request, ShareRequest | PublishCatalogueRequest
         ):
             return main, earlier
-        paused: set[str] = set()
+        paused, taken_back = set[str](), self.current_settings.taken_back
         if isinstance(request, PublishCatalogueRequest):
             if self.outdating_version:
                 return main, earlier  # The newer edition may have withdrawn files that these links have.
@@ -469,11 +452,15 @@ class LibrarySnapshot:
                 continue
             if path.copy_hold or self.may_lack_exclusions(root):
                 continue
+            if root in taken_back and isinstance(request, PublishCatalogueRequest):
+                continue
             exclusions = self.effective_rules(root, FileSelectionRules(exclude=path.rules.exclude), id)
             # A link that was issued for anonymous seeding is never seeded publicly, because its holders
             # would learn this machine's address.
             for issued in (one for one in path.links if one.public or not request.public):
                 offer = ServableLink(root, issued.link, issued.document, request.public, exclusions)
+                if issued.link in taken_back:
+                    continue
                 if issued.link == link:
                     main.append(offer)
                 elif issued.whole and (issued.listed or root not in paused):

@@ -158,6 +158,11 @@ class Database:
             assert self._checksums is not None
             yield (draft := self.choices.copy())
             stamp = self._adopt(draft) if self.guard.is_copy else None
+            if draft.editions:
+                # Imported here, so that commands that use no catalogue start faster.
+                from lanternfish.library import takedown
+
+                takedown.note(self, self.choices, draft)
             checksums = {table: dict(sums) for table, sums in self._checksums.items()}
             if self._is_outdated:
                 checksums = rows.rewrite_tables(connection, self.choices, self._tables())

@@ -13,6 +13,7 @@ from lanternfish.archive.bag_format import BAG_INFO_FILE
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.dublin_core import DublinCore
 from lanternfish.library.cover_files import NOT_SHARED, describe_unfit_cover, folded
+from lanternfish.library.records import PublishedCollection
 from lanternfish.library.requests import (
     CollectionDescription,
     PublishCatalogueRequest,
@@ -52,7 +53,10 @@ class MetadataResolver:
 
     def last_entry(self, path: str) -> CatalogueEntry | None:
         """Returns the last edition's entry for the collection that a path continues."""
-        return self._items.get(before.key) if (before := self._predecessors.get(path)) else None
+        return self.entry_of(before) if (before := self._predecessors.get(path)) else None
+
+    def entry_of(self, collection: PublishedCollection) -> CatalogueEntry | None:
+        return self._items.get(collection.key)
 
     def metadata_for_path(
         self, path: str, files: Collection[str], size: int, read: Callable[[str, int], bytes]

@@ -1,6 +1,7 @@
 """Builds and signs a new edition of the user's catalogue, and commits it together with its links."""
 
 import os
+from collections.abc import Mapping
 from pathlib import Path
 from typing import NamedTuple
 
@@ -23,11 +24,11 @@ from lanternfish.archive.covers import (
 from lanternfish.archive.pointer import SignedEditionPointer
 from lanternfish.archive.publisher import InMemoryEditionSource, sign_edition
 from lanternfish.library import issued_links, links, taken_back
-from lanternfish.library.contents import ContentId, content_id
+from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.cover_files import describe_unfit_cover
 from lanternfish.library.descriptions import CollectionMetadata, MetadataResolver
 from lanternfish.library.gate import Gate, OwnCollection
-from lanternfish.library.keys import signer_for_publishing
+from lanternfish.library.keys import load_or_create_signer, require_key_of_edition, signer_for_publishing
 from lanternfish.library.lasting_names import choose_lasting_names, describe_new_names
 from lanternfish.library.library import Library
 from lanternfish.library.likeness import Folder
@@ -35,6 +36,7 @@ from lanternfish.library.lineage import (
     describe_unlisted_later_folders,
     holds_newest_edition,
     last_published_catalogue,
+    may_sign_unasked,
     require_consent_to_sign,
     require_previous_edition,
 )
@@ -57,6 +59,7 @@ from lanternfish.library.succession import (
 )
 from lanternfish.library.withdrawals import end_links_in_doubt
 from lanternfish.manifest import shown
+from lanternfish.manifest.citation import COLLECTION_ID_SIZE, is_collection_id
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import LOCAL_DISK, SharedPath
 from lanternfish.store.selection import join_truncated, select_files_to_share
@@ -72,6 +75,7 @@ class UnsignedEdition(NamedTuple):
     entries: dict[str, CollectionMetadata]  # The metadata of each listed collection, by path.
     succession: Succession
     lasting_names: dict[str, str]
+    ids: dict[str, str]
     remarks: list[str]  # What its publisher should hear about, since it ends something.
 
 
@@ -96,7 +100,8 @@ def draft_edition(
         )
         for path, one in readings.items()
     }
-    room_for_names = MAX_FILE_NAMES_BYTES // len(readings)
+    ids = _choose_ids(succession, describer, names, request)
+    room_for_names = MAX_FILE_NAMES_BYTES // max(1, len(readings))
     room_for_cover = min(
         MAX_COVER_BYTES, MAX_TOTAL_COVER_BYTES // max(1, sum(bool(one.cover) for one in entries.values()))
     )
@@ -104,7 +109,8 @@ def draft_edition(
     asked = {*request.allow_editions} - taken_back.firmly(choices)
     roots = {*transfer.roots.values()}
     is_newest = holds_newest_edition(library.database, choices)
-    ended = {*choices.current_settings.taken_back, *request.end_editions}
+    taken_down = choices.published_edition.taken_down if choices.published_edition else ()
+    ended = {*choices.current_settings.taken_back, *request.end_editions, *(taken_down or ())}
 
     def standing(path: str) -> tuple[bool, int]:
         """Of identical folders, the last gives the entry, so a bare copy must come first."""
@@ -121,9 +127,8 @@ def draft_edition(
             -len(names[path]),
         )
 
-    name_of_link = {
-        str(readings[path].shared_path.manifest.uri): names[path]
-        for path in sorted(readings, key=claim_to_name)
+    cited_path = {
+        str(readings[path].shared_path.manifest.uri): path for path in sorted(readings, key=claim_to_name)
     }
     for path in sorted(readings, key=standing):
         reading = readings[path]
@@ -149,9 +154,18 @@ def draft_edition(
                 old for old in before.earlier or () if old.link in foreign and old not in earlier
             )
         lapsed += sorted(inherited - {old.link for old in earlier})
-        name = name_of_link[item.link]
+        name = names[cited_path[item.link]]
         cited_as = msgspec.UNSET if name in (item.name, Path(path).name) else name
-        items[item.link] = replace(item, earlier=earlier or msgspec.UNSET, cited_as=cited_as)
+        takedowns = listing.takedowns + 1 if listing else 0  # A collection that has been away.
+        if before:
+            takedowns = (before.takedowns or 0) + len(ended.intersection(before.links))
+        items[item.link] = replace(
+            item,
+            earlier=earlier or msgspec.UNSET,
+            cited_as=cited_as,
+            id=ids[cited_path[item.link]],
+            takedowns=takedowns or msgspec.UNSET,
+        )
     if asked - {old.link for item in items.values() for old in item.earlier or ()}:
         raise Refused(CANNOT_ALLOW_MESSAGE)
     remarks = [describe_unlisted_later_folders(choices, roots)] if choices.outdating_version else []
@@ -173,8 +187,35 @@ def draft_edition(
         entries,
         succession,
         names,
+        ids,
         remarks,
     )
+
+
+def _choose_ids(
+    succession: Succession,
+    describer: MetadataResolver,
+    names: Mapping[str, str],
+    request: PublishCatalogueRequest,
+) -> dict[str, str]:
+    """Returns each path's id. A path that is given the name of a collection that has left gets its id too."""
+
+    def id_of(one: PublishedCollection) -> str:
+        entry = describer.entry_of(one)  # On a new computer, only the catalogue knows.
+        return one.cited_id or (entry and not one.root and entry.id) or ""
+
+    stated, continued = request.lasting_names, {one.key for one in succession.predecessors.values()}
+    left = (one for one in (*succession.retired, *succession.listed) if one.key not in continued)
+    freed = {name: id_of(one) for one in left for name in one.lasting_names} if stated else {}
+    ids = {path: id for path, id in request.lasting_ids.items() if path in names and is_collection_id(id)}
+    used = {"", *ids.values()}
+    for path, name in [one for one in names.items() if one[0] not in ids]:
+        before = succession.predecessors.get(path)
+        is_anothers = path in stated and not (before and name in before.lasting_names)
+        known = freed.get(name, "") if is_anothers else "", id_of(before) if before else ""
+        ids[path] = next((id for id in known if id not in used), None) or os.urandom(COLLECTION_ID_SIZE).hex()
+        used.add(ids[path])
+    return ids
 
 
 def commit_published_edition(
@@ -202,8 +243,12 @@ def commit_published_edition(
         newest = (
             SignedEditionPointer.decode(signer.uri, followed.newest) if followed and followed.newest else None
         )
-        pointer = sign_edition(signer, content, newest, unix_time)
+        is_held = followed and newest and followed.version == newest.version
+        held = subscriptions.load_edition(followed.document) if followed and is_held else None
+        only_adds = bool(held and catalogue.only_adds_to(held))
+        pointer = sign_edition(signer, content, newest, unix_time, only_adds=only_adds)
         listings, records = [], dict(draft.paths)
+        takedowns = {one.link: one.takedowns or 0 for one in catalogue.collections}
         allowances = {
             one.link: [old.link for old in one.earlier] for one in catalogue.collections if one.earlier
         }
@@ -227,13 +272,14 @@ def commit_published_edition(
                         if hashed_record_key(one)
                         not in draft.paths[hashed_record_key(reading.root)].past_links
                     ),
-                    quoted_contents=_contents_of(reading.shared_path, entry.quoted),
                     id=before.key if before else hashed_record_key(f"{pointer.version} {reading.root}"),
                     names=tuple(
                         dict.fromkeys(
                             (edition.lasting_names[path], *(before.lasting_names if before else ()))
                         )
                     ),
+                    takedowns=takedowns[link],
+                    cited_id=edition.ids[path],
                 )
             )
         document = library.database.add_document(content)
@@ -250,6 +296,7 @@ def commit_published_edition(
             seeder_visibility_of(transfer.request) == "public",
             draft.published_edition.number + 1 if draft.published_edition else 1,
             _retired_after(edition.succession),
+            taken_down=(),
         )
         draft.remember_unsigned_publication(None)
         draft.transfers[id] = replace(draft.transfers[id], predecessors=None)
@@ -258,11 +305,51 @@ def commit_published_edition(
         subscriptions.store_if_newer_in_transaction(draft, pointer, catalogue)
 
 
-def _contents_of(files: SharedPath, names: tuple[str, ...]) -> tuple[ContentId, ...]:
-    found = (
-        {"/".join(one.path): content_id(one.size, one.root) for one in files.manifest.files} if names else {}
-    )
-    return tuple(found[name] for name in names)
+def examine_edition(library: Library) -> None:
+    """Takes down what was excluded under an earlier release. Every transaction ends by looking for that."""
+    with library.database.transaction():
+        pass
+
+
+def why_takedown_is_not_signed(library: Library, choices: LibrarySnapshot) -> str | None:
+    """Returns why only a publication that its owner confirms can tell the mirrors."""
+    if choices.outdating_version:
+        return "the catalogue has a newer edition, which this home did not sign"
+    if not may_sign_unasked(library.database, choices):
+        return "this home has been restored since it last signed, and may not know the newest edition"
+    return None
+
+
+def sign_takedown(library: Library, unix_time: float) -> None:
+    """Signs the last edition without what has been taken down, if it may. This reads only the home.
+
+    Look the catalogue up first. Only the newest edition is subtracted from, and only if it is this home's.
+    """
+    with library.using_reserve(), library.database.transaction() as draft:
+        last = draft.published_edition
+        if not (last and last.takedown == "unsigned") or why_takedown_is_not_signed(library, draft):
+            return
+        require_key_of_edition(library.home, last.link)
+        signer = load_or_create_signer(library.home)
+        catalogue = _load(library, last.document)[1].without({*(last.taken_down or ())})
+        content = catalogue.encode()
+        pointer = sign_edition(
+            signer, content, SignedEditionPointer.decode(signer.uri, last.pointer), unix_time
+        )
+        draft.editions[SINGLE_ROW_KEY] = replace(
+            last,
+            pointer=pointer.encode(),
+            size=sum(item.bytes for item in catalogue.collections),
+            reduced=library.database.add_document(content),
+            takedown="signed",
+        )
+        SubscriptionTable(library.database).store_if_newer_in_transaction(draft, pointer, catalogue)
+
+
+def note_takedown_announced(library: Library, pointer: bytes) -> None:
+    with library.database.transaction() as draft:
+        if (last := draft.published_edition) and (last.pointer, last.takedown) == (pointer, "signed"):
+            draft.editions[SINGLE_ROW_KEY] = replace(last, takedown="announced")
 
 
 def _succession_of(
@@ -290,10 +377,15 @@ def _retired_after(succession: Succession) -> tuple[PublishedCollection, ...]:
 def open_published_edition(
     library: Library, edition: PublishedEdition
 ) -> tuple[InMemoryEditionSource, Catalogue]:
-    catalogue = SubscriptionTable(library.database).load_edition(edition.document)
-    if not (catalogue and (content := library.database.load_document(edition.document))):
-        raise Refused("The home's record of its last edition is damaged. Publish it again.")
+    content, catalogue = _load(library, edition.reduced or edition.document)
     return InMemoryEditionSource(content), catalogue
+
+
+def _load(library: Library, document: str) -> tuple[bytes, Catalogue]:
+    catalogue = SubscriptionTable(library.database).load_edition(document)
+    if not (catalogue and (content := library.database.load_document(document))):
+        raise Refused("The home's record of its last edition is damaged. Publish it again.")
+    return content, catalogue
 
 
 def _allowed_editions(

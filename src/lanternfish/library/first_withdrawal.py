@@ -5,33 +5,44 @@ served. The library's own records say which files each path gave out, which is e
 The review comes afterwards, and withdraws whatever can be found only by reading the disks.
 """
 
+import contextlib
 import os
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from lanternfish.library import taken_back
 from lanternfish.library.choices import LibrarySnapshot
-from lanternfish.library.contents import content_of_hashed, size_of, split_ids
-from lanternfish.library.library import Library
+from lanternfish.library.contents import ContentId, content_of_hashed, size_of, split_ids
+from lanternfish.library.database import Database
 from lanternfish.library.path_rules import add_exclusions
 from lanternfish.library.records import SINGLE_ROW_KEY, hashed_record_key
-from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest, states_exclusions
-from lanternfish.library.validation import errors_as_refusals
+from lanternfish.library.requests import (
+    PublishCatalogueRequest,
+    RequestWithExclusionRules,
+    ShareRequest,
+    states_exclusions,
+    states_no_hidden,
+)
+from lanternfish.library.validation import absolute_path, errors_as_refusals
 from lanternfish.library.withdrawals import files_given_out_below
+from lanternfish.runtime.errors import Refused
 from lanternfish.store import FileSelectionRules
 from lanternfish.store.exclusions import interpret_without_reading
+from lanternfish.store.selection import is_hidden_file
 
 
 def withdraw_before_reading(
-    library: Library,
+    database: Database,
     requests: Sequence[ShareRequest | PublishCatalogueRequest],
     cwd: Path | None = None,
     code: str | None = None,
 ) -> list[str]:
     """Commits each new exclusion that matches a file which was given out, and returns those files' names.
 
-    It also records the collections that a publication leaves out, and the editions that it ends.
+    It likewise withdraws the hidden files that a request does not want, and records the collections that a
+    publication leaves out, and the editions that it ends.
 
     A command comes here before it sends its request, and the daemon comes here again. The command gives a
     random `code`, and repeats it as its request's `confirm`, which tells that request from any later one.
@@ -39,33 +50,56 @@ def withdraw_before_reading(
     This blocks, but only on the home's disk.
     """
     with errors_as_refusals():
-        names = _withdraw_files(library, requests, cwd, code)
+        names = _withdraw_files(database, requests, cwd, code)
         for request in requests:
-            library.take_back(request, follows_links=False)
+            names += take_back(database, request, follows_links=False)
         return names
 
 
+def take_back(
+    database: Database, request: ShareRequest | PublishCatalogueRequest, *, follows_links: bool
+) -> list[str]:
+    """Records what a request leaves out or ends, and returns the hidden files that it has withdrawn.
+
+    Following symbolic links may block on any disk.
+    """
+    if isinstance(request, PublishCatalogueRequest):
+        without = [*map(os.path.realpath, filter(_is_path, request.without))] if follows_links else []
+        choices = database.read_snapshot()
+        stated = taken_back.stated_by(replace(request, without=[*request.without, *without]), choices)
+        if new := {*stated, *filter(os.path.exists, without)} - taken_back.firmly(choices):
+            with database.transaction() as draft:
+                taken_back.record(draft, sorted(new))
+    return _withdraw_hidden_files(database, request, follows_links) if states_no_hidden(request) else []
+
+
+def _is_path(text: str) -> bool:
+    with contextlib.suppress(Refused):
+        return bool(absolute_path(text)) and os.path.isabs(text)
+    return False
+
+
 def _withdraw_files(
-    library: Library,
+    database: Database,
     requests: Sequence[ShareRequest | PublishCatalogueRequest],
     cwd: Path | None,
     code: str | None,
 ) -> list[str]:
-    choices = library.database.read_snapshot()
+    choices = database.read_snapshot()
     if not any(map(states_exclusions, requests)):
         return []
     # An earlier request withdrew files and never reached its review, so this is no first exclusion.
     own = {request.confirm for request in requests if request.confirm}
     earlier = (path.unreviewed and path.unreviewed_code not in own for path in choices.paths.values())
     if SINGLE_ROW_KEY not in choices.withheld and any(earlier):
-        with library.database.transaction() as draft:
+        with database.transaction() as draft:
             draft.mark_as_having_excluded()
     stated = [entry for request in requests for entry in _stated_patterns(choices, request, cwd)]
     added: dict[str, list[str]] = {}
     hits = set()
     for root, patterns in stated:
         new = [one for one in patterns if one not in choices.own_exclusion_patterns(root)]
-        given_out = [*files_given_out_below(library.database, choices, root)] if new else []
+        given_out = [*files_given_out_below(database, choices, root)] if new else []
         for pattern in new:
             rules = FileSelectionRules(exclude=(pattern,))
             if matched := {one for one in given_out if one.parts and rules.excludes(one.parts)}:
@@ -73,9 +107,9 @@ def _withdraw_files(
                 hits |= matched
     if not added:
         return []
-    with library.database.transaction() as draft:
+    with database.transaction() as draft:
         add_exclusions(
-            library.database,
+            database,
             draft,
             {root: FileSelectionRules(exclude=tuple(new)) for root, new in added.items()},
         )
@@ -83,24 +117,54 @@ def _withdraw_files(
             path = draft.paths[key := hashed_record_key(root)]
             unreviewed = tuple(dict.fromkeys((*path.unreviewed, *new)))
             draft.paths[key] = replace(path, unreviewed=unreviewed, unreviewed_code=code)
-        staying = {content for root, _ in stated for content in _contents_staying(library, draft, root)}
+        staying = {content for root, _ in stated for content in _contents_staying(database, draft, root)}
         for hit in hits:
-            if size_of(hit.content) and hit.content not in staying:
-                path = draft.paths[key := hashed_record_key(hit.holder)]
-                withdrawn = b"".join(sorted({*split_ids(path.withdrawn), hit.content}))
-                draft.paths[key] = replace(path, withdrawn=withdrawn)
+            _withdraw_contents(draft, hit.holder, {hit.content} - staying)
     return sorted({"/".join(hit.parts) for hit in hits})
 
 
-def _stated_patterns(
-    choices: LibrarySnapshot, request: ShareRequest | PublishCatalogueRequest, cwd: Path | None
-) -> Iterator[tuple[str, list[str]]]:
-    """Yields the real path of each of a request's paths, as far as the records know it, with its patterns."""
+def _withdraw_hidden_files(
+    database: Database, request: ShareRequest | PublishCatalogueRequest, follows_links: bool
+) -> list[str]:
+    """Ends each link of the request's paths that has a hidden file, and withdraws those files' content."""
+    names = set[str]()
+    choices = database.read_snapshot()
+    own = {path: rules.hidden for path, rules in _own_rules(request).items() if rules.hidden is not None}
+    for path, root, is_named in _paths_of(choices, request, follows_links):
+        if own.get(path, request.hidden if is_named else None) is not False:
+            continue
+        ended, hidden, shown = [], set[ContentId](), set[ContentId]()
+        for issued in choices.issued_links_of_path(root):
+            files = database.file_hashes_of_link(issued.document)
+            found = {name for name in files if name and is_hidden_file(tuple(name.split("/")))}
+            shown.update(content_of_hashed(files[name]) for name in files.keys() - found)
+            if found and issued.link not in choices.current_settings.taken_back:
+                ended.append(issued.link)
+                hidden.update(content_of_hashed(files[name]) for name in found)
+                names |= found
+        if ended:
+            with database.transaction() as draft:
+                add_exclusions(database, draft, {root: FileSelectionRules(hidden=False)})
+                _withdraw_contents(draft, root, hidden - shown)
+                taken_back.record(draft, ended)
+    return sorted(names)
+
+
+def _withdraw_contents(draft: LibrarySnapshot, root: str, contents: set[ContentId]) -> None:
+    path = draft.paths[key := hashed_record_key(root)]
+    withdrawn = b"".join(sorted({*split_ids(path.withdrawn), *filter(size_of, contents)}))
+    draft.paths[key] = replace(path, withdrawn=withdrawn)
+
+
+def _paths_of(
+    choices: LibrarySnapshot, request: ShareRequest | PublishCatalogueRequest, follows_links: bool = False
+) -> Iterator[tuple[str, str, bool]]:
+    """Yields each path of a request, its real path as the records know it, and whether it is named."""
     listings = choices.published_edition.listings if choices.published_edition else ()
     roots = {path: root for one in choices.transfers.values() for path, root in one.roots.items()}
     roots |= {one.path: one.root for one in listings}
     if isinstance(request, ShareRequest):
-        named, kept, without, own = {request.path: None}, [], [], {}
+        named, kept, without = {request.path: None}, [], []
     else:
         folders = {*map(_spelled_out, request.subfolders)}
         inner = (one.path for one in listings if os.path.dirname(one.path) in folders)
@@ -108,12 +172,25 @@ def _stated_patterns(
         kept = [one.path for one in listings if request.keep]
         named = named if request.paths or folders else dict.fromkeys(kept)
         without = [*map(_spelled_out, request.without)]
-        own = {_spelled_out(path): rules.exclude or () for path, rules in request.choices.items()}
     for path in dict.fromkeys((*kept, *named)):
-        record = choices.paths.get(hashed_record_key(root := roots.get(path, path)))
-        if path in without or not (record and record.rules) or record.doubted:
-            continue  # Nothing is to be served from it.
-        stated = dict.fromkeys(request.exclude or (), path in named) | dict.fromkeys(own.get(path, ()), True)
+        root = roots.get(path) or (os.path.realpath(path) if follows_links and _is_path(path) else path)
+        record = choices.paths.get(hashed_record_key(root))
+        if path not in without and record and record.rules and not record.doubted:  # Else nothing is served.
+            yield path, root, path in named
+
+
+def _own_rules(request: ShareRequest | PublishCatalogueRequest) -> dict[str, RequestWithExclusionRules]:
+    stated = request.choices if isinstance(request, PublishCatalogueRequest) else {}
+    return {_spelled_out(path): rules for path, rules in stated.items()}
+
+
+def _stated_patterns(
+    choices: LibrarySnapshot, request: ShareRequest | PublishCatalogueRequest, cwd: Path | None
+) -> Iterator[tuple[str, list[str]]]:
+    """Yields the real path of each of a request's paths, with its patterns."""
+    own = {path: rules.exclude or () for path, rules in _own_rules(request).items()}
+    for path, root, is_named in _paths_of(choices, request):
+        stated = dict.fromkeys(request.exclude or (), is_named) | dict.fromkeys(own.get(path, ()), True)
         patterns = []
         for typed in filter(None, stated):
             start = None if request.exclude_as_is else cwd
@@ -127,10 +204,10 @@ def _spelled_out(path: str) -> str:
     return os.path.normpath(os.path.expanduser(path))
 
 
-def _contents_staying(library: Library, draft: LibrarySnapshot, root: str) -> Iterator[bytes]:
+def _contents_staying(database: Database, draft: LibrarySnapshot, root: str) -> Iterator[bytes]:
     """Yields the content that a path's latest link has under names which are not excluded."""
     rules = draft.effective_rules(root, FileSelectionRules(exclude=tuple(draft.own_exclusion_patterns(root))))
     for issued in draft.issued_links_of_path(root)[:1]:
-        for name, file in library.database.file_hashes_of_link(issued.document).items():
+        for name, file in database.file_hashes_of_link(issued.document).items():
             if not (name and rules.excludes(tuple(name.split("/")))):
                 yield content_of_hashed(file)

@@ -99,8 +99,8 @@ class Gate:
         choices, own = self._choices, self._choices.published_edition
         if own and own.link == item.link:
             is_own = item.version <= int.from_bytes(own.pointer[:EDITION_VERSION_BYTES])
-            if is_own and choices.fault_of_own_edition:
-                return choices.fault_of_own_edition
+            if is_own and (why := self._why_own_edition_is_withheld):
+                return why
             # Until a public request has been signed, the last edition may still be a hidden one.
             asked = {choices.transfers[id].visibility_unless_paused() for id in choices.publications()}
             if audience == "visitors" and not (own.public and "public" in asked):
@@ -108,6 +108,21 @@ class Gate:
         followed = choices.catalogues.get(item.link)
         if audience == "visitors" and (not followed or followed.is_only_cited):
             return "you have not subscribed to it"
+        return None
+
+    @cached_property
+    def _why_own_edition_is_withheld(self) -> str | None:
+        choices, own = self._choices, self._choices.published_edition
+        assert own
+        if own.takedown == "unsigned":
+            return "it lists what you have taken down"
+        if own.taken_down is None and (choices.exclusion_rules_by_path or choices.withdrawn_contents):
+            return "it has not been compared with your exclusions yet"
+        # Where exclusions may have been lost, a cover or a description may be from an excluded file.
+        for listing in (one for one in own.listed() if one.quoted):
+            path = choices.paths.get(hashed_record_key(listing.root))
+            if not (path and path.rules) or path.doubted or path.copy_hold:
+                return choices.why_not_served(listing.root, listing.link)
         return None
 
     def _excluded_file(self, item: CopiedCollection, manifest: Manifest) -> str | None:

@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, TypeVar
 from msgspec.structs import replace
 
 from lanternfish import system
-from lanternfish.library import rounds, taken_back
+from lanternfish.library import followed_takedowns, rounds, taken_back
 from lanternfish.library.changes import changed_keys
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.database import Database
@@ -55,6 +55,7 @@ from lanternfish.library.requests import (
     UnsubscribeFromCatalogue,
     exclusion_rules_by_path,
     states_exclusions,
+    takes_something_back,
 )
 from lanternfish.library.roles import SeedingRoleLocks, seeding_roles_of
 from lanternfish.library.stated_rules import bind_rules
@@ -155,31 +156,21 @@ class Library:
         A refusal changes nothing, except that it never holds up the withdrawal of a file. `last_check` may
         refuse them just before they are committed.
         """
+        for request in requests:
+            if isinstance(request, ShareRequest | PublishCatalogueRequest) and takes_something_back(request):
+                from lanternfish.library.first_withdrawal import take_back
+
+                with errors_as_refusals():
+                    take_back(self.database, request, follows_links=True)
         try:
             return self._add_transfers(requests, last_check)
         except Refused as refusal:
             withdrawals = [self._withdraw_despite_refusal(request) for request in requests]
-            for request in requests:
-                with contextlib.suppress(Refused), errors_as_refusals():
-                    self.take_back(request, follows_links=True)
             if not any(withdrawals):
                 raise
             raise Refused(
                 f"What you excluded is no longer served, but there is no new link yet. {refusal}", "withdrawn"
             ) from None
-
-    def take_back(self, request: TransferRequest, *, follows_links: bool) -> None:
-        """Records what a publication leaves out or ends. Following symbolic links may block on any disk."""
-        if isinstance(request, PublishCatalogueRequest):
-            if follows_links:
-                request = replace(
-                    request, without=[*map(os.path.realpath, filter(os.path.isabs, request.without))]
-                )
-            choices = self.database.choices
-            present = filter(os.path.exists, request.without) if follows_links else ()
-            if new := {*taken_back.stated_by(request, choices), *present} - taken_back.firmly(choices):
-                with self.database.transaction() as draft:
-                    taken_back.record(draft, sorted(new))
 
     def _withdraw_despite_refusal(self, request: TransferRequest) -> bool:
         """Commits a refused request's exclusions if they withdraw a file, and returns whether it did."""
@@ -212,7 +203,10 @@ class Library:
     ) -> list[tuple[str, int]]:
         with errors_as_refusals(), contextlib.ExitStack() as stack:
             validated = [self._validated(request) for request in requests]
-            review = self._require_shareable(validated) if any(one.roots for one in validated) else None
+            is_sharing = any(
+                isinstance(one.request, ShareRequest | PublishCatalogueRequest) for one in validated
+            )
+            review = self._require_shareable(validated) if is_sharing else None
             roles = [role for one in validated for role in seeding_roles_of(one.request)]
             stack.callback(self.roles.acquire(*roles, tentatively=True))
             staged = [
@@ -271,13 +265,13 @@ class Library:
         before = before_first_withdrawal(stored, transfers)
 
         def review_with(following: dict[str, FileSelectionRules]) -> "SharingReview":
-            draft, ids = before.copy(), dict[str, str]()
+            draft, ids = before.copy(), list[str]()
             add_exclusions(self.database, draft, following)
             for transfer in transfers:
                 id = find_repeated_transfer(draft, transfer.request) or new_transfer_id(draft.transfers)
                 draft.transfers[id] = transfer
                 propose_rules_of(self.database, draft, id, transfer)
-                ids |= dict.fromkeys(transfer.roots.values(), id)
+                ids.append(id)
             return review_files_to_share(
                 self.database, before, draft, ids, self.can_ask, only_excluding
             )._replace(following=following, moves=moves)
@@ -322,6 +316,7 @@ class Library:
                     transfer = replace(rounds.retried(transfer, progress), paused=False)
                     if not staged and (seed or not progress.saved):
                         transfer = rounds.restarted(transfer)
+                    transfer = followed_takedowns.resumed(transfer, is_saved=bool(progress.saved))
                 case ResumeTransfer(), _:
                     transfer = replace(transfer, paused=False)
                 case AddFilesToDownload(files=files), DownloadRequest():
@@ -454,7 +449,10 @@ class Library:
         match request:
             case DownloadRequest():
                 get = with_earlier_edition(self.database, self._validated_get(request))
-                return Transfer(get, replaces_edition=edition_replaced_by(self.database, get))
+                sources = followed_takedowns.find_sources(self.database, get)
+                return Transfer(
+                    get, replaces_edition=edition_replaced_by(self.database, get), sources=sources
+                )
             case MirrorCatalogueRequest():
                 link, to = normalise_catalogue_link(request.link), absolute_path(request.to)
                 return Transfer(replace(request, link=link, to=to), limit_set_in=1)
@@ -496,7 +494,7 @@ class Library:
         from lanternfish.library import keys, lineage, publication
 
         request = publication.interpret_publication(self.database, request)
-        if not request.paths:
+        if not (request.paths or (request.left_out and self.database.choices.published_edition)):
             raise Refused("A catalogue must list something. Give the path of a file or folder.")
         keys.require_key_of_edition(self.home, self.database.choices.own_catalogue)
         if not request.title:
@@ -546,7 +544,7 @@ class Library:
         else:
             progress = self.resume_data.get(id, ResumeData())
             draft.transfers[id], round = asked_again(id, draft.transfers[id], new, progress, staged)
-        if new.roots:
+        if isinstance(request, ShareRequest | PublishCatalogueRequest):
             propose_rules_of(self.database, draft, id, new)
             note_aliases(draft, new.roots)
         return id, round

@@ -15,7 +15,7 @@ from lanternfish.archive.bags import open_shared_path_validating_bag
 from lanternfish.archive.baseline import Amendment
 from lanternfish.archive.consent import withdraw_consent_to_repair
 from lanternfish.archive.downloads import download_reached_by, refuse_to_share_corrupt_download
-from lanternfish.library import amendments, withdrawals
+from lanternfish.library import amendments, taken_back, withdrawals
 from lanternfish.library.choices import COPIED_HOME_REASON, LibrarySnapshot
 from lanternfish.library.contents import content_id, content_of_hashed, split_ids
 from lanternfish.library.damage import (
@@ -221,7 +221,10 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
     whole |= {
         link: link not in excluded and _has_all_files(one, shared_path) for link, one in earlier.items()
     }
-    served = [one.link for one in links if whole.get(one.link) and one.public >= public]
+    down = choices.current_settings.taken_back
+    served = [
+        one.link for one in links if whole.get(one.link) and one.public >= public and one.link not in down
+    ]
     if links and links[0].link != str(manifest.uri):
         fate = "still" if links[0].link in served else "no longer"
         remarks.insert(0, f"{manifest.name} has changed, so it has a new link. The old one is {fate} served.")
@@ -385,6 +388,7 @@ def issue_share_link(library: Library, draft: LibrarySnapshot, id: str, reading:
     path = replace(path.with_pending_rules_of(id), agreed=None, removed_document=None, last_scan=last)
     path = path.noting_anonymous((new, *earlier))
     draft.paths[hashed_record_key(reading.root)] = path
+    taken_back.note_issued(draft, new.link)
     return new.link
 
 

@@ -25,8 +25,14 @@ from lanternfish.library.requests import (
 from lanternfish.library.spreadsheets import read_descriptions_from_csv
 from lanternfish.library.stated_rules import bind_rules
 from lanternfish.library.succession import Succession, links_listed_for
-from lanternfish.library.validation import absolute_path, normalise_share_link, require_readable_path
+from lanternfish.library.validation import (
+    absolute_path,
+    normalise_share_link,
+    parse_citation,
+    require_readable_path,
+)
 from lanternfish.manifest import shown
+from lanternfish.manifest.citation import COLLECTION_URI_PREFIX, ListedCollection
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import KEEP_STORED_RULES, LOCAL_DISK, STAGING_FOLDER, EntryKind
 from lanternfish.store.selection import is_hidden_file
@@ -140,6 +146,7 @@ def interpret_publication(
     if not ended.isdisjoint(allowed):
         raise Refused("An edition cannot be both allowed and ended, so it counts as ended. Publish again.")
     ended.update(link for link in (unsigned.end_editions if unsigned else ()) if link not in allowed)
+    names = [(listed_as(path), name, _as_lasting_link(name)) for path, name in request.lasting_names.items()]
     return replace(
         request.with_rules(KEEP_STORED_RULES),
         paths=paths,
@@ -157,7 +164,8 @@ def interpret_publication(
         else request.kept_from,
         exported_rows=request.exported_rows
         | {path: (row.line, row.lasting_name) for path, row in imported.items() if row.lasting_name},
-        lasting_names={listed_as(path): name for path, name in request.lasting_names.items()},
+        lasting_names={path: cited.name if cited else name for path, name, cited in names},
+        lasting_ids=request.lasting_ids | {path: cited.id for path, _, cited in names if cited and cited.id},
         # If this request fails too, the next one must know what was left out on purpose.
         left_out=[
             *(str(_root_of(path)) for path in (*request.left_out, *request.without)),
@@ -170,6 +178,12 @@ def interpret_publication(
         without=[],
         csv=None,
     )
+
+
+def _as_lasting_link(name: str) -> ListedCollection | None:
+    """A whole link restores a collection's id too, in a home that has lost its catalogue's history."""
+    cited = parse_citation(name).collection if name.startswith(COLLECTION_URI_PREFIX) else None
+    return cited if isinstance(cited, ListedCollection) else None
 
 
 def require_fit_cover(choices: LibrarySnapshot, request: PublishCatalogueRequest, path: str) -> None:

@@ -43,6 +43,15 @@ class StoredRecord(msgspec.Struct, frozen=True, omit_defaults=True):
         return f"<{type(self).__name__}>"
 
 
+class SourceEntry(StoredRecord, frozen=True):
+    """What an edition of a catalogue said of a seeded download's collection. See `followed_takedowns.py`."""
+
+    document: str
+    id: str
+    name: str
+    takedowns: int
+
+
 class Transfer(StoredRecord, frozen=True):
     """The stored state of a download, share, published catalogue or mirror that the user has requested."""
 
@@ -64,6 +73,11 @@ class Transfer(StoredRecord, frozen=True):
     asked: DownloadRequest | None = None  # `request` as it was made, without `kept` and matched files.
     passed_over: str | None = None  # Why a request failed while others waited, until another is made.
     rank: int = 0  # A download gives way to those of a lower rank.
+    sources: dict[
+        str, SourceEntry
+    ] = {}  # By the link of each catalogue that listed it when it was requested.
+    taken_down_by: str | None = None  # The one of them for which its seeding has been stopped.
+    was_public: bool = False  # How it had been seeding.
     # The remaining fields apply only to shares and published catalogues.
     roots: dict[str, str] = {}
     # For each real path, fingerprints of the files that existed when the pending request was made. Only those
@@ -291,8 +305,9 @@ class PublishedCollection(StoredRecord, frozen=True):
     id: str | None = None  # See `key`. Earlier releases knew a collection only by its path.
     names: tuple[str, ...] = ()  # See `lasting_names`.
     foreign_links: tuple[str, ...] = ()  # The allowed editions that another computer issued.
-    quoted_contents: tuple[bytes, ...] = ()  # The content id of each of the `quoted` files, if it is known.
-    takedowns: int = 0  # How many times the collection has been taken down.
+    takedowns: int = 0  # As in its entry.
+    # The `id` of its entry. The `key` would not do, since a guess at the path could be checked against it.
+    cited_id: str = ""
 
     @property
     def key(self) -> str:
@@ -322,9 +337,14 @@ class PublishedEdition(StoredRecord, frozen=True):
     number: int = 1  # Incremented by every publication, even one that changes nothing.
     # The collections that only earlier editions listed. None if an earlier release signed this one.
     retired: tuple[PublishedCollection, ...] | None = None
-    taken_down: tuple[str, ...] | None = None  # The listed links that have been taken down since.
+    # The links that have been taken down since. None until an earlier release's edition has been examined.
+    taken_down: tuple[str, ...] | None = None
     reduced: str | None = None  # The document of the edition that has been signed without them.
     takedown: Literal["unsigned", "signed", "announced"] | None = None  # How far that edition has got.
+
+    def listed(self) -> list[PublishedCollection]:
+        gone = {*(self.taken_down or ())}
+        return [one for one in self.listings if one.link not in gone]
 
 
 class ExcludedFilesRecord(StoredRecord, frozen=True):

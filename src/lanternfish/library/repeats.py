@@ -43,6 +43,8 @@ def asked_again(
             # The running request waits for an emptied folder to come back, until somebody asks again.
             if transfer.round == old.round and not (staged or rounds.is_listing(again)):
                 transfer = rounds.restarted(transfer)
+            if again.seed:  # Asking again also ends a stop for a takedown.
+                transfer = replace(transfer, sources=new.sources | old.sources, taken_down_by=None)
             return replace(transfer, paused=False), round
     place = (
         old.request.to

@@ -171,6 +171,7 @@ class PublishCatalogueRequest(RequestWithExclusionRules, tag="publish", frozen=T
     allow_editions: list[str] = []
     end_editions: list[str] = []
     lasting_names: dict[str, str] = {}  # The name for a path's lasting link, even if another has had it.
+    lasting_ids: dict[str, str] = {}  # From each of the `lasting_names` that was given as a whole link.
     # For each path that `csv` described with an exported row, its line and the name in its lasting link.
     exported_rows: dict[str, tuple[int, str]] = {}
     kept_from: tuple[int, list[str]] | None = None  # The edition's number, and the paths that `keep` added.
@@ -185,7 +186,9 @@ class ExcludeFiles(Request, tag="exclude", frozen=True):
     """Adds exclusions to a path at once, without sharing it."""
 
     path: str
-    exclude: tuple[str, ...]
+    exclude: tuple[str, ...] = ()
+    hidden: Literal[False] | None = None  # False withdraws the hidden files that the path has given out.
+    whole: bool = False  # Takes a listed collection down, as a publication's `without` does.
 
 
 class MirrorCatalogueRequest(Request, tag="mirror", frozen=True):
@@ -218,12 +221,17 @@ def states_exclusions(request: ShareRequest | PublishCatalogueRequest) -> bool:
     return any(any(one.exclude or ()) for one in (request, *own))
 
 
+def states_no_hidden(request: ShareRequest | PublishCatalogueRequest) -> bool:
+    own = request.choices.values() if isinstance(request, PublishCatalogueRequest) else ()
+    return any(one.hidden is False for one in (request, *own))
+
+
 def takes_something_back(request: ShareRequest | PublishCatalogueRequest) -> bool:
     """Whether a request may restrict what was given out. Even a refused request does that."""
     is_narrower = isinstance(request, PublishCatalogueRequest) and bool(
         request.end_editions or request.without or request.left_out
     )
-    return is_narrower or states_exclusions(request)
+    return is_narrower or states_exclusions(request) or states_no_hidden(request)
 
 
 def exclusion_rules_by_path(request: ShareRequest | PublishCatalogueRequest) -> dict[str, FileSelectionRules]:

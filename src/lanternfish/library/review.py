@@ -163,16 +163,17 @@ def review_files_to_share(
     database: Database,
     before: LibrarySnapshot,
     draft: LibrarySnapshot,
-    transfers: Mapping[str, str],
+    ids: Sequence[str],
     can_ask: bool,
     only_excluding: bool = False,
 ) -> SharingReview:
     """Lists the files that some requests would share, and finds those that need confirmation.
 
-    `draft` has the rules that the requests propose. `transfers` maps each shared path to its transfer's id.
+    `draft` has the rules that the requests propose. `ids` are those of their transfers.
     A request that is `only_excluding` gives out nothing, so it raises no question.
     """
-    home = os.path.realpath(database.home.path)
+    home, stated = os.path.realpath(database.home.path), [draft.transfers[id] for id in ids]
+    transfers = {root: id for id in ids for root in draft.transfers[id].roots.values()}
     selections = {root: _select_files(database, draft, id, root, home) for root, id in transfers.items()}
     withdrawn = withdrawals.find_withdrawals(
         database, before, draft, {root: (one.rules, one.selection) for root, one in selections.items()}
@@ -183,7 +184,6 @@ def review_files_to_share(
     for root, files in copied_files.items():
         if files and (contents := newly_excluded_contents(before, root, files, selections[root].selection)):
             withdrawn.setdefault(root, set()).update(contents)
-    stated = [draft.transfers[id] for id in dict.fromkeys(transfers.values())]
     publication = next((one for one in stated if isinstance(one.request, PublishCatalogueRequest)), None)
     left_out = {root: FileSelection(excluded=[()]) for root in _left_out_by(publication)}
     excluded = ExcludedFiles(
@@ -224,7 +224,8 @@ class _Asker:
         self._database, self._before, self._draft, self._review = database, before, draft, review
         self._ids, self._publication = transfers, publication
         self._requests = {root: _request_of(draft.transfers[id]) for root, id in transfers.items()}
-        self._stated = [_request_of(draft.transfers[id]) for id in dict.fromkeys(transfers.values())]
+        stated = [draft.transfers[id] for id in dict.fromkeys(transfers.values())]
+        self._stated = [*map(_request_of, stated or filter(None, [publication]))]  # An edition may be empty.
         self._answers = {code for one in self._stated for code in (one.confirm or "").split(CODE_SEPARATOR)}
         self._named = _files_named_by(self._stated, transfers)
         self._listings = _listings_by_root(before, publication)
@@ -268,7 +269,8 @@ class _Asker:
                     asked[root] = files
             if not request.all_new_files and (root in asked or is_strict or self._review.has_excluded):
                 agreed[root] = digest
-        consent = self._question(asked, leaving, succession) if asked or leaving else None
+        is_blind = self._cannot_sign and not self._ids
+        consent = self._question(asked, leaving, succession) if asked or leaving or is_blind else None
         match = match_question(succession.doubts) if succession.doubts else None
         question = first_unanswered([damage if is_damage_asked else None, match, consent], self._answers)
         waiting = (

@@ -168,8 +168,9 @@ def _take_on_later_edition(
     later = {one.key: one for one in record.cited}
 
     def with_later_names(one: PublishedCollection) -> PublishedCollection:
-        names = *later.pop(one.key, one).lasting_names, *one.lasting_names
-        return replace(one, names=tuple(dict.fromkeys(names)))
+        now = later.pop(one.key, one)
+        names = dict.fromkeys((*now.lasting_names, *one.lasting_names))
+        return replace(one, names=tuple(names), cited_id=now.cited_id)
 
     listings, retired = (
         tuple(map(with_later_names, each)) for each in (own.listings, choices.retired_collections())
@@ -457,7 +458,7 @@ def _subject(request: TransferRequest) -> str:
 
 def _cited_collections(edition: PublishedEdition) -> tuple[PublishedCollection, ...]:
     return tuple(
-        PublishedCollection(one.path, one.root, "", id=one.id, names=one.names)
+        PublishedCollection(one.path, one.root, "", id=one.id, names=one.names, cited_id=one.cited_id)
         for one in (*(edition.retired or ()), *edition.listings)
     )
 

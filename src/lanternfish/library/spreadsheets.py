@@ -123,7 +123,7 @@ def export_descriptions(database: Database, usage: UsageTotals) -> str:
             {
                 **{column: protected(cell or "") for column, cell in texts.items()},
                 "link": item.link,
-                "lasting_link": ListedCollection(key, item.lasting_name),
+                "lasting_link": ListedCollection(key, item.lasting_name, item.id or ""),
                 "files": item.files,
                 "bytes": item.bytes,
                 **usage.describe(choices, listing),

@@ -297,7 +297,7 @@ def describe_replacement(newer_link: str) -> str:
 
 
 def _with_former_links(record: SubscriptionRecord, held: Catalogue, new: Catalogue) -> SubscriptionRecord:
-    """An entry that was taken down is recognised by its lasting name when it is listed again."""
+    """An entry that was taken down is recognised by its id or lasting name when it is listed again."""
     former = _former_links(record.former_links, held, new)
     gone = [link for link, now in former.items() if now is None]
     last_links = {record.former_links.get(link) or link for link in gone}
@@ -314,7 +314,9 @@ def _with_former_links(record: SubscriptionRecord, held: Catalogue, new: Catalog
     return replace(record, former_links=former, dropped_names=dropped, successors_names=named)
 
 
-def _hash_of_name(entry: CatalogueEntry) -> str:
+def _hash_of_name(entry: CatalogueEntry, *, by_id: bool = True) -> str:
+    if by_id and entry.id:
+        return entry.id
     return hashlib.sha256(ascii(entry.lasting_name).encode()).hexdigest()[:16]
 
 
@@ -322,7 +324,7 @@ def _links_by_names(catalogue: Catalogue, wanted: set[str]) -> dict[str, str]:
     """Returns the link for each wanted hash of a name that exactly one entry has."""
     links: dict[str, str | None] = {}
     for entry in catalogue.collections if wanted else ():
-        if (names := _hash_of_name(entry)) in wanted:
+        for names in wanted & {_hash_of_name(entry), _hash_of_name(entry, by_id=False)}:
             links[names] = None if names in links else entry.link
     return {names: link for names, link in links.items() if link}
 

@@ -1,4 +1,4 @@
-"""Remembers which of the last edition's collections and allowed editions the next one must not inherit.
+"""Remembers the folders that were left out of the catalogue, and the links that were ended by name.
 
 They are recorded before the request is validated, so no refusal or failure makes the home forget them. A
 later request may name one again, which counts only if that request is signed. Nothing here performs I/O.
@@ -28,7 +28,14 @@ def stated_by(request: PublishCatalogueRequest, choices: LibrarySnapshot) -> lis
         with contextlib.suppress(Refused):
             unwanted.add(absolute_path(path))
     listings = choices.published_edition.listings if choices.published_edition else ()
-    return [*links, *(one.root for one in listings if one.path in unwanted or one.root in unwanted)]
+    roots = {one.root for one in listings if one.path in unwanted or one.root in unwanted}
+    # A share of the folder must not go on serving what its mirrors have been told to stop.
+    staying = {one.link for one in listings if one.root not in roots}
+    for root in sorted(roots - firmly(choices)):
+        links += [
+            one.link for one in choices.issued_links_of_path(root) if one.listed and one.link not in staying
+        ]
+    return [*links, *sorted(roots)]
 
 
 def require_older_edition(link: str, choices: LibrarySnapshot) -> str:
@@ -55,6 +62,12 @@ def note_named_again(draft: LibrarySnapshot, named: Collection[str]) -> None:
     """Lets the request that is being accepted list these, unless a still later one takes them back."""
     known = draft.current_settings.taken_back
     _store(draft, {one: "unless named" if one in named else "firmly" for one in known})
+
+
+def note_issued(draft: LibrarySnapshot, link: str) -> None:
+    """Serves an ended link again, since its owner has asked for exactly these files."""
+    if link in (known := draft.current_settings.taken_back):
+        _store(draft, {one: how for one, how in known.items() if one != link})
 
 
 def firmly(choices: LibrarySnapshot) -> set[str]:

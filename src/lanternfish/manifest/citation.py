@@ -4,8 +4,8 @@
     lanternfish:collection-LETTERS/NAME[/PATH][#NUMBER]    what a catalogue now lists under NAME
 
 Names are percent-encoded. The number is a page of a document, or a second of a recording. A lasting link's
-letters hold the catalogue's key, and a checksum of all that was printed after them. Links of 0.2.0 lack the
-checksum.
+letters hold the catalogue's key, a checksum of all that was printed after them, and the collection's id.
+Links of 0.3.0 lack the id, and those of 0.2.0 the checksum too.
 """
 
 import re
@@ -30,7 +30,9 @@ from lanternfish.manifest.share_uri import (
 
 COLLECTION_URI_PREFIX = f"{SHARE_URI_SCHEME}collection-"
 UNCLEAR_END_MESSAGE = "it is not clear where this link ends; give only the link, on one line"
+COLLECTION_ID_SIZE = 6
 _CATALOGUE_KEY_SIZE = 32
+_ID_OFFSET = _CATALOGUE_KEY_SIZE + NAMES_CHECKSUM_SIZE
 
 
 @dataclass(frozen=True, slots=True, repr=False)
@@ -39,13 +41,15 @@ class ListedCollection:
 
     catalogue_key: bytes
     name: str
+    id: str = ""  # In hexadecimal. It tells the collection from another that has since been given its name.
 
     def __str__(self) -> str:
         return self.link_to("")
 
     def link_to(self, place: str) -> str:
         names = f"/{_encoded(self.name)}{place}"
-        return format_uri(COLLECTION_URI_PREFIX, self.catalogue_key + names_checksum(unquote(names))) + names
+        body = self.catalogue_key + names_checksum(unquote(names)) + bytes.fromhex(self.id)
+        return format_uri(COLLECTION_URI_PREFIX, body) + names
 
 
 @dataclass(frozen=True, slots=True, repr=False)
@@ -76,13 +80,17 @@ class Citation:
         return f"{self.collection}{place}"
 
 
+def is_collection_id(text: str) -> bool:
+    return bool(re.fullmatch("[0-9a-f]{2}" * COLLECTION_ID_SIZE, text))
+
+
 def _encoded(path: str) -> str:
     return re.sub(r"\.\Z", "%2E", quote(path))  # A full stop at the end would be taken for a sentence's.
 
 
 def _find_readings(text: str) -> list[Citation]:
     """Returns the readings that every mention of the text's one link allows. There is at least one."""
-    sizes = _CATALOGUE_KEY_SIZE, _CATALOGUE_KEY_SIZE + NAMES_CHECKSUM_SIZE
+    sizes = _CATALOGUE_KEY_SIZE, _ID_OFFSET, _ID_OFFSET + COLLECTION_ID_SIZE
     bodies = [body for size in sizes for body in find_uri_bodies(text, COLLECTION_URI_PREFIX, size)]
     if bodies and (bodies[1:] or find_uri_bodies(text, SHARE_URI_SCHEME, ShareUri.SIZE)):
         raise ValueError(SEVERAL_LINKS_MESSAGE)
@@ -100,7 +108,7 @@ def _find_readings(text: str) -> list[Citation]:
 def _read_tail(target: ShareUri | bytes, tail: str, is_alone: bool) -> list[Citation]:
     """`target` is an exact link, or the body of a lasting one's letters."""
     checked = ""
-    if isinstance(target, bytes) and (checksum := target[_CATALOGUE_KEY_SIZE:]):
+    if isinstance(target, bytes) and (checksum := target[_CATALOGUE_KEY_SIZE:_ID_OFFSET]):
         parts = split_checked_names(tail, checksum)
         if not parts or re.match(r"[.~%-]?\w", parts[1], re.ASCII):
             raise ValueError(MISTYPED_LINK_MESSAGE)
@@ -133,6 +141,5 @@ def _parse_names(target: ShareUri | bytes, text: str) -> Citation:
         return Citation(target, "/".join(names) or None, start)
     if not names:
         raise ValueError("this link lacks the collection's name at its end; copy the whole of it again")
-    return Citation(
-        ListedCollection(target[:_CATALOGUE_KEY_SIZE], names[0]), "/".join(names[1:]) or None, start
-    )
+    listed = ListedCollection(target[:_CATALOGUE_KEY_SIZE], names[0], target[_ID_OFFSET:].hex())
+    return Citation(listed, "/".join(names[1:]) or None, start)

@@ -80,14 +80,22 @@ def find_listed(
     table: SubscriptionTable, uri: CatalogueUri, readings: list[Citation], notice: str | None
 ) -> tuple[Citation, str]:
     """Returns the one reading of a link that the catalogue lists, and the exact link that it lists for it."""
-    by_name: dict[str, list[Citation]] = {}
+    by_name, id = dict[str, list[Citation]](), ""
     for reading in readings:
         assert isinstance(reading.collection, ListedCollection)
+        id = reading.collection.id
         by_name.setdefault(composed(reading.collection.name), []).append(reading)
     with holding_whole_editions():
         known = table.get(uri)
         items = known.catalogue.collections if known and known.catalogue else ()
-        found = {(one, item.link) for item in items for one in by_name.get(composed(item.lasting_name), ())}
+        named = [(one, item) for item in items for one in by_name.get(composed(item.lasting_name), ())]
+    found = {(one, item.link) for one, item in named if not (id and item.id) or id == item.id}
+    if named and not found:
+        raise Refused(
+            f"The catalogue {uri.fingerprint} now lists another collection as"
+            f" '{shown(named[0][1].lasting_name)}' than the one that this link was made for."
+            " Search the catalogue."
+        )
     if len({reading for reading, _ in found}) > 1:
         raise Refused(format_as_sentence(UNCLEAR_END_MESSAGE))
     if len(found) != 1:

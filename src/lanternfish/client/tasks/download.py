@@ -24,7 +24,7 @@ from lanternfish.client.tasks.stored_download import (
     unrecorded_save,
 )
 from lanternfish.host import SilentDiskError, no_op_callback
-from lanternfish.library import rounds
+from lanternfish.library import followed_takedowns, rounds
 from lanternfish.library.gate import CopiedCollection
 from lanternfish.library.records import Transfer
 from lanternfish.library.requests import DownloadRequest, RequestResult, seeder_visibility_of
@@ -163,6 +163,8 @@ class DownloadTask(TransferTask):
             raise Refused(f"{refusal}; the daemon tries again by itself, until you `remove` this") from None
 
     async def _download_and_seed(self) -> None:
+        if followed_takedowns.has_unread_edition(self.client.choices, self.transfer):
+            await self._commit(partial(followed_takedowns.obey, self.client.library.database))
         with await self.client.lock_seeding_roles(*seeding_roles_of(self.request), task=self):
             destination = await self._claim_destination()
             request, host = self.request, self.host
@@ -358,6 +360,17 @@ class DownloadTask(TransferTask):
         if before.real_paths != self._copy.found.real_paths:
             self.client.agenda.reconsider(self)
             self.client.schedule_reconcile()
+
+    @property
+    def takedown_notice(self) -> str | None:
+        if not (catalogue := self.transfer.taken_down_by):
+            return None
+        is_stored = self.client.library.database.for_daemon
+        again = f"run: lanternfish resume {self.id}" if is_stored else "get it again with --seed."
+        return (
+            f"It is no longer seeded, because the catalogue that listed it has taken it down: {catalogue}."
+            f" Your copy is kept. To seed it all the same, {again}"
+        )
 
     @property
     def deletions(self) -> Deletions | None:

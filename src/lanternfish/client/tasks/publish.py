@@ -20,7 +20,7 @@ from lanternfish.client.tasks.vouching import vouching_for_seeds
 from lanternfish.crypto import KEY_SIZE
 from lanternfish.directory import Side
 from lanternfish.host import TaskGroup, no_op_callback
-from lanternfish.library import editions, keys, lineage, links, requests
+from lanternfish.library import editions, keys, lineage, links, requests, takedown
 from lanternfish.library.gate import Edition
 from lanternfish.library.records import PublishedEdition, ResumeData, Transfer
 from lanternfish.library.roles import seeding_roles_of
@@ -30,6 +30,7 @@ from lanternfish.library.wording import MAX_NAMES_SHOWN
 from lanternfish.manifest import shown
 from lanternfish.rendezvous.service import Listing
 from lanternfish.runtime.errors import Refused
+from lanternfish.store import StoreError
 from lanternfish.store.selection import join_truncated
 from lanternfish.swarm.upload import Seeding
 
@@ -39,6 +40,22 @@ USAGE_COUNT_INTERVAL_S = 60
 SILENT_RING_PATIENCE_S = 40
 # The pause between lookups of a newer edition doubles from the first of these to the second.
 FIRST_LOOKUP_INTERVAL_S, MAX_LOOKUP_INTERVAL_S = 60, 600
+
+
+async def wait_for_takedown(client: SeedingContext, patience: float) -> dict[str, Any] | None:
+    """Describes the home's takedown, if any, once it has been announced or something prevents that."""
+
+    def describe() -> dict[str, Any] | None:
+        for task in map(client.transfers.get, client.choices.publications()):
+            if isinstance(task, PublishTask):
+                return task.describe_takedown()
+        return takedown.describe(client.choices.published_edition, takedown.NOT_PUBLISHING)
+
+    await client.news.wait_until(
+        lambda: not (found := describe()) or found["announced"] or found["obstacle"],
+        min(patience, takedown.ANNOUNCEMENT_PATIENCE_S),
+    )
+    return describe()
 
 
 class PublishTask(SeedingTask):
@@ -51,12 +68,13 @@ class PublishTask(SeedingTask):
         self._announced: tuple[SignedEditionPointer, CataloguePointerAnnouncer, Seeding] | None = None
         self._opened: tuple[PublishedEdition, Catalogue] | None = None
         self._has_looked_up = False  # Whether this run has asked the ring for a newer edition before signing.
-        self._has_passed_gate = False  # Whether this run has been allowed to serve an edition.
+        self._served: PublishedEdition | None = None  # The edition that this run has been allowed to serve.
+        self._obstacle: str | None = None  # Why a takedown cannot be signed.
         self._ring_wait: WaitingEvent | None = None  # Why the lookup for a newer edition is still unanswered.
 
     async def run(self) -> None:
-        client, self._has_looked_up, self._has_passed_gate = self.client, False, False
-        self._ring_wait = None
+        client, self._has_looked_up = self.client, False
+        self._ring_wait = self._served = self._obstacle = None
         with (
             await client.lock_seeding_roles(*seeding_roles_of(self.request), tentatively=True, task=self),
             self._watching_seeds(),
@@ -64,6 +82,9 @@ class PublishTask(SeedingTask):
         ):
             group.spawn("counting", self._count_usage())
             await client.run_library_transaction(client.library.database.read_snapshot)
+            if (last := client.choices.published_edition) and last.taken_down is None:
+                with contextlib.suppress(OSError):  # The gate withholds it for as long as that matters.
+                    await client.run_library_transaction(partial(editions.examine_edition, client.library))
             while self.transfer.has_pending_request and self._is_superseded:
                 await self._record_refusal("another edition was signed before it could be carried out")
             if self._edition and not client.seeds.has_looked_up_edition:
@@ -71,16 +92,15 @@ class PublishTask(SeedingTask):
                 await self._look_for_newer_edition(CatalogueUri.parse(self._edition.link))
                 group.cancel("patience")
             # Keep announcing the previous edition, because hashing the files for the next one may take hours.
-            if self.transfer.has_pending_request and self._edition:
-                group.spawn("announcing", self._announce_previous_edition(self._edition))
+            if self.transfer.has_pending_request and client.choices.published_edition:
+                group.spawn("announcing", self._announce_previous_edition())
             if not await self._issue_if_pending():
                 # The edition is in the home, so it is served even while a collection's disk hangs.
                 group.spawn("warnings", self._collect_warnings())
-            if not (edition := self._edition):
-                raise Refused("The home's record of its last edition has been lost. Publish it again.")
             group.cancel("announcing")
+            self._served = self._obstacle = None
             group.spawn("narrating", self._report_seed_changes())
-            newer = await self._announce(edition)
+            newer = await self._announce()
             await self._remember_pointer(newer)
             raise lineage.refusal_for_newer_edition(newer)
 
@@ -150,19 +170,49 @@ class PublishTask(SeedingTask):
         store = partial(SubscriptionTable(self.client.library.database).store_if_newer, pointer)
         await self.client.run_library_transaction(store, "catalogues")
 
-    async def _announce_previous_edition(self, edition: PublishedEdition) -> None:
+    async def _announce_previous_edition(self) -> None:
+        """A command serves nothing before it has signed, except an edition that takes something down."""
+        await self.client.news.wait_until(lambda: self._edition or self._last.takedown)
         # Errors are ignored, because the edition that is being prepared may fix them.
-        with contextlib.suppress(Refused, OSError):
-            await self._remember_pointer(await self._announce(edition))
+        with contextlib.suppress(Refused, StoreError, OSError):
+            await self._remember_pointer(await self._announce())
 
-    async def _announce(self, edition: PublishedEdition) -> SignedEditionPointer:
-        """Seeds an edition and announces its pointer indefinitely, or returns a newer pointer if one exists.
+    async def _sign_takedown(self) -> None:
+        """Signs the last edition without what has been taken down, once the ring has shown no newer one."""
+        client, host = self.client, self.host
+        if not self._has_looked_up:
+            await self._look_for_newer_edition(CatalogueUri.parse(self._last.link))
+
+        def sign() -> str | None:
+            editions.sign_takedown(client.library, unix_time)
+            return editions.why_takedown_is_not_signed(client.library, client.library.database.choices)
+
+        unix_time = host.unix_time(host.now)
+        self._obstacle = await client.wait_out_full_disk(partial(client.run_library_transaction, sign), self)
+        self.news.notify()
+        client.news.notify()
+
+    async def _wait_until_servable(self) -> None:
+        while self._why_edition_is_withheld():
+            if self._is_takedown_due():
+                await self._sign_takedown()
+            elif self._obstacle and self.client.choices.outdating_version:
+                return
+            else:
+                await self.client.news.wait()
+                self._has_looked_up = False
+
+    def _is_takedown_due(self) -> bool:
+        return self._last.takedown == "unsigned" and not self._obstacle
+
+    async def _announce(self) -> SignedEditionPointer:
+        """Seeds and announces the last edition indefinitely, or returns a newer pointer if one exists.
 
         A home that was restored from a backup may hold a revoked key or an outdated edition. Readers would
         ignore its pointer, and announcing that pointer could displace the newer one from the ring.
         """
-        await self.client.news.wait_until(lambda: not self._why_edition_is_withheld())
-        self._has_passed_gate = True
+        await self._wait_until_servable()
+        edition = self._last
         # The edition was published anonymously, so seeding it publicly would reveal the publisher's address.
         if self.request.public and not edition.public:
             raise Refused("The last edition was hidden, so it is not seeded publicly. Publish it again.")
@@ -173,12 +223,15 @@ class PublishTask(SeedingTask):
             own,
             *([SignedEditionPointer.decode(uri, followed.newest)] if followed and followed.newest else []),
         ]
+        if self._why_edition_is_withheld():
+            return heard[-1]
+        self._served = edition
         opening = partial(editions.open_published_edition, self.client.library, edition)
         document, catalogue = await host.await_blocking_job("library", opening)
         self._opened = edition, catalogue
         self.news.notify()
         anthology = None
-        if topic := uri.seeders_topic(len(edition.listings)):
+        if topic := uri.seeders_topic(len(edition.listed())):
             anthology = await host.await_blocking_job("library", partial(anthology_of, topic, catalogue))
         listing = Listing(is_edition=bool(topic))
         with (
@@ -200,6 +253,16 @@ class PublishTask(SeedingTask):
                     while not seeding.findable:
                         await host.sleep(PUBLISH_POLL_INTERVAL_S)
                     self.news.notify()
+                    while self._last.takedown == "signed" and self._last.pointer == edition.pointer:
+                        await host.sleep(PUBLISH_POLL_INTERVAL_S)
+                        if announcer.findable:
+                            note = partial(
+                                editions.note_takedown_announced, self.client.library, edition.pointer
+                            )
+                            await self.client.wait_out_full_disk(
+                                partial(self.client.run_library_transaction, note), self
+                            )
+                            self.news.notify()
                     return await self._wait_for_newer_pointer(own)
             finally:
                 self._announced = None
@@ -213,16 +276,6 @@ class PublishTask(SeedingTask):
             if newest and newest.version > own.version:
                 return newest
             pause = min(2 * pause, MAX_LOOKUP_INTERVAL_S)
-
-    def _paths_dropped_by(self, transfer: Transfer) -> list[str]:
-        before = edition.listings if (edition := self.client.choices.published_edition) else ()
-        roots = {*transfer.roots, *transfer.roots.values()}
-        return [shown(one.path) for one in before if roots.isdisjoint((one.path, one.root))]
-
-    @property
-    def _may_wait_for_room(self) -> bool:
-        # A dropped collection is served until the new edition has been stored.
-        return not self._paths_dropped_by(self.transfer)
 
     async def _issue(self, transfer: Transfer, readings: dict[str, links.ScannedPath]) -> str | None:
         host, library = self.host, self.client.library
@@ -251,14 +304,33 @@ class PublishTask(SeedingTask):
     def error(self) -> str | None:
         if self.failure or self.transfer.has_pending_request or not (why := self._why_edition_is_withheld()):
             return self.failure
+        if self._last.takedown == "unsigned":
+            if not self._obstacle:
+                return None  # It is about to be signed.
+            return f"Mirrors have not been told of your takedown, since {self._obstacle}. Publish it again"
+        if self._last.taken_down is None:
+            return None
         return f"The latest edition is not served, since {why}. Publish it again"
+
+    def describe_takedown(self) -> dict[str, Any] | None:
+        """Says what has been taken down since the last publication, and whether mirrors have been told."""
+        if not self.client.choices.published_edition:
+            return None
+        obstacle = self._obstacle or (self.failure and "the publication has failed")
+        if self.full_disk_wait and self._last.takedown == "unsigned":
+            obstacle = self.full_disk_wait.cause
+        if self.transfer.paused:
+            obstacle = f"the publication is paused. Continue it with `lanternfish resume {self.id}`"
+        return takedown.describe(self.client.choices.published_edition, obstacle)
 
     def _why_edition_is_withheld(self) -> str | None:
         edition = self.client.choices.published_edition
         return self.client.gate.why_withheld(Edition(edition.link)) if edition else None
 
     def is_outdated_by_exclusions(self) -> bool:
-        return self._has_passed_gate and bool(self._why_edition_is_withheld())
+        served, last = self._served, self.client.choices.published_edition
+        is_reduced = served and last and served.number == last.number and served.pointer != last.pointer
+        return bool(is_reduced or (served and self._why_edition_is_withheld()))
 
     def _current_outcome(self) -> Event | None:
         if self._announced is None:
@@ -277,8 +349,16 @@ class PublishTask(SeedingTask):
         return isinstance(event, EditionPublished)
 
     def _unserved_notice(self) -> str | None:
+        down = self.describe_takedown()
+        return (
+            " ".join(filter(None, [down["message"] if down else None, self._listed_but_unserved()])) or None
+        )
+
+    def _listed_but_unserved(self) -> str | None:
         if (
-            not (self._opened and self._opened[0] == self._edition and self.is_running)
+            not (self._opened and self._edition and self.is_running)
+            or self._opened[0].pointer != self._edition.pointer
+            or self._edition.takedown == "unsigned"
             or self.transfer.has_pending_request
         ):
             return None
@@ -308,6 +388,12 @@ class PublishTask(SeedingTask):
         return edition is not None and edition.number != self.transfer.follows
 
     @property
+    def _last(self) -> PublishedEdition:
+        if not (edition := self.client.choices.published_edition):
+            raise Refused("The home's record of its last edition has been lost. Publish it again.")
+        return edition
+
+    @property
     def _edition(self) -> PublishedEdition | None:
         return self.client.choices.published_edition if self.transfer.answered else None
 
@@ -323,7 +409,7 @@ class PublishTask(SeedingTask):
 
     @property
     def path(self) -> str:
-        return self.collection_paths[0]
+        return next(iter(self.collection_paths), "")
 
     @property
     def collection_paths(self) -> list[str]:

@@ -5,7 +5,7 @@ The `seeds` module does the actual seeding, which continues while a path is bein
 
 import contextlib
 from abc import abstractmethod
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from functools import partial
 from pathlib import Path, PurePath
 from typing import Any, NamedTuple
@@ -38,11 +38,6 @@ CUT_OFF_REVIEW_INTERVAL_S = 1
 # A commit costs as much as the home is large, so shares gather for this long for each hundred transfers.
 COMMIT_DELAY_PER_100_TRANSFERS_S = 0.03
 
-UNRECORDED_REFUSAL_NOTICE = (
-    "The last edition is still served, with all its collections. Make room in the home and publish again."
-    " Until there is room, restarting the daemon also repeats the request."
-)
-
 
 class _OwnLinks(NamedTuple):
     """A task's links, with the choices and the transfer from which they were worked out."""
@@ -65,7 +60,6 @@ class SeedingTask(TransferTask):
         self._warnings: str | None = None
         self._damage: dict[str, KnownDamage] = {}  # By the real path, for those that have corrupted files.
         self._outcome: Event | None = None
-        self._unrecorded_refusal: str | None = None  # Why a request that is still stored as pending failed.
         self._links = _OwnLinks(None, transfer, [], frozenset())
 
     @abstractmethod
@@ -111,12 +105,7 @@ class SeedingTask(TransferTask):
     async def _read_and_issue(self) -> None:
         readings: dict[str, links.ScannedPath] = {}
         attempt = partial(self._try_to_read_and_issue, self.transfer, readings)
-        await (self.client.wait_out_full_disk(attempt, self) if self._may_wait_for_room else attempt())
-
-    @property
-    def _may_wait_for_room(self) -> bool:
-        """Whether all that the request withdraws is recorded already, so that a wait misleads nobody."""
-        return True
+        await self.client.wait_out_full_disk(attempt, self)
 
     async def _try_to_read_and_issue(
         self, transfer: Transfer, readings: dict[str, links.ScannedPath]
@@ -154,32 +143,17 @@ class SeedingTask(TransferTask):
     async def _record_refusal(self, refusal: str) -> None:
         """Records that the latest request failed, so that the task continues with its existing links.
 
-        If the failure cannot be recorded, the request stays pending and is tried again. One that may not wait
-        is reported as failed instead, and only the recording is tried again.
+        If the failure cannot be recorded, the request stays pending and is tried again.
         """
         library = self.client.library
         record = partial(links.record_request_refusal, library, self.id, self.transfer, refusal)
         try:
-            while error := await self._try_to_record(record):
-                if self._may_wait_for_room:
-                    self.emit_event(WaitingEvent("disk", error, DISK_RETRY_S, self.link))
-                    await self.host.sleep(DISK_RETRY_S)
-                    return
-                self._unrecorded_refusal = f"{refusal.rstrip('.')}. {UNRECORDED_REFUSAL_NOTICE}"
-                self.client.news.notify()
-                await self.host.sleep(DISK_RETRY_S)
+            await self.client.run_library_transaction(record)
+        except OSError as error:
+            self.emit_event(WaitingEvent("disk", user_message_for_error(error), DISK_RETRY_S, self.link))
+            await self.host.sleep(DISK_RETRY_S)
         except links.ScanSupersededError:
             await self.client.run_library_transaction(library.database.read_snapshot)
-        finally:
-            self._unrecorded_refusal = None
-
-    async def _try_to_record(self, transaction: Callable[[], None]) -> str | None:
-        """Runs a transaction, and returns the message of any disk error."""
-        try:
-            await self.client.run_library_transaction(transaction)
-        except OSError as error:
-            return user_message_for_error(error)
-        return None
 
     async def _report_seed_changes(self) -> None:
         """Reports an event for each change in the state of the task's seeds, until the task is stopped."""
@@ -298,7 +272,7 @@ class SeedingTask(TransferTask):
         return f"An earlier link to {names} is not served, since {refused[0].refusal}."
 
     def _notice(self) -> str | None:
-        refused = self._unrecorded_refusal or (
+        refused = (
             self.transfer.refusal and f"The last request failed, and issued no link: {self.transfer.refusal}."
         )
         file_warnings = _joined([seed.file_warning for seed in self._seeds()])
@@ -313,7 +287,7 @@ class SeedingTask(TransferTask):
 
     @property
     def refusal_reason(self) -> str | None:
-        return self.error or self._unrecorded_refusal or self.transfer.refusal
+        return self.error or self.transfer.refusal
 
     @property
     def needs_download_guards(self) -> bool:

@@ -10,7 +10,8 @@ import { t } from "./words.js";
 // collection, the link follows its editions.
 export function Cite({ link, listed, file, start }) {
   const text = () =>
-    call("cite", { link, catalogue: listed?.catalogue_link, name: listed?.lasting_name, path: file?.path, start: Math.floor(start?.()) || null });
+    call("cite", { link, catalogue: listed?.catalogue_link, name: listed?.lasting_name, collection_id: listed?.collection_id,
+      path: file?.path, start: Math.floor(start?.()) || null });
   return (listed || file) && html`<${CopyButton} text=${text} label=${t(listed ? "cite.lasting" : "cite.file")} />`;
 }
 

@@ -26,6 +26,10 @@ const PublishModeTabs = ({ page }) => html`
 
 const split = (text, separator) => text.split(separator).map((part) => part.trim()).filter(Boolean);
 
+// Stores the restrictions among a path's rules. If they touch what the catalogue lists, the daemon takes it down.
+const store = (path, { exclude = [], hidden }) =>
+  (exclude.length > 0 || hidden === false) && call("exclude", { path, exclude, hidden: hidden === false ? false : null });
+
 export function PublishPage() {
   const { result: key } = useQuery("key");
   const { result: own } = useQuery("list", { kind: "publish" });
@@ -173,7 +177,7 @@ function Edition({ publication, hasEdition }) {
   }
   // New exclusions are stored at once, so that they outlast the draft. Only publishing can lift one.
   async function saveRules(path, rules) {
-    if (rules.exclude.length > 0) await call("exclude", { path, exclude: rules.exclude });
+    await store(path, rules);
     await change(setting("choices", path, rules));
   }
   const citing = (path, name) => (old) => (name === undefined ? {} : { lasting_names: { ...old.lasting_names, [path]: name } });
@@ -206,6 +210,7 @@ function Edition({ publication, hasEdition }) {
   function row(one) {
     const { path, name, status, about, trouble } = one;
     const used = usage?.[path];
+    const isDown = publication?.takedown?.collections.includes(path);
     const button = (verb, onClick) => html`
       <button aria-label=${t(`publish.${verb}Named`, { name })} onClick=${onClick}>${t(`publish.${verb}`)}</button>`;
     const describe = () => setDialog(html`
@@ -221,6 +226,7 @@ function Edition({ publication, hasEdition }) {
         <div class="actions">
           <h3 class="grow"><bdi>${about.title ?? name}</bdi> <span class="pill" data-tone=${STATUS_COLOURS[status]}>${t(`edition.${status}`)}</span></h3>
           ${status !== "removed" && [button("describe", describe), button("review", review), button("leave", act(() => change(adding("without", path))))]}
+          ${status === "removed" && !isDown && button("takeDown", act(() => call("exclude", { path, whole: true })))}
           ${status === "removed" && button("restore", act(() => change(restoring(path))))}
         </div>
         <small>${joinWithDots(path, status !== "removed" && filesAndSize(one.files, one.bytes), status === "new" && !one.cover && t("publish.noCover"),
@@ -277,7 +283,7 @@ function Edition({ publication, hasEdition }) {
         <${Check} label=${t("common.public")} checked=${terms.public} onChange=${() => setHeading({ ...heading, public: !terms.public })} />
         ${questions}
         <div class="actions">
-          <button id="go" class="primary" disabled=${busy || isUnanswered || isStale || Boolean(error) || listed.length === 0 || listed.some(({ trouble }) => trouble)}>
+          <button id="go" class="primary" disabled=${busy || isUnanswered || isStale || Boolean(error) || (listed.length === 0 && !(hasEdition && altered.length)) || listed.some(({ trouble }) => trouble)}>
             ${hasEdition ? t("publish.goAgain") : listed.length ? t("publish.go", { count: listed.length }) : t("tabs.publish")}
           </button>
           ${Object.keys({ ...draft, ...heading }).length > 0 && html`<button type="button" onClick=${discard}>${t("publish.discard")}</button>`}
@@ -347,8 +353,8 @@ function Describe({ collection: { path, name, about, cover, lasting_name }, type
 }
 
 // Returns a form that previews which files of a path would be shared and edits its exclusion rules, and the
-// resulting rules.
-function useReview(path, initial) {
+// resulting rules. `onLeaveOut` is given the pattern of each file whose button is pressed.
+function useReview(path, initial, onLeaveOut) {
   const [asked, setAsked] = useState(initial ?? {});
   // The text of the exclusions field, or null until the user edits it.
   const [typed, setTyped] = useState(null);
@@ -356,8 +362,9 @@ function useReview(path, initial) {
   const stored = useRef(); // The exclusions that the path had when the form was opened.
   if (preview) stored.current ??= preview.rules.exclude;
   if (!preview) return { form: error ? html`<${Notice} bad>${error}<//>` : html`<${Busy}>${t("publish.comparing")}<//>` };
-  const rules = { ...preview.rules, ...asked };
-  const toggle = (name) => ({ checked: rules[name], onChange: () => setAsked({ ...asked, [name]: !rules[name] }) });
+  // Hidden files are withdrawn only if the user has unticked them.
+  const rules = { ...preview.rules, hidden: preview.rules.hidden || null, ...asked };
+  const toggle = (name) => ({ checked: Boolean(rules[name]), onChange: () => setAsked({ ...asked, [name]: !rules[name] }) });
   const exclusions = typed ?? rules.exclude.join("\n");
   function exclude(text) {
     setTyped(text);
@@ -367,9 +374,13 @@ function useReview(path, initial) {
   }
   // The button that excludes one file. The leading // anchors the pattern at the collection's top folder, and
   // wildcard characters in the file's name are escaped.
+  function excludeFile(file) {
+    const pattern = `//${file.replace(/[[*?]/g, "[$&]")}`;
+    exclude([...rules.exclude, pattern].join("\n"));
+    if (preview.is_given_out) onLeaveOut?.(pattern);
+  }
   const leaveOut = (file) => html`
-    <button type="button" class="quiet" aria-label=${t("review.leaveNamed", { name: file })}
-      onClick=${() => exclude([...rules.exclude, `//${file.replace(/[[*?]/g, "[$&]")}`].join("\n"))}>${t("review.leave")}</button>`;
+    <button type="button" class="quiet" aria-label=${t("review.leaveNamed", { name: file })} onClick=${() => excludeFile(file)}>${t("review.leave")}</button>`;
   function list(name, summary) {
     const { count, names } = preview[name];
     return count > 0 && html`
@@ -388,7 +399,7 @@ function useReview(path, initial) {
     <${Check} label=${t("review.takeHidden")} ...${toggle("hidden")} />
     <${Field} key="exclude" as="textarea" rows="2" label=${t("review.exclude")} hint=${t("hint.exclude")} value=${exclusions}
       onInput=${({ target }) => exclude(target.value)} />`;
-  return { form, rules, preview, isBlocked: isStale || Boolean(error ?? preview.trouble) || (preview.unacceptable.count > 0 && !rules.skip_bad_names) };
+  return { form, rules, preview, stored: stored.current, isBlocked: isStale || Boolean(error ?? preview.trouble) || (preview.unacceptable.count > 0 && !rules.skip_bad_names) };
 }
 
 function ReviewDialog({ collection: { path, name, status }, rules: initial, onSave, onClose }) {
@@ -413,14 +424,32 @@ export function SharePage({ here: { path, openly = false, question } }) {
 }
 
 function Share({ path, openly, question }) {
-  const { form, rules, preview, isBlocked } = useReview(path);
-  const { questions, confirm, isUnanswered } = useQuestions({ ...preview, late_question: question });
   const { act, busy, errorMessage } = useAction();
+  const [saved, setSaved] = useState({ exclude: [] }); // The restrictions that this screen has stored.
+  const save = act(async ({ exclude, hidden }) => {
+    await store(path, { exclude, hidden });
+    setSaved((old) => ({ exclude: [...old.exclude, ...exclude], hidden: hidden ?? old.hidden }));
+  });
+  // A file that has been given out stops at once, since its owner may well leave the screen.
+  const { form, rules, preview, stored, isBlocked } = useReview(path, undefined, (pattern) => save({ exclude: [pattern] }));
+  const { questions, confirm, isUnanswered } = useQuestions({ ...preview, late_question: question });
+  const isUnsaved = preview?.is_given_out && !busy &&
+    (rules.exclude.some((one) => ![...stored, ...saved.exclude].includes(one)) || (rules.hidden === false && saved.hidden !== false));
+  const hasSaved = saved.exclude.length > 0 || saved.hidden === false;
+  const takedown = useQuery(hasSaved && "list", { kind: "publish" }).result?.transfers[0]?.takedown;
   const share = async () => open({ page: "collection", id: (await call("share", { path, ...rules, public: openly, confirm })).id });
   return html`
     <section class="panel stack">
       <h2 dir="auto">${path}</h2>
       ${form}
+      ${hasSaved && html`<${Notice}><p id="stopped" role="status">${t("share.stopped")} ${takedown?.message}</p><//>`}
+      ${isUnsaved && html`
+        <${Notice} bad>
+          <div class="actions">
+            <p id="unsaved" class="grow">${t("share.unsaved")}</p>
+            <button onClick=${() => save(rules)}>${t("share.stopNow")}</button>
+          </div>
+        <//>`}
       <${Check} label=${t("common.public")} checked=${openly} onChange=${() => updateRoute({ openly: !openly })} />
       ${questions} ${errorMessage}
       <div class="actions"><button class="primary" disabled=${busy || !rules || isBlocked || isUnanswered} onClick=${act(share)}>${t("share.go")}</button></div>

@@ -98,6 +98,7 @@ export function TransfersPage({ here: { search = "", atRisk = false, shown = ROW
         ${transfer.at_risk && html`
           <span class="pill" data-tone="bad">${hasFailedCheck(transfer) ? lastCheck(transfer.fixity) : seeders(transfer.seeders)}</span>`}
         ${transfer.newer_edition && html`<span class="pill" data-tone="warm">${t("transfers.newer")}</span>`}
+        ${transfer.taken_down_by && html`<span class="pill" data-tone="warm">${t("transfers.takenDown")}</span>`}
         ${canReorder && isUnfinished(transfer) && [move(transfer, "first"), move(transfer, "last")]}
         <${State} transfer=${transfer} />
       </div>
@@ -130,6 +131,7 @@ export function Status({ transfer, children }) {
   const [removing, setRemoving] = useState(false);
   const isStopped = state === "paused" || state === "failed";
   const why = state !== "paused" && explanation(transfer);
+  const takedown = transfer.takedown && !why?.includes?.(transfer.takedown.message) && transfer.takedown;
   async function remove({ discard }) {
     await call("remove", { id, discard: Boolean(discard) });
     if (currentRoute().id) updateRoute({ page: "transfers", id: null });
@@ -146,6 +148,7 @@ export function Status({ transfer, children }) {
         ${children ?? usual}
         ${state !== "saved" && html`
           <button key="pause" onClick=${act(() => call(isStopped ? "resume" : "pause", { id }))}>${t(isStopped ? "status.resume" : "status.pause")}</button>`}
+        ${transfer.taken_down_by && html`<button key="seed" onClick=${act(() => call("resume", { id }))}>${t("status.seedAgain")}</button>`}
         <button key="remove" onClick=${() => setRemoving(true)}>${t("status.remove")}</button>
       </div>
       <${Progress} transfer=${transfer} />
@@ -158,6 +161,7 @@ export function Status({ transfer, children }) {
           </div>
         </div>`}
       ${why && html`<${Notice} bad=${error}><p id="why" title=${waiting?.cause}>${why}</p><//>`}
+      ${takedown && html`<${Notice} bad=${!takedown.announced}><p id="takedown" role="status" dir="auto">${takedown.message}</p><//>`}
       ${transfer.newer_edition ? html`<${NewerEdition} transfer=${transfer} />` : lacksSeeders(transfer) && html`<${CheckForEditions} />`}
       ${errorMessage}
       ${removing && html`

@@ -1,0 +1,116 @@
+"""Works out which links must leave the home's catalogue, and says how far that has got.
+
+A takedown is not a request of its own. It follows from the restrictions, so every transaction that changes
+them ends with `note`, whichever interface it came from. The publication then signs the last edition without
+those links. The edition's `listings` and `document` stay, so that `--keep` can list a corrected collection.
+"""
+
+from collections.abc import Collection
+from typing import Any, Protocol
+
+from msgspec.structs import replace
+
+from lanternfish.archive.catalogue import Catalogue
+from lanternfish.library.choices import LibrarySnapshot
+from lanternfish.library.contents import content_of_hashed
+from lanternfish.library.records import SINGLE_ROW_KEY, PublishedCollection, PublishedEdition
+from lanternfish.library.wording import MAX_NAMES_SHOWN
+from lanternfish.manifest import shown
+from lanternfish.store import FileSelectionRules
+from lanternfish.store.hashes import HashesByPath
+from lanternfish.store.selection import join_truncated
+
+ANNOUNCEMENT_PATIENCE_S = 45  # After this long, a caller is told that the mirrors do not know yet.
+NOT_PUBLISHING = (
+    "nothing in this home is publishing the catalogue. Publish it again, and keep that running until they"
+    " have the new edition"
+)
+
+
+class Documents(Protocol):
+    """What this module uses of the database, whose transactions call it."""
+
+    def load_document(self, digest: str) -> bytes | None: ...
+
+    def file_hashes_of_link(self, digest: str) -> HashesByPath: ...
+
+
+def note(database: Documents, before: LibrarySnapshot, draft: LibrarySnapshot) -> None:
+    """Adds to `taken_down` whatever a transaction's restrictions touch. It reads only the home."""
+    if not (edition := draft.published_edition):
+        return
+    taken_back = draft.current_settings.taken_back
+    is_narrower = edition.taken_down is None or (
+        before.paths != draft.paths and before.exclusions_version != draft.exclusions_version
+    )
+    is_new = not before.published_edition or before.published_edition.number != edition.number
+    if not (is_narrower or (taken_back and (is_new or taken_back != before.current_settings.taken_back))):
+        return
+
+    def is_touched(listing: PublishedCollection, link: str) -> bool:
+        if listing.root in taken_back or link in taken_back:
+            return True
+        return is_narrower and _has_excluded_file(database, draft, listing, link)
+
+    content = database.load_document(edition.document)
+    entries = Catalogue.decode(content).collections if content else ()
+    allowed = {one.link: [old.link for old in one.earlier] for one in entries if one.earlier}
+    # Identical folders have one entry, which stays for as long as one of them does.
+    stays: dict[str, bool] = {}
+    for listing in edition.listings:
+        for link in listing.link, *allowed.get(listing.link, ()):
+            stays[link] = stays.get(link) or not is_touched(listing, link)
+    known = edition.taken_down or ()
+    new = sorted({link for link in stays if not stays[link]}.difference(known))
+    draft.editions[SINGLE_ROW_KEY] = replace(
+        edition, taken_down=(*known, *new), takedown="unsigned" if new else edition.takedown
+    )
+
+
+def _has_excluded_file(
+    database: Documents, choices: LibrarySnapshot, listing: PublishedCollection, link: str
+) -> bool:
+    own = FileSelectionRules(exclude=tuple(choices.own_exclusion_patterns(listing.root)))
+    rules, withdrawn = choices.effective_rules(listing.root, own), choices.withdrawn_contents
+    if rules.barred_by or not (rules.has_patterns or withdrawn):
+        return bool(rules.barred_by)
+    issued = (one.document for one in choices.issued_links_of_path(listing.root) if one.link == link)
+    document = choices.document_of_listing(listing) if link == listing.link else next(issued, None)
+    if not (document and (files := database.file_hashes_of_link(document))):
+        # Its files are unknown, because another computer issued it or because its record is damaged.
+        return rules.has_patterns or link != listing.link
+    return any(
+        (name and rules.excludes(tuple(name.split("/")))) or content_of_hashed(file) in withdrawn
+        for name, file in files.items()
+    )
+
+
+def describe(edition: PublishedEdition | None, obstacle: str | None) -> dict[str, Any] | None:
+    """Describes the takedown since the last publication. `obstacle` is why nothing will announce it."""
+    if not (edition and edition.takedown and edition.taken_down):
+        return None
+    links, is_announced = {*edition.taken_down}, edition.takedown == "announced"
+    return {
+        "collections": [one.path for one in edition.listings if one.link in links],
+        "older_editions": sorted(links - {one.link for one in edition.listings}),
+        "announced": is_announced,
+        "obstacle": obstacle,
+        "message": f"{describe_leaving(edition, links)} {describe_progress(is_announced, obstacle)}",
+    }
+
+
+def describe_progress(is_announced: bool, obstacle: str | None) -> str:
+    if is_announced:
+        stalled = f" Mirrors that have not fetched it yet cannot, since {obstacle}." if obstacle else ""
+        return f"The edition that tells the mirrors has been announced.{stalled}"
+    if obstacle:
+        return f"Mirrors have not been told, since {obstacle}."
+    return "Mirrors have not been told yet: the edition is announced as soon as the relays have answered."
+
+
+def describe_leaving(edition: PublishedEdition, links: Collection[str]) -> str:
+    names = [shown(one.name) for one in edition.listings if one.link in links]
+    names += [
+        f"the older edition {link}" for link in sorted({*links} - {one.link for one in edition.listings})
+    ]
+    return f"Taken down, and to leave the mirrors: {join_truncated(names, MAX_NAMES_SHOWN)}."

@@ -1,0 +1,113 @@
+"""The command, Python and the page say what a takedown takes down, and whether the mirrors can know."""
+
+import json
+
+import pytest
+from playwright.sync_api import expect
+
+from lanternfish.api import Lanternfish
+from lanternfish.runtime import Refused
+from tests.cli.browser import click, page, visit  # noqa: F401
+from tests.store.rig import put
+
+# ruff: noqa: F811
+
+pytestmark = pytest.mark.slow
+
+PUBLISH = "catalogue", "publish", "--public", "--title", "Harbour"
+ANNOUNCED = "The edition that tells the mirrors has been announced."
+
+
+@pytest.fixture
+def folders(archivist):
+    return [
+        put(archivist.folder / name, {file: f"{archivist.folder}/{name}/{file}".encode() for file in "ab"})
+        for name in ("voices", "maps")
+    ]
+
+
+def listed(reader, catalogue):
+    done = reader.run("catalogue", "subscribe", catalogue, "--json")
+    assert not done.returncode, done.stderr
+    lines = map(json.loads, reader.run("catalogue", "browse", catalogue, "--json").stdout.splitlines())
+    return {one["name"]: one["link"] for one in lines if one["event"] == "collection"}
+
+
+@pytest.mark.parametrize("has_daemon", [True, False])
+def test_a_refused_command_waits_until_its_takedown_has_been_announced(
+    archivist, reader, folders, has_daemon
+):
+    voices, maps = folders
+    if has_daemon:
+        archivist.daemon()
+    catalogue = archivist.start(*PUBLISH, *folders).wait_for("published")["link"]
+    done = archivist.run(*PUBLISH, "--keep", "--without", voices, f"{maps}-typo", "--json")
+    assert done.returncode and "leave the mirrors: voices." in done.stderr and ANNOUNCED in done.stderr
+    [event] = (one for one in map(json.loads, done.stdout.splitlines()) if one.get("event") == "takedown")
+    assert event["announced"] and event["collections"] == [str(voices)]
+    assert listed(reader, catalogue).keys() == {"maps"}
+
+
+def test_a_command_says_that_mirrors_have_not_been_told_while_nothing_publishes(archivist, folders):
+    publisher = archivist.start(*PUBLISH, *folders)
+    publisher.wait_for("published")
+    publisher.terminate()
+    for _ in range(2):
+        done = archivist.run(*PUBLISH, "--keep", "--exclude", folders[0] / "a", f"{folders[1]}-typo")
+        assert done.returncode and "voices" in done.stderr
+        assert "Mirrors have not been told, since nothing in this home is publishing" in done.stderr
+
+
+def test_get_with_seed_ends_at_a_takedown_and_says_why(archivist, reader, folders):
+    archivist.daemon()
+    catalogue = archivist.ask(*PUBLISH, folders[0])["link"]
+    link = listed(reader, catalogue)["voices"]
+    seeder = reader.start("get", link, "--to", reader.folder, "--seed", "--public")
+    seeder.wait_for("saved")
+    archivist.ask(*PUBLISH, "--keep", "--without", folders[0])
+    assert not listed(reader, catalogue)
+    assert seeder.wait_for("taken_down")["catalogue"] == catalogue
+    assert seeder.process.wait(60) == 0 and (reader.folder / "voices/a").exists()
+
+
+def test_python_is_warned_of_what_a_refused_publication_has_taken_down(archivist, network_file, folders):
+    with Lanternfish(archivist.home, network_file) as node:
+        node.publish(*folders, title="Harbour", public=True)
+        with pytest.warns(match=f"voices. {ANNOUNCED}"), pytest.raises(Refused):
+            node.publish(f"{folders[1]}-typo", without=[folders[0]], public=True)
+
+
+def test_the_page_takes_down_when_it_saves_and_can_publish_an_empty_edition(page, archivist, reader, folders):
+    visit(page, archivist)
+    catalogue = archivist.ask(*PUBLISH, *folders)["link"]
+    click(page, "Publish")
+    page.locator("summary").filter(has_text="nchanged").click()
+    click(page, "Files of voices")
+    click(page, "Leave out a")
+    click(page, "Save")
+    expect(page.get_by_text(f"voices. {ANNOUNCED}")).to_be_visible(timeout=60_000)
+    assert listed(reader, catalogue).keys() == {"maps"}
+    page.get_by_role("searchbox").fill("maps")
+    click(page, "Leave out maps")
+    click(page, "Take down maps now")
+    expect(page.get_by_text(f"voices, maps. {ANNOUNCED}")).to_be_visible(timeout=60_000)
+    assert not listed(reader, catalogue)
+    page.get_by_role("searchbox").fill("voices")
+    click(page, "Leave out voices")
+    click(page, "Publish the new edition")
+    archivist.transfer(takedown=None, state="seeding")
+
+
+def test_a_file_that_is_left_out_on_a_shares_screen_stops_at_once(page, archivist, folders):
+    visit(page, archivist)
+    archivist.ask("share", folders[0], "--public")
+    click(page, "My collections")
+    click(page, "voices")
+    click(page, "Update…")
+    click(page, "Leave out a")
+    expect(page.locator("#stopped")).to_be_visible()
+    archivist.transfer(error=lambda error: error and "excluded" in error)
+    page.get_by_label("Files and folders to leave out").fill("//a\nb")
+    expect(page.locator("#unsaved")).to_be_visible()
+    click(page, "Stop sharing it now")
+    expect(page.locator("#unsaved")).to_have_count(0)
