@@ -40,6 +40,12 @@ def happens_within(seconds, condition):
         return wait_for(condition, seconds)
 
 
+def outlive(publishing, seconds):
+    """Editions are numbered by the second. Waits until a new one would outrank this one by so many."""
+    edition = publishing.wait_for("published")["edition"]
+    wait_for(lambda: time.time() >= edition + 1 + seconds)
+
+
 def share(seeder, folder):
     return (running := seeder.start("share", folder, "--public")), running.wait_for("sharing")["link"]
 
@@ -54,12 +60,12 @@ def test_a_restored_home_does_not_sign_over_a_newer_edition(user):
     (first := publish(archive.write("voices", {"tape.wav": 1000}), "--title", "Harbour")).kill()
     link, backup = first.wait_for("published")["link"], back_up(archive, "backup")
     archive.write("voices", {"informants.csv": 100, "tape2.wav": 1000})
-    time.sleep(2)
+    outlive(first, 2)
     (second := publish("--keep", "--exclude", "informants.csv", "--all-new-files")).wait_for("published")
     mirror.start("catalogue", "mirror", link, "--to", mirror.folder / "copies", "--public").wait_for(
         "mirrored"
     )
-    time.sleep(5)
+    time.sleep(5)  # A new edition will now outrank the second one, and the mirror has announced its pointer.
     second.kill()
 
     restore(archive, backup)
@@ -90,7 +96,8 @@ def test_a_restored_mirror_does_not_offer_an_old_edition_as_the_newest(restart_r
         restart_relays()
         restore(keeper, backup)
         mirroring = keeper.start(*mirror)
-        time.sleep(15)
+        mirroring.wait_for("edition")
+        time.sleep(15)  # No event says that a wrong pointer will never be announced.
         reading = user(f"reader of {backup.name}").start("catalogue", "subscribe", link)
         happens_within(45, lambda reading=reading: reading.process.poll() is not None)
         assert reading.process.poll() != 0 or reading.said("catalogue")[-1]["edition"] == newest
@@ -112,7 +119,7 @@ def test_a_copy_of_a_home_that_downloads_and_seeds_hides_no_seeder(user):
     slow.wait_for("progress", lambda event: event["verified_bytes"] > 1_000_000)
     slow.kill()
     downloads = [twin.start(*get)]
-    time.sleep(5)
+    time.sleep(5)  # This is a head start: the readers must arrive whether or not the twin has finished.
     for reader in map(user, ["reader0", "reader1", "reader2"]):
         downloads.append(reader.start("get", link, "--to", reader.folder / "room"))
     wait_for(lambda: all(one.said("saved") for one in downloads), 150)
@@ -156,7 +163,7 @@ def test_an_old_home_does_not_undo_a_later_update(user):
     daemon, room = reader.daemon(), reader.folder / "room"
     reader.ask("get", first, "--to", room)
     reader.api("get", link=second, to=str(room), replace="atlas")
-    time.sleep(2)
+    reader.transfer(link=second, waiting=bool)
     daemon.kill()
     old, daemon = back_up(reader, "old"), reader.daemon()
     share(seeders[1], folders[1])
