@@ -30,6 +30,11 @@ def wait_for(condition, patience=TIMEOUT):
     return outcome
 
 
+def salted(content):
+    """Makes a file's link new to the shared network, which remembers the seeders of earlier tests."""
+    return content + os.urandom(8).hex().encode()
+
+
 class Running:
     """A command in the background."""
 

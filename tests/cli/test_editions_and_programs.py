@@ -22,6 +22,7 @@ from lanternfish.client.client import Limits
 from lanternfish.host import watchdog
 from lanternfish.library import links
 from lanternfish.manifest import PIECE_SIZE, ShareUri
+from tests.cli.conftest import salted
 from tests.store.rig import contents, put, rot
 
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(300)]
@@ -232,7 +233,9 @@ def test_a_download_outlives_another_call_for_the_same_link(
 
 
 def test_a_program_is_told_where_an_update_has_put_an_edited_file(archivist, reader, network_file):
-    first, second = (archivist.offer(f"{n}/maps", {"edition": n.encode(), "index": b"same"}) for n in "12")
+    first, second = (
+        archivist.offer(f"{n}/maps", {"edition": salted(n.encode()), "index": b"same"}) for n in "12"
+    )
     with Lanternfish(reader.home, network_file) as node:
         put(node.get(first, reader.folder), {"index": b"corrected"})
         with pytest.warns(UserWarning, match="replaced"):
@@ -245,7 +248,9 @@ def test_an_interrupted_update_says_where_it_has_put_an_edited_file(archivist, r
             reader.wait_for(lambda: all(task.goal_reached for task in [*node._client.transfers.values()]))
             raise InterruptedError
 
-    first, second = (archivist.offer(f"{n}/maps", {"edition": n.encode(), "index": b"same"}) for n in "12")
+    first, second = (
+        archivist.offer(f"{n}/maps", {"edition": salted(n.encode()), "index": b"same"}) for n in "12"
+    )
     with Lanternfish(reader.home, network_file) as node:
         put(node.get(first, reader.folder), {"index": b"corrected"})
         with pytest.warns(UserWarning, match="replaced"), pytest.raises(InterruptedError):

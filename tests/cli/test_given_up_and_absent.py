@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from lanternfish.api import Lanternfish
+from tests.cli.conftest import salted
 from tests.store.rig import contents, put
 
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(300)]
@@ -24,7 +25,9 @@ def give_up(_):
 @pytest.fixture
 def link(archivist):
     archivist.daemon()
-    return archivist.ask("share", put(archivist.folder / "maps", MAPS), "--public")["link"]
+    return archivist.ask(
+        "share", put(archivist.folder / "maps", MAPS | {"index": salted(MAPS["index"])}), "--public"
+    )["link"]
 
 
 def test_a_link_to_an_absent_file_is_an_error_everywhere(reader, network_file, link):
@@ -55,4 +58,4 @@ def test_an_identical_call_goes_on_when_the_other_gives_up(archivist, reader, ne
         with pytest.raises(GivenUpError):
             node.get(link, reader.folder, waiting=give_up)
         archivist.ask("resume", "maps")
-        assert contents(patient.result()) == MAPS
+        assert contents(patient.result()) == MAPS | {"index": archivist.has("maps")["index"]}

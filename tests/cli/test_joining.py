@@ -11,7 +11,7 @@ from lanternfish.daemon.remote import DaemonClient
 from lanternfish.directory import Network
 from lanternfish.runtime import Home
 from tests.cli.browser import link_behind, origin_of
-from tests.cli.conftest import Person, free_addresses
+from tests.cli.conftest import Person, free_addresses, salted
 from tests.store.rig import put
 
 pytestmark = pytest.mark.slow
@@ -22,7 +22,7 @@ HOSTILE = str(Invitation.create("Driftwood", ANOTHER_NETWORK, {}))
 @pytest.fixture
 def invited(archivist):
     """Makes an invitation file in the archivist's folder, and returns its link and fingerprint."""
-    letters = put(archivist.folder / "letters", {"first.txt": b"Dear"})
+    letters = put(archivist.folder / "letters", {"first.txt": salted(b"Dear")})
     link = archivist.start("catalogue", "publish", letters, "--title", "Harbour").wait_for("published")[
         "link"
     ]
@@ -36,7 +36,7 @@ def test_the_command_shows_who_invites_and_joins_only_when_told_to(newcomer, arc
     assert all(part in unasked.stderr for part in ("Driftwood", invited["fingerprint"], "Harbour", "--yes"))
     assert newcomer.ask("join", file, "--yes")["title"] == "Harbour"
     newcomer.ask("get", newcomer.ask("catalogue", "search", "first")["link"])
-    assert newcomer.has("letters") == {"first.txt": b"Dear"}
+    assert newcomer.has("letters") == archivist.has("letters")
 
     network = newcomer.home / "network.toml"
     joined = network.read_text()
@@ -64,7 +64,7 @@ def test_open_starts_without_a_network_and_leaves_the_question_to_the_page(newco
 
 def test_a_daemon_without_a_network_takes_the_one_that_a_command_names(newcomer, archivist, network_file):
     newcomer.daemon()
-    newcomer.ask("get", archivist.offer("letters", {"a": b"x"}), "--network", network_file)
+    newcomer.ask("get", archivist.offer("letters", {"a": salted(b"x")}), "--network", network_file)
     assert newcomer.ask("list")["network"] == {"name": None, "testing": True}
 
 
@@ -73,7 +73,7 @@ def test_a_program_takes_the_same_invitation(archivist, invited, tmp_path, monke
     link = archivist.ask("catalogue", "search", "first")["link"]
     for invitation in invited["link"], archivist.folder / "driftwood.lanternfish", None:
         with Lanternfish(tmp_path / "program", invitation=invitation) as node:
-            assert node.open(link, "first.txt").read() == b"Dear"
+            assert node.open(link, "first.txt").read() == archivist.has("letters")["first.txt"]
     with pytest.raises(Refused, match="another network"):
         Lanternfish(tmp_path / "program", invitation=HOSTILE)
 

@@ -9,6 +9,7 @@ from lanternfish.cli.options import TEST_NETWORK_WARNING
 from lanternfish.library.library import Library
 from lanternfish.library.requests import SubscribeToCatalogue
 from lanternfish.runtime import Home
+from tests.cli.conftest import salted
 from tests.store.rig import contents, put, rot
 
 pytestmark = pytest.mark.slow
@@ -78,7 +79,7 @@ def test_even_a_command_that_needs_no_network_warns_of_a_testing_one(reader):
 
 
 def test_an_unsubscription_is_refused_while_a_command_mirrors_the_catalogue(archivist, reader):
-    (tape := archivist.folder / "tape").write_bytes(b"tape")
+    (tape := archivist.folder / "tape").write_bytes(salted(b"tape"))
     link = archivist.start("catalogue", "publish", tape, "--title", "Harbour").wait_for("published")["link"]
     reader.start("catalogue", "mirror", link, "--to", reader.folder / "mirror").wait_for("mirrored")
     assert reader.run("catalogue", "unsubscribe", link).returncode == 1
@@ -86,7 +87,7 @@ def test_an_unsubscription_is_refused_while_a_command_mirrors_the_catalogue(arch
 
 @pytest.mark.parametrize("has_daemon", [False, True])
 def test_a_mirror_prevents_an_unsubscription_only_while_it_runs(archivist, reader, has_daemon):
-    (tape := archivist.folder / "tape").write_bytes(b"tape")
+    (tape := archivist.folder / "tape").write_bytes(salted(b"tape"))
     link = archivist.start("catalogue", "publish", tape, "--title", "Harbour").wait_for("published")["link"]
     mirrors = [reader.start("catalogue", "mirror", link, "--to", reader.folder / name) for name in "ab"]
     for mirror in mirrors:

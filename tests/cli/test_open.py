@@ -8,6 +8,7 @@ import pytest
 from playwright.sync_api import expect
 
 from tests.cli.browser import Calls, click, link_behind, look, origin_of, page  # noqa: F401
+from tests.cli.conftest import salted
 
 pytestmark = pytest.mark.slow
 
@@ -34,7 +35,7 @@ def test_what_keeps_the_daemon_from_starting_is_told(reader, newcomer):
 
 
 def test_a_clicked_link_fetches_nothing_until_the_reader_agrees(reader, archivist, page):  # noqa: F811
-    link = archivist.offer("letters", {"first.txt": b"Dear"})
+    link = archivist.offer("letters", {"first.txt": salted(b"Dear")})
     reader.environment["LANTERNFISH_DOWNLOADS"] = str(reader.folder)
     calls = Calls(page)
     for answer in "Cancel", "Open":

@@ -8,6 +8,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from tests.cli.browser import TIMEOUT_MS, recording
+from tests.cli.conftest import salted
 
 pytestmark = pytest.mark.slow
 
@@ -123,8 +124,8 @@ def test_content_comes_in_any_range_and_is_never_wrong_or_runnable(reader, archi
 def test_a_links_ticket_reads_that_collection_and_no_other(reader, archivist, link):
     reader.daemon()
     visitor = Visitor(reader.ask("page")["url"])
-    other = archivist.offer("letters", {"first.txt": b"Dear"})
+    other = archivist.offer("letters", {"first.txt": (letter := salted(b"Dear"))})
     ticket = visitor.call("look", link=other, patience=0)["ticket"]
-    assert visitor.request("GET", f"/content/{other}/{ticket}/0")[::2] == (200, b"Dear")
+    assert visitor.request("GET", f"/content/{other}/{ticket}/0")[::2] == (200, letter)
     assert visitor.request("GET", f"/content/{link}/{ticket}/0")[0] == 403
     assert visitor.call("list")["transfers"] == []

@@ -27,7 +27,7 @@ from tests.cli.browser import (
     wait_until_ended,
     wait_until_played,
 )
-from tests.cli.conftest import wait_for
+from tests.cli.conftest import salted, wait_for
 from tests.cli.test_page import Visitor
 from tests.open_bugs import open_bug
 from tests.store.rig import put
@@ -148,7 +148,7 @@ def test_a_tab_tells_the_ports_next_holder_nothing_about_what_it_showed(tab, rea
 def test_the_browsers_profile_keeps_no_clicked_link_and_its_history_no_live_token(
     reader, archivist, tmp_path
 ):
-    link = archivist.offer("letters", {"first.txt": b"Dear"})
+    link = archivist.offer("letters", {"first.txt": (letter := salted(b"Dear"))})
     reader.daemon()
     url = reader.ask("open", link, "--no-browser")["url"]
     with browser_with_profile(tmp_path / "profile") as browser:
@@ -157,9 +157,9 @@ def test_the_browsers_profile_keeps_no_clicked_link_and_its_history_no_live_toke
         expect(tab.get_by_text(link)).to_be_visible()
         click(tab, "Open")
         click(tab, "Read first.txt")
-        expect(tab.locator("#stage pre")).to_have_text("Dear")
+        expect(tab.locator("#stage pre")).to_have_text(letter.decode())
         tab.reload()
-        expect(tab.locator("#stage pre")).to_have_text("Dear")
+        expect(tab.locator("#stage pre")).to_have_text(letter.decode())
         (stranger := browser.new_page()).goto(url)
         expect(stranger.get_by_role("alert")).to_contain_text("no longer connected")
     kept = b"".join(path.read_bytes() for path in (tmp_path / "profile").rglob("*") if path.is_file())
@@ -172,7 +172,7 @@ def test_the_browsers_profile_keeps_no_clicked_link_and_its_history_no_live_toke
 def test_what_is_pasted_or_chosen_in_a_search_reaches_neither_the_profile_nor_a_neighbour(
     reader, archivist, tmp_path
 ):
-    link = archivist.offer("letters", {"first.txt": b"Dear"})
+    link = archivist.offer("letters", {"first.txt": salted(b"Dear")})
     daemon = reader.daemon()
     maps = put(archivist.folder / "maps", {"harbour.txt": b"North"})
     described = "--title", "Maps", "--set", maps, "subject", "Smugglers"
@@ -338,7 +338,7 @@ def test_no_live_token_stays_in_the_browsers_profile(reader, tmp_path):
 def test_a_proxy_from_which_only_the_usual_address_is_exempt_gets_no_link_and_no_token(
     reader, archivist, exempt
 ):
-    link = archivist.offer("letters", {"first.txt": b"Dear"})
+    link = archivist.offer("letters", {"first.txt": (letter := salted(b"Dear"))})
     reader.daemon()
     url = reader.ask("page")["url"]
     files = Visitor(url).call("bookmark")["url"], handed_to_browser(reader)
@@ -358,7 +358,7 @@ def test_a_proxy_from_which_only_the_usual_address_is_exempt_gets_no_link_and_no
             else:
                 open_link(tab, link)
                 click(tab, "Read first.txt")
-                expect(tab.locator("#stage pre")).to_have_text("Dear")
+                expect(tab.locator("#stage pre")).to_have_text(letter.decode())
                 assert urlsplit(url).hostname not in repr(proxy.heard)
 
 
