@@ -2,6 +2,8 @@
 
 import os
 import socket
+import subprocess
+import sys
 
 import pytest
 
@@ -142,6 +144,16 @@ def test_the_doctor_on_clocks_and_folders(tmp_path):
 def test_names_are_read_alike_in_any_locale(newcomer):
     (newcomer.folder / "pièce").write_bytes(b"x")
     assert newcomer.ask("verify", "pièce", LC_ALL="C", PYTHONUTF8="0")["path"].endswith("pièce")
+
+
+@pytest.mark.parametrize("utf8_mode", ["0", "1"])
+def test_a_program_that_would_misread_names_is_refused_before_it_touches_its_home(tmp_path, utf8_mode):
+    (tmp_path / "network.toml").write_text(NETWORK)
+    program = "from lanternfish.api import Lanternfish; Lanternfish('home', 'network.toml').close()"
+    locale = os.environ | {"LC_ALL": "C", "PYTHONUTF8": utf8_mode}
+    done = subprocess.run([sys.executable, "-c", program], cwd=tmp_path, env=locale, capture_output=True)
+    is_refused = b"Refused: This locale" in done.stderr and b"PYTHONUTF8=1" in done.stderr
+    assert is_refused == bool(done.returncode) == (not (tmp_path / "home").exists()) == (utf8_mode == "0")
 
 
 def test_a_program_cannot_share_its_working_folder_by_an_empty_path(tmp_path):

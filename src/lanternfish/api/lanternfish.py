@@ -3,6 +3,7 @@
 import contextlib
 import math
 import os
+import sys
 import threading
 import warnings
 from collections import Counter
@@ -95,6 +96,15 @@ class _Call:
         self.idle_s = 0.0
 
 
+def _require_utf8_names() -> None:
+    """Links and exclusions depend on how file names are decoded, which Python settles when it starts."""
+    if (encoding := sys.getfilesystemencoding()) != "utf-8":
+        raise Refused(
+            f"This locale makes Python read file names as {encoding}, so Lanternfish would misread names and"
+            " exclusions. Start the program with `python -X utf8`, or with PYTHONUTF8=1 in its environment."
+        )
+
+
 class Lanternfish:
     """Runs a Lanternfish node on a background thread of this process. Its methods are thread-safe."""
 
@@ -113,6 +123,7 @@ class Lanternfish:
         another network. With `patience`, a call raises TimeoutError after that many seconds without progress.
         By default, calls wait indefinitely.
         """
+        _require_utf8_names()
         home = home or os.environ.get("LANTERNFISH_HOME")
         network = network or os.environ.get("LANTERNFISH_NETWORK")
         library = Library(Home(Path(home) if home else None), for_program=True)
