@@ -171,8 +171,11 @@ class MemoryDisk:
                     inode.places = inode.places[-1:]
                     del self._moved[inode]
 
-    def copy_permissions(self, original: Path, copy: Path) -> None:
+    def copy_permissions(self, original: Path, copy: Path, *, writable: bool = True) -> None:
         self._get(copy)
+
+    def inherit_permissions(self, path: Path) -> None:
+        self._get(path)
 
     def permits(self, folder: Path, *, writing: bool) -> bool:
         return True

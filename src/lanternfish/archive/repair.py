@@ -9,7 +9,6 @@ import contextlib
 import errno
 import hashlib
 import itertools
-import shutil
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from itertools import takewhile
@@ -364,11 +363,11 @@ def _place_of(path: Path) -> Place:
 def _replace_file(path: Path, new: Path, aside: Path) -> None:
     """Moves `new` to `path`, and whatever is there to `aside`. Where it can, it leaves no gap between."""
     entry = LOCAL_DISK.stat(path)
-    system.copy_ownership(path if entry and entry.kind is EntryKind.FILE else path.parent, new)
+    if entry and entry.kind is EntryKind.FILE:
+        LOCAL_DISK.copy_permissions(path, new, writable=False)
+    else:
+        system.copy_ownership(path.parent, new)
     if entry:
-        if entry.kind is EntryKind.FILE:
-            with contextlib.suppress(OSError):  # FAT and many network drives have no permissions to set.
-                shutil.copymode(system.to_long_path_form(path), system.to_long_path_form(new))
         make_folders_for_replaced(LOCAL_DISK, aside)
         LOCAL_DISK.rename(new, aside)
         LOCAL_DISK.sync(aside.parent)

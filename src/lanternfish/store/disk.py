@@ -75,8 +75,11 @@ class Disk(Protocol):
 
     def sync(self, path: Path) -> None: ...
 
-    def copy_permissions(self, original: Path, copy: Path) -> None:
-        """Copies a file's permissions, except that the copy's owner may always write to it."""
+    def copy_permissions(self, original: Path, copy: Path, *, writable: bool = True) -> None:
+        """Copies all that governs who may use a file or folder. With `writable`, its owner always may."""
+
+    def inherit_permissions(self, path: Path) -> None:
+        """Gives a file or folder that was made elsewhere what its folder passes on to new entries."""
 
     def permits(self, folder: Path, *, writing: bool) -> bool:
         """Whether this process may list and enter a folder, and with `writing` also change or move it."""
@@ -186,12 +189,11 @@ class LocalDisk:
     def sync(self, path: Path) -> None:
         system.fsync_path(path)
 
-    def copy_permissions(self, original: Path, copy: Path) -> None:
-        system.copy_ownership(original, copy)
-        original, copy = system.to_long_path_form(original), system.to_long_path_form(copy)
-        if (mode := os.lstat(original).st_mode | stat.S_IWUSR) != os.lstat(copy).st_mode:
-            with contextlib.suppress(OSError):  # FAT and many network drives have no permissions to set.
-                os.chmod(copy, mode & 0o777)
+    def copy_permissions(self, original: Path, copy: Path, *, writable: bool = True) -> None:
+        system.copy_permissions(original, copy, writable=writable)
+
+    def inherit_permissions(self, path: Path) -> None:
+        system.inherit_permissions(path)
 
     def permits(self, folder: Path, *, writing: bool) -> bool:
         return os.access(system.to_long_path_form(folder), os.R_OK | os.X_OK | os.W_OK * writing)

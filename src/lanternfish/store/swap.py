@@ -92,6 +92,7 @@ class EditionSwap:
             disk.rename(self._draft, self._incoming)
         else:  # The draft also has parts of the files that share a piece with the selected ones.
             FileLocations(disk, new.manifest, self._draft, self._incoming).move_to_final_paths(new.files)
+        self._update.pass_on_permissions(self._incoming)
         disk.sync(self._kept_records)
         # A reader that takes no lock must never check the new files against the earlier manifest.
         for record in self._records:

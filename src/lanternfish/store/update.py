@@ -171,6 +171,16 @@ class EditionUpdate:
                 return path
         return None
 
+    def pass_on_permissions(self, incoming: Path) -> None:
+        """Closes the new edition as the earlier one is closed, so that no moment or crash finds it open."""
+        disk = self._disk
+        for parts, entry in walk_folder_tree(disk, incoming):
+            old, new = self.final.joinpath(*parts), incoming.joinpath(*parts)
+            if (counterpart := disk.stat(old)) and counterpart.kind is entry.kind:
+                disk.copy_permissions(old, new)
+            elif parts:
+                disk.inherit_permissions(new)
+
     def finish_update_of_earlier_edition(self) -> Path | None:
         """Finishes the update that brought the earlier edition, if it was interrupted. See `finish`."""
         if not (earlier := self.earlier_edition()):
@@ -242,7 +252,7 @@ class EditionUpdate:
                 and (path in listed or entry.kind is EntryKind.FOLDER)
             ):
                 # A file or folder that the user made private must stay private.
-                disk.copy_permissions(path, new_path)
+                disk.copy_permissions(path, new_path, writable=False)
             if entry.kind is EntryKind.FOLDER:
                 disk.sync(path)
                 if not disk.list_folder(path):
@@ -261,10 +271,14 @@ class EditionUpdate:
 
     def _move_added_file_back(self, path: Path, parts: tuple[str, ...]) -> None:
         disk, new_path = self._disk, self.final.joinpath(*parts)
-        for folder in [self.final.joinpath(*parts[:depth]) for depth in range(len(parts))]:
-            if (entry := disk.stat(folder)) and entry.kind is not EntryKind.FOLDER:
+        for above in [parts[:depth] for depth in range(len(parts))]:
+            if (
+                entry := disk.stat(folder := self.final.joinpath(*above))
+            ) and entry.kind is not EntryKind.FOLDER:
                 return
-            disk.make_folder(folder)
+            if not entry:
+                disk.make_folder(folder)
+                disk.copy_permissions(self.aside.joinpath(*above), folder)
             disk.sync(folder.parent)
         if not disk.stat(new_path):
             disk.rename(path, new_path)

@@ -31,6 +31,9 @@ _RENAME_NOREPLACE = 1  # The flag that stops a rename from overwriting its targe
 _RENAME_EXCL = 4  # The flag that stops a rename from overwriting its target, on macOS.
 _RENAME_EXCHANGE = 2  # The flag that makes a rename exchange two names, on Linux and on macOS.
 _SYNC_FILE_RANGE_WRITE = 2
+_COPYFILE_ACL, _COPYFILE_XATTR = 1, 4
+_ACCESS_LIST, _DEFAULT_LIST = "system.posix_acl_access", "system.posix_acl_default"
+_ATTRIBUTES_OF_CONTENT = {"security.capability", "security.ima", "security.evm"}
 # The errors with which a file system says that it has no such operation.
 _UNSUPPORTED = errno.EINVAL, errno.ENOSYS, errno.ENOTSUP, errno.EOPNOTSUPP, errno.ENOTTY
 _FS_IOC_GETVERSION = 0x80007601 | ctypes.sizeof(ctypes.c_long) << 16
@@ -106,22 +109,76 @@ def inode_generation(path: Path) -> int:
 
 
 def copy_ownership(original: Path, new: Path) -> None:
-    """Gives a file or folder that this process has made another's owner and group, as far as it may.
+    """Gives a file or folder that this process has made another's owner and group, as far as it may."""
+    with contextlib.suppress(OSError), _opened_unless_linked(new) as file:
+        _give_away(file, os.lstat(original))
 
-    From one file to another it also copies the extended attributes, which include the access control list.
+
+def copy_permissions(original: Path, new: Path, *, writable: bool) -> None:
+    """Lets the same accounts use `new`, which this process has made, as may use the one that it replaces.
+
+    That takes the owner, the group, the mode, the access lists and the other extended attributes. If the
+    group or a list cannot be copied, fewer accounts get in, and never more. A file does not take the
+    privileges of a program, since its content is new. With `writable`, the owner keeps full access.
     """
-    with contextlib.suppress(OSError), _opened(new, os.O_RDONLY) as file:
-        old, made = os.lstat(original), os.fstat(file)
-        # Another account may have put a link to somebody's file there meanwhile.
-        if stat.S_ISREG(made.st_mode) and made.st_nlink > 1:
-            return
-        for user, group in (-1, old.st_gid), (old.st_uid, -1):
+    with contextlib.suppress(OSError), _opened_unless_linked(new) as file:  # FAT has no permissions to set.
+        old = os.lstat(original)
+        is_folder = stat.S_ISDIR(old.st_mode)
+        mode = old.st_mode & (0o3777 if is_folder else 0o777)
+        _give_away(file, old)
+        if not _copy_attributes(original, file):
+            mode &= ~0o077
+        elif os.fstat(file).st_gid != old.st_gid:
+            mode = mode & ~0o077 | (mode >> 3 & mode & 0o7) * 0o11  # What the group and others both may do.
+        if writable:
+            mode |= 0o700 if is_folder else 0o600
+        if mode != stat.S_IMODE(os.fstat(file).st_mode):
+            os.fchmod(file, mode)
+
+
+def inherit_permissions(new: Path) -> None:
+    """Gives a file or folder that was made elsewhere the group and the list that its folder passes on."""
+    with contextlib.suppress(OSError), _opened_unless_linked(new) as file:
+        folder, made = os.lstat(new.parent), os.fstat(file)
+        if folder.st_mode & stat.S_ISGID:
             with contextlib.suppress(OSError):
-                os.fchown(file, user, group)
-        if stat.S_ISREG(old.st_mode) and sys.platform == "linux":
-            for name in os.listxattr(original, follow_symlinks=False):
+                os.fchown(file, -1, folder.st_gid)
+                if stat.S_ISDIR(made.st_mode):
+                    os.fchmod(file, stat.S_IMODE(made.st_mode) | stat.S_ISGID)
+        if sys.platform == "linux":
+            os.setxattr(file, _ACCESS_LIST, passed_on := os.getxattr(new.parent, _DEFAULT_LIST))
+            if stat.S_ISDIR(made.st_mode):
+                os.setxattr(file, _DEFAULT_LIST, passed_on)
+            else:
+                os.fchmod(file, os.fstat(file).st_mode & 0o666)
+
+
+def _give_away(file: int, like: os.stat_result) -> None:
+    for user, group in (-1, like.st_gid), (like.st_uid, -1):
+        with contextlib.suppress(OSError):
+            os.fchown(file, user, group)
+
+
+def _copy_attributes(original: Path, file: int) -> bool:
+    """Copies the extended attributes. Returns False if the two may now differ in their access lists."""
+    try:
+        if sys.platform == "linux":
+            names = {*os.listxattr(original, follow_symlinks=False)} - _ATTRIBUTES_OF_CONTENT
+            lists = {name for name in names if name.startswith("system.")}
+            for name in names - lists:
                 with contextlib.suppress(OSError):
                     os.setxattr(file, name, os.getxattr(original, name, follow_symlinks=False))
+            for name in {_ACCESS_LIST, _DEFAULT_LIST}.intersection(os.listxattr(file)) - lists:
+                os.removexattr(file, name)
+            for name in lists:
+                os.setxattr(file, name, os.getxattr(original, name, follow_symlinks=False))
+        elif hasattr(_LIBC, "fcopyfile"):
+            with _opened(original, os.O_RDONLY) as old:
+                if _LIBC.fcopyfile(old, file, None, _COPYFILE_ACL | _COPYFILE_XATTR):
+                    return ctypes.get_errno() in _UNSUPPORTED
+    except OSError as error:
+        return error.errno in (errno.ENOTSUP, errno.ENOSYS)
+    return True
 
 
 def read_file_at_offset(path: Path, offset: int, size: int) -> bytes:
@@ -493,6 +550,15 @@ def release_free_memory() -> None:
 def major_page_faults() -> int:
     """Returns how often the process has waited for memory to be paged in from disk, where that is known."""
     return resource.getrusage(resource.RUSAGE_SELF).ru_majflt
+
+
+@contextlib.contextmanager
+def _opened_unless_linked(new: Path) -> Iterator[int]:
+    """Opens what this process has made. Another account may have put a link to somebody's file there."""
+    with _opened(new, os.O_RDONLY) as file:
+        if stat.S_ISREG((found := os.fstat(file)).st_mode) and found.st_nlink > 1:
+            raise PermissionError(errno.EPERM, "it has another name", str(new))
+        yield file
 
 
 @contextlib.contextmanager

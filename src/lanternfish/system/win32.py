@@ -137,6 +137,12 @@ def restrict_to_current_user(path: str) -> None:
     _SetFileSecurity(path, _DACL | _PROTECTED_DACL, owner_only_security_attributes().descriptor)
 
 
+def copy_access_list(original: str, new: str) -> None:
+    descriptor = ctypes.create_string_buffer(_MAX_DESCRIPTOR)
+    _GetFileSecurity(original, _DACL, descriptor, len(descriptor), byref(DWORD()))
+    _SetFileSecurity(new, _DACL, descriptor)
+
+
 def is_restricted_to_current_user(path: str) -> bool:
     """Whether only the current user can access a path.
 

@@ -121,6 +121,19 @@ def copy_ownership(original: Path, new: Path) -> None:
     """Does nothing, since a new file inherits its permissions from the folders above it."""
 
 
+def copy_permissions(original: Path, new: Path, *, writable: bool) -> None:
+    with contextlib.suppress(OSError):  # FAT has no access lists.
+        win32.copy_access_list(str(to_long_path_form(original)), str(to_long_path_form(new)))
+    with contextlib.suppress(OSError):
+        mode = os.lstat(to_long_path_form(original)).st_mode
+        os.chmod(to_long_path_form(new), mode | stat.S_IWRITE * writable)
+
+
+def inherit_permissions(new: Path) -> None:
+    with contextlib.suppress(OSError):
+        win32.copy_access_list(str(to_long_path_form(new.parent)), str(to_long_path_form(new)))
+
+
 def read_file_at_offset(path: Path, offset: int, size: int) -> bytes:
     def attempt() -> bytes:
         wanted = max(0, min(size, _plain_size(path) - offset))
