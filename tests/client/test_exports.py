@@ -58,6 +58,25 @@ def test_an_export_is_imported_unchanged(owner, tmp_path, program):
     assert entries(owner) == before
 
 
+def test_an_unedited_cell_goes_on_following_the_collections_own_files(owner):
+    def bag_info(title, rights):
+        text = f"Title: {title}\nRights: {rights}\nCreator: {title}'s author\nDate: 3/4/1921\n"
+        return put(owner.folder / "holdings", {"maps/bag-info.txt": text.encode(), "maps/a": b"a"})
+
+    def published():
+        [row] = csv.DictReader(io.StringIO(owner.call("export")))
+        return row["title"], row["rights"], row["creator"], row["language"]
+
+    top = bag_info("Maps", "CC0")
+    publish(owner, top, descriptions={str(top / "maps"): {"language": "en"}})
+    sheet = owner.call("export").replace("Maps's author", "Survey Office")
+    publish(owner, top, csv=sheet)
+    bag_info("Charts", "All rights reserved")
+    for again in None, sheet, sheet:
+        publish(owner, top, csv=again)
+        assert published() == ("Charts", "All rights reserved", "Survey Office", "en")
+
+
 def test_an_exported_row_does_not_land_on_the_collection_that_has_taken_its_folders_name(owner, top):
     heading, _, maps = owner.call("export").splitlines(keepends=True)
     renumber(top)

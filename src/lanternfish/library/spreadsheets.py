@@ -4,6 +4,7 @@ import csv
 import io
 import re
 import unicodedata
+import zlib
 from collections.abc import Callable, Sequence
 from pathlib import PurePath
 from typing import NamedTuple
@@ -24,8 +25,11 @@ from lanternfish.store.selection import join_truncated
 from lanternfish.system.text import decode_text
 
 FOLDER, COVER = "folder", "cover"
+# Has a checksum of each exported cell that came from the collection's own files. An import ignores such a
+# cell until it is edited, so that the field goes on following those files.
+FROM_FILES = "from_files"
 # An export has these too. An import changes nothing by them, so that the same file can be read back.
-REPORT_COLUMNS = ("link", "lasting_link", "files", "bytes", "served_bytes", "downloads")
+REPORT_COLUMNS = (FROM_FILES, "link", "lasting_link", "files", "bytes", "served_bytes", "downloads")
 MAX_ERRORS_SHOWN = 10
 MAX_LINES_ABOVE_HEADING = 20  # The heading is looked for only this far, and is otherwise the first row.
 
@@ -119,9 +123,15 @@ def export_descriptions(database: Database, usage: UsageTotals) -> str:
             "subject": "; ".join(about.subject or ()),
             COVER: listing.cover if item.cover else None,
         }
+        untyped = (
+            _checksum(column, cell)
+            for column, cell in texts.items()
+            if cell and listing.typed and getattr(listing.typed, column, "") is None
+        )
         rows.writerow(
             {
                 **{column: protected(cell or "") for column, cell in texts.items()},
+                FROM_FILES: " ".join(untyped),
                 "link": item.link,
                 "lasting_link": ListedCollection(key, item.lasting_name, item.id or ""),
                 "files": item.files,
@@ -156,6 +166,8 @@ def _row(
     cells = list(zip(columns, map(str.strip, row), strict=True))
     if any(cell and not column for column, cell in cells):
         raise ValueError("the row has text in a column without a heading")
+    unedited = dict(cells).get(FROM_FILES, "").split()
+    cells = [(column, cell) for column, cell in cells if _checksum(column, cell) not in unedited]
     folder, cover = dict(cells)[FOLDER], dict(cells).get(COVER)
     # A folder's name may really end in a space.
     if (
@@ -176,6 +188,11 @@ def _row(
     except ValueError:
         raise ValueError("the lasting_link is not valid, so export again or clear that cell") from None
     return found[0], description, cited.name if isinstance(cited, ListedCollection) else None
+
+
+def _checksum(column: str, cell: str) -> str:
+    """Disregards the spaces and line ends, which spreadsheet programs change."""
+    return f"{column}:{zlib.crc32(' '.join(cell.split()).encode(errors='replace')):08x}"
 
 
 def _names_of(paths: Sequence[str]) -> dict[str, list[str]]:
