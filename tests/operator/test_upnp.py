@@ -1,5 +1,6 @@
 """The real UPnP library, against a make-believe router on loopback."""
 
+import errno
 import re
 import subprocess
 import sys
@@ -7,7 +8,9 @@ import threading
 import time
 from dataclasses import replace
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from unittest import mock
 
+import miniupnpc
 import pytest
 
 from lab.rigs.directory import NETWORK
@@ -36,7 +39,10 @@ class Router(BaseHTTPRequestHandler):
         if self.path != self._control:
             self._reply(404, "")
             return
-        if action == "AddPortMapping" and router.taken:
+        held = router.mappings.get((fields.get("Protocol"), fields.get("ExternalPort")), fields)
+        if action == "AddPortMapping" and (
+            router.taken or held["InternalClient"] != fields["InternalClient"]
+        ):
             self._reply(500, "<errorCode>718</errorCode>")
             return
         if (
@@ -83,6 +89,26 @@ def test_the_port_is_leased_follows_a_new_address_and_is_given_back(router):
     assert mapping.renew() == ("203.0.113.10", 7400)
     mapping.close()
     assert router.mappings == {}
+
+
+@pytest.mark.parametrize("listen", ["0.0.0.0", "127.0.0.7"])
+def test_the_port_follows_the_machine_to_its_new_address_on_the_home_network(router, listen):
+    class Client:
+        """Like the library's client, it learns the machine's address only when it selects the router."""
+
+        def __init__(self):
+            self._real, self.lanaddr = library_client(), own
+
+        def __getattr__(self, name):
+            return getattr(self._real, name)
+
+    own, library_client = "127.0.0.7", miniupnpc.UPnP
+    with mock.patch.object(miniupnpc, "UPnP", Client):
+        mapping = PortMapping((listen, 7400), allow_private=True, tcp=True, router=router.url)
+        own = "127.0.0.8"
+        with mock.patch("socket.socket.bind", side_effect=OSError(errno.EADDRNOTAVAIL, "gone")):
+            mapping.renew()
+    assert [one["InternalClient"] for one in router.mappings.values()] == [own, own]
 
 
 def test_the_tcp_port_is_leased_and_given_back_too(router):

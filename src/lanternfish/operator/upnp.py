@@ -1,8 +1,10 @@
 """Uses UPnP to ask a home router to forward a relay's port. Every method blocks."""
 
 import contextlib
+import errno
 import ipaddress
 import logging
+import socket
 from typing import Any
 
 from lanternfish.runtime.errors import Refused
@@ -24,6 +26,16 @@ _MANUAL_FORWARDING_ADVICE = (
     "Forward the UDP port in the router's settings, and give its public address with --announce."
 )
 _NO_ADDRESS_MESSAGE = f"No router here answers UPnP with a public address. {_MANUAL_FORWARDING_ADVICE}"
+
+
+def _is_own(host: str) -> bool:
+    """A relay that loses the address on which it listens goes on with the machine's others."""
+    try:
+        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sock:
+            sock.bind((host, 0))
+    except OSError as error:
+        return error.errno != errno.EADDRNOTAVAIL
+    return True
 
 
 class PortMapping:
@@ -48,7 +60,8 @@ class PortMapping:
             raise Refused("--upnp needs one more package. Run: pip install miniupnpc") from None
         self._port = listen[1]
         self._allow_private = allow_private
-        self._inside = None if ipaddress.ip_address(listen[0]).is_unspecified else listen[0]
+        self._listening = None if ipaddress.ip_address(listen[0]).is_unspecified else listen[0]
+        self._inside = ""  # The address to which the port was last forwarded.
         self._router = router
         self._new_client = miniupnpc.UPnP
         self._upnp: Any = None  # The client of the router that last answered.
@@ -64,11 +77,12 @@ class PortMapping:
 
     def renew(self) -> Address:
         """Renews the port mapping, and returns the relay's public address. Raises only Refused."""
-        if self._upnp:
-            with contextlib.suppress(Refused):
-                return self._map_port()
-        # A router that has restarted may answer on another port, and may have renumbered this machine.
+        # Only a new client learns this machine's present address, and a restarted router's present port.
         self._upnp = self._find_router()
+        inside = self._listening if self._listening and _is_own(self._listening) else self._upnp.lanaddr
+        if inside != self._inside:
+            self.close()  # Some routers refuse a port that is still leased to the former address.
+            self._inside = inside
         return self._map_port()
 
     def _find_router(self) -> Any:
@@ -97,7 +111,7 @@ class PortMapping:
         return outside, self._port
 
     def _add_mapping(self, lease_s: int) -> None:
-        inside = self._inside or self._upnp.lanaddr
+        inside = self._inside
         try:
             self._upnp.addportmapping(self._port, "UDP", inside, self._port, _NAME, "", lease_s)
         except Exception as error:
@@ -117,6 +131,7 @@ class PortMapping:
                 self._upnp.deleteportmapping(self._port, "UDP")
             if self._is_tcp_mapped:
                 self._upnp.deleteportmapping(self._port, "TCP")
+        self._is_mapped = self._is_tcp_mapped = False
 
     def _ask_for_public_address(self) -> str:
         """A router whose line is down may answer with nothing, with zeros, or with a private address."""
