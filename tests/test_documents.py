@@ -72,3 +72,8 @@ def test_the_changelog_and_the_readme_name_this_version():
 def test_a_guide_that_starts_a_user_service_keeps_it_running_after_logout():
     for path, _ in cited(r"systemctl --user enable", DOCUMENTS):
         assert "loginctl enable-linger" in path.read_text(), path
+
+
+def test_the_guides_container_comes_back_after_a_clean_stop():
+    guide = (Path(__file__).parents[1] / "docs/guides/volunteer.md").read_text()
+    assert re.findall(r"--restart (\S+)", guide) == ["always"] and "podman-restart.service" in guide
