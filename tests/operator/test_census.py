@@ -26,3 +26,28 @@ def test_a_directory_counts_capacity_sides_and_releases_and_publishes_no_relays_
         assert families["lanternfish_network_capacity_bytes_per_second"][side] == sum(own) > 0
     assert f"{__version__} on 8" in _line(status)
     assert not any(RELEASE_EXTENSION_TYPE in relay.extensions for relay in listed)
+
+
+def test_a_dead_directory_is_reported_by_its_colleagues_and_by_relays_until_it_returns():
+    world = World(1, relays=4, authorities=3)
+    world.settle()
+    survivor, _, dead = world.authorities
+
+    def seen():
+        status = survivor.node.status(world.sim.now)
+        with contextlib.closing(PrometheusExporter(0, lambda: status)) as server:
+            [gauge] = (one for one in server.collect() if "silent" in one.name)
+        assert gauge.samples[0].value == len(status["silent_directories"]) == ("Silent" in _line(status))
+        by_relay = world.relays[0].node.publisher.status(world.sim.now)["directories"]
+        return status["silent_directories"], sorted(by_relay)
+
+    world.sim.run(60)
+    assert seen() == ([], ["reaches us"] * 3) and not survivor.reported("warning")
+    dead.kill()
+    world.sim.run(90)
+    assert seen() == (["{}:{}".format(*dead.address)], ["no answer", "reaches us", "reaches us"])
+    dead.restart()
+    world.sim.run(60)
+    assert seen() == ([], ["reaches us"] * 3)
+    [warning] = survivor.reported("warning")
+    assert "one more failure" in warning["message"]

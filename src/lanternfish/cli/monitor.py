@@ -80,6 +80,7 @@ def _network_rows(status: dict[str, Any]) -> dict[str, str]:
     census, missed = status["census"], status["periods_without_list"]
     return {
         "List": f"not signed for {missed} periods" if missed else "signed" if census["relays"] else "empty",
+        **({"Silent directories": ", ".join(silent)} if (silent := status.get("silent_directories")) else {}),
         "Relays": f"{census['relays']:,} ({census['stable_relays']:,} stable,"
         f" {census['outbound_only_relays']:,} outbound-only)",
         "Capacity": _mbit(census["capacity"]),

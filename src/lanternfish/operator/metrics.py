@@ -116,6 +116,9 @@ class PrometheusExporter(Collector):
             for name, (place, meaning) in table.items():
                 if (value := _find(status, place)) is not None:
                     yield family(f"lanternfish_{name}", meaning, value)
+        if (silent := status.get("silent_directories")) is not None:
+            meaning = "Other directories that have not been heard from lately."
+            yield GaugeMetricFamily("lanternfish_network_silent_directories", meaning, len(silent))
         for name, (place, meaning) in COUNTERS_BY_REASON.items():
             counter = CounterMetricFamily(f"lanternfish_{name}", meaning, labels=["reason"])
             for reason, count in sorted((_find(status, place) or {}).items()):

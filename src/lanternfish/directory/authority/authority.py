@@ -10,6 +10,7 @@ retired key would then count again.
 from typing import Any
 
 from lanternfish.directory.authority.catching_up import CatchUp
+from lanternfish.directory.authority.colleagues import SilentColleagues
 from lanternfish.directory.authority.gossip import Gossip
 from lanternfish.directory.authority.reachability import ReachabilityTester
 from lanternfish.directory.authority.voting import Voting
@@ -57,6 +58,7 @@ class Authority:
         self.cache = DirectoryCache(host, links, self.directory_client, sheds_load=True)
         self.reachability = ReachabilityTester(host, links, self.directory_client, secret, bandwidth, now)
         self.gossip = Gossip(host, links, self.directory_client, secret, self._locate, now)
+        self._silent = SilentColleagues(host, self.gossip, self.directory_client, self._key, now)
         catch_up = CatchUp(
             host,
             links,
@@ -91,7 +93,9 @@ class Authority:
         client = self.directory_client
         in_office = client.current is not None and client.network.authority_index(self._key) is not None
         own = self.reachability.status(now) | self.voting.status(now)
-        return client.status(now) | own | {"in_office": in_office}
+        return (
+            client.status(now) | own | {"in_office": in_office, "silent_directories": self._silent.addresses}
+        )
 
     def _load_first_network(self, host: Host) -> Network:
         reader = Reader(host.load_saved_value(SAVED_FIRST_NETWORK_KEY) or b"")

@@ -14,7 +14,7 @@ from lanternfish.crypto import SIGNATURE_SIZE
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.consensus import DIGEST_SIZE, SignatureSubject, statement_to_sign
 from lanternfish.directory.forgeries import RateLimitedVerifier
-from lanternfish.directory.keys import AuthoritySecret
+from lanternfish.directory.keys import AuthorityKey, AuthoritySecret
 from lanternfish.directory.messages import MessageType, register_message_handler, split_into_parts
 from lanternfish.directory.network import AuthorityInfo, Network
 from lanternfish.host import Host, evict_oldest_entries, no_op_callback
@@ -75,6 +75,7 @@ class Gossip:
         self.is_timely: Callable[[int, float], bool] = lambda serial, now: True
         # Called while all the other authorities are being heard.
         self.on_heard: Callable[[float], None] = no_op_callback
+        self.heard_from: set[AuthorityKey] = set()  # Whoever watches for silence empties this.
         self._host = host
         self._links = links
         self._directory_client = directory_client
@@ -217,6 +218,7 @@ class Gossip:
         addressed = _bytes_to_sign(network.authorities[our_seat], content)
         if not self._verifier.is_genuine(key, addressed, signature, link.address, now):
             raise Malformed("gossip message is not signed by the authority that it names as sender")
+        self.heard_from.add(key)
         self._follow_own_clock(now)
         self._clock_offsets[sender] = self._host.unix_time(now) - clock, now
         step = self._directory_client.periods.step

@@ -110,6 +110,7 @@ class AuthorityContact:
     # The IP address from which the authority sees the relay. Older authorities do not report it.
     sees_us_at: str | None = None
     probed_at: float = -math.inf
+    ruled_at: float = -math.inf
     hinted_at: float = -math.inf
     knocks: int = 0
     knock_at: float = -math.inf
@@ -290,6 +291,9 @@ class RelayPublisher:
     def _is_probed_by(self, contact: AuthorityContact, now: float) -> bool:
         return now - contact.probed_at < FORGOTTEN_AFTER_PROBE_INTERVALS * self._interval()
 
+    def _is_silent(self, contact: AuthorityContact, now: float) -> bool:
+        return max(contact.probed_at, contact.ruled_at) < self._silence_began_before(now)
+
     def _silence_began_before(self, now: float) -> float:
         return now - SILENT_AFTER_PROBE_INTERVALS * self._interval()
 
@@ -433,7 +437,8 @@ class RelayPublisher:
     def _explain(self, now: float) -> str:
         if demand := self._directory_client.upgrade_advice.mandatory_upgrade_message:
             return demand
-        rulings = [ruling for contact in self._all_contacts() if (ruling := self._ruling_of(contact))]
+        answering = [contact for contact in self._all_contacts() if not self._is_silent(contact, now)]
+        rulings = [ruling for contact in answering if (ruling := self._ruling_of(contact))]
         if not rulings:
             return NO_ANSWER_MESSAGE
         too_few = len(rulings) < self._directory_client.network.majority_size
@@ -448,7 +453,7 @@ class RelayPublisher:
         return f"{checking}, which takes up to {math.ceil(longest / 60)} min"
 
     def _authority_status_text(self, contact: AuthorityContact, now: float) -> str:
-        ruling = self._ruling_of(contact)
+        ruling = None if self._is_silent(contact, now) else self._ruling_of(contact)
         if ruling and ruling is not ListingRuling.CHECKING and not self._listing():
             return ruling.name.lower().replace("_", " ")
         return "reaches us" if self._is_probed_by(contact, now) else "answers" if ruling else "no answer"
@@ -457,7 +462,7 @@ class RelayPublisher:
         contact = next((contact for contact in self._contacts.values() if contact.knock_link is link), None)
         if contact is None:
             return
-        self._heard_at = now
+        self._heard_at = contact.ruled_at = now
         ruling = LISTING_RULINGS_BY_CODE[min(reader.uint(1), len(LISTING_RULINGS_BY_CODE) - 1)]
         subject = read_any_address(reader)
         contact.sees_us_at = read_any_address(reader)[0]
