@@ -88,5 +88,20 @@ but the archive says so. The strict expected failure is `test_a_large_archive_st
 
 **Cost.** A record has 32 more bytes. The first start after the upgrade announces every collection again.
 
-**Open.** If three replicas lose their slots but stay listed, as after a restore from backups, a large archive learns of it only at its next renewal, whether or not it has
-restarted. The strict expected failure is `test_a_large_archive_notices_that_its_replicas_have_lost_their_slots`.
+## Relays that lose their slots
+
+**How it showed.** If three replicas lost their slots but stayed listed, as after a restore from backups, a large archive said `sharing` until its next renewal.
+
+**Cause.** It asked a relay nothing between renewals, and a receipt did not show whether the slot had still been there.
+
+**Fix.** A receipt says how long the slot had left. If that is two minutes less than it was given, the seeder doubts all its slots at that relay. It renews a
+descriptor once two of its replicas are in doubt, so one relay's word costs nothing. A relay from which no receipt has come for a minute is sampled by renewing
+the newest slot there, which any backup lacks first. Descriptors from before a restart follow the same doubts (`rendezvous/service/sampling.py`).
+
+**Test.** `test_a_large_archive_notices_that_its_replicas_have_lost_their_slots`, and the two tests of samples in `tests/rendezvous/service/test_renewal.py`.
+
+**Cost.** At most one more announcement in four seconds, only for seeders that renew more rarely than every two minutes. A receipt has two more bytes, which earlier
+releases ignore. Their relays are not sampled. A round of samples takes four seconds for each relay, so beyond 1,200 relays it is no faster than the renewals.
+
+**Not built.** A lookup as the sample, which would count as demand. A number that changes at each start of a relay, which would make every harmless restart
+cost all its slots' renewals.

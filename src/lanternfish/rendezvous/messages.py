@@ -151,17 +151,19 @@ class AnnouncementReceipt:
     exposed: bool = False
     # For this many seconds, nothing evicts the slot. Relays of earlier releases do not say.
     lease_s: int | None = None
+    left_s: int | None = None  # How long the slot would have lasted without this announcement. Likewise.
 
     def encode(self) -> bytes:
         outcome = _STORED_BUT_EXPOSED if self.stored and self.exposed else self.stored
-        lease = b"" if self.lease_s is None else self.lease_s.to_bytes(2)
-        return bytes([outcome, self.hot]) + self.price.encode() + bytes([self.alarm]) + lease
+        times = b"".join(one.to_bytes(2) for one in (self.lease_s, self.left_s) if one is not None)
+        return bytes([outcome, self.hot]) + self.price.encode() + bytes([self.alarm]) + times
 
     @classmethod
     def read(cls, reader: Reader) -> "AnnouncementReceipt":
         outcome, hot, price = reader.uint(1), bool(reader.uint(1)), ProofOfWorkQuote.read(reader)
         alarm, lease_s = bool(reader.uint(1)), reader.uint(2) if reader.remaining else None
-        return cls(bool(outcome), hot, price, alarm, outcome == _STORED_BUT_EXPOSED, lease_s)
+        left_s = reader.uint(2) if reader.remaining else None
+        return cls(bool(outcome), hot, price, alarm, outcome == _STORED_BUT_EXPOSED, lease_s, left_s)
 
 
 @dataclass(frozen=True, slots=True)

@@ -9,7 +9,7 @@ from lab.world import Original, World
 from lanternfish.rendezvous.messages import Announcement, AnnouncementReceipt
 from lanternfish.rendezvous.proof_of_work import ProofOfWork
 from lanternfish.rendezvous.relay import descriptor_store
-from lanternfish.rendezvous.service import announcer
+from lanternfish.rendezvous.service import announcer, listener
 from lanternfish.rendezvous.service.placement import Placement
 from lanternfish.rendezvous.topic import ENCRYPTED_DESCRIPTOR_SIZE
 from lanternfish.wire import Reader
@@ -202,7 +202,6 @@ def test_a_large_archive_stays_findable_although_all_its_stores_were_full_before
     assert is_found(world, URI)
 
 
-@open_bug("brief_floods_hide_a_large_archive")
 def test_a_large_archive_notices_that_its_replicas_have_lost_their_slots(stores, monkeypatch):
     monkeypatch.setattr(announcer.Announcer, "reannounce_interval_s", 4800)
     world = World(1, relays=4, authorities=1)
@@ -213,6 +212,44 @@ def test_a_large_archive_notices_that_its_replicas_have_lost_their_slots(stores,
             slot.expires_at = world.sim.now
     world.sim.run(100)
     assert is_found(world, URI) or offer.wait_reason
+
+
+def lose_slots(world: World, stores) -> None:
+    for store in stores:
+        for slot in store._slots:
+            slot.expires_at = world.sim.now
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_one_sample_at_each_relay_brings_back_a_whole_archive(stores, monkeypatch, restarts):
+    monkeypatch.setattr(announcer.Announcer, "reannounce_interval_s", 4800)
+    monkeypatch.setattr(listener, "ALWAYS_ANNOUNCED_OFFERS", 1)
+    world, uris = World(1, relays=4, authorities=1), [*map(uri_for, range(12))]
+    seeder = Seeder(world, public=True)
+    for uri in uris:
+        seeder.offer(uri)
+    world.sim.run(30)
+    lose_slots(world, stores.values())
+    if restarts:
+        seeder.restart()
+        for uri in uris:
+            seeder.offer(uri)
+    world.sim.run(100)
+    assert all(is_found(world, uri) for uri in uris[::3])
+
+
+def test_a_relay_that_keeps_losing_slots_alone_costs_only_the_samples(stores, monkeypatch):
+    monkeypatch.setattr(announcer.Announcer, "reannounce_interval_s", 4800)
+    world = World(1, relays=4, authorities=1)
+    seeder = Seeder(world, public=True)
+    offers = [seeder.offer(uri_for(number)) for number in range(12)]
+    world.sim.run(30)
+    started, start = [], Placement.start
+    monkeypatch.setattr(Placement, "start", lambda self, now: started.append(now) or start(self, now))
+    for _ in range(10):
+        lose_slots(world, [*stores.values()][:1])
+        world.sim.run(30)
+    assert 4 <= len(started) <= 4 * 5 and not any(offer.wait_reason for offer in offers)
 
 
 def test_ring_relays_that_restart_in_turn_do_not_hide_a_large_archive(monkeypatch):

@@ -217,6 +217,7 @@ class DescriptorStore:
         topic = self._topic(position, now)
         has_room = len(topic.slots) < MAX_DESCRIPTORS_PER_TOPIC
         free_slots, exposed, lease_s = self._capacity - self.slot_count, False, 0
+        left_s = topic.slots[claim].expires_at - now if claim in topic.slots else 0
         stored, price = self._make_room(topic, claim, bid, now)
         if not has_room:
             price = max(1, price)
@@ -236,8 +237,9 @@ class DescriptorStore:
             self._host.drops["announcement outbid"] += 1
             self._forget_if_unused(position)
         quote = proof_of_work.ProofOfWorkQuote(self._salts.current_salt(now), price)
+        left_s = min(max(0, int(left_s)), MAX_SLOT_LIFETIME_S)
         return AnnouncementReceipt(
-            stored, topic.is_hot(now), quote, now < topic.alarm_until, exposed, lease_s
+            stored, topic.is_hot(now), quote, now < topic.alarm_until, exposed, lease_s, left_s
         ).encode()
 
     def _lease(self, slot: _Slot, exposed: bool, free_slots: float, now: float) -> None:

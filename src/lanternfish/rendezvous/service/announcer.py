@@ -19,7 +19,7 @@ from statistics import median_low
 from lanternfish.crypto import derive_key
 from lanternfish.directory import Relay, Side
 from lanternfish.directory.client import DirectoryClient
-from lanternfish.host import Host
+from lanternfish.host import Host, no_op_callback
 from lanternfish.manifest import ShareUri
 from lanternfish.onion import CircuitManager
 from lanternfish.rendezvous.descriptors import Descriptor
@@ -36,6 +36,7 @@ from lanternfish.rendezvous.service.placement import (
     REANNOUNCEMENTS_PER_SLOT_LIFETIME,
     Placement,
 )
+from lanternfish.rendezvous.service.sampling import RingSampler
 from lanternfish.rendezvous.service.uplink_share import UplinkShare
 from lanternfish.rendezvous.topic import (
     DESCRIPTOR_REPLICAS,
@@ -78,7 +79,12 @@ class Announcer:
     """Queues and sends the announcements for all of a seeder's collections, under shared rate limits."""
 
     def __init__(
-        self, host: Host, circuits: CircuitManager, directory_client: DirectoryClient, public: bool
+        self,
+        host: Host,
+        circuits: CircuitManager,
+        directory_client: DirectoryClient,
+        public: bool,
+        on_loss: Callable[[float], object] = no_op_callback,
     ) -> None:
         self.host = host
         self.circuits = circuits
@@ -87,6 +93,7 @@ class Announcer:
         self.postponed_count = 0  # The descriptors that have no placements yet, but will have.
         self.exposed_count = 0  # The placements that a flood could evict between two renewals.
         self.public = public
+        self.sampler = RingSampler(host, lambda: self.upkeep_slowdown, on_loss)
         self._queue: deque[Placement] = deque()
         self._in_flight = 0
         self._share = UplinkShare(circuits.links.uplink)
@@ -197,6 +204,8 @@ class PublishedDescriptor:
         # Set by the owner if readers conclude something from the descriptor's absence. It then counts as
         # stored only at as many relays as there are replicas, and reserves stand in for those that refuse it.
         self.needs_every_replica = False
+        # Set by the owner, to say until when a relay should still have a topic's slot from before a restart.
+        self.inherited_until: Callable[[Topic, bytes], float] = lambda topic, relay_id: -math.inf
         self._on_stored = on_stored
         self._uri = uri
         self._bids_without_alarm = bids_without_alarm
@@ -281,6 +290,12 @@ class PublishedDescriptor:
         for each in self._placements.values():
             if each.topic == topic and each.contested and not each.is_bidding_for_slot:
                 each.reannounce_now(now)
+
+    def renew_if_hidden(self, topic: Topic, now: float) -> None:
+        """Renews a topic's doubted slots once there are two, so that one relay's word costs nothing."""
+        doubted = [each for each in self._placements.values() if each.topic == topic and each.is_doubted]
+        for each in doubted if len(doubted) >= 2 else ():
+            each.hurry(now)
 
     def on_announcement_result(self, now: float) -> None:
         """Updates the set of relays and notifies the owner, after an announcement has succeeded or failed."""

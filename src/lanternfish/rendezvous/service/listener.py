@@ -124,7 +124,7 @@ class SeederListener:
         self._secret = _secret_for(secret, public)
         self._owner_secret = _secret_for(owner_secret or secret, public)
         self._public = public
-        self._announcer = Announcer(host, circuits, directory_client, public)
+        self._announcer = Announcer(host, circuits, directory_client, public, self._review_standing_offers)
         self._lane_tester = LaneTester(host, circuits)
         # Large catalogues and their editions have an announcer of their own, so that they never queue behind
         # their collections, and are renewed as often as a small seeder's descriptors.
@@ -273,6 +273,9 @@ class SeederListener:
                 intro_circuits.follow_list(self._directory_client.current, now)
         for announcer in self._announcer, self._catalogue_announcer:
             announcer.follow_ring(now)
+        self._review_standing_offers(now)
+
+    def _review_standing_offers(self, now: float) -> None:
         standing = (offer for offers in self._sets.values() for offer in offers if offer._standing)
         for place, offer in enumerate(standing):
             offer._timer.set_no_later_than(now + place / STANDING_REVIEWS_PER_S)
@@ -382,7 +385,7 @@ class OfferedCollection:
         self._catalogue: OfferedCollection | None = None
         self._members: dict[OfferedCollection, None] = {}  # Only the offer of a whole catalogue has any.
         self._standing = standing  # The descriptor of an earlier offer, if that is still on the ring.
-        self._standing_list: int | None = None  # The serial of the list that has confirmed its replicas.
+        self._standing_list: object = None  # The list, and the losses, by which its replicas were confirmed.
         self._is_awaited = False  # Whether a downloader has used that descriptor.
         self._is_edition = listing.is_edition
         self._announcer = listener._catalogue_announcer if listing.is_edition else listener._announcer
@@ -512,10 +515,14 @@ class OfferedCollection:
 
     def _review_standing(self, now: float) -> None:
         """Stops relying on the descriptor of an earlier offer if downloaders would look for it elsewhere."""
-        client = self._listener._directory_client
-        if self._standing and client.current and client.current.serial != self._standing_list:
-            self._standing_list = client.current.serial
-            if not self._standing.is_at_replicas(self._uri, client.current, client.clock.unix_time(now)):
+        client, sampler = self._listener._directory_client, self._announcer.sampler
+        if (
+            self._standing
+            and (listed := client.current)
+            and (listed.serial, sampler.loss_count) != self._standing_list
+        ):
+            self._standing_list, time = (listed.serial, sampler.loss_count), client.clock.unix_time(now)
+            if not self._standing.is_at_replicas(self._uri, listed, time, sampler.lost_at):
                 self._standing = None
 
     def _begin_announcing(self, now: float) -> bool:
@@ -529,6 +536,8 @@ class OfferedCollection:
                 return False
         self._announcer.postponed_count -= 1
         if earlier := self._listener._standing.get(self._uri, now):
+            offset, interval = self._listener._host.unix_time(0), self._announcer.reannounce_interval_s
+            self._published.inherited_until = partial(earlier.held_until, offset, interval)
             label = collection_label(self._uri, self.key)
             replaced = earlier._replace(label=label, previous_label=earlier.label, renew_at_unix=0)
             self._listener._standing.put(self._uri, replaced, now + NEW_LABEL_SAVE_DELAY_S)

@@ -28,6 +28,10 @@ MIN_REANNOUNCE_INTERVAL_S = 30.0
 REANNOUNCEMENTS_PER_SLOT_LIFETIME = 3
 # A slot that a flood could evict counts for this long after its receipt, or until its lease ends.
 UNLEASED_SLOT_TRUST_S = MIN_REANNOUNCE_INTERVAL_S * REANNOUNCEMENTS_PER_SLOT_LIFETIME
+# A slot that is renewed more rarely than this is sampled in between. See `sampling.py`.
+SAMPLED_ABOVE_INTERVAL_S = 120.0
+LOST_SLOT_SHORTFALL_S = 120.0  # A slot counts as lost if it had this much less time left than it was given.
+MAX_EARLY_RENEWALS_PER_INTERVAL = 8  # However often relays say that they have lost slots.
 FULL_TOPIC_REANNOUNCE_S = 15.0
 REANNOUNCE_INTERVAL_WHILE_BIDDING_S = FULL_TOPIC_REANNOUNCE_S / 3
 NEW_BID_PAUSE_S = 1.0
@@ -61,6 +65,9 @@ class Placement:
         self.refused = False
         self.is_held = False  # Whether the slot is stored, and no flood can have evicted it long ago.
         self._is_exposed, self._slot_expires_at = False, now
+        self.is_doubted = False  # Whether the relay has lost another slot since this one's receipt.
+        self._receipt_at = self._hurried_at = -math.inf
+        self._counted_on_until = published.inherited_until(topic, relay.id)
         self.alarm_until = self._nominal_bids_paused_until = self._next_nominal_bid_at = now
         self._published = published
         self._announcer = published.announcer
@@ -89,7 +96,7 @@ class Placement:
     @property
     def stored_until(self) -> float:
         """When the slot expires. One that a flood could evict cannot be counted on at all."""
-        is_safe = self.stored and not (self._is_exposed or self.contested)
+        is_safe = self.stored and not (self._is_exposed or self.contested or self.is_doubted)
         return self._slot_expires_at if is_safe else -math.inf
 
     def reannounce_now(self, now: float) -> None:
@@ -101,8 +108,19 @@ class Placement:
         if self._timer.armed:
             self._timer.set(now)
 
+    def doubt(self, now: float) -> None:
+        if not self.is_doubted:
+            self.is_doubted, self.is_held = True, False
+            self._published.renew_if_hidden(self.topic, now)
+
+    def hurry(self, now: float) -> None:
+        if self._timer.armed:
+            earliest = self._hurried_at + self._interval / MAX_EARLY_RENEWALS_PER_INTERVAL
+            self._timer.set_no_later_than(max(now, earliest))
+
     def close(self, now: float) -> None:
         self._closed = True
+        self._announcer.sampler.forget(self)
         self._announcer.placement_count -= 1
         self._set_exposed(False)
         self._timer.close()
@@ -168,6 +186,7 @@ class Placement:
             self._announcer.host.drops["malformed receipt"] += 1
             self._fail(True, now)
             return
+        self._check_for_loss(receipt, now)
         self.stored, self.hot, self.failing, self._failures = receipt.stored, receipt.hot, False, 0
         self.is_held, self._slot_expires_at = self.stored, self._expires_at
         self.contested, self.refused = bool(receipt.price.score or not receipt.stored), not receipt.stored
@@ -176,6 +195,13 @@ class Placement:
         self._expiry_timer.set(min(self._expires_at, now + trust_s if is_at_risk else math.inf))
         # An origin that is quoted a price, and any seeder that is refused, have shorter pauses of their own.
         self._set_exposed(self.stored and (not self._published.origin if self.contested else receipt.exposed))
+        if (
+            self._interval > SAMPLED_ABOVE_INTERVAL_S
+            and self.stored_until > now
+            and receipt.left_s is not None
+        ):
+            self._counted_on_until = self.stored_until
+            self._announcer.sampler.follow(self, now)
         pause = min(self._interval, self._announcer.exposed_interval_s if self._is_exposed else math.inf)
         pause *= self._announcer.host.random.uniform(0.75, 1.25)
         self.alarm_until = now + FLOOD_ALARM_DURATION_S * receipt.alarm
@@ -196,6 +222,18 @@ class Placement:
             self._next_nominal_bid_at = now + pause + MIN_NOMINAL_BID_INTERVAL_S
         self._timer.set(now + pause if self._sent == self._published.encrypted_for_topic(self.topic) else now)
         self._published.on_announcement_result(now)
+
+    def _check_for_loss(self, receipt: AnnouncementReceipt, now: float) -> None:
+        sampler = self._announcer.sampler
+        sampler.forget(self)
+        if (
+            receipt.left_s is not None
+            and now + receipt.left_s + LOST_SLOT_SHORTFALL_S < self._counted_on_until
+        ):
+            sampler.note_loss(self.relay.id, self._receipt_at, now)
+        if self.is_doubted:
+            self._hurried_at = now
+        self.is_doubted, self._receipt_at, self._counted_on_until = False, now, -math.inf
 
     def _set_exposed(self, is_exposed: bool) -> None:
         self._announcer.exposed_count += is_exposed - self._is_exposed

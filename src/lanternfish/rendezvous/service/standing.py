@@ -8,8 +8,9 @@ No key is saved. An introduction for an old descriptor is recognised by its labe
 answered, so replays are refused whatever has happened to the disk. Losing these records costs only time.
 """
 
+import math
 import struct
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 from typing import NamedTuple
 
 from lanternfish.crypto import derive_key
@@ -61,17 +62,24 @@ class StandingDescriptor(NamedTuple):
         listed = sum(abbreviate([address]) in self.intro_circuits for address in addresses)
         return listed >= MIN_STANDING_INTRO_CIRCUITS
 
-    def is_at_replicas(self, uri: ShareUri, relays: RelayList, unix_time: float) -> bool:
+    def is_at_replicas(
+        self, uri: ShareUri, relays: RelayList, unix_time: float, emptied: Container[bytes] = ()
+    ) -> bool:
         """Whether the relays that downloaders ask, from now until its renewal, are those that stored it."""
         if unix_time >= self.renew_at_unix:
             return False
         for day in {topic_day_number(uri, time) for time in (unix_time, self.renew_at_unix)}:
             topic = Topic.for_day(uri, day)
             replicas = relays.ring_successors(day, topic.position, DESCRIPTOR_REPLICAS)
-            holding = sum(_mark(topic, relay.id) in self.holders for relay in replicas)
+            holding = sum(_mark(topic, one.id) in self.holders and one.id not in emptied for one in replicas)
             if holding < max(1, len(replicas) - MAX_NEW_REPLICAS):
                 return False
         return True
+
+    def held_until(self, unix_offset: float, interval_s: float, topic: Topic, relay_id: bytes) -> float:
+        """Returns a time that a relay's slot should outlast. Its replicas were renewed at different times."""
+        is_holder = _mark(topic, relay_id) in self.holders
+        return self.expires_at_unix - unix_offset - 1.25 * interval_s if is_holder else -math.inf
 
 
 def _mark(topic: Topic, relay_id: bytes) -> bytes:
