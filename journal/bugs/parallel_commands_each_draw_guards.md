@@ -11,12 +11,14 @@ six on a side.
 has changed them. A process that comes second discards its draw and adopts the saved one. The same holds for every later
 replacement.
 
-**Test.** `tests/runtime/test_other_commands.py`. Its strict expected failure is
+**Test.** `tests/runtime/test_other_commands.py`, with
 `test_commands_agree_on_guards_in_a_home_that_has_never_saved_anything`.
 
 **Cost.** The event loop waits for one synced write whenever guards or lanes change, which is three times on a first
 download and rarely afterwards. While the database cannot be written, commands agree through the guards' reserved room (K23).
-Open: a home whose disk has taken nothing since its first draw has no such room, and no secret from which to derive a draw. Each command
-there keeps its own, since waiting would keep a reader with a full home from downloading to another disk.
+A home whose disk has taken nothing yet has no such room, and no secret from which to derive a draw. So a first draw counts only
+once it is saved. Until then a command has no guards, says that it needs room, and tries again every ten seconds. A reader whose new
+home is full therefore cannot download to another disk. Spares, and later draws on a disk that cannot even overwrite the reserve, are
+still each command's own, since waiting there would stop a home that was working.
 
 **Failed attempts.** None.

@@ -49,17 +49,22 @@ def test_commands_that_start_together_draw_one_set_of_guards_and_lanes_and_repla
 
 
 def test_a_command_keeps_its_guards_while_they_cannot_be_saved(tmp_path):
-    node, paths = command(tmp_path / "absent", Side.SEED, 1)
+    node, paths = command(tmp_path, Side.SEED, 1)
     first = draws(paths, 0)
-    assert draws(paths, DAY) == first and "entries-seed" in node.host.unsaved
+    node.publish(RELAYS, at=121 * DAY)
+    with patch.object(SavedState, "compare_and_save", return_value=None):
+        second = draws(paths, 121 * DAY)
+        assert first != second == draws(paths, 122 * DAY) and "entries-seed" in node.host.unsaved
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/parallel_commands_each_draw_guards.md"
-)
-def test_commands_agree_on_guards_in_a_home_that_has_never_saved_anything(tmp_path):
-    one, other = (draws(command(tmp_path / "absent", Side.SEED, seed)[1], 0) for seed in (1, 2))
-    assert one == other
+@pytest.mark.parametrize("side", Side)
+def test_commands_agree_on_guards_in_a_home_that_has_never_saved_anything(tmp_path, side):
+    one, other = (command(tmp_path / "absent", side, seed)[1] for seed in (1, 2))
+    for now in range(0, 600, 10):
+        assert draws(one, now) == draws(other, now) == ([], []) and not one.choose_path(now)
+    assert "Make room" in one.wait_reason()
+    (tmp_path / "absent").mkdir()
+    assert draws(one, 600) == draws(other, 600) and len(one.sample) == 6 and not one.wait_reason()
 
 
 def draw_and_save(folder, side):
@@ -135,6 +140,7 @@ def guards_of_command(tmp_path, request):
 @pytest.mark.parametrize("has_ipv4", [[False, True], [True, False]])
 def test_commands_on_different_ip_versions_see_each_others_claims_on_a_full_disk(guards_of_command, has_ipv4):
     get, share = map(guards_of_command, range(2), has_ipv4)
+    get.paths.sampled_guards(0), share.paths.sampled_guards(0)
     with no_new_files():
         guards = share.paths.refresh_guards(0)
         assert guards and not any(may_meet_at(get, guard) for guard in guards)
@@ -142,12 +148,14 @@ def test_commands_on_different_ip_versions_see_each_others_claims_on_a_full_disk
 
 def test_a_claim_that_is_made_on_a_full_disk_holds_from_the_moment_that_the_disk_recovers(guards_of_command):
     share = guards_of_command(1)
+    share.paths.sampled_guards(0)
     with no_new_files():
         guard = share.paths.refresh_guards(0)[0]
     assert not may_meet_at(guards_of_command(2), guard)
 
 
-def test_nothing_is_granted_until_the_file_for_claims_can_be_made(guards_of_command):
+def test_nothing_is_granted_until_the_file_for_claims_can_be_made(guards_of_command, tmp_path):
+    SavedState(tmp_path / "user.db").compare_and_save("an earlier value", b"")
     with no_new_files():
         share, get = guards_of_command(1), guards_of_command(2)
         guard = share.paths.sampled_guards(0)[0]

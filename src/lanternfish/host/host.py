@@ -277,12 +277,15 @@ class Host:
         """Calls back once no restart can find an older consensus than the last one saved, if ever."""
         self.awaiting_save.append(self.timer(callback))
 
-    def save_shared_value(self, key: str, value: bytes) -> bool:
+    def save_shared_value(self, key: str, value: bytes, *, or_later: bool = True) -> bool:
         """Saves a value on which all the commands of a home must agree, unless another was first.
 
-        If another command has changed the value, this returns False, and that value can then be loaded.
+        If another command has changed the value, this returns False, and that value can then be loaded. If
+        the disk refuses, the value is saved later. Without `or_later`, it is dropped, and this returns False.
         """
         if (saved := self.other_commands.compare_and_save(key, value)) is None:
+            if self.other_commands.may_exist and not or_later:
+                return False
             self.save_value(key, value)
             return True
         self._memory[key] = saved

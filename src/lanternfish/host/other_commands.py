@@ -10,6 +10,8 @@ class OtherCommands:
     has been sent to the wrong relay cannot be taken back. They are for rare decisions, and never raise.
     """
 
+    may_exist = False
+
     def compare_and_save(self, key: str, value: bytes) -> bytes | None:
         """Saves a value, unless another command has saved one that this node has not seen.
 

@@ -93,7 +93,7 @@ class GuardRecovery:
         self._has_failed_on_working_line = False  # Whether a guard has, since the line was seen to work.
         self._failure = ConditionVariable(host)
         self._guards.on_failure = self._failure.notify
-        self._paths.wait_reason = lambda: fallback.wait_reason(self._paths) or self._proven_reason()
+        self._paths.explain_dead_guards = lambda: fallback.wait_reason(self._paths) or self._proven_reason()
         directory_client.rounds.on_silence.append(self._paths.on_guards_silent)
         directory_client.connectivity.silence_explanations.append(self._wait_reason)
         host.spawn(self._run())

@@ -24,6 +24,8 @@ CLAIMS_SECRET_BYTES = 16
 class OtherCommandsInHome(OtherCommands):
     """Reaches the other commands through the home's saved state, and through locks."""
 
+    may_exist = True
+
     def __init__(self, saved_state: SavedState) -> None:
         self._saved_state = saved_state
         self._path = saved_state.folder / CLAIMS_FILE_NAME

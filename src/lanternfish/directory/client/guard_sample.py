@@ -54,6 +54,7 @@ class GuardSample:
         """With `seeds`, the sample records which guards have seen the home's address, and which have not."""
         # The sampled guards that are in the current consensus, in order of preference.
         self.members: list[Relay] = []
+        self.awaits_room = False  # Whether the sample is empty because a first draw cannot be saved.
         self._host = host
         self._name = name
         self._absence = periods.absence
@@ -126,10 +127,14 @@ class GuardSample:
 
         `pool` is the total capacity of the listed relays on this side of the network.
         """
+        self.awaits_room = False
         self._update(listed, draw, pool, time, now)
         while not self._save():
             # Another command in this home has changed the sample first, so its draws stand.
             self._restore()
+            if self._is_first_draw():
+                self.members, self.awaits_room, self._budget.paid_until = [], True, 0
+                return
             self._update(listed, draw, pool, time, now)
 
     def _update(
@@ -219,15 +224,24 @@ class GuardSample:
         for id, *figures in _TENURE.iter_unpack(self._host.load_saved_value(f"tenures-{self._name}") or b""):
             self._tenures[id] = RelayListingHistory(*figures)
 
+    def _is_first_draw(self) -> bool:
+        """A first draw counts only once it is saved, or every command on a full disk would make its own.
+
+        Later draws go to room that has been reserved. Spares are drawn only after the guards have died.
+        """
+        return self._name.startswith("entries-") and self._host.load_saved_value(self._name) is None
+
     def _save(self) -> bool:
-        """Saves any change. Returns False if another command has saved a different sample meanwhile."""
+        """Saves any change. Returns False if another command was first, or a first draw cannot be saved."""
         drawn, self._drawn = self._drawn, []
         if drawn and self._unused:
             self._unused.add(drawn)
         members = b"".join(map(self._row, self._expiry_times))
         changed = members != (self._host.load_saved_value(self._name) or b"")[8:]
         record = self._budget.paid_until.to_bytes(8) + members
-        if changed and not self._host.save_shared_value(self._name, record):
+        if changed and not self._host.save_shared_value(
+            self._name, record, or_later=not self._is_first_draw()
+        ):
             return False
         tenures = b"".join(
             _TENURE.pack(id, t.min_pool_capacity, t.absent_since) for id, t in self._tenures.items()

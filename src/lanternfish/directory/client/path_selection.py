@@ -29,6 +29,11 @@ from lanternfish.host import Host, evict_oldest_entries
 GUARD_REVIEW_INTERVAL_S = 10.0
 PATH_BIAS_WARNING_INTERVAL_S = 3600.0
 
+NO_ROOM_FOR_GUARDS_MESSAGE = (
+    "the home's disk is full or cannot be written, so the choice of entry relays cannot be recorded. Make"
+    " room there"
+)
+
 AVOID_FAILED_RELAY_S = 20.0
 # When more failed relays than this are being avoided, the oldest entry is forgotten.
 MAX_AVOIDED_RELAYS = 1024
@@ -86,8 +91,12 @@ class PathSelector:
         self.claim_guard: Callable[[Relay, float], bool] = lambda guard, now: True
         self.are_all_guards_refused = False
         # Returns a message for the user while every guard is dead although the user's own line works.
-        self.wait_reason: Callable[[], str | None] = lambda: None
+        self.explain_dead_guards: Callable[[], str | None] = lambda: None
         directory_client.rounds.on_answer.append(self.guards.on_any_node_answered)
+
+    def wait_reason(self) -> str | None:
+        """Returns a message for the user while no guard can be used."""
+        return NO_ROOM_FOR_GUARDS_MESSAGE if self._guard_sample.awaits_room else self.explain_dead_guards()
 
     @property
     def sample(self) -> list[Relay]:
