@@ -722,7 +722,9 @@ def test_the_record_that_a_deleted_home_left_is_not_shared_with_hidden_files(tmp
     with pytest.raises(Refused, match="exclusions of a Lanternfish home"):
         offer(folder, tmp_path / "home", rules=FileSelectionRules(hidden=True))
     assert len(offer(folder, tmp_path / "home").shared_path.manifest.files) == 1
-    rules = FileSelectionRules(hidden=True, exclude=(".lanternfish-" + "?" * 16 + "*",))
+    rules = FileSelectionRules(
+        hidden=True, exclude=(".lanternfish-" + "?" * 16 + "*", ".lanternfish.witness-*")
+    )
     assert len(offer(folder, tmp_path / "home", rules=rules).shared_path.manifest.files) == 2
 
 

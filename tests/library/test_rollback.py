@@ -23,6 +23,7 @@ from lanternfish.library.requests import (
     UnsubscribeFromCatalogue,
 )
 from lanternfish.library.restores import confirm_home
+from lanternfish.library.rollback import WITNESS_FILE
 from lanternfish.runtime import Home, Refused
 from tests.client.restoring import as_if_never_copied, copy_of, put_back
 from tests.client.test_restored_homes import (
@@ -235,11 +236,30 @@ def test_a_sandbox_holds_no_home_whose_daemon_has_run_outside_one_since_the_rest
         assert is_confirmed(home)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sandbox_leaves_a_stale_record.md")
-def test_a_backup_from_before_a_sandbox_is_held_even_if_it_never_runs_in_one_again(home, folder, backup):
+@pytest.mark.parametrize("come_back", [put_back, copy_of])
+def test_a_backup_from_before_a_sandbox_is_held_even_if_it_never_runs_in_one_again(
+    home, folder, backup, come_back
+):
     with in_a_sandbox(home):
         exclude(home, folder, "a")
-    assert after_confirming(put_back(backup, home)) != (False, [])
+    assert after_confirming(come_back(backup, home)) == (True, [])
+
+
+def test_a_record_vouches_again_once_the_home_has_left_its_sandbox(tmp_path, home, folder):
+    with in_a_sandbox(home):
+        exclude(home, folder, "a")
+    exclude(home, folder, "b")
+    backup = copy_of(home, tmp_path / "backup")
+    exclude(home, folder, "c")
+    assert after_confirming(put_back(backup, home)) == (False, ["a", "b", "c"])
+
+
+def test_no_record_vouches_while_its_witness_cannot_be_linked_into_the_home(tmp_path, folder):
+    offer(folder, home := tmp_path / "home")
+    (home / WITNESS_FILE).unlink()
+    with mock.patch.object(os, "link", side_effect=OSError(errno.ENOSPC, "full")):
+        exclude(home, folder, "a")
+    assert after_confirming(put_back(copy_of(home, tmp_path / "backup"), home)) == (True, ["a"])
 
 
 @pytest.mark.skipif(not hasattr(os, "geteuid") or os.geteuid(), reason="needs root")

@@ -46,7 +46,7 @@ def people(request, unpacked, network_file):
             shutil.copyfile(network_file, saved)
         if request.param in ("c5145e2", "e2e0ed49"):  # They seed, and cannot show that they are no backups.
             for user in users[0], users[2]:
-                assert user.ask("home", "confirm")["confirmed"]
+                assert user.ask("home", "confirm", "--up-to-date")["confirmed"]
         yield users
 
 

@@ -10,7 +10,7 @@ import pytest
 
 from lanternfish import system
 from lanternfish.library.library import Library
-from lanternfish.library.restores import confirm_home
+from lanternfish.library.restores import confirm_home, describe_home
 from lanternfish.library.rollback import RecordFiles
 from lanternfish.runtime import Home, Refused
 from tests.client.restoring import copy_of, put_back
@@ -32,7 +32,7 @@ def test_the_upgrade_asks_at_most_once_and_pauses_nothing(tmp_path, commit):
     for home in tmp_path.glob("*/home"):
         assert is_confirmed(home) != is_asked_about(commit, home)
         if is_asked_about(commit, home):
-            confirm_home(Library(Home(home)))
+            confirm_home(Library(Home(home)), up_to_date=True)
     for home in [*tmp_path.glob("*/home")] * 2:
         database = Library(Home(home), for_daemon=True).database
         assert not (database.is_unconfirmed or any(one.copy_hold for one in database.choices.paths.values()))
@@ -40,7 +40,17 @@ def test_the_upgrade_asks_at_most_once_and_pauses_nothing(tmp_path, commit):
             home.parent.name == "reader"
         )
         assert {path.name for path in home.glob("exclusions.*")} <= {"exclusions.key", "exclusions.place"}
-    assert sum(".guards-" not in path.name for path in tmp_path.glob("archivist/.lanternfish?*")) == 1
+    beside = [path.name for path in tmp_path.glob("archivist/.lanternfish?*") if ".guards-" not in path.name]
+    assert sorted(".witness-" in name for name in beside) == [False, True]
+
+
+@pytest.mark.parametrize("commit", ["c5145e2", "e2e0ed49"])
+def test_a_home_from_before_format_3_is_held_unless_it_is_said_to_be_up_to_date(tmp_path, commit):
+    unpack(commit, tmp_path)
+    library = Library(Home(tmp_path / "archivist/home"), for_daemon=True)
+    for summary in describe_home(library), confirm_home(library):
+        assert summary.transfers and all(one.stopped for one in summary.transfers)
+    assert summary.confirmed and not library.database.choices.links_to_serve
 
 
 def test_an_unpacked_home_knows_no_record_outside_its_own_folder(tmp_path):

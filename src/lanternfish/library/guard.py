@@ -25,6 +25,9 @@ from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 
 TRUST_FILE = "exclusions.trusted"  # Has the epoch for which a record has vouched after a restore.
+# Marks a home that is too old to show whether it is a backup. Its confirmation holds it as one, unless its
+# owner says that it is up to date.
+UNPROVEN_FILE = "exclusions.unproven"
 
 
 class CopyGuard:
@@ -117,6 +120,8 @@ class CopyGuard:
             and all(one.standing != "confirmed" for one in list_stamps(home))
             and earlier_homes.may_be_original(home, draft)
         )
+        if may_be_upgrade and not (home.path / UNPROVEN_FILE).exists():
+            home.write_file_atomically(UNPROVEN_FILE, "")
         rollback.take_on_restrictions(draft, records, doubted=were_exclusions_lost)
         rollback.pause_what_has_ended(draft, records)
         if has_successor and not records:

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from lanternfish.directory import Network
 from lanternfish.library.choices import LibrarySnapshot
+from lanternfish.library.guard import UNPROVEN_FILE
 from lanternfish.library.home_kind import kind_of_home
 from lanternfish.library.library import Library
 from lanternfish.library.records import SINGLE_ROW_KEY
@@ -14,6 +15,7 @@ from lanternfish.library.requests import (
     MirrorCatalogueRequest,
     seeder_visibility_of,
 )
+from lanternfish.library.rollback import hold_all_seeding
 from lanternfish.library.validation import errors_as_refusals
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.network_file import remembered_network
@@ -57,6 +59,8 @@ def describe_home(library: Library) -> HomeSummary:
     with errors_as_refusals():
         choices, guard = library.snapshot_with_daemon_transfers(), library.database.guard
         network = remembered_network(library.home)
+        if _may_be_an_old_backup(library):
+            hold_all_seeding(library.home, choices := choices.copy())
     held = {path.root for path in choices.paths.values() if path.copy_hold == "found"}
     transfers = []
     for id, transfer in choices.transfers.items():
@@ -89,6 +93,10 @@ def describe_home(library: Library) -> HomeSummary:
     )
 
 
+def _may_be_an_old_backup(library: Library) -> bool:
+    return library.database.guard.standing != "confirmed" and (library.home.path / UNPROVEN_FILE).exists()
+
+
 def _name_of(network: Network, choices: LibrarySnapshot) -> str:
     addresses = ", ".join(str(one).partition("@")[2] for one in network.authorities)
     return choices.current_settings.federation_name_for_network(network.digest) or addresses
@@ -107,5 +115,8 @@ def confirm_home(library: Library, *, up_to_date: bool = False) -> HomeSummary:
                 draft.settings[SINGLE_ROW_KEY] = replace(draft.current_settings, restored_since_signing=True)
             if database.guard.standing == "adrift":
                 raise Refused(LEFT_NETWORK_MESSAGE)
+            if _may_be_an_old_backup(library) and not up_to_date:
+                hold_all_seeding(library.home, draft)
             database.restamp("confirmed")
+        library.home.delete_file(UNPROVEN_FILE)
     return describe_home(library)

@@ -13,10 +13,13 @@ shares them again, and its mirrors and seeding downloads are paused.
 
 The file has room to spare, so that it can be overwritten on a full disk. A record that falls behind all the
 same is retired, by dropping PLACE from its name, until it can be written. If it cannot even be retired, the
-home begins a new epoch. Every function here blocks.
+home begins a new epoch, and spoils the record's witness. That is an empty file beside the record, with a
+second name inside the home, so that even a service which may write only to its home can reach it. A record
+vouches only while its witness is empty. Every function here blocks.
 """
 
 import contextlib
+import errno
 import json
 import os
 import re
@@ -59,18 +62,21 @@ from lanternfish.library.requests import (
 from lanternfish.library.stamps import has_bare_inode, identity_of
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import NETWORK_FILE_NAME, Home
-from lanternfish.store import KEEP_STORED_RULES, FileSelectionRules
+from lanternfish.store import KEEP_STORED_RULES, LOCAL_DISK, FileSelectionRules
 from lanternfish.store.mounts import is_mounted_volume
 from lanternfish.system.text import decode_leniently
 
 KEY_NAME = "exclusions"
 KEY_FILE = f"{KEY_NAME}.key"
 PLACE_FILE = "exclusions.place"  # Has the path at which the home last kept its record.
+WITNESS_FILE = "witness-of-record"
 RECORD_NAME = re.compile(r"\.lanternfish(-[0-9a-f]{16}){1,2}(\.[0-9]{1,20}|(?P<draft>-[0-9a-f]{16}))?")
 SPARE_RECORD_BYTES = 16_384  # The file has room for a record of twice its size, and this much more.
 NONCE_BYTES = 12
 TAG_BYTES = 16
 MAX_RECORD_BYTES = 64 << 20  # A longer file, which another account may have planted, counts as missing.
+# On FAT, or for a home that is a subvolume, the witness has only its name beside the record.
+_NO_HARD_LINKS = errno.EXDEV, errno.EPERM, errno.ENOTSUP, errno.ENOSYS, errno.EINVAL
 
 
 class Restrictions(StoredRecord, frozen=True):
@@ -319,6 +325,7 @@ class RecordFiles:
                 self._saved = record, *_version_of(path)
             for one in *outdated, self.retired:
                 one.unlink(missing_ok=True)
+            self._renew_witness(_witness_of(path))
         except (OSError, Refused):
             return False
         return True
@@ -326,7 +333,30 @@ class RecordFiles:
     def retire(self) -> bool:
         """Retires the home's record. Returns False if it may still vouch."""
         _retire(self._own_files())
-        return os.path.lexists(self.retired or "") and not self._own_files()
+        if os.path.lexists(self.retired or "") and not self._own_files():
+            return True
+        with contextlib.suppress(OSError):
+            if (inside := self._home.path / WITNESS_FILE).lstat().st_nlink > 1:
+                system.write_file_at_offset(inside, 1, b"", 1)
+                system.fsync_path(inside)
+                inside.unlink()  # A backup that is unpacked over the home would empty it again.
+        return False
+
+    def _renew_witness(self, witness: Path) -> None:
+        """Call this only once the record is current."""
+        inside = self._home.path / WITNESS_FILE
+        if _is_unspoilt(witness) and LOCAL_DISK.is_same_file(witness, inside):
+            return
+        try:
+            if not _is_unspoilt(witness):
+                witness.unlink(missing_ok=True)
+                self._home.create_file(witness)
+            inside.unlink(missing_ok=True)
+            os.link(witness, inside)
+            system.fsync_path(witness.parent)
+        except OSError as error:
+            if error.errno not in _NO_HARD_LINKS:
+                witness.unlink(missing_ok=True)
 
     def mark_as_committed(self, serial: int) -> None:
         """Names the record after a change that the database now has."""
@@ -342,7 +372,7 @@ class RecordFiles:
                 not path.suffix and has_bare_inode(path, record.inode)
             )
             # A file that this process could not even retire may be outdated.
-            is_current = is_written_here and os.access(path, os.W_OK)
+            is_current = is_written_here and os.access(path, os.W_OK) and _is_unspoilt(_witness_of(path))
             return replace(record, inode=0, epoch=record.epoch if is_current else None)
         return None
 
@@ -399,6 +429,14 @@ def _records_in(folder: Path | None, prefix: str) -> list[Path]:
     return sorted((path for path, name in found if name and not name["draft"]), key=_serial_of, reverse=True)
 
 
+def _witness_of(record: Path) -> Path:
+    return record.with_name(record.stem.replace("-", ".witness-", 1))
+
+
+def _is_unspoilt(witness: Path) -> bool:
+    return (found := LOCAL_DISK.stat(witness)) is not None and not found.size
+
+
 def _version_of(path: Path) -> tuple[int, int]:
     return identity_of(path)[0], path.lstat().st_mtime_ns
 
@@ -416,6 +454,7 @@ def _retire(paths: list[Path]) -> None:
             except OSError:
                 if path.is_file():
                     system.write_file_at_offset(path, 0, b"", 0)
+            _witness_of(path).unlink(missing_ok=True)
             system.fsync_path(path.parent)
 
 
