@@ -25,7 +25,7 @@ def new_socket(request, monkeypatch):
     elif not udp._batches:
         pytest.skip("the C module is not built")
     with contextlib.ExitStack() as stack:
-        yield lambda: stack.enter_context(contextlib.closing(udp.UdpSockets(("127.0.0.1", 0))))
+        yield lambda host="127.0.0.1": stack.enter_context(contextlib.closing(udp.UdpSockets((host, 0))))
 
 
 def address_of(end):
@@ -107,3 +107,34 @@ def test_joined_datagrams_arrive_and_count_as_if_they_had_come_singly(new_socket
     sender._v4.sendmsg(datagrams, joining, 0, address_of(end))
     assert read(end, 7) == [(datagram[: sizes.CELL_SIZE + 1], address_of(sender)) for datagram in datagrams]
     assert end.received_bytes == 6 * size + 1 + 7 * udp.HEADER_BYTES
+
+
+@pytest.mark.parametrize("may_segment", [True, False])
+def test_a_socket_on_all_addresses_answers_each_peer_from_the_one_that_it_asked(new_socket, may_segment):
+    server, drops = new_socket("0.0.0.0"), Counter()
+    server.may_segment, peers = may_segment, [new_socket(), new_socket()]
+    answer = [bytes(sizes.CELL_SIZE)] * 3 + [b"short"]
+    for hosts in ("127.0.0.2", "127.0.0.3"), ("127.0.0.3", "127.0.0.1"):
+        asked = {peer: (host, address_of(server)[1]) for peer, host in zip(peers, hosts, strict=True)}
+        for peer in peers:
+            peer.send([(bytes(sizes.CELL_SIZE), asked[peer])] * 2, drops)
+        assert len(read(server, 4)) == 4
+        for part in answer[:3], answer[3:]:
+            server.send([(datagram, address_of(peer)) for datagram in part for peer in peers], drops)
+        for peer in peers:
+            assert read(peer, 4) == [(datagram, asked[peer]) for datagram in answer]
+
+
+def test_an_answer_still_leaves_once_the_machine_has_lost_the_address_that_was_asked(new_socket):
+    server, peer, drops = new_socket("0.0.0.0"), new_socket(), Counter()
+    server._asked[address_of(peer)] = socket.inet_aton("192.0.2.1")
+    server.send([(b"answer", address_of(peer))], drops)
+    assert [datagram for datagram, _ in read(peer, 1)] == [b"answer"] and not drops and server.sent == 1
+
+
+def test_only_so_many_peers_addresses_are_remembered(new_socket, monkeypatch):
+    monkeypatch.setattr(udp, "MAX_ASKING_PEERS", 3)
+    server = new_socket("0.0.0.0")
+    for _ in range(9):
+        new_socket().send([(b"hello", ("127.0.0.2", address_of(server)[1]))], Counter())
+        assert read(server, 1) and len(server._asked) <= 4

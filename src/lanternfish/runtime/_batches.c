@@ -22,6 +22,7 @@ enum {
     LONG_SEND = 64,        /* messages that take about as long as winning the interpreter's lock back */
     MOST_SEGMENTS = 44,    /* as in udp.py */
     SOURCE_BITS = 10,
+    OPTIONS_ROOM = CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(struct in_pktinfo)),
 };
 
 /* Spelling an address costs more than reading a datagram, so each is kept until another takes its slot. */
@@ -46,13 +47,39 @@ static PyObject *spell(const struct sockaddr_in *address) {
     return slot->spelled;
 }
 
+static const void *find_option(struct msghdr *message, int level, int type) {
+    for (struct cmsghdr *each = CMSG_FIRSTHDR(message); each; each = CMSG_NXTHDR(message, each))
+        if (each->cmsg_level == level && each->cmsg_type == type)
+            return CMSG_DATA(each);
+    return NULL;
+}
+
+static int is_ipv4_address(PyObject *packed) {
+    return packed && PyBytes_Check(packed) && PyBytes_GET_SIZE(packed) == 4;
+}
+
 /* The size of each datagram in a message that the kernel has joined, or else the size of the message. */
 static int datagram_size(struct mmsghdr *message) {
-    struct cmsghdr *control = CMSG_FIRSTHDR(&message->msg_hdr);
+    const void *option = find_option(&message->msg_hdr, SOL_UDP, UDP_GRO);
     int size = 0;
-    if (control && control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO)
-        memcpy(&size, CMSG_DATA(control), sizeof size);
+    if (option)
+        memcpy(&size, option, sizeof size);
     return size > 0 ? size : (int)message->msg_len;
+}
+
+/* Notes in `asked`, under the sender, the four bytes of the local address to which a message was sent. */
+static int note_asked_address(PyObject *asked, struct msghdr *message) {
+    const struct in_pktinfo *info = find_option(message, IPPROTO_IP, IP_PKTINFO);
+    if (!info)
+        return 0;
+    PyObject *source = spell(message->msg_name);
+    PyObject *known = source ? PyDict_GetItemWithError(asked, source) : NULL;
+    if (is_ipv4_address(known) && !memcmp(PyBytes_AS_STRING(known), &info->ipi_spec_dst, 4))
+        return 0;
+    PyObject *local = PyErr_Occurred() ? NULL : PyBytes_FromStringAndSize((const char *)&info->ipi_spec_dst, 4);
+    int failed = !local || PyDict_SetItem(asked, source, local) < 0;
+    Py_XDECREF(local);
+    return -failed;
 }
 
 /* Appends the datagrams of one message to `batch`, each cut to `longest`. */
@@ -74,18 +101,19 @@ static int append_datagrams(PyObject *batch, struct mmsghdr *message, int longes
     return -failed;
 }
 
-/* receive_and_measure(descriptor, enough, longest): the waiting datagrams, each cut to `longest`, with their
- * sources; and the sum of their sizes before they were cut. Reading stops once there are `enough`. */
+/* receive_and_measure(descriptor, enough, longest, asked): the waiting datagrams, each cut to `longest`, with
+ * their sources; and the sum of their sizes before they were cut. Reading stops once there are `enough`. */
 static PyObject *receive(PyObject *Py_UNUSED(module), PyObject *args) {
     static char buffers[READ_AT_ONCE][ROOM];
-    static _Alignas(struct cmsghdr) char controls[READ_AT_ONCE][CMSG_SPACE(sizeof(int))];
+    static _Alignas(struct cmsghdr) char controls[READ_AT_ONCE][OPTIONS_ROOM];
     static struct sockaddr_in names[READ_AT_ONCE];
     static struct iovec parts[READ_AT_ONCE];
     static struct mmsghdr messages[READ_AT_ONCE];
     static int used = READ_AT_ONCE; /* messages that the kernel may have changed */
     static int joined = 1;          /* datagrams in each of those messages, on average */
     int descriptor, enough, longest;
-    if (!PyArg_ParseTuple(args, "iii", &descriptor, &enough, &longest))
+    PyObject *asked;
+    if (!PyArg_ParseTuple(args, "iiiO!", &descriptor, &enough, &longest, &PyDict_Type, &asked))
         return NULL;
 
     /* A collection could run Python code, and so let another thread use the buffers. */
@@ -110,7 +138,7 @@ static PyObject *receive(PyObject *Py_UNUSED(module), PyObject *args) {
         used = recvmmsg(descriptor, messages, wanted, MSG_DONTWAIT, NULL);
         for (int i = 0; batch && i < used; i++) {
             total += messages[i].msg_len;
-            if (append_datagrams(batch, &messages[i], longest) < 0)
+            if (append_datagrams(batch, &messages[i], longest) < 0 || note_asked_address(asked, &messages[i].msg_hdr) < 0)
                 Py_CLEAR(batch);
         }
         if (batch && used > 0)
@@ -138,8 +166,16 @@ static int parse(PyObject *address, struct sockaddr_in *name) {
 #define DATAGRAM(pair) PyTuple_GET_ITEM(pair, 0)
 #define ADDRESS(pair) PyTuple_GET_ITEM(pair, 1)
 
+static void add_option(struct msghdr *message, int level, int type, const void *value, size_t size) {
+    struct cmsghdr *option = (struct cmsghdr *)((char *)message->msg_control + message->msg_controllen);
+    memset(option, 0, CMSG_SPACE(size));
+    *option = (struct cmsghdr){.cmsg_len = CMSG_LEN(size), .cmsg_level = level, .cmsg_type = type};
+    memcpy(CMSG_DATA(option), value, size);
+    message->msg_controllen += CMSG_SPACE(size);
+}
+
 /* Sends up to AT_ONCE pairs, and appends to `unsent` those that did not leave. */
-static int send_some(int descriptor, PyObject **pairs, int count, int cell_size, PyObject *unsent) {
+static int send_some(int descriptor, PyObject **pairs, int count, int cell_size, PyObject *asked, PyObject *unsent) {
     struct sockaddr_in names[AT_ONCE];
     struct iovec parts[AT_ONCE];
     struct mmsghdr messages[AT_ONCE];
@@ -147,12 +183,7 @@ static int send_some(int descriptor, PyObject **pairs, int count, int cell_size,
     PyObject *pending[AT_ONCE]; /* each pair's address, until the pair is in a message */
     for (int i = 0; i < count; i++)
         pending[i] = ADDRESS(pairs[i]);
-    union {
-        char space[CMSG_SPACE(sizeof(uint16_t))];
-        struct cmsghdr header;
-    } segmenting = {{0}};
-    segmenting.header = (struct cmsghdr){CMSG_LEN(sizeof(uint16_t)), SOL_UDP, UDP_SEGMENT};
-    memcpy(CMSG_DATA(&segmenting.header), &(uint16_t){(uint16_t)cell_size}, sizeof(uint16_t));
+    _Alignas(struct cmsghdr) char options[AT_ONCE][OPTIONS_ROOM];
 
     int message_count = 0, part_count = 0;
     for (int first = 0; first < count; first++) {
@@ -183,10 +214,17 @@ static int send_some(int descriptor, PyObject **pairs, int count, int cell_size,
             .msg_namelen = sizeof *names,
             .msg_iov = &parts[start],
             .msg_iovlen = part_count - start,
-            .msg_control = &segmenting,
-            .msg_controllen = part_count - start > 1 ? sizeof segmenting : 0,
+            .msg_control = options[message_count],
         };
-        message_count++;
+        struct msghdr *message = &messages[message_count++].msg_hdr;
+        if (part_count - start > 1)
+            add_option(message, SOL_UDP, UDP_SEGMENT, &(uint16_t){(uint16_t)cell_size}, sizeof(uint16_t));
+        PyObject *local = PyDict_GET_SIZE(asked) ? PyDict_GetItem(asked, address) : NULL;
+        if (is_ipv4_address(local)) {
+            struct in_pktinfo info = {0};
+            memcpy(&info.ipi_spec_dst, PyBytes_AS_STRING(local), 4);
+            add_option(message, IPPROTO_IP, IP_PKTINFO, &info, sizeof info);
+        }
     }
 
     for (int next = 0; next < message_count;) {
@@ -206,12 +244,12 @@ static int send_some(int descriptor, PyObject **pairs, int count, int cell_size,
     return 0;
 }
 
-/* send(descriptor, outbox, cell_size): returns what it could not send, for the caller to try, and to explain.
- * With a `cell_size` of 0, nothing is segmented. */
+/* send(descriptor, outbox, cell_size, asked): returns what it could not send, for the caller to try, and to explain.
+ * With a `cell_size` of 0, nothing is segmented. A datagram leaves from the address that its receiver has `asked`. */
 static PyObject *send_all(PyObject *Py_UNUSED(module), PyObject *args) {
     int descriptor, cell_size;
-    PyObject *outbox;
-    if (!PyArg_ParseTuple(args, "iO!i", &descriptor, &PyList_Type, &outbox, &cell_size))
+    PyObject *outbox, *asked;
+    if (!PyArg_ParseTuple(args, "iO!iO!", &descriptor, &PyList_Type, &outbox, &cell_size, &PyDict_Type, &asked))
         return NULL;
     PyObject *pairs = PyList_AsTuple(outbox); /* which nobody can change meanwhile */
     PyObject *unsent = pairs ? PyList_New(0) : NULL;
@@ -224,7 +262,8 @@ static PyObject *send_all(PyObject *Py_UNUSED(module), PyObject *args) {
         }
     }
     for (Py_ssize_t at = 0; unsent && at < count; at += AT_ONCE)
-        if (send_some(descriptor, &PyTuple_GET_ITEM(pairs, at), (int)Py_MIN(count - at, AT_ONCE), cell_size, unsent))
+        if (send_some(descriptor, &PyTuple_GET_ITEM(pairs, at), (int)Py_MIN(count - at, AT_ONCE), cell_size, asked,
+                      unsent))
             Py_CLEAR(unsent);
     Py_XDECREF(pairs);
     return unsent;

@@ -1,8 +1,8 @@
 from lanternfish.wire import Address
 
 def receive_and_measure(
-    descriptor: int, most: int, longest: int, /
+    descriptor: int, most: int, longest: int, asked: dict[Address, bytes], /
 ) -> tuple[list[tuple[bytes, Address]], int]: ...
 def send(
-    descriptor: int, outbox: list[tuple[bytes, Address]], cell_size: int, /
+    descriptor: int, outbox: list[tuple[bytes, Address]], cell_size: int, asked: dict[Address, bytes], /
 ) -> list[tuple[bytes, Address]]: ...

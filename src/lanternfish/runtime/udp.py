@@ -5,6 +5,9 @@ There is one socket for each IP version. A single dual-stack socket would write 
 
 Where `_batches.c` could be compiled, all the IPv4 datagrams of one loop iteration are sent in one system
 call, and received in another.
+
+A socket that listens on all of a machine's addresses answers each peer from the one that the peer last asked,
+since a firewall or a home router drops an answer from any other.
 """
 
 import contextlib
@@ -14,6 +17,7 @@ import socket
 import struct
 from collections import Counter
 from collections.abc import Callable
+from functools import partial
 
 from lanternfish.host import budget
 from lanternfish.runtime.errors import Refused, describe_os_error
@@ -22,6 +26,9 @@ from lanternfish.system.sockets import (
     allow_joined_datagrams,
     can_segment_udp,
     enlarge_socket_buffers,
+    option_to_send_from,
+    receive_noting_asked_address,
+    report_asked_addresses,
 )
 from lanternfish.wire import Address, sizes
 
@@ -40,6 +47,10 @@ SOCKET_BUFFER_BYTES = budget.SOCKET_BUFFER_MEMORY_SHARE.max_entries
 # After this many datagrams, a few milliseconds of work, reading stops so that timers can run. Datagrams that
 # the kernel has joined are read together, so a batch of those may be up to 2,048 longer.
 MAX_RECEIVE_BATCH = 192
+
+# Beyond this many peers, the addresses that they have asked are forgotten. Each peer's next datagram says it
+# again.
+MAX_ASKING_PEERS = 16_384
 
 # The size of IPv6 and UDP headers. IPv4's are smaller, so a count of bytes is not lower than the provider's.
 HEADER_BYTES = 48
@@ -95,6 +106,8 @@ class UdpSockets:
         self._buffer = memoryview(bytearray(MAX_DATAGRAM_BYTES))
         self._fresh: list[socket.socket] = []
         self._fresh_until = -math.inf
+        self._listens = listen is not None
+        self._asked: dict[Address, bytes] = {}  # The packed local address to which each peer last sent.
         self._index_sockets()
         if not self.sockets:
             raise Refused("Cannot open a UDP socket. Check that this program may use the network.")
@@ -110,9 +123,12 @@ class UdpSockets:
     def _read(self, sock: socket.socket) -> tuple[list[tuple[bytes, Address]], int]:
         """Returns the waiting datagrams, with the long ones cut short, and the sum of their true sizes."""
         read_bytes = self.datagram_bytes + 1  # The extra byte shows that a datagram is longer than a cell.
+        if len(self._asked) > MAX_ASKING_PEERS:
+            self._asked.clear()
         if _batches and sock is self._v4:
-            return receive_and_measure(sock.fileno(), MAX_RECEIVE_BATCH, read_bytes)
-        read, buffer = sock.recvfrom_into, self._buffer
+            return receive_and_measure(sock.fileno(), MAX_RECEIVE_BATCH, read_bytes, self._asked)
+        noting = partial(receive_noting_asked_address, sock, self._asked)
+        read, buffer = noting if sock in self._on_all_addresses else sock.recvfrom_into, self._buffer
         batch, total = [], 0
         for _ in range(MAX_RECEIVE_BATCH):
             try:
@@ -137,7 +153,9 @@ class UdpSockets:
         segments = self.can_segment and self.may_segment
         if _batches and self._v4:
             self.sent += len(outbox)
-            outbox = _batches.send(self._v4.fileno(), outbox, self.datagram_bytes if segments else 0)
+            outbox = _batches.send(
+                self._v4.fileno(), outbox, self.datagram_bytes if segments else 0, self._asked
+            )
             self.sent -= len(outbox)
         refused = False
         runs: dict[Address, list[bytes]] = {}
@@ -155,7 +173,8 @@ class UdpSockets:
             done = self._send_segmented(sock, datagrams, address) if segments and len(datagrams) > 1 else 0
             for datagram in datagrams[done:]:
                 try:
-                    sock.sendto(datagram, address)
+                    if not (address in self._asked and self._answer(sock, datagram, address)):
+                        sock.sendto(datagram, address)
                     self.sent += 1
                 except OSError as error:
                     drops[f"send: {error.strerror}"] += 1
@@ -163,6 +182,17 @@ class UdpSockets:
                     refused |= sock is self._v4 and error.errno in _NO_ROUTE
         if refused and self.rebinds_on_address_loss:
             self._replace_lost_address()
+
+    def _answer(self, sock: socket.socket, datagram: bytes, address: Address) -> bool:
+        """Sends from the address that was asked. Returns False if the machine no longer has that one."""
+        try:
+            sock.sendmsg([datagram], [option_to_send_from(self._asked[address])], 0, address)
+        except OSError as error:
+            if error.errno not in _NO_ROUTE:
+                raise
+            del self._asked[address]
+            return False
+        return True
 
     def _replace_lost_address(self) -> None:
         assert self._v4
@@ -206,6 +236,14 @@ class UdpSockets:
     def _index_sockets(self) -> None:
         if _batches and self._v4:
             allow_joined_datagrams(self._v4)  # Only the C module can separate them again.
+        self._on_all_addresses = [
+            sock
+            for sock in (self._v4, self._v6)
+            if self._listens
+            and sock
+            and sock.getsockname()[0] in ("0.0.0.0", "::")
+            and report_asked_addresses(sock)
+        ]
         self.sockets = {sock.fileno(): sock for sock in (self._v4, self._v6, *self._fresh) if sock}
 
     def _send_segmented(self, sock: socket.socket, datagrams: list[bytes], address: Address) -> int:
@@ -216,9 +254,11 @@ class UdpSockets:
         done = 0
         if set(map(len, datagrams)) == {sizes.CELL_SIZE}:
             # An unsupported network device raises an error, and the caller then sends the cells one by one.
+            asked = self._asked.get(address)
+            options = [*_SEGMENTING, option_to_send_from(asked)] if asked else _SEGMENTING
             with contextlib.suppress(OSError):
                 while run := datagrams[done : done + MAX_GSO_SEGMENTS]:
-                    sock.sendmsg(run, _SEGMENTING, 0, address)
+                    sock.sendmsg(run, options, 0, address)
                     done += len(run)
         self.sent += done
         return done

@@ -15,6 +15,10 @@ MAX_UNIX_SOCKET_PATH_BYTES = 100
 # Linux's option for splitting a buffer of up to 64 KB into equal datagrams. Python has no name for it.
 UDP_SEGMENT = 103
 UDP_GRO = 104  # Its counterpart for receiving.
+_IP_PKTINFO, _IPV6_RECVPKTINFO, _IPV6_PKTINFO = 8, 49, 50  # Linux's options that carry a local address.
+_OPTIONS_BYTES = 64
+
+SocketOption = tuple[int, int, bytes]
 
 # Before Python 3.13, `time.monotonic` on Windows has a resolution of 16 ms, which is too coarse to measure
 # queueing delay.
@@ -44,6 +48,36 @@ def allow_joined_datagrams(sock: socket.socket) -> None:
     """Lets Linux 5.0 and later deliver a sender's consecutive datagrams as one, which saves work for each."""
     with contextlib.suppress(OSError):
         sock.setsockopt(socket.IPPROTO_UDP, UDP_GRO, True)
+
+
+def report_asked_addresses(sock: socket.socket) -> bool:
+    """Has a socket say to which local address each datagram was sent. Returns False except on Linux."""
+    with contextlib.suppress(OSError):
+        if sys.platform == "linux":
+            if sock.family == socket.AF_INET6:
+                sock.setsockopt(socket.IPPROTO_IPV6, _IPV6_RECVPKTINFO, True)
+            else:
+                sock.setsockopt(socket.IPPROTO_IP, _IP_PKTINFO, True)
+            return True
+    return False
+
+
+def receive_noting_asked_address(
+    sock: socket.socket, asked: dict[tuple[str, int], bytes], buffer: memoryview
+) -> tuple[int, tuple[str, int]]:
+    """Like `recvfrom_into`, but also notes under the sender the packed address to which it has sent."""
+    assert sys.platform != "win32"
+    size, options, _, source = sock.recvmsg_into([buffer], _OPTIONS_BYTES)
+    for _, kind, value in options:
+        if kind in (_IP_PKTINFO, _IPV6_PKTINFO):
+            asked[source[:2]] = value[4:8] if kind == _IP_PKTINFO else value[:16]
+    return size, source
+
+
+def option_to_send_from(packed: bytes) -> SocketOption:
+    if len(packed) == 4:
+        return socket.IPPROTO_IP, _IP_PKTINFO, bytes(4) + packed + bytes(4)
+    return socket.IPPROTO_IPV6, _IPV6_PKTINFO, packed + bytes(4)
 
 
 def enlarge_socket_buffers(sock: socket.socket, size: int) -> None:
