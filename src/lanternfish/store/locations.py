@@ -16,13 +16,20 @@ from pathlib import Path
 
 from lanternfish import system
 from lanternfish.manifest import PIECE_SIZE, FileSpan, Manifest, MerkleTree, shown
+from lanternfish.store.dates import ModificationTimes
 from lanternfish.store.disk import Disk, EntryKind, FileStat, join_manifest_path, walk_folder_tree
-from lanternfish.store.removal import delete_if_copy_exists, delete_working_files, remove_if_empty
+from lanternfish.store.removal import (
+    delete_if_copy_exists,
+    delete_working_files,
+    make_folders,
+    remove_if_empty,
+)
 from lanternfish.store.retrying_reader import UNREADABLE_ERRORS, RetryingReader
 from lanternfish.store.saved import download_saved_at_path
 from lanternfish.store.source import (
     FILE_DAMAGE_ERRORS,
     REPLACED_FILES_FOLDER,
+    STAGING_FOLDER,
     StoreError,
     hash_pieces,
     matches_merkle_root,
@@ -37,6 +44,7 @@ _LEAVING_MARKER_PREFIX = "leaving-"
 _MENDING_MARKER = "mending"
 # The prefix of a verified copy that is about to take the place of a draft with a bad sector.
 _RENEWED_DRAFT_PREFIX = "renewed-"
+_ARRIVING_PREFIX = "arriving-"  # Of a copy that is about to get its final path on another disk.
 _NAMELESS_FOLDER = "nameless"
 _SPARES_FOLDER = "spares"
 _SHORT_NAME = re.compile(r"(?=.{2,12}\Z)[!-}]+~[!-}]+")  # What Windows may give a long name as its alias.
@@ -179,7 +187,7 @@ class FileLocations:
                 # The entry occupies a path that the collection needs. If it is a symbolic link, it could also
                 # redirect writes outside the destination.
                 raise self.path_occupied_error(root.joinpath(*parts))
-            elif entry.kind is not EntryKind.FOLDER:
+            elif entry.kind is not EntryKind.FOLDER and not _is_arriving(parts):
                 unrelated.append(parts)
         if unrelated:
             # A file system that ignores case or accents may list one of the collection's files under another
@@ -411,9 +419,34 @@ class FileLocations:
         folders = self.create_parent_folders(self.final, files)
         self.sync(folders)
         for file in files:
-            self._disk.rename(self.path_under_root(self.draft, file), self.path_under_root(self.final, file))
+            try:
+                self._disk.rename(
+                    self.path_under_root(self.draft, file), self.path_under_root(self.final, file)
+                )
+            except OSError as error:
+                if error.errno != errno.EXDEV:
+                    raise
+                self._move_by_copying(file)
             self.at_final_path.add(file)
         self.sync(folders)
+
+    def _move_by_copying(self, file: int) -> None:
+        """A pool of disks may have put the final folder on another disk than the draft."""
+        disk, (_, size, root) = self._disk, self._manifest.files[file]
+        draft, final = (self.path_under_root(one, file) for one in (self.draft, self.final))
+        copy = final.with_name(STAGING_FOLDER) / f"{_ARRIVING_PREFIX}{self.draft.parent.name}"
+        make_folders(disk, copy.parent, inside=final.parent)
+        delete_working_files(disk, copy)
+        self._copy(file, size, copy, [copy.parent])
+        if not matches_merkle_root(disk, copy, size, root):
+            delete_working_files(disk, copy)
+            raise OSError(errno.EIO, f"{shown(draft)} could not be copied whole", str(draft))
+        disk.rename(copy, final)
+        self.sync([final.parent, copy.parent])
+        remove_if_empty(disk, copy.parent)
+        ModificationTimes(disk, self.draft.parent, self._manifest).record({file: disk.stat(final)})
+        delete_working_files(disk, draft)
+        self.sync([draft.parent, self.draft.parent])
 
     def _parts(self, file: int) -> tuple[str, ...]:
         return (
@@ -421,6 +454,10 @@ class FileLocations:
             if self._manifest.is_folder
             else ()
         )
+
+
+def _is_arriving(parts: tuple[str, ...]) -> bool:
+    return parts[-2:-1] == (STAGING_FOLDER,) and parts[-1].startswith(_ARRIVING_PREFIX)
 
 
 def _folders_above(paths: Iterable[tuple[str, ...]]) -> set[tuple[str, ...]]:

@@ -38,7 +38,7 @@ from lanternfish.store.saved import (
 from lanternfish.store.source import CONSENT_NOTE_PREFIX, REPLACED_FILES_FOLDER, STAGING_FOLDER, StoreError
 from lanternfish.store.swap import EditionSwap
 from lanternfish.store.unjournaled import recover_unjournaled_update, unjournaled_updates
-from lanternfish.store.update import EditionUpdate
+from lanternfish.store.update import EditionUpdate, UpdateRefusedError
 
 _JOURNAL_NAME = re.compile(r"name-[0-9a-f]{32}\.(journal|swap)")
 
@@ -120,7 +120,7 @@ class Place:
                 swap.prepare()
                 self._rename(self._journal, self._swap_journal)
                 swap.exchange_folders()
-        except (OSError, StoreError):
+        except (OSError, StoreError) as error:
             # The error may be permanent, and the folder must not stay absent until the next command.
             with contextlib.suppress(OSError, StoreError):
                 # The swap is the last step, so it has not happened. Saying so spares recovery from hashing
@@ -128,6 +128,11 @@ class Place:
                 if self._disk.stat(self._swap_journal) and swap.is_waiting:
                     self._rename(self._swap_journal, self._journal)
                 self._recover()
+            if isinstance(error, OSError) and error.errno == errno.EXDEV:
+                raise UpdateRefusedError(
+                    f"{shown(self.path)} is on a pool of disks, or in a lower layer, that cannot exchange it"
+                    " for a new edition; nothing was changed; download that edition to another folder"
+                ) from None
             raise
         swap.complete()
         self._delete(self._swap_journal)
