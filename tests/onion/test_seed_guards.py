@@ -9,6 +9,7 @@ from lab import MBIT, Weather
 from lab.world import OUT, SHARED, Original, World
 from lanternfish.directory import Side
 from lanternfish.directory.client.guards import PRIMARY_GUARD_COUNT
+from lanternfish.directory.client.path_selection import NO_ROOM_FOR_GUARDS_MESSAGE
 from lanternfish.directory.client.tenure import REDRAW_AT_POOL_GROWTH_FACTOR
 from lanternfish.onion.circuits import CircuitManager
 from lanternfish.onion.seed_guards import (
@@ -334,6 +335,24 @@ def test_a_download_that_cannot_meet_a_public_seeder_makes_full_use_of_a_hidden_
     assert len(reader.download.fetch.pool.connections) == 8
 
 
+def reserve_room_for_guards(folder):
+    """As an earlier command does, once it has saved guards of its own."""
+    (state := SavedState(folder / "user.db")).queue_for_saving({"entries-earlier": b""})
+    assert state.save()
+
+
+@pytest.mark.parametrize(("command", "success"), [("share", "sharing"), ("get", "saved")])
+def test_a_new_home_shows_itself_to_no_guard_until_it_has_room(scene_with, tmp_path, command, success):
+    scene = scene_with(7)
+    OtherCommandsInHome(SavedState(tmp_path / "user.db")).close()
+    with no_new_files():
+        user = getattr(scene, command)()
+        scene.sim.run_until(lambda: NO_ROOM_FOR_GUARDS_MESSAGE in causes(user), 30)
+        scene.sim.run(60)
+        assert not any(scene.sent[user.machine, relay.address] for relay in scene.world.relays)
+    scene.sim.run_until(lambda: user.machine.reported(success), 60)
+
+
 @pytest.mark.parametrize("seed_relays", [2, 3, 4, 6])
 @pytest.mark.parametrize("first", ["share", "get"])
 def test_a_home_that_has_no_room_keeps_a_share_and_a_download_apart_as_any_other_does(
@@ -341,6 +360,7 @@ def test_a_home_that_has_no_room_keeps_a_share_and_a_download_apart_as_any_other
 ):
     scene, users = scene_with(seed_relays), {}
     OtherCommandsInHome(SavedState(tmp_path / "user.db"))  # An earlier command made the home.
+    reserve_room_for_guards(tmp_path)
     with no_new_files():
         for command in sorted(["share", "get"], key=first.__ne__):
             users[command] = getattr(scene, command)()
@@ -355,6 +375,7 @@ def test_a_home_that_has_no_room_keeps_a_share_and_a_download_apart_as_any_other
 @pytest.mark.parametrize(("command", "success"), [("share", "sharing"), ("get", "saved")])
 def test_a_command_that_cannot_claim_relays_waits_and_says_why(scene_with, tmp_path, command, success):
     scene = scene_with(7)
+    reserve_room_for_guards(tmp_path)
     with no_new_files(), full_disk(tmp_path):
         user = getattr(scene, command)()
         scene.sim.run_until(lambda: UNWRITABLE_HOME_MESSAGE in causes(user), 30)

@@ -222,7 +222,7 @@ def lose_slots(world: World, stores) -> None:
 
 @pytest.mark.parametrize("restarts", [False, True])
 def test_one_sample_at_each_relay_brings_back_a_whole_archive(stores, monkeypatch, restarts):
-    monkeypatch.setattr(announcer.Announcer, "reannounce_interval_s", 4800)
+    monkeypatch.setattr(announcer.Announcer, "reannounce_interval_s", 3600)
     monkeypatch.setattr(listener, "ALWAYS_ANNOUNCED_OFFERS", 1)
     world, uris = World(1, relays=4, authorities=1), [*map(uri_for, range(12))]
     seeder = Seeder(world, public=True)
