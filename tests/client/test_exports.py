@@ -73,7 +73,7 @@ def test_an_unedited_cell_goes_on_following_the_collections_own_files(owner):
     publish(owner, top, csv=sheet)
     bag_info("Charts", "All rights reserved")
     for again in None, sheet, sheet:
-        publish(owner, top, csv=again)
+        publish(owner, top, csv=again, add=[str(top / "maps/bag-info.txt")])
         assert published() == ("Charts", "All rights reserved", "Survey Office", "en")
 
 
