@@ -1,5 +1,7 @@
 # Baselines and their amendments
 
+This is the design of release 0.3.0. [One inventory](inventory.md) has replaced it.
+
 A file enters a path's baseline with its first link, and changes or leaves only if a person accepts that.
 
 Checks used to rebuild the baseline from the links that remained, and one bit of the latest link accepted every difference. That had

@@ -4,11 +4,11 @@
 
 **How it showed.** An owner deleted a shared file, accepted that, and wrote another file of that name. `verify` called it damaged, where the guide counts it as added.
 
-**Cause.** Not traced to its line. The latest link still has the old file, and once the name is on the disk again, checks expect that version, even if the new file is then deleted.
+**Cause.** The latest link still has the old file, and once the name is on the disk again, checks expect that version, even if the new file is then deleted.
 
-**Fix.** Open. It is a false alarm, and ends with `--accept` or a new link. The model leaves out this one step.
+**Fix.** Checks compare with [one inventory](../inventory.md), and no longer add the latest link's files to it.
 
-**Test.** The strict expected failure is `test_a_new_file_under_the_name_of_an_accepted_removal_is_no_damage` in `tests/client/test_known_issues.py`.
+**Test.** `test_a_new_file_under_the_name_of_an_accepted_removal_is_no_damage` in `tests/client/test_known_issues.py`.
 
 **Cost.** None.
 

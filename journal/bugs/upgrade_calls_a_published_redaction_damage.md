@@ -7,9 +7,9 @@
 **Cause.** An earlier release's link accepts only what differs from the link before it. An exclusion forgets that link, and a link
 that was issued twice counts as checked already.
 
-**Fix.** Open. Run `verify` before upgrading, or `verify --accept` afterwards.
+**Fix.** The [inventory](../inventory.md) takes the link's version, and checks call the file unconfirmed until it is accepted.
 
-**Test.** `test_a_persons_edit_under_an_earlier_release_counts_although_it_came_with_an_exclusion` in `tests/client/test_baselines.py`.
+**Test.** `test_a_persons_edit_under_an_earlier_release_is_no_damage_although_it_came_with_an_exclusion` in `tests/client/test_baselines.py`.
 
 **Cost.** None.
 

@@ -7,12 +7,11 @@ intact.
 
 **Cause.** The amendments that stand in for an earlier release's links lacked such files, and were trusted to be complete.
 
-**Fix.** An earlier release's latest link is covered in full, as that release did. One case is open: a path that was never
-checked, and has no link by a person, [starts from its latest link](../baselines.md), whatever an earlier release's script had
-lost by then.
+**Fix.** The [inventory](../inventory.md) that is made for an earlier release's path covers its latest link in full. If the path
+was never checked, it also has the files that only earlier links had.
 
-**Test.** `test_a_file_that_an_earlier_release_shared_from_a_download_is_missed` in `tests/client/test_baselines.py`. The test
-after it is the expected failure.
+**Test.** `test_a_file_that_an_earlier_release_shared_from_a_download_is_missed` and
+`test_an_earlier_releases_script_hides_no_loss_from_a_first_check` in `tests/client/test_baselines.py`.
 
 **Cost.** None.
 

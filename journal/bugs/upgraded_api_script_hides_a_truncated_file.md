@@ -8,7 +8,7 @@
 
 **Fix.** It is true by default. The terminal and the page say when a person is there.
 
-**Test.** `test_a_caller_of_the_api_is_a_script_unless_it_says_otherwise` in `tests/client/test_baselines.py`.
+**Test.** `test_a_caller_of_the_api_accepts_only_what_it_has_answered` in `tests/client/test_baselines.py`.
 
 **Cost.** A program that acts for a person must pass `"unattended": false`.
 

@@ -9,7 +9,7 @@
 **Fix.** [Each link commits an amendment](../baselines.md) to the baseline. A person's request also names and accepts the recorded
 files that are left out and have gone.
 
-**Test.** `test_a_withdrawn_file_is_missed_until_a_person_publishes_its_removal` in `tests/client/test_baselines.py`.
+**Test.** `test_a_withdrawn_file_is_missed_until_a_person_accepts_its_removal` in `tests/client/test_baselines.py`.
 
 **Cost.** A collection whose record has a withdrawn file is scanned at each request, from its cached hashes.
 

@@ -10,8 +10,11 @@ from click.testing import CliRunner
 
 from lanternfish.archive import bags
 from lanternfish.archive.bag_export import export_as_bag
-from lanternfish.archive.fixity import has_fixity_record, load_expected_collection
 from lanternfish.cli.preservation import verify
+from lanternfish.client.tasks.fixity_check import FixityCheck
+from lanternfish.library.library import Library
+from lanternfish.library.requests import FixityCheckOptions
+from lanternfish.runtime import Home
 from lanternfish.store import FileSelectionRules, LocalCollection, SharedPath, StoreError
 from tests.store.rig import contents, put, rot
 
@@ -55,14 +58,18 @@ def export(folder):
 
 @pytest.mark.parametrize("checked", ["", "1974/first"])
 @pytest.mark.parametrize("accept", [False, True])
-def test_a_corrupt_bag_never_becomes_a_baseline(shelf, cache, checked, accept):
+def test_a_corrupt_bag_never_enters_an_inventory(shelf, tmp_path, checked, accept):
+    def check(**options):
+        return FixityCheck(library, shelf / checked, FixityCheckOptions(**options)).verify_and_log()
+
+    library = Library(Home(tmp_path / "home"))
     rot(tape := shelf / "1974/first/data/tape")
     for _ in range(2):
         with pytest.raises(StoreError, match=r"first is not a valid bag.*data/tape"):
-            load_expected_collection(shelf / checked, cache, cache, accept=accept)
-    assert not has_fixity_record(shelf / checked, cache)
+            check(accept=accept)
+    assert not library.database.read_snapshot().paths
     tape.write_bytes(PAYLOAD["tape"])
-    assert load_expected_collection(shelf / checked, cache, cache).manifest.files
+    assert check()["intact"] is None and check()["intact"]
 
 
 @pytest.mark.parametrize("spoil", [rot, os.unlink, lambda tape: tape.with_name("stray").touch()])

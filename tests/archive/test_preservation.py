@@ -16,6 +16,7 @@ from lanternfish.archive.bag_export import export_as_bag
 from lanternfish.archive.editions import MirrorEditionDeduplicator
 from lanternfish.archive.fixity import FixityResult, check_fixity, load_expected_collection
 from lanternfish.archive.fixity_log import FixityLog
+from lanternfish.archive.inventory import Inventory
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.archive.repair import CollectionRepair, files_possibly_edited_by_user
 from lanternfish.manifest import PIECE_SIZE, Manifest
@@ -42,6 +43,7 @@ class Archive:
         self.root, self.home, self.original = root, root / "home", root / "origin/maps"
         self.home.mkdir()
         self.shared_path = SharedPath.open(put(self.original, files))
+        self.inventories: dict[Path, Inventory] = {}
 
     def fetch(self, destination: DownloadDestination, files=None) -> set[int]:
         with contextlib.closing(destination):
@@ -61,7 +63,15 @@ class Archive:
         return path
 
     def expected(self, path: Path, **options):
-        return load_expected_collection(path, self.home, self.home / "hashes", **options)
+        stored = self.inventories.get(path)
+        collection, self.inventories[path] = load_expected_collection(
+            path, stored, self.home / "hashes", **options
+        )
+        return collection
+
+    def share(self, path: Path) -> None:
+        found = SharedPath.open(path, self.home / "hashes")
+        self.inventories[path] = self.inventories[path].with_link(found, ())
 
     def mend(self, path: Path) -> tuple[set[int], Path]:
         holding = self.expected(path)
@@ -239,21 +249,21 @@ def test_accepting_takes_edits_but_not_rot(archive):
 def test_a_file_that_was_published_after_the_first_check_is_checked_too(archive):
     path = archive.own_copy()
     archive.expected(path)
-    shared = SharedPath.open(put(path, {"zz": b"later"}), archive.home / "hashes").manifest
+    archive.share(put(path, {"zz": b"later"}))
     rot(path / "zz")
-    assert check_fixity(archive.expected(path, shared=shared)).damaged == [4]
+    assert check_fixity(archive.expected(path)).damaged == [4]
     (path / "zz").unlink()
-    assert check_fixity(archive.expected(path, shared=shared)).missing == [4]
-    archive.expected(path, shared=shared, accept=True)
-    assert not check_fixity(archive.expected(path, shared=shared)).damaged_or_missing_files
+    assert check_fixity(archive.expected(path)).missing == [4]
+    archive.expected(path, accept=True)
+    assert not check_fixity(archive.expected(path)).damaged_or_missing_files
 
 
 def test_publishing_more_files_does_not_hide_the_loss_of_an_earlier_one(archive):
     path = archive.own_copy()
     archive.expected(path)
     (path / "z").unlink()
-    shared = SharedPath.open(put(path, {"zz": b"later"}), archive.home / "hashes").manifest
-    assert check_fixity(archive.expected(path, shared=shared)).missing == [3]
+    archive.share(put(path, {"zz": b"later"}))
+    assert check_fixity(archive.expected(path)).missing == [3]
 
 
 def test_an_unplugged_disk_is_not_taken_for_lost_files(archive):
@@ -349,7 +359,7 @@ def test_a_download_may_hold_a_folder_named_like_our_own(tmp_path):
         store = destination.open_piece_store(manifest)
         store.write_pieces({0: piece.read_piece(0)})
         assert check_fixity(
-            load_expected_collection(store.verify_and_move_into_place(), tmp_path, tmp_path)
+            load_expected_collection(store.verify_and_move_into_place(), None, tmp_path)[0]
         ) == FixityResult([], [], [])
 
 

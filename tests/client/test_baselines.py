@@ -1,5 +1,6 @@
 """What each link changes in the record that checks compare with, whoever issues it and whenever they run."""
 
+import contextlib
 import os
 import shutil
 from pathlib import Path
@@ -9,13 +10,14 @@ from msgspec.structs import replace
 
 from lab.rigs.daemon import answering
 from lanternfish.client.tasks.fixity_check import FixityCheck
-from lanternfish.library import links
+from lanternfish.library import links, rollback
 from lanternfish.library.damage import hashes_of_latest_link
+from lanternfish.library.database import EXCLUSIONS_LOST_MARKER_FILE
 from lanternfish.library.library import Library
 from lanternfish.library.records import hashed_record_key
 from lanternfish.library.requests import ExcludeFiles, FixityCheckOptions, RemoveTransfer, ShareRequest
 from lanternfish.runtime import Home, Refused
-from lanternfish.store import KEEP_STORED_RULES, StoreError
+from lanternfish.store import KEEP_STORED_RULES, SharedPath, StoreError
 from tests.client.test_reconciling import voices  # noqa: F401
 from tests.client.test_saved_downloads import checked, folder, get, later_edition  # noqa: F401
 from tests.open_bugs import open_bug
@@ -32,19 +34,30 @@ class Shelf:
         self.path = put(root / "voices", {"tape": b"tape", "notes": b"notes"})
 
     def share(self, files=None, *, person=False, meanwhile=bool, **terms):
-        """Writes the files, or deletes those that are None, and returns the notice of the new link."""
+        """Writes the files, or deletes those that are None, and returns the notice of the new link.
+
+        A person names them all, and answers any question. A script names only those that are new.
+        """
+        named = tuple(str(self.path / one) for one in files or () if person or not (self.path / one).exists())
         for name, content in (files or {}).items():
             (self.path / name).unlink() if content is None else put(self.path, {name: content})
-        request = ShareRequest(str(self.path), all_new_files=True, unattended=not person, **terms)
-        [self.id] = answering(lambda code: self.library.add_transfers(replace(request, confirm=code)))
+        request = ShareRequest(str(self.path), all_new_files=True, **{"add": named} | terms)
+
+        def ask(confirm=None):
+            return self.library.add_transfers(replace(request, confirm=confirm))
+
+        [self.id] = answering(ask) if person else ask()
         transfer = self.library.database.choices.transfers[self.id]
         meanwhile()
         reading = links.scan_path(self.library, self.id, transfer, str(self.path))
         links.commit_share(self.library, self.id, transfer, reading)
         return reading.notice or ""
 
+    def check(self, **options):
+        return FixityCheck(self.library, self.path, FixityCheckOptions(**options)).verify_and_log()
+
     def unsound(self, **options):
-        entry = FixityCheck(self.library, self.path, FixityCheckOptions(**options)).verify_and_log()
+        entry = self.check(**options)
         return sorted(entry["damaged"] + entry["missing"])
 
 
@@ -76,25 +89,26 @@ def test_a_persons_changes_are_named_and_outlast_a_scripts_link(shelf):
     assert not shelf.unsound()
 
 
-def test_changes_that_the_notice_has_no_room_for_are_not_accepted(shelf):
-    names = [f"scan {number:03}" for number in range(201)]
+def test_changes_that_nobody_has_named_are_not_accepted(shelf):
+    names = [f"scan {number:03}" for number in range(202)]
     shelf.share(dict.fromkeys(names, b"scan"))
-    assert "may be damaged: scan 200." in shelf.share(dict.fromkeys(names), person=True)
-    assert shelf.unsound() == ["scan 200"]
+    (shelf.path / names.pop()).unlink()
+    assert "may be damaged: scan 201." in shelf.share(dict.fromkeys(names), person=True)
+    assert shelf.unsound() == ["scan 201"]
 
 
 def test_a_loss_after_a_persons_request_is_not_accepted(shelf):
-    shelf.share({"photo": b"photo"}, person=True, meanwhile=(shelf.path / "tape").unlink)
+    with pytest.raises(Refused, match="has lost files"):
+        shelf.share({"photo": b"photo"}, person=True, meanwhile=(shelf.path / "tape").unlink)
     assert shelf.unsound() == ["tape"]
 
 
-def test_a_withdrawn_file_is_missed_until_a_person_publishes_its_removal(shelf):
+def test_a_withdrawn_file_is_missed_until_a_person_accepts_its_removal(shelf):
     shelf.share({"private/names": b"names"})
     shelf.share(exclude=("private",), person=True)
-    shelf.share({"private/names": None})
+    assert "may be damaged: private/names" in shelf.share({"private/names": None})
     assert shelf.unsound() == ["private/names"]
-    assert "private/names (removed)" in shelf.share(person=True)
-    assert not shelf.unsound()
+    assert not shelf.unsound(accept=True) and not shelf.unsound()
 
 
 @pytest.mark.parametrize("how", ["removal", "exclusion"])
@@ -102,7 +116,11 @@ def test_files_stay_in_the_record_when_their_links_are_forgotten(shelf, how):
     shelf.share({"cut": b"cut", "lost": b"lost"}, person=True)
     if how == "removal":
         shelf.library.change_transfer(RemoveTransfer(shelf.id))
-    shelf.share({"cut": b"", "lost": None}, exclude=("notes",) if how == "exclusion" else None)
+        shelf.share({"cut": b"", "lost": None})
+    else:
+        shelf.share(exclude=("notes",))
+        with pytest.raises(Refused, match="--confirm"):
+            shelf.share({"cut": b"", "lost": None})
     assert shelf.unsound() == ["cut", "lost"]
 
 
@@ -116,19 +134,24 @@ def test_a_file_that_returns_after_its_removal_was_accepted_enters_again(shelf):
 
 def test_a_person_may_put_a_file_in_a_folders_place_and_edit_it(shelf):
     shutil.rmtree(shelf.path)
-    for content, person, unsound in (b"one", True, []), (b"three", True, []), (b"t", False, ["voices"]):
+    shelf.path.write_bytes(b"one")
+    shelf.share()
+    assert not shelf.unsound(accept=True)
+    for content, named, unsound in (b"three", (str(shelf.path),), []), (b"t", (), ["voices"]):
         shelf.path.write_bytes(content)
-        shelf.share(person=person)
+        shelf.share(add=named)
         assert shelf.unsound() == unsound
 
 
+@pytest.mark.parametrize("unattended", [False, True])
 @pytest.mark.parametrize("method", ["share", "publish"])
-def test_a_caller_of_the_api_is_a_script_unless_it_says_otherwise(owner, voices, method):
+def test_a_caller_of_the_api_accepts_only_what_it_has_answered(owner, voices, method, unattended):
     request = {"path": voices} if method == "share" else {"paths": [voices], "title": "Harbour"}
     owner.do(method, **request)
     checked(owner, voices)
     put(Path(voices), {"tape": b"pub"})
-    owner.do(method, **request)
+    with pytest.raises(Refused, match="--confirm") if method == "publish" else contextlib.nullcontext():
+        owner.do(method, **request, unattended=unattended)
     assert checked(owner, voices)["damaged"] == ["tape"]
 
 
@@ -148,9 +171,8 @@ def test_sharing_a_damaged_download_warns_and_accepts_nothing(reader, get, folde
     if was_shared:
         reader.do("publish", **request)
     put(folder, {"tape": b"pub"}).joinpath("interviews/notes").unlink()
-    assert (
-        "downloaded, and may be damaged: interviews/notes, tape" in reader.do("publish", **request)["notice"]
-    )
+    notice = reader.agree("publish", **request)["notice"]
+    assert "downloaded, and may be damaged: interviews/notes, tape" in notice
     entry = checked(reader, folder)
     assert (entry["damaged"], entry["missing"]) == (["tape"], ["interviews/notes"])
 
@@ -179,7 +201,13 @@ def test_an_edit_of_the_same_size_can_be_accepted_although_every_file_was_rewrit
 def as_an_earlier_release(library):
     with library.database.transaction() as draft:
         for key, path in [*draft.paths.items()]:
-            draft.paths[key] = replace(path, amendments=None)
+            draft.paths[key] = replace(path, inventory=None)
+
+
+def leave_earlier_baseline(library, path):
+    manifest = SharedPath.open(path).manifest
+    baseline = library.home.ensure_folder("fixity") / hashed_record_key(path)
+    baseline.write_bytes(manifest.uri.info_hash + manifest.encoded)
 
 
 def test_a_file_that_an_earlier_release_shared_from_a_download_is_missed(reader, get, folder):
@@ -190,7 +218,6 @@ def test_a_file_that_an_earlier_release_shared_from_a_download_is_missed(reader,
     assert checked(reader, folder)["missing"] == ["mine"]
 
 
-@pytest.mark.xfail(strict=True, reason="the first releases did not record who had issued a link")
 def test_an_earlier_releases_script_hides_no_loss_from_a_first_check(tmp_path):
     (shelf := Shelf(tmp_path)).share()
     shelf.share({"tape": None})
@@ -198,30 +225,87 @@ def test_an_earlier_releases_script_hides_no_loss_from_a_first_check(tmp_path):
     assert shelf.unsound() == ["tape"]
 
 
+def test_a_file_on_which_an_earlier_releases_links_disagree_is_unconfirmed_until_it_is_accepted(tmp_path):
+    (shelf := Shelf(tmp_path)).share()
+    shelf.share({"tape": b"t"})
+    as_an_earlier_release(shelf.library)
+    for _ in range(2):
+        assert (entry := shelf.check())["unconfirmed"] == ["tape"] and entry["intact"] is False
+        shelf.share({"photo": b"photo"})
+    assert shelf.check(accept=True)["accepted"] == ["tape"] and shelf.check()["intact"]
+
+
 @pytest.mark.parametrize("how", ["interrupts", "restarts"])
-def test_a_person_who_has_gone_before_the_notice_accepts_nothing(owner, voices, how):
-    owner.do("publish", paths=[voices], title="Harbour")
+@pytest.mark.parametrize("is_named", [False, True])
+def test_what_is_accepted_does_not_depend_on_who_waits_for_the_link(owner, voices, how, is_named):
+    owner.do("share", path=voices)
     put(Path(voices), {"tape": b""})
     owner.machine.job_seconds = 1
-    id = owner.call("publish", keep=True, unattended=False)["id"]
+    id = owner.call("share", path=voices, unattended=False, add=[f"{voices}/tape"] * is_named)["id"]
     if how == "interrupts":
         owner.run(owner.api.open_stream("follow", {"id": id})).close(owner.sim.now)
     else:
         owner.start()
     owner.machine.job_seconds = 0.001
     owner.follow(id)
-    assert checked(owner, voices)["damaged"] == ["tape"]
+    assert checked(owner, voices)["damaged"] == ([] if is_named else ["tape"])
 
 
-@pytest.mark.xfail(strict=True, reason="the link that would show whose edit it was has been forgotten")
-def test_a_persons_edit_under_an_earlier_release_counts_although_it_came_with_an_exclusion(tmp_path):
+def test_a_persons_edit_under_an_earlier_release_is_no_damage_although_it_came_with_an_exclusion(tmp_path):
     (shelf := Shelf(tmp_path)).share()
-    assert not shelf.unsound()
+    leave_earlier_baseline(shelf.library, shelf.path)
     shelf.share({"tape": b"redacted"}, person=True, exclude=("notes",))
     with shelf.library.database.transaction() as draft:
         [(key, path)] = draft.paths.items()
-        draft.paths[key] = replace(path, amendments=None, links=(replace(path.links[0], by_person=True),))
-    assert not shelf.unsound()
+        draft.paths[key] = replace(path, inventory=None, links=(replace(path.links[0], by_person=True),))
+    assert not shelf.unsound() and shelf.check()["unconfirmed"] == ["tape"]
+
+
+def test_a_path_that_an_earlier_release_had_only_checked_keeps_its_baseline(tmp_path):
+    shelf = Shelf(tmp_path)
+    leave_earlier_baseline(shelf.library, shelf.path)
+    put(shelf.path, {"tape": b"t"})
+    assert shelf.unsound() == shelf.unsound() == ["tape"]
+
+
+def test_a_damaged_inventory_vouches_for_nothing_until_it_is_accepted(shelf):
+    with shelf.library.database.transaction() as draft:
+        [(key, path)] = draft.paths.items()
+        draft.paths[key] = replace(path, inventory="0" * len(path.inventory))
+    shelf.share({"tape": b"t"})
+    with pytest.raises(StoreError, match="itself damaged"):
+        shelf.check()
+    assert shelf.check(accept=True)["intact"] and shelf.check()["intact"]
+
+
+def test_a_check_during_a_scan_loses_no_entry(tmp_path):
+    (shelf := Shelf(tmp_path)).share()
+    [id] = shelf.library.add_transfers(ShareRequest(str(put(shelf.path, {"photo": b"photo"}))))
+    transfer = shelf.library.database.choices.transfers[id]
+    reading = links.scan_path(shelf.library, id, transfer, str(shelf.path))
+    put(shelf.path, {"film": b"film"}).joinpath("photo").unlink()
+    shelf.check(accept=True)
+    links.commit_share(shelf.library, id, transfer, reading)
+    (shelf.path / "film").unlink()
+    assert shelf.unsound() == ["film", "photo"]
+
+
+def test_a_path_that_has_only_been_checked_does_not_count_as_shared(tmp_path):
+    shelf = Shelf(tmp_path)
+    put(shelf.path, {".hidden": b"hidden"})
+    assert shelf.check()["file_count"] == shelf.check(accept=True)["file_count"] == 3
+    database = shelf.library.database
+    assert not rollback.record_of(database.home, database.choices).restrictions
+    database.home.write_file_atomically(EXCLUSIONS_LOST_MARKER_FILE, "")
+    with pytest.raises(Refused, match="may have been lost"):
+        shelf.share()
+
+
+def test_other_bytes_of_the_old_size_under_a_new_date_may_be_damage(shelf):
+    put(shelf.path, {"tape": b"TAPE", "notes": b"longer notes"})
+    os.utime(shelf.path / "tape", (1, 1))
+    files = shelf.check()["plan"]["files"]
+    assert {one["name"]: one.get("same_size") for one in files} == {"notes": None, "tape": True}
 
 
 @pytest.mark.parametrize("was_checked", [False, True])
@@ -299,7 +383,7 @@ def test_a_mirrors_earlier_edition_is_repaired_from_the_current_link(owner, read
 
     for notes in b"teh harbour", b"the old harbour":
         put(voices := owner.folder / "voices", {"tape": b"tape", "notes": notes})
-        catalogue = owner.do("publish", paths=[str(voices)], title="Harbour")["link"]
+        catalogue = owner.agree("publish", paths=[str(voices)], title="Harbour")["link"]
         id = reader.do("mirror", link=catalogue, to=str(mirror := reader.folder / "mirror"))["id"]
         reader.call("remove", id=id)
     [earlier] = (one.parent for one in mirror.glob("*/voices/notes") if one.read_bytes() != notes)

@@ -45,7 +45,9 @@ def test_a_script_that_publishes_a_truncated_file_through_a_daemon_does_not_hide
     owner.do("publish", paths=[voices], title="Harbour")
     checked(owner, voices)
     put(Path(voices), {"tape": b"pub"})
-    owner.do("publish", keep=True, unattended=True)
+    with pytest.raises(Refused, match="--confirm"):
+        owner.do("publish", keep=True)
+    owner.do("share", path=voices)
     assert checked(owner, voices)["damaged"] == ["tape"]
 
 
@@ -90,7 +92,7 @@ def test_a_repair_does_not_revert_a_change_that_has_been_published(world, owner,
     friend = SimulatedDaemon(world, tmp_path / "friend")
     friend.do("share", path=str(put(friend.folder / "voices", VOICES)))
     put(Path(voices), {"interviews/names.csv": b"redacted"})
-    owner.do("share", path=voices, unattended=False)
+    owner.do("share", path=voices, add=[f"{voices}/interviews/names.csv"])
     Path(voices, "tape").unlink()
     assert restore_files(owner, voices)["files"] == ["tape"]
     assert Path(voices, "interviews/names.csv").read_bytes() == b"redacted" and Path(voices, "tape").exists()
@@ -205,7 +207,7 @@ def test_a_stale_restore_is_not_called_intact_unless_it_is_accepted(owner, voice
     owner.do("share", path=voices)
     checked(owner, voices)
     put(Path(voices), {"tape": b"corrected"})
-    owner.do("share", path=voices, unattended=False) if by_person else restart_service(owner, voices)
+    owner.do("share", path=voices, add=[f"{voices}/tape"]) if by_person else restart_service(owner, voices)
     put(Path(voices), VOICES)
     assert checked(owner, voices)["damaged" if by_person else "changed"] == ["tape"]
     checked(owner, voices, accept=True)
@@ -402,7 +404,7 @@ def dropped(world, owner, voices):
         owner.do("publish", paths=[voices, str(maps)], title="Harbour")
         owner.call("verify", id="Harbour", every=100, **terms)
         world.sim.run(5)
-        owner.do("publish", paths=[voices], title="Harbour")
+        owner.agree("publish", paths=[voices], title="Harbour")
         return maps
 
     return drop

@@ -77,7 +77,6 @@ def test_a_person_who_has_gone_accepts_nothing_in_the_later_of_two_shares(owner,
     assert checked(owner, voices)["damaged"] == ["tape"]
 
 
-@open_bug("new_file_under_a_removed_name_is_called_damaged")
 def test_a_new_file_under_the_name_of_an_accepted_removal_is_no_damage(owner, voices):
     owner.do("share", path=voices)
     Path(voices, "tape").unlink()

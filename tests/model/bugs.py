@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from lanternfish.archive import repair_plan
 from lanternfish.archive.copies import MirrorFolder
-from lanternfish.archive.fixity import has_fixity_record
+from lanternfish.archive.inventory import Inventory
 from lanternfish.client.tasks import fixity_check
 from lanternfish.client.tasks.catalogue_mirror import CatalogueMirror
 from lanternfish.client.tasks.claiming import DestinationClaimer
@@ -449,14 +449,11 @@ def abandoned_update_undoes_later():
 def verify_ignores_later_files():
     """After the first check, the files that have been published since are not looked at."""
 
-    def expected_at(real, path, baselines, *arguments, **options):
-        if has_fixity_record(path, baselines):
-            options |= {"shared": None, "amendments": ()}
-        return real(path, baselines, *arguments, **options)
+    def with_link(real, inventory, *arguments):
+        return inventory if inventory.is_checked else real(inventory, *arguments)
 
     return [
-        around(fixity_check, "load_expected_collection", expected_at),
-        patch.object(fixity_check, "damaged_files_outside_baseline", lambda *_: []),
+        around(Inventory, "with_link", with_link),
         patch.object(fixity_check, "corrupted_added_files", lambda *_: []),
     ]
 

@@ -28,7 +28,6 @@ MAY_DELETE = {
     "system/": "the primitives, and the desktop's shortcuts to Lanternfish",
     "runtime/": "the home's state, locks and sockets",
     "archive/bag_export.py": "a temporary folder that it made, and the copies in it",
-    "archive/baseline.py": "baselines in the home",
     "cli/doctor.py": "a temporary home that it made",
     "client/tasks/subscriber.py": "a scratch folder in the home",
     "library/database.py": "the home's database, once a copy has been set aside",

@@ -1,4 +1,4 @@
-"""Holds the BagIt bags in a collection to their own checksums, before it gets a link or a baseline.
+"""Holds the BagIt bags in a collection to their own checksums, before it gets a link or an inventory.
 
 A bag may be the collection itself, or lie at any depth in it. It is judged as the collection has it: a file
 that is left out does no harm unless the bag lists it. Every function here blocks.

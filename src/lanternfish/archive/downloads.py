@@ -1,7 +1,7 @@
 """Finds the download record that owns a path, so that the path can be verified against its manifest.
 
 A download that went unrecognised would be treated as the user's own folder: its present contents would become
-the baseline, and be reported as intact. So these functions raise StoreError whenever they are unsure. Every
+the inventory, and be reported as intact. So these functions raise StoreError whenever they are unsure. Every
 function here blocks.
 """
 
@@ -219,7 +219,7 @@ def refuse_path_overlapping_download(path: Path) -> None:
                     f"this path looks like the download {collection.manifest.name}, renamed; to check that"
                     " download against its link, give it its original name again"
                 )
-    # A folder that cannot be read, such as `lost+found`, adds nothing to a baseline.
+    # A folder that cannot be read, such as `lost+found`, adds nothing to an inventory.
     is_readable = partial(LOCAL_DISK.permits, writing=False)
     for parts, entry in walk_folder_tree(LOCAL_DISK, path, STAGING_FOLDER, is_readable):
         if entry.kind is EntryKind.FOLDER and is_readable(path.joinpath(*parts)):

@@ -4,41 +4,31 @@ A check only reads and takes no lock, so it can run while the collection is bein
 blocks.
 """
 
-import contextlib
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 
+from msgspec import structs
+
 from lanternfish import system
 from lanternfish.archive.bags import require_valid_bags
-from lanternfish.archive.baseline import (
-    Amendment,
-    Files,
-    Notes,
-    amended,
-    files_of,
-    leave_copy_behind,
-    load_baseline,
-    load_notes,
-    manifest_of,
-    note_alias,
-    outstanding,
-    pass_on_acceptance,
-    record_of,
-    save_baseline,
-    save_notes,
-)
 from lanternfish.archive.downloads import (
     as_spelled_on_disk,
-    files_with_saved_size_and_mtime,
     find_download_at_path,
     refuse_path_overlapping_download,
     unedited_downloads,
 )
+from lanternfish.archive.inventory import (
+    Files,
+    Inventory,
+    files_of,
+    newest_date,
+    place_of,
+    with_download,
+)
 from lanternfish.manifest import (
     BadManifest,
-    Manifest,
     MerkleTree,
     shown,
 )
@@ -53,12 +43,11 @@ from lanternfish.store import (
     StoreError,
     download_saved_at_path,
     join_manifest_path,
-    staging_folder_name,
     to_manifest_names,
     walk_folder_tree,
 )
 from lanternfish.store.hashes import (
-    HashesByPath,
+    HashedFile,
     is_unmodified_since_hashing,
     load_cached_hashes,
 )
@@ -81,94 +70,48 @@ class FixityResult:
 
 def load_expected_collection(
     path: Path,
-    baselines: Path,
+    stored: Inventory | None,
     cache: Path,
     *,
     accept: bool = False,
     may_be_empty: bool = False,
-    shared: Manifest | None = None,
-    amendments: Sequence[Amendment] = (),
     rules: FileSelectionRules | None = None,
     before_accepting: Callable[[SharedPath, list[str]], object] = lambda *_: None,
     before_first_record: Callable[[SharedPath], object] = lambda _: None,
-    after_amending: Callable[[list[str]], object] = lambda _: None,
-) -> LocalCollection:
-    """Returns the manifest and files against which a path should be verified.
+) -> tuple[LocalCollection, Inventory]:
+    """Returns the files against which a path should be verified, and the inventory that lists them.
 
-    A download is verified against its own manifest, until its owner accepts changes to it. Any other path is
-    verified against its baseline, which the `amendments` of its links make, or else its first check.
-    `after_amending` is given the files whose edits and removals they have accepted since the last check.
-    Every file of the latest link, `shared`, is covered, unless its removal has been accepted and it is still
-    absent.
+    That is the `stored` inventory, with the files of any download that has been saved at the path since. A
+    path that has neither gets an inventory of its present files, unless `before_first_record` raises.
 
-    With `accept`, a new baseline is recorded that includes all edits, additions and removals. New files that
-    the `rules` exclude are not added to it. `before_accepting` is first given the present contents and the
-    names of the edited and removed files, and may raise an error to keep the old baseline.
-    `before_first_record` may likewise refuse the contents of a path that has neither a baseline nor a link.
+    With `accept`, the inventory takes in all edits, additions and removals, except new files that the `rules`
+    exclude. `before_accepting` is first given the present contents and the names of the edited and removed
+    files, and may raise an error.
     """
-    record, path = record_of(path, baselines), as_spelled_on_disk(path)
-    notes, saved = load_notes(record), download_saved_at_path(path)
-    download = None if accept else _download_since_baseline(path, record)
-    top = path.parent if may_be_empty and shared and not shared.is_folder else path
-    if not download and not system.to_long_path_form(top).exists():
+    path = as_spelled_on_disk(path)
+    download = _download_to_check(path, stored, accept)
+    inventory = with_download(stored, download) if download else stored
+    top = path.parent if may_be_empty and stored and "" in stored.files else path
+    is_there = system.to_long_path_form(top).exists()
+    if inventory and not accept:
+        if inventory.is_lost:
+            raise StoreError(
+                "the record of this path's checksums is itself damaged; make a new one with --accept"
+            )
+        if download and inventory.files == files_of(download.manifest, download.files):
+            return download, inventory
+    if not is_there and (accept or not download):
         raise StoreError("this path is not there; check its spelling, and that its disk is connected")
-    latest, settled = staging_folder_name(shared.uri) if shared else None, notes.settled if notes else None
-    changes = [*outstanding(amendments, notes)]
-    if shared:
-        # An earlier release's link lends its name to its amendment, which may lack some of its files.
-        is_entered = amendments and all(one.id != latest for one in amendments)
-        linked = _present(files_of(shared), path) if settled == latest or is_entered else files_of(shared)
-        changes.append(Amendment("", [], linked, is_in_download=True))
-    if saved := download or saved:
-        changes = [_for_download(one, saved) for one in changes]
-    if saved and notes and notes.download == staging_folder_name(saved.manifest.uri):
-        more = files_of(saved.manifest, saved.files)
-        # The same link was downloaded again, or may have been: dates cannot prove that it was not.
-        changes.insert(0, Amendment("", [], more if download else _present(more, path, rules)))
-        download = None
-    elif download and notes:  # A newer edition was downloaded. Keep checking the files that the user added.
-        own = {k: v for k, v in files_of(load_baseline(record)).items() if tuple(k.split("/")) in notes.added}
-        changes.insert(0, Amendment("", [], own))
-    accepted = notes.accepted if notes else frozenset()
     if accept:
-        manifest, changed = _accepted_baseline(path, record, cache, changes, rules, before_accepting)
-        stored, accepted = None, accepted.union(changed)
-    else:
-        stored = None if download else _own_baseline(path, record)
-        before = (
-            files_of(download.manifest, download.files) if download else files_of(stored) if stored else {}
-        )
-        files = amended(before, changes)
-        if download and files == before:
-            return download
-        origin = download.manifest if download else stored or shared
-        if stored and files == before:
-            manifest = stored
-        elif files:
-            manifest = _with_files(origin, path, files)
-        else:
-            before_first_record(found := _hash_provisionally(path, cache, rules))
-            found.save_hashes()
-            manifest = found.manifest
-        after_amending(sorted({name or manifest.name for one in changes for name in one.dropped}))
-    leave_copy_behind(LOCAL_DISK.resolve(path), record)
-    if not stored or manifest.uri != stored.uri:
-        save_baseline(record, manifest)
-    downloaded = {file.path for file in saved.manifest.files} if saved else set()
-    new_notes = Notes(
-        # While a new disk is empty, a check may be given another record's amendments, or none.
-        tuple(dict.fromkeys([*(notes.amendments if notes else ()), *(one.id for one in amendments)])),
-        staging_folder_name(saved.manifest.uri) if saved else None,
-        latest if accept or (stored and not notes) else settled,
-        frozenset(file.path for file in manifest.files if saved and file.path not in downloaded),
-        accepted,
-    )
-    if new_notes != notes:
-        save_notes(record, new_notes)
-    collection = LocalCollection(LOCAL_DISK.resolve(path), manifest, range(len(manifest.files)))
-    note_alias(collection.path, record)
-    if accept:
-        pass_on_acceptance(collection.path, record, changed)
+        inventory = _accepted_inventory(path, inventory, cache, rules, before_accepting)
+        inventory = inventory.in_download(download) if download else inventory
+    elif not (download or (inventory and inventory.is_checked)):
+        refuse_path_overlapping_download(path)
+    if not inventory:
+        before_first_record(found := _hash_provisionally(path, cache, rules))
+        found.save_hashes()
+        inventory = Inventory("", {}).with_link(found, ())
+    collection = _collection_of(path, inventory)
     # A folder with none of its files may be the mount point of a disconnected disk. A repair would then fill
     # the disk underneath, so only a person who names the files may say that it `may_be_empty`.
     if not (may_be_empty or any(LOCAL_DISK.stat(collection.path_of(file)) for file in collection.files)):
@@ -176,119 +119,66 @@ def load_expected_collection(
             "none of the collection's files is there; check that its disk is connected, or if they are lost,"
             " name them with --only"
         )
-    return collection
+    return collection, structs.replace(inventory, is_checked=True)
 
 
-def _present(files: Files, path: Path, rules: FileSelectionRules | None = None) -> Files:
-    """Returns the files that are on disk, and that the rules do not leave out."""
-    return {
-        name: content
-        for name, content in files.items()
-        if LOCAL_DISK.stat(join_manifest_path(path, *(parts := tuple(filter(None, name.split("/"))))))
-        and not (rules and parts and rules.omits_path(parts))
-    }
-
-
-def _for_download(amendment: Amendment, saved: LocalCollection) -> Amendment:
-    """Limits an amendment to the files that the user has added to a download."""
-    downloaded, added = files_of(saved.manifest, saved.files), amendment.without_downloaded_files().added
-    return amendment._replace(
-        dropped=[name for name in amendment.dropped if name not in downloaded],
-        # A folder that was shared before the download took its place says nothing about files that have gone.
-        added=added if amendment.is_in_download else _present(added, saved.path),
-    )
-
-
-def _with_files(origin: Manifest | None, path: Path, files: Files) -> Manifest:
+def _download_to_check(path: Path, stored: Inventory | None, accept: bool) -> LocalCollection | None:
+    """Returns the download at a path. A damaged record beside it is an error, until that is accepted."""
     try:
-        return manifest_of(origin.name if origin else to_manifest_names([path.name])[0], files)
+        return find_download_at_path(path)
+    except StoreError:
+        saved = download_saved_at_path(path)
+        if accept or (stored and stored.is_checked and (not saved or stored.includes(saved))):
+            return saved and replace(saved, downloaded=True)
+        raise
+
+
+def _collection_of(path: Path, inventory: Inventory) -> LocalCollection:
+    try:
+        manifest = inventory.manifest()
     except BadManifest as error:
         raise StoreError(
             f"this path's record cannot hold all the files that it has had, since {error}; see that none is"
             " lost, and make a new record with --accept"
         ) from None
+    return LocalCollection(LOCAL_DISK.resolve(path), manifest, range(len(manifest.files)))
 
 
-def _download_since_baseline(path: Path, record: Path) -> LocalCollection | None:
-    """Returns the download at a path, unless it was last saved before the baseline was recorded.
-
-    The baseline's notes say which download it was made from, so a wrong clock cannot hide another one.
-    """
-    baseline, notes, saved = LOCAL_DISK.stat(record), load_notes(record), download_saved_at_path(path)
-    is_another = notes and saved and notes.download != staging_folder_name(saved.manifest.uri)
-    return find_download_at_path(path, since=baseline.modified if baseline and not is_another else 0)
-
-
-def _accepted_baseline(
+def _accepted_inventory(
     path: Path,
-    record: Path,
+    old: Inventory | None,
     cache: Path,
-    changes: Sequence[Amendment],
     rules: FileSelectionRules | None,
     vet: Callable[[SharedPath, list[str]], object],
-) -> tuple[Manifest, list[str]]:
-    """Returns a baseline of a path's present contents, and the changed files, once `vet` has passed those.
-
-    `changes` are those that the stored baseline lacks.
-    """
-    old = _expected_before_accepting(path, record, cache, rules)
-    before = amended(files_of(old.manifest, old.files if old.downloaded else None) if old else {}, changes)
+) -> Inventory:
+    """Returns an inventory of a path's present contents, once `vet` has passed the changes."""
+    old = old or Inventory("", {})
+    _refuse_to_accept_corruption(path, old, cache, rules)
     found = _hash_provisionally(path, cache, rules)
-    files = files_of(found.manifest) | (_left_out_as_they_are(found.path, before, rules) if rules else {})
-    changed = [name for name in before if files.get(name) != before[name]]
+    linked = files_of(found.manifest)
+    files = linked | (_left_out_as_they_are(found.path, old.files, rules) if rules else {})
+    changed = {name for name, one in old.files.items() if files.get(name) != one}.union(old.unconfirmed)
     vet(found, sorted(name or found.manifest.name for name in changed))
     found.save_hashes()
-    with contextlib.suppress(BadManifest):
-        return manifest_of(found.manifest.name, files), changed
-    return found.manifest, changed
+    newest = max(old.newest, newest_date(found, files))
+    return Inventory(found.manifest.name, files, newest)
 
 
-def _own_baseline(path: Path, record: Path) -> Manifest | None:
-    """Returns the stored baseline of a path that is not checked as a download."""
-    # Early releases recorded baselines for downloads that they failed to recognise, so a baseline without
-    # notes is also checked for being a download.
-    if not (
-        LOCAL_DISK.stat(record)
-        and (LOCAL_DISK.stat(record.with_suffix(".own")) or download_saved_at_path(path))
-    ):
-        refuse_path_overlapping_download(path)
-    return load_baseline(record) if LOCAL_DISK.stat(record) else None
-
-
-def files_differing_from_latest_link(
-    path: Path, baselines: Path, expected: LocalCollection, shared: Manifest | None
-) -> list[int]:
-    """Returns the files whose expected hashes differ from those in the path's newest share link.
-
-    Such a file is not reported as intact even if it has the expected hash, because downloaders of the newest
-    link cannot fetch it.
-    """
-    notes = load_notes(record_of(path, baselines))
-    if not shared or (notes and not expected.downloaded and notes.settled == staging_folder_name(shared.uri)):
+def damaged_files_outside_manifest(expected: LocalCollection, inventory: Inventory) -> list[str]:
+    """Checks the inventory's files that are on disk, but whose names conflict with those of earlier ones."""
+    if len(inventory.files) == len(expected.files):
         return []
-    versions = {file.path: file for file in shared.files}
-    files = expected.manifest.files
+    covered = files_of(expected.manifest, expected.files)
     return [
-        index for index in expected.files if versions.get(files[index].path, files[index]) != files[index]
+        name or expected.path.name
+        for name, (size, root) in inventory.files.items()
+        if name not in covered and (entry := LOCAL_DISK.stat(place := place_of(expected.path, name)))
+        if entry.kind is EntryKind.FILE and (entry.size != size or _root(place, size) != root)
     ]
-
-
-def damaged_files_outside_baseline(expected: LocalCollection, shared: Manifest) -> list[str]:
-    """Checks the files of the latest link that are on disk, but that the baseline had no room for."""
-    covered = {expected.manifest.files[index].path for index in expected.files}
-    linked = LocalCollection(expected.path, shared, ())
-    others = [
-        index
-        for index, file in enumerate(shared.files)
-        if file.path not in covered and (entry := LOCAL_DISK.stat(linked.path_of(index)))
-        if entry.kind is EntryKind.FILE
-    ]
-    damaged = check_fixity(replace(linked, files=others)).damaged if others else []
-    return ["/".join(shared.files[index].path) for index in damaged]
 
 
 def corrupted_added_files(root: Path, added: Iterable[str], cache: Path) -> list[str]:
-    """Checks those files outside the baseline that have the size and date with which they were once hashed.
+    """Checks those files outside the inventory that have the size and date with which they were once hashed.
 
     Only the hash cache knows the files of a refused request, or of a share that an earlier release removed.
     """
@@ -303,7 +193,7 @@ def corrupted_added_files(root: Path, added: Iterable[str], cache: Path) -> list
 
 
 def _left_out_as_they_are(root: Path, old: Files, rules: FileSelectionRules) -> Files:
-    """Returns the baseline's excluded files that still exist, with their present sizes and hashes."""
+    """Returns the inventory's excluded files that still exist, with their present sizes and hashes."""
     files = {}
     for name in filter(None, old):
         path = join_manifest_path(root, *(parts := tuple(name.split("/"))))
@@ -313,50 +203,37 @@ def _left_out_as_they_are(root: Path, old: Files, rules: FileSelectionRules) -> 
     return files
 
 
-def _expected_before_accepting(
-    path: Path, record: Path, cache: Path, rules: FileSelectionRules | None
-) -> LocalCollection | None:
-    """Returns the previous baseline, after checking that accepting would not record corruption as valid.
+def _refuse_to_accept_corruption(
+    path: Path, old: Inventory, cache: Path, rules: FileSelectionRules | None
+) -> None:
+    """Raises StoreError if accepting would record corruption as valid.
 
-    The hash cache protects most corrupted files, by keeping their old hashes. This function reads the files
-    that the cache does not cover, and raises StoreError if one is corrupted.
+    The hash cache protects most corrupted files, by keeping their old hashes. This function reads the others.
     """
-    baseline, old = LOCAL_DISK.stat(record), None
-    suspects: list[LocalCollection] = []
-    # Ignore a damaged record, because `--accept` is how the user replaces one.
-    with contextlib.suppress(StoreError):
-        old = _download_since_baseline(path, record)
-        if old and not (
-            (notes := load_notes(record)) and notes.download == staging_folder_name(old.manifest.uri)
-        ):
-            suspects.append(replace(old, files=files_with_saved_size_and_mtime(old)))
-        elif baseline:
-            old = LocalCollection(LOCAL_DISK.resolve(path), load_baseline(record), ())
-            known = load_cached_hashes(LOCAL_DISK, cache, old.path)
-            if rules:  # Excluded files are not hashed through the cache, so the cache does not protect them.
-                known = {
-                    key: one for key, one in known.items() if not rules.omits_path(tuple(key.split("/")))
-                }
-            suspects.append(replace(old, files=[*_unchanged_but_unknown(old, known, baseline.modified)]))
-    covered = {file.path for file in old.manifest.files} if old else set()
-    root = LOCAL_DISK.resolve(path)
+    known = load_cached_hashes(LOCAL_DISK, cache, root := LOCAL_DISK.resolve(path))
+    if rules:  # Excluded files are not hashed through the cache, so the cache does not protect them.
+        known = {key: one for key, one in known.items() if not rules.omits_path(tuple(key.split("/")))}
+    corrupted = {
+        shown(name or root.name)
+        for name, (size, content) in old.files.items()
+        if _is_unchanged_but_unknown(
+            place := place_of(root, name), size, content, known.get(name), old.newest
+        )
+        and _root(place, size) != content
+    }
     entries = walk_folder_tree(LOCAL_DISK, root, STAGING_FOLDER, partial(LOCAL_DISK.permits, writing=False))
     folders = [root.joinpath(*parts) for parts, entry in entries if entry.kind is EntryKind.FOLDER]
     for download, paths in unedited_downloads(path, folders):
-        # An excluded file that the baseline lacks is not about to be recorded, so its damage is no obstacle.
+        # An excluded file that the inventory lacks is not about to be recorded, so its damage is no obstacle.
         wanted = [
-            one for one, at in paths.items() if at in covered or not (at and rules and rules.omits_path(at))
+            one
+            for one, at in paths.items()
+            if "/".join(at) in old.files or not (at and rules and rules.omits_path(at))
         ]
-        suspects.append(replace(download, files=wanted))
-    corrupted = {
-        shown("/".join(one.manifest.files[file].path))
-        for one in suspects
-        if one.files
-        for file in check_fixity(one).damaged
-    }
+        damaged = check_fixity(replace(download, files=wanted)).damaged if wanted else []
+        corrupted.update(shown("/".join(download.manifest.files[file].path)) for file in damaged)
     if corrupted:
         raise error_for_accepting_corruption(corrupted)
-    return old
 
 
 def error_for_accepting_corruption(names: Iterable[str]) -> StoreError:
@@ -380,32 +257,21 @@ def _hash_provisionally(path: Path, cache: Path, rules: FileSelectionRules | Non
     return found
 
 
-def _unchanged_but_unknown(old: LocalCollection, known: HashesByPath, made_at: int) -> Iterator[int]:
-    """Yields the baseline's files that look unedited, but that the hash cache cannot vouch for.
+def _is_unchanged_but_unknown(
+    place: Path, size: int, content: bytes, hashed: HashedFile | None, newest: int
+) -> bool:
+    """Whether an inventory's file looks unedited, although the hash cache cannot vouch for it.
 
     Such a file is missing from the cache, or has been replaced by another with the same date.
     """
-    for index, file in enumerate(old.manifest.files):
-        entry, key = (
-            LOCAL_DISK.stat(old.path_of(index)),
-            "/".join(file.path) if old.manifest.is_folder else "",
-        )
-        if not entry or entry.size != file.size:
-            continue
-        if (hashed := known.get(key)) is None:
-            if entry.modified < made_at:
-                yield index
-        elif (hashed.modified, MerkleTree(hashed.piece_hashes).root) == (
-            entry.modified,
-            file.root,
-        ) and not is_unmodified_since_hashing(LOCAL_DISK, old.path_of(index), hashed):
-            yield index
-
-
-def has_fixity_record(path: Path, baselines: Path) -> bool:
-    """Whether a path has been verified or downloaded before, and so has a record to be checked against."""
-    return bool(
-        LOCAL_DISK.stat(record_of(path, baselines)) or find_download_at_path(as_spelled_on_disk(path))
+    if not (entry := LOCAL_DISK.stat(place)) or entry[:2] != (EntryKind.FILE, size):
+        return False
+    if hashed is None:
+        return entry.modified <= newest
+    return (
+        hashed.modified == entry.modified
+        and not is_unmodified_since_hashing(LOCAL_DISK, place, hashed)
+        and MerkleTree(hashed.piece_hashes).root == content
     )
 
 

@@ -42,6 +42,10 @@ class Restoration(NamedTuple):
     shared_versions: frozenset[FileVersion]  # The file's versions in the latest links that have it.
     differs_in: Path | None  # A shared path whose latest link has another version.
 
+    @property
+    def has_recorded_size(self) -> bool:
+        return bool(self.found and self.found.size == self.version.size)
+
 
 def find_restorations(
     recorded: LocalCollection,
@@ -151,24 +155,26 @@ class RepairPlan:
                 "included": self.includes(one),
                 "code": self.code_of(one),
             }
+            # Rot in a copy that has lost its dates looks just like such an edit.
+            | ({"same_size": True} if one.change == "edited" and one.has_recorded_size else {})
             | ({"differs_in": str(one.differs_in)} if one.differs_in else {})
             for one in self.files
         ]
         return {"code": self.code, "files": files} if files else None
 
 
-def basis_of_plans(recorded: LocalCollection, baselines: Path) -> str:
-    last_repair = read_checksummed_cache(LOCAL_DISK, _last_repair_record(recorded, baselines), str)
+def basis_of_plans(recorded: LocalCollection, notes: Path) -> str:
+    last_repair = read_checksummed_cache(LOCAL_DISK, _last_repair_record(recorded, notes), str)
     return f"{recorded.manifest.uri} {last_repair}"
 
 
-def expire_codes(recorded: LocalCollection, baselines: Path, label: str) -> None:
+def expire_codes(recorded: LocalCollection, notes: Path, label: str) -> None:
     """Notes a confirmed repair. Otherwise its code would bring a file back each time that it is deleted."""
-    write_checksummed_cache(LOCAL_DISK, _last_repair_record(recorded, baselines), label)
+    write_checksummed_cache(LOCAL_DISK, _last_repair_record(recorded, notes), label)
 
 
-def _last_repair_record(recorded: LocalCollection, baselines: Path) -> Path:
-    return hash_cache_path(baselines, LOCAL_DISK.resolve(recorded.path), ".repaired")
+def _last_repair_record(recorded: LocalCollection, notes: Path) -> Path:
+    return hash_cache_path(notes, LOCAL_DISK.resolve(recorded.path), ".repaired")
 
 
 def _digest(subject: object) -> str:

@@ -151,17 +151,21 @@ def verify(
 
 
 def _refuse_first_check_inside_moved_download(common: CommonOptions, paths: Sequence[Path]) -> None:
-    """Keeps a download's rot from becoming a baseline, if the shell came into it through a symbolic link."""
+    """Keeps a download's rot from being recorded, if the shell came into it through a symbolic link."""
     from lanternfish.archive.downloads import moved_download_entered_as
-    from lanternfish.archive.fixity import has_fixity_record
+    from lanternfish.library.inventories import load_inventory
+    from lanternfish.library.library import Library
     from lanternfish.manifest import shown
     from lanternfish.store import StoreError
 
     for typed in paths:
         path = Path(os.path.abspath(typed))
         with contextlib.suppress(OSError, StoreError):  # The check itself reports these.
-            download = moved_download_entered_as(typed)
-            if download and not has_fixity_record(path, common.home.path / "fixity"):
+            if not (download := moved_download_entered_as(typed)):
+                continue
+            database = Library(common.home).database
+            known = load_inventory(database, database.choices, os.path.realpath(path), str(path)).inventory
+            if not (known and known.is_checked):
                 raise Refused(
                     f"{shown(path)} belongs to a download that has been moved, so nothing was checked. To"
                     f" check that download against its link, name {shown(download.path)}"
@@ -348,12 +352,12 @@ def _lines(entry: dict[str, Any]) -> list[str]:
         lines = [f"{path}: a partial copy ({describe_partial_copy(part)}); that part is {verdict}"]
     else:
         lines = [f"{path}: {verdict} ({describe_size(entry['file_count'], entry['bytes'])})"]
-    lines += _listing({kind: entry.get(kind, []) for kind in ("damaged", "missing", "added", "accepted")})
+    kinds = "damaged", "missing", "unconfirmed", "added", "accepted"
+    lines += _listing({kind: entry.get(kind, []) for kind in kinds})
     if left_out := entry.get("left_out"):
         lines.append(f"  Not checked, since they are hidden or excluded: {left_out:,} more.")
     if entry["intact"] is None:
         lines.append(" This path was neither downloaded nor shared here, so this check proves nothing yet.")
-    if entry["first"]:
         lines.append(
             " This was its first check. Later checks will compare the files with their present contents."
         )
@@ -377,7 +381,8 @@ def _plan_lines(plan: dict[str, Any], path: str, only: Sequence[str], home: Path
 
     def described(file: dict[str, Any]) -> str:
         other = f"; the link of {file['differs_in']} has another version" if "differs_in" in file else ""
-        return f"{file['name']} ({CHANGE_DESCRIPTIONS[file['change']]}{other})"
+        change = "edited or damaged" if file.get("same_size") else CHANGE_DESCRIPTIONS[file["change"]]
+        return f"{file['name']} ({change}{other})"
 
     lines = [f"  restore {described(file)}" for file in plan["files"] if file["included"]]
     if others := [described(file) for file in plan["files"] if not file["included"]]:

@@ -443,10 +443,13 @@ def _apply_log_entry(results: dict[str, dict[str, Any]], entry: FixityLogEntry) 
     unsound = results.get(path, {}).get("unsound")
     plan = entry.get("plan", None if state == "checked" else results.get(path, {}).get("plan"))
     if state == "checked":
-        unsound = tuple(entry["damaged"] + entry["missing"])
+        unconfirmed = entry.get("unconfirmed", [])
+        unsound = tuple(entry["damaged"] + entry["missing"] + unconfirmed)
         state = {True: "intact", False: "damaged", None: "recorded"}[entry["intact"]]
         if damaged := entry["damaged"] + entry["missing"]:
             message = f"damaged or missing: {join_truncated(damaged, 3)}"
+        elif unconfirmed:
+            message = f"unconfirmed since an upgrade: {join_truncated(unconfirmed, 3)}"
         elif accepted := entry.get("accepted"):
             message = f"your changes are now the record: {join_truncated(accepted, 3)}"
     elif state == "repaired" and (left := sorted({*(unsound or ())}.difference(entry["files"]))):

@@ -41,8 +41,6 @@ class EventStream:
         self._client.listeners.remove(self._on_event)
         if isinstance(self._task, OneShotTask):
             self._client.release_one_shot(self._task, now)
-        elif isinstance(task := self._task, SeedingTask) and self._round == task.transfer.round:
-            self._client.library.deserted_rounds[task.id] = self._round
 
     async def wait_for_events(self) -> list[dict[str, Any]]:
         """Waits for events until the next heartbeat is due, and returns those that arrived.

@@ -444,7 +444,7 @@ class Database:
             _hold_published_paths(choices)
         if "paths" not in whole:
             for key, path in choices.paths.items():
-                choices.paths[key] = msgspec.structs.replace(path, doubted=True)
+                choices.paths[key] = msgspec.structs.replace(path, doubted=not path.is_only_checked())
             self.home.write_file_atomically(
                 EXCLUSIONS_LOST_MARKER_FILE, "Delete this once you have stated your exclusions again.\n"
             )

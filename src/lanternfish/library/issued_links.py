@@ -67,7 +67,7 @@ def last_shared_manifest_and_rules(
     """Returns the manifest of a path's latest link and its sharing rules, or Nones if it was never shared."""
     adopt_early_link(library, str(path))
     choices, root = library.database.read_snapshot(), str(LOCAL_DISK.resolve(path))
-    if not (known := choices.paths.get(hashed_record_key(root))):
+    if not (known := choices.paths.get(hashed_record_key(root))) or known.is_only_checked():
         return None, None
     restore_cache(library, root)
     shared_path = load_issued_link(library.database, root, known.links[0].document) if known.links else None

@@ -167,7 +167,7 @@ def back_up_master_key(database: Database, request: BackUpCatalogueKey) -> dict[
     secret = home.load_or_create_secret(CATALOGUE_KEY_NAME)
     backup = folder / _backup_name(CatalogueUri.from_secret_key(secret))
     with errors_as_refusals(), database.transaction() as draft:
-        for root in (path.root for path in draft.paths.values()):
+        for root in (path.root for path in draft.paths.values() if not path.is_only_checked()):
             if root and folder.is_relative_to(root):
                 raise Refused(
                     f"You have shared {shown(root)}, and the key is secret. Choose a folder outside it."

@@ -134,8 +134,6 @@ class Library:
         self.resume_data = dict(self.database.read_snapshot().resume_data) if for_daemon else {}
         self.database.open()
         self.known_files.forget_unlisted()
-        # For each transfer, the last round whose caller has gone, and so will read no notice.
-        self.deserted_rounds = {id: one.round for id, one in self.database.choices.transfers.items()}
         self._make_reserve()
 
     def reload_from_database(self) -> None:

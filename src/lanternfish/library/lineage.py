@@ -149,7 +149,7 @@ def describe_unlisted_later_folders(choices: LibrarySnapshot, roots: Collection[
     A restored home knows of its later folders from the record beside it, although it has never read them.
     """
     paths = (one for one in choices.paths.values() if one.root not in choices.current_settings.taken_back)
-    unread = (one.root for one in paths if one.root and not (one.links or one.given_out))
+    unread = (one.root for one in paths if one.root and not (one.links or one.given_out or one.inventory))
     later = join_truncated(
         sorted(shown(root) for root in unread if root not in roots), MAX_LATER_FOLDERS_SHOWN
     )

@@ -12,17 +12,15 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from lanternfish.archive.bags import open_shared_path_validating_bag
-from lanternfish.archive.baseline import Amendment
 from lanternfish.archive.consent import withdraw_consent_to_repair
 from lanternfish.archive.downloads import download_reached_by, refuse_to_share_corrupt_download
-from lanternfish.library import amendments, taken_back, withdrawals
+from lanternfish.library import taken_back, withdrawals
 from lanternfish.library.choices import COPIED_HOME_REASON, LibrarySnapshot
 from lanternfish.library.contents import content_id, content_of_hashed, split_ids
 from lanternfish.library.damage import (
     KnownDamage,
     by_place,
     describe_altered_copies,
-    hashes_of_latest_link,
 )
 from lanternfish.library.differences import (
     approval_of,
@@ -30,6 +28,7 @@ from lanternfish.library.differences import (
     require_files_unchanged_since_review,
 )
 from lanternfish.library.exclusion_rules import EffectiveExclusionRules
+from lanternfish.library.inventories import LinkEntry, prepare_link_entry
 from lanternfish.library.issued_links import (
     adopt_early_link,
     describe_corruption_known_to_other_shares,
@@ -46,7 +45,6 @@ from lanternfish.library.questions import damage_question
 from lanternfish.library.records import (
     IssuedLink,
     LastScan,
-    PublishedCollection,
     SharedPathRecord,
     Transfer,
     hashed_record_key,
@@ -73,7 +71,6 @@ from lanternfish.store import (
     StoreError,
 )
 from lanternfish.store.hashes import (
-    HashesByPath,
     has_cached_hashes,
     restore_cached_hashes,
     update_cached_hashes,
@@ -104,8 +101,7 @@ class ScannedPath:
     state: str | None = None  # The `state_of_files`, unless the next request must scan them again.
     lasting_remarks: str | None = None
     kept: IssuedLink | None = None  # The link that the path keeps, if it was not scanned again.
-    amendment: Amendment | None = None
-    is_attended: bool = False  # Whether the amendment counts on a person to read the notice.
+    entry: LinkEntry | None = None
 
     @property
     def notice(self) -> str | None:
@@ -238,20 +234,12 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
     still_served = (file for link in served for file in earlier[link].manifest.files)
     warning = hidden_files_warning("An earlier link still", still_served, shared_path.left_out)
     saved = str(download.manifest.uri) if download else None
-    # A file that has gone since the request was reviewed is no removal that a person has asked to publish.
-    is_attended = root in transfer.accepted
-    origin = _collection_continued_by(choices, transfer, path)
-    replaced = _files_replaced_by(library, choices, transfer, root, origin) if is_attended else None
-    record = choices.paths.get(hashed_record_key(root), SharedPathRecord())
-    former = _record_inherited_from(choices, origin, record) if origin else None
-    is_vacated = _has_left(choices, transfer, path)
-    amendment, changes, is_open = amendments.propose(
-        library.database, record, shared_path, rules, download, replaced, vouched, former, is_vacated
-    )
-    notice, damage = " ".join(remarks + warning + changes) or None, KnownDamage(shared_path)
+    answered = {*vouched, *transfer.accepted.get(root, ())}
+    entry = prepare_link_entry(library.database, path, shared_path, rules, download, answered)
+    notice, damage = " ".join(remarks + warning + entry.remarks) or None, KnownDamage(shared_path)
     # Whether an earlier link is whole may depend on hidden files, whose state the listing lacks.
     files = (file.path for one in earlier.values() for file in one.manifest.files)
-    if is_open or (shared_path.left_out.hidden and any(shared_path.left_out.hidden_above(files))):
+    if entry.is_open or (shared_path.left_out.hidden and any(shared_path.left_out.hidden_above(files))):
         state = None
     return ScannedPath(
         root,
@@ -264,57 +252,8 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
         damage,
         state,
         " ".join(lasting) or None,
-        amendment=amendment,
-        is_attended=is_attended and bool(amendment.dropped),
+        entry=entry,
     )
-
-
-def _has_left(choices: LibrarySnapshot, transfer: Transfer, path: str) -> bool:
-    """Whether a path is a new collection, in the place of one that another of the request's continues."""
-    continued, edition = transfer.predecessors or {}, choices.published_edition
-    if path in continued or not (continued and edition):
-        return False
-    return any(one.root == transfer.roots[path] and one.key in continued.values() for one in edition.listings)
-
-
-def _collection_continued_by(
-    choices: LibrarySnapshot, transfer: Transfer, path: str
-) -> PublishedCollection | None:
-    """Returns the published collection that has just moved to a path."""
-    key, edition = (transfer.predecessors or {}).get(path), choices.published_edition
-    if not (key and edition):
-        return None
-    known = *edition.listings, *(edition.retired or ())
-    return next((one for one in known if one.key == key and one.root != transfer.roots[path]), None)
-
-
-def _record_inherited_from(
-    choices: LibrarySnapshot, origin: PublishedCollection, record: SharedPathRecord
-) -> SharedPathRecord | None:
-    """Returns what is known of a collection's files from before it came to the path with this `record`."""
-    former = choices.paths.get(hashed_record_key(origin.root))
-    if not former or choices.has_followed_a_symlink(former, record):
-        return None
-    last_listed = next((one.link for one in former.links if one.listed), origin.link)
-    if last_listed == origin.link or not origin.document or origin not in choices.retired_collections():
-        return former
-    # Its place has passed to another collection, so only its last listing tells.
-    return SharedPathRecord(links=(IssuedLink(origin.link, origin.name, 0, origin.document, False),))
-
-
-def _files_replaced_by(
-    library: Library,
-    choices: LibrarySnapshot,
-    transfer: Transfer,
-    root: str,
-    origin: PublishedCollection | None,
-) -> HashesByPath:
-    """Returns a path's files in the edition that a publication replaces, or else in its latest link."""
-    edition = None if isinstance(transfer.request, ShareRequest) else choices.published_edition
-    for listing in [origin] if origin else edition.listings if edition else ():
-        if (origin or listing.root == root) and (document := choices.document_of_listing(listing)):
-            return library.database.file_hashes_of_link(document)
-    return hashes_of_latest_link(library.database, choices, root)
 
 
 def _refuse_if_overtaken(path: str, asked: FileSelectionRules, rules: FileSelectionRules) -> None:
@@ -345,6 +284,8 @@ def issue_share_link(library: Library, draft: LibrarySnapshot, id: str, reading:
     """Records and returns a scanned path's new link, and applies the transfer's pending rules."""
     request = draft.transfers[id].request
     assert not isinstance(request, DownloadRequest | MirrorCatalogueRequest)
+    if reading.entry:  # This comes first, since an earlier release's inventory is made from its links.
+        reading.entry.commit(draft)
     path = draft.paths.get(hashed_record_key(reading.root)) or SharedPathRecord(reading.root)
     if path.copy_hold == "found":
         raise Refused(f"{shown(reading.root)} was not given out, since {COPIED_HOME_REASON}. Ask again")
@@ -363,8 +304,6 @@ def issue_share_link(library: Library, draft: LibrarySnapshot, id: str, reading:
         new = make_issued_link_record(reading.shared_path, request.public, library.database.add_document)
     earlier = path.links
     new = replace(new, download=reading.download)
-    if reading.amendment:
-        path = amendments.with_amendment(library.database, path, reading.amendment)
     was_listed = any(one.listed for one in path.links if one.link == new.link)
     others = [
         replace(one, whole=reading.whole.get(one.link, one.whole))
@@ -427,7 +366,7 @@ def _complete_request(
             )
     draft.release_withdrawn(released if readings else ())
     draft.transfers[id] = replace(
-        latest, answered=latest.round, approvals={}, unchanged={}, released=b"", supersedes=0
+        latest, answered=latest.round, approvals={}, unchanged={}, accepted={}, released=b"", supersedes=0
     )
 
 

@@ -43,7 +43,7 @@ def merged_rules_for_path(
     """
     path = choices.paths.get(hashed_record_key(root))
     known = path.with_root_path(root).rules if path else KEEP_STORED_RULES
-    is_doubted = (path is None or path.doubted) and database.were_exclusions_lost
+    is_doubted = (not path or path.doubted or path.is_only_checked()) and database.were_exclusions_lost
     if (known is None or is_doubted) and not asked.exclude:
         way_out = (
             f". To end this caution, delete {database.home.path / EXCLUSIONS_LOST_MARKER_FILE}"

@@ -163,7 +163,7 @@ class IssuedLink(StoredRecord, frozen=True):
     download: str | None = None
     listed: bool = False  # Whether any edition of the user's catalogue has listed this link.
     whole: bool = True  # Whether all of the link's files were still present when the path was last scanned.
-    by_person: bool = False  # Only format 4 set this, if a person issued the link. See `amendments.py`.
+    by_person: bool = False  # Only format 4 set this, if a person issued the link.
 
 
 class LastScan(StoredRecord, frozen=True):
@@ -212,7 +212,8 @@ class SharedPathRecord(StoredRecord, frozen=True):
     given_out: str | None = None
     withdrawn: bytes = b""
     copied: tuple[CopiedFile, ...] = ()  # Those that were excluded at the last review. See `copied_files.py`.
-    amendments: str | None = None  # The document with what the path's links have changed in its baseline.
+    amendments: str | None = None  # Only format 5 set this. The path's inventory is made from it.
+    baseline_keys: tuple[str, ...] = ()  # The keys of the earlier release's baselines that it has used up.
     last_scan: LastScan | None = None
     agreed: str | None = None  # A hash of the new files of an approved request that has not issued its link.
     # The version of the newest edition from elsewhere in spite of which the user has shared this path.
@@ -265,6 +266,11 @@ class SharedPathRecord(StoredRecord, frozen=True):
             self.excluded_files,
             *(link.document for link in self.links + self.brought_links),
         )
+
+    def is_only_checked(self) -> bool:
+        """Whether the record holds only an inventory, since the path has been checked and never shared."""
+        is_shared = self.links or self.past_links or self.proposal or self.has_early_link
+        return bool(self.inventory) and self.rules == KEEP_STORED_RULES and not (is_shared or self.doubted)
 
     def may_exclude(self) -> bool:
         return not self.rules or bool(self.rules.exclude)

@@ -87,7 +87,7 @@ def describe_home(library: Library) -> HomeSummary:
         {
             path.root: sorted(choices.own_exclusion_patterns(path.root))
             for path in choices.paths.values()
-            if path.root
+            if path.root and not path.is_only_checked()
         },
         [link for link, one in choices.catalogues.items() if not one.is_only_cited],
     )

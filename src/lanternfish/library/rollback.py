@@ -117,7 +117,7 @@ def record_of(home: Home, choices: LibrarySnapshot, *, is_adrift: bool = False) 
     own, network = choices.published_edition, network_of(home)
     newest = choices.catalogues[own.link].newest if own and choices.outdating_version else None
     return Record(
-        dict(choices.derived.of(choices.paths, _restrictions_of)),
+        {key: one for key, one in choices.derived.of(choices.paths, _shared_restrictions_of).items() if one},
         frozenset[str]().union(*choices.derived.of(choices.transfers, _subjects_unless_paused).values()),
         choices.has_excluded,
         (link, (newest or own.pointer) if own else b"") if (link := choices.own_catalogue) else None,
@@ -500,6 +500,11 @@ def _cited_collections(edition: PublishedEdition) -> tuple[PublishedCollection, 
         PublishedCollection(one.path, one.root, "", id=one.id, names=one.names, cited_id=one.cited_id)
         for one in (*(edition.retired or ()), *edition.listings)
     )
+
+
+def _shared_restrictions_of(path: SharedPathRecord) -> Restrictions | None:
+    """A path that has only been checked may be a download's, which nothing outside the home may name."""
+    return None if path.is_only_checked() else _restrictions_of(path)
 
 
 def _restrictions_of(path: SharedPathRecord) -> Restrictions:

@@ -8,27 +8,22 @@ from itertools import chain, compress
 from pathlib import Path
 from typing import Any
 
+from msgspec import structs
+
 from lanternfish.archive.bags import require_valid_bags
-from lanternfish.archive.baseline import (
-    baseline_version,
-    bring_along,
-    is_left_behind,
-    record_of,
-    renew_copy_left_behind,
-)
 from lanternfish.archive.consent import RepairConsent, withdraw_consent_to_repair
 from lanternfish.archive.copies import other_mirrored_editions
 from lanternfish.archive.downloads import as_spelled_on_disk, download_reached_by, record_folder_of
 from lanternfish.archive.fixity import (
+    FixityResult,
     check_fixity,
     corrupted_added_files,
-    damaged_files_outside_baseline,
+    damaged_files_outside_manifest,
     error_for_accepting_corruption,
-    files_differing_from_latest_link,
-    has_fixity_record,
     load_expected_collection,
 )
 from lanternfish.archive.fixity_log import FixityLog
+from lanternfish.archive.inventory import Inventory, with_download
 from lanternfish.archive.repair import (
     CollectionRepair,
     FileVersion,
@@ -59,8 +54,8 @@ from lanternfish.client.check_logs import (
 )
 from lanternfish.client.task import user_message_for_error
 from lanternfish.client.tasks.stored_download import match_patterns
-from lanternfish.library.amendments import load_amendments
 from lanternfish.library.damage import describe_altered_copies
+from lanternfish.library.inventories import StoredInventory, load_inventory, store_inventory
 from lanternfish.library.issued_links import (
     describe_corruption_known_to_other_shares,
     earlier_manifests,
@@ -68,7 +63,7 @@ from lanternfish.library.issued_links import (
     latest_links_overlapping,
 )
 from lanternfish.library.library import Library
-from lanternfish.library.moves import former_places_of, latest_record_of
+from lanternfish.library.records import SharedPathRecord, hashed_record_key
 from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.manifest import Manifest, shown
 from lanternfish.store import (
@@ -88,7 +83,7 @@ from lanternfish.store.hashes import note_damage, refresh_cached_mtimes
 from lanternfish.store.place import Place, settle_places_in
 from lanternfish.store.selection import join_truncated
 
-# A repair asks for at most this many links, and the baseline's, since each that has no seeder costs its
+# A repair asks for at most this many links, and the inventory's, since each that has no seeder costs its
 # whole patience.
 MAX_LINKS_TRIED_FOR_REPAIR = 4
 # If there are several, each is first asked for only this long, so that a dead link delays a live one little.
@@ -117,70 +112,73 @@ class FixityCheck:
         self._log = open_fixity_log(library.home, options)
         self._last_order = last_entry_order(logs or logs_of_home(library))
         self._cache = library.home.ensure_folder("hashes")
-        self._baselines = library.home.ensure_folder("fixity")
+        self._repair_notes = library.home.ensure_folder("fixity")
         self._rules: FileSelectionRules | None = None
         self._accepted: list[str] = []
-        self._unsound: list[str] = []  # The files that differ from the baseline.
-        self._recorded: set[FileVersion] = set()  # The versions that the baseline has of them.
+        self._unsound: list[str] = []  # The files that differ from the inventory.
+        self._recorded: set[FileVersion] = set()  # The versions that the inventory has of them.
         self._plan = RepairPlan([], None, "")
         self._confirmed: list[Restoration] = []
         self._consent: RepairConsent | None = None
         self._unlinked: list[str] = []  # Damaged files that cannot be downloaded, because no link has them.
-        self._superseded: list[int] = []  # Files that match the baseline, but not the latest link.
-        self._uncovered: list[str] = []  # Damaged files of the latest link that the baseline cannot hold.
-        self._forgotten: list[str] = []  # Damaged files that are in neither the baseline nor any link.
+        self._superseded: list[int] = []  # Files that match the inventory, but not the latest link.
+        self._unconfirmed: list[int] = []  # Files that match an entry for which nobody has vouched.
+        self._uncovered: list[str] = []  # Damaged files whose names conflict with those of earlier ones.
+        self._forgotten: list[str] = []  # Damaged files that are in neither the inventory nor any link.
         # The links that have some of the files to repair, in the order in which they are tried.
         self._sources: list[LocalCollection] = []
         # The latest links of the shares inside and around the path. They are loaded only if it has changed.
         self._overlapping: list[LocalCollection] = []
         self._attempts: list[CollectionRepair] = []
         self._repaired: set[FileVersion] = set()
-        self._premise: object = None  # The baseline and the download on which the repair rests.
+        self._premise: tuple[Inventory, str | None]  # The inventory and the download on which a repair rests.
         self._label = datetime.now(UTC).strftime("%Y-%m-%dT%H.%M.%S.%fZ")
         self._kept: Path | None = None
         self._subject = {} if (root := LOCAL_DISK.resolve(path)) == path else {"root": str(root)}
 
     def verify_and_log(self) -> FixityLogEntry:
-        path, options, baselines = self._path, self.options, self._baselines
+        path, options = self._path, self.options
         root = LOCAL_DISK.resolve(path)
         for place in as_spelled_on_disk(path), root:
             Place(LOCAL_DISK, place).settle()
             settle_places_in(place.parent)
         if options.confirm and options.repair and not options.accept:
             self._consent = RepairConsent(root)
-        saved, record = self._saved_download(), latest_record_of(self._library.database, path)
-        if not saved and (is_left_behind(root, baselines) or not has_fixity_record(path, baselines)):
-            bring_along(former_places_of(self._library.database.choices, record, root), root, baselines)
-        first = not (options.accept or has_fixity_record(path, baselines))
+        saved = self._saved_download()
         shared, rules = last_shared_manifest_and_rules(self._library, as_spelled_on_disk(path))
         self._rules = rules
-        amendments, issued = load_amendments(self._library.database, record), record.links
+        record = self._library.database.choices.paths.get(hashed_record_key(root), SharedPathRecord())
+        issued = record.links
         # A link says nothing about the present files if a download or a removed share has come since.
         is_outdated = record.removed_document or (saved and issued and issued[0].download != _link_of(saved))
         latest = None if is_outdated else shared
-        # Accepting takes the lock, so that a repair either sees the new baseline or has already finished.
+        # Accepting takes the lock, so that a repair either sees the new inventory or has already finished.
         with locked_for_change(path) if options.accept else contextlib.nullcontext():
-            self.holding = load_expected_collection(
+            stored = self._load_inventory()
+            self.holding, inventory = load_expected_collection(
                 path,
-                baselines,
+                stored.inventory,
                 self._cache,
                 accept=options.accept,
                 may_be_empty=bool(options.only) and not options.accept,
-                shared=latest,
-                amendments=amendments,
                 rules=rules,
                 before_accepting=self._before_accepting,
                 before_first_record=self._refuse_to_record_corruption,
-                after_amending=self._accepted.extend,
             )
-        self._premise = baseline_version(path, baselines), _link_of(saved)
+            self._store_inventory(stored, inventory)
+        self._premise = inventory, _link_of(saved)
+        # The first check of files that were never shared has no earlier hashes to compare with, so it cannot
+        # call them intact.
+        compared = options.accept or bool(stored.inventory) or inventory.download is not None
+        first = not (
+            options.accept or inventory.download or (stored.inventory and stored.inventory.is_checked)
+        )
         # Record which download was checked, so that the result is not shown for another edition at the same
         # path.
         if download := self.holding if self.holding.downloaded else saved:
             self._subject["download"] = staging_folder_name(download.manifest.uri)
         findings = check_fixity(self.holding)
-        if latest and not self.holding.downloaded:
-            self._uncovered = damaged_files_outside_baseline(self.holding, latest)
+        self._uncovered = damaged_files_outside_manifest(self.holding, inventory)
         own = [name for name in findings.added if not (rules and rules.omits_path(tuple(name.split("/"))))]
         self._forgotten = corrupted_added_files(root, sorted({*own}.difference(self._uncovered)), self._cache)
         repairable: dict[str, FileVersion] = {}
@@ -193,36 +191,61 @@ class FixityCheck:
         self._note_damage(findings.damaged)
         if _link_of(self._saved_download()) != _link_of(saved):
             raise StoreError("the collection was updated or removed during the check; verify again")
-        superseded = files_differing_from_latest_link(path, baselines, self.holding, latest)
-        self._superseded = sorted({*superseded}.difference(findings.damaged_or_missing_files))
+        self._superseded = self._matching(inventory.superseded if latest else (), findings)
+        self._unconfirmed = self._matching(inventory.unconfirmed, findings)
         if findings.damaged_or_missing_files or repairable:
             self._plan_repair(findings.damaged_or_missing_files, repairable, shared, saved, latest)
             if self.to_repair:  # The repair may fail, and the check then goes no further.
                 self._refresh_dates()
-        # The first check of files that were never shared has no earlier hashes to compare with, so it cannot
-        # call them intact.
-        compared = not first or bool(shared or amendments)
         is_damaged = (
             findings.damaged_or_missing_files or self._superseded or self._uncovered or self._forgotten
         )
         manifest, files = self.holding.manifest, self.holding.files
         if not (is_damaged or self.holding.downloaded):  # An earlier release may have recorded a corrupt bag.
             require_valid_bags(self.holding.path, manifest, self._cache)
-            renew_copy_left_behind(root, record_of(path, baselines))
         return self._record(
             "checked",
-            intact=False if is_damaged else compared or None,
+            intact=False if is_damaged or self._unconfirmed else compared or None,
             first=first,
             file_count=len(files),
             bytes=sum(manifest.files[file].size for file in files),
             damaged=self._names(findings.damaged + self._superseded) + self._uncovered + self._forgotten,
             missing=self._names(findings.missing),
             added=own,
+            **({"unconfirmed": self._names(self._unconfirmed)} if self._unconfirmed else {}),
             **({"accepted": self._accepted} if options.accept or self._accepted else {}),
             **({"plan": self._plan.to_json()} if self._plan.files else {}),
             is_unfinished=bool(self.to_repair),
             left_out=len(findings.added) - len(own),
             part=self._part(),
+        )
+
+    def _load_inventory(self) -> StoredInventory:
+        database, path = self._library.database, self._path
+        names = str(LOCAL_DISK.resolve(path)), str(as_spelled_on_disk(path)), str(path)
+        return load_inventory(database, database.read_snapshot(), *names)
+
+    def _store_inventory(self, stored: StoredInventory, inventory: Inventory) -> None:
+        """A plain download needs none, since its own record lists its files."""
+        self._accepted = sorted({*self._accepted, *(name or inventory.name for name in inventory.unlogged)})
+        new, database = structs.replace(inventory, unlogged=()), self._library.database
+        if (stored.digest and new == stored.inventory) or (self.holding.downloaded and not stored.inventory):
+            return
+        try:
+            with database.transaction() as draft:
+                if not store_inventory(database, draft, stored, new) and self.options.accept:
+                    raise StoreError("the folder was shared meanwhile, so nothing was accepted; verify again")
+        except OSError:
+            # A full home stops only a check that has hashes to record.
+            if self.options.accept or not stored.inventory:
+                raise
+
+    def _matching(self, names: Iterable[str], findings: FixityResult) -> list[int]:
+        """Returns the indexes of those of an inventory's files that the check has found as recorded."""
+        manifest, wanted = self.holding.manifest, {*names}
+        files = {*self.holding.files}.difference(findings.damaged_or_missing_files) if wanted else ()
+        return sorted(
+            one for one in files if "/".join(manifest.files[one].path) * manifest.is_folder in wanted
         )
 
     def _note_damage(self, damaged: list[int]) -> None:
@@ -256,7 +279,7 @@ class FixityCheck:
         self._refuse_corruption_in_overlapping_shares({*changed})
         if altered := self._library.known_files.find_altered(found):
             raise error_for_accepting_corruption(map(shown, altered))
-        # What is no change to this home's baseline may be one to another's.
+        # What is no change to this home's inventory may be one to another's.
         withdraw_consent_to_repair(found)
         self._accepted += changed
 
@@ -295,7 +318,7 @@ class FixityCheck:
     ) -> None:
         """Decides which damaged files to repair now, and which to leave to a person's confirmation.
 
-        `added` has the corrupted files that are not in the baseline, but in an overlapping share's link.
+        `added` has the corrupted files that are not in the inventory, but in an overlapping share's link.
         """
         holding, options = self.holding, self.options
         self._unsound, self._recorded = self._names(damaged), {*versions_in(holding, damaged).values()}
@@ -308,7 +331,7 @@ class FixityCheck:
             changed = {*saved.manifest.files}.difference(latest.files)
             matched = [file for file in matched if holding.manifest.files[file] not in changed]
         only = {*options.only, *self._names(matched)} if options.only else None
-        plan = RepairPlan(found, only, basis_of_plans(holding, self._baselines)).without(rot)
+        plan = RepairPlan(found, only, basis_of_plans(holding, self._repair_notes)).without(rot)
         wanted = [*rot, *filter(plan.includes, plan.files), *plan.confirmed_by(options.confirm)]
         linked = self._find_sources({one.version for one in wanted}, shared, saved)
         unlinked = [one for one in wanted if one.version not in linked]
@@ -341,7 +364,7 @@ class FixityCheck:
         lacking = wanted - _versions_held_by(own, wanted)
         others = [link for link in self._overlapping if _with_only(link, lacking).files]
         self._sources = (own + others)[:MAX_LINKS_TRIED_FOR_REPAIR]
-        # The same files give the same link everywhere, so somebody may be sharing the baseline itself.
+        # The same files give the same link everywhere, so somebody may be sharing the inventory itself.
         if not own and _with_only(holding, lacking).files:
             self._sources.append(holding)
         return _versions_held_by(self._sources, wanted)
@@ -384,11 +407,15 @@ class FixityCheck:
         shared, _ = last_shared_manifest_and_rules(self._library, as_spelled_on_disk(self._path))
         overlapping = latest_links_overlapping(self._library, LOCAL_DISK.resolve(self._path))
         given = shared_versions_at(self._with_own_link(shared, overlapping), left)
-        premise = baseline_version(self._path, self._baselines), _link_of(self._saved_download())
+        (checked, download), saved = self._premise, self._saved_download()
+        now = self._load_inventory().inventory
+        now = with_download(now, saved) if saved and checked.download else now or checked
+        names = [one.name * ("" not in checked.files) for one in left.values()]
         is_withdrawn = self._confirmed and self._consent and not self._consent.stands()
         if (
             is_withdrawn
-            or premise != self._premise
+            or download != _link_of(saved)
+            or any(now.files.get(name) != checked.files.get(name) for name in names)
             or any({*given[place]} not in (one.shared_versions, {one.version}) for place, one in left.items())
         ):
             raise StoreError(
@@ -406,9 +433,9 @@ class FixityCheck:
             attempt.discard_scratch()
         repaired = [one for one in self.to_repair if one.version in self._repaired]
         if not self._repaired.isdisjoint(one.version for one in self._confirmed):
-            expire_codes(self.holding, self._baselines, self._label)
+            expire_codes(self.holding, self._repair_notes, self._label)
         self._plan = replace(
-            self._plan.without(repaired), basis=basis_of_plans(self.holding, self._baselines)
+            self._plan.without(repaired), basis=basis_of_plans(self.holding, self._repair_notes)
         )
         return self._record(
             "repaired",
@@ -424,7 +451,7 @@ class FixityCheck:
         self._end_consent()
         self._refresh_dates()
         options, repaired = self.options, {one.name for one in self.to_repair}
-        # A shared edit that has been repaired still differs from the baseline, until its owner accepts it.
+        # A shared edit that has been repaired still differs from the inventory, until its owner accepts it.
         as_recorded = {one.name for one in self.to_repair if one.version in self._recorded}
         left = sorted({*self._unsound} - as_recorded | {one.name for one in self._plan.files})
         left = left if options.repair or options.accept else []
@@ -440,6 +467,12 @@ class FixityCheck:
                 " while its name conflicts with an earlier file's; restore it from a backup"
             )
             return self._record("failed", message=message, changed=self._uncovered)
+        if names := self._names(self._unconfirmed):
+            message = (
+                f"an earlier release gave out several versions of {join_truncated(names, 3)}, and did not"
+                " note which you meant; look at the present one, and keep it with --accept"
+            )
+            return self._record("failed", message=message, changed=sorted({*names, *left}))
         unlinked = self._unlinked if options.repair and not options.accept else []
         if names := sorted({*self._forgotten}.difference(repaired, left).union(unlinked)):
             listed = join_truncated(names, 3)
