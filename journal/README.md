@@ -121,7 +121,8 @@ If you read only a few entries, read these five:
 | [Shifted files](shifted-files.md) | How does an update get past an inserted header, and what does the seeder learn? |
 | [Lasting links](lasting-links.md) | How can a link survive corrections, and which older editions stay available? |
 | [Excluded files](excluded-files.md) | How is an excluded file recognised in another collection, without a guess about folders? |
-| [One match](one-match.md) | Which earlier collection does a moved or renamed folder continue, and who gets a cited name? |
+| [One match](one-match.md) | How did release 0.3.0 guess which collection a moved folder continued, and who gets a cited name? |
+| [One place](one-place.md) | Why is a move declared, and never inferred? |
 | [Deleting files](deleting.md) | What proof is needed before a file is deleted or replaced, and when must a repair ask first? |
 | [When a draft may go](drafts.md) | Which unfinished files are kept, and which other calls discard data or suppress an error? |
 | [Cheaper bytes](cheaper-bytes.md) | Which reduces the relays' work most: mirrors, shorter paths or caches? |

@@ -26,7 +26,8 @@ The first version still spared a namesake beside one common file, if the origina
 consent form gains a line, showed that this is doubt too.
 
 A second tester found [five more mistakes](bugs/first_notes_of_excluded_files_guessed_wrongly.md). Whether a new folder gets the patterns for
-*later* files is still a guess, which is made in silence.
+*later* files was still a guess, which was made in silence. Since [moves are declared](one-place.md), no folder gets another's patterns, and a
+recognised file is always a question.
 
 ## What is left
 

@@ -1,5 +1,7 @@
 # One match
 
+Release 0.3.0 worked this way. [One place](one-place.md) has replaced the matching, and kept the rules for names.
+
 Descriptions, allowed editions, usage and the preview each had their own idea of which folder was which collection. Now
 `library/succession.py` decides once, in the review, and the transfer stores the result. Nothing here was timed.
 

@@ -9,9 +9,9 @@ This is a regression.
 **Cause.** `pass_on_acceptance` in `archive/baseline.py` trusts a note of where the link leads, which changes only when the link is next checked. It holds back
 only removals.
 
-**Fix.** Open. It is a false alarm, which a check of the link straight after its move prevents.
+**Fix.** A check of the former folder first sends [the one record](../one-place.md) after its link. That folder then gets a record of its own.
 
-**Test.** The strict expected failure is a case of `test_an_edit_that_is_accepted_in_a_links_former_folder_is_not_expected_in_its_new_one` in
+**Test.** `test_an_edit_that_is_accepted_in_a_links_former_folder_is_not_expected_in_its_new_one` in
 `tests/client/test_known_issues_with_controls.py`.
 
 **Cost.** None.

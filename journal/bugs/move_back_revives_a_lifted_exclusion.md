@@ -6,9 +6,9 @@
 
 **Cause.** The exclusions of both places apply after a move, and the first place still has the old one.
 
-**Fix.** Open. Lift it again.
+**Fix.** [The record moves](../one-place.md), and leaves no copy behind.
 
-**Test.** `test_an_exclusion_that_was_lifted_on_a_spare_disk_does_not_return` in `tests/client/test_baselines.py`, an expected failure.
+**Test.** `test_an_exclusion_that_was_lifted_on_a_spare_disk_does_not_return` in `tests/client/test_baselines.py`.
 
 **Cost.** None.
 

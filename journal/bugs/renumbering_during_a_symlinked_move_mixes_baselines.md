@@ -7,10 +7,9 @@
 **Cause.** Each baseline is stored under the link's name. A publication looks for it by the new real path, which no check has connected with
 it yet, and so cannot drop the other box's files.
 
-**Fix.** Open. Accept the change, or publish and check the boxes on the new disk before you rename them.
+**Fix.** The inventory is in the collection's [one record](../one-place.md). The exchange is a question, and `--moved` exchanges the records.
 
-**Test.** `test_boxes_that_swap_names_on_their_way_to_a_new_disk_miss_no_files` in `tests/client/test_moved_collections.py`, an expected
-failure.
+**Test.** `test_boxes_that_swap_names_on_their_way_to_a_new_disk_miss_no_files` in `tests/client/test_moved_collections.py`.
 
 **Cost.** None.
 

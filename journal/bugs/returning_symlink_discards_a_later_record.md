@@ -6,12 +6,11 @@
 
 **Cause.** The record of a place to which a collection returns was always taken for outdated.
 
-**Fix.** It is kept if it has issued further links, and the other place has not. If both have, the returning one still wins, since their
-records of changes cannot be put in one order.
+**Fix.** A collection has [one record](../one-place.md). If its link returns to a folder that has since got a record of its own, the request
+stops until the owner chooses.
 
 **Test.** `test_a_symbolic_link_that_returns_keeps_what_the_first_disk_has_shared_meanwhile` in `tests/client/test_baselines.py`.
-Its second case is an expected failure.
 
 **Cost.** None.
 
-**Failed attempts.** None.
+**Failed attempts.** Keeping whichever record had issued further links. If both had, one of them was still lost.

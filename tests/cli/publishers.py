@@ -26,8 +26,9 @@ def signed(person):
 def publish(request, archivist, network_file):
     """Publishes with the API's parameters, and keeps the last edition's collections."""
 
-    def at_terminal(paths, descriptions=None, csv=None, lasting_names=None, **rest):
+    def at_terminal(paths, descriptions=None, csv=None, lasting_names=None, moved=(), **rest):
         words = [*paths, *(word for pair in (lasting_names or {}).items() for word in ("--cite-as", *pair))]
+        words += [word for pair in moved for word in ("--moved", *pair)]
         for path, fields in (descriptions or {}).items():
             words += [word for field in fields.items() for word in ("--set", path, *field)]
         if csv:

@@ -97,24 +97,29 @@ def test_folders_that_exchange_their_names_keep_their_licences(publish, folders)
     publish(*folders, descriptions={str(silva): {"rights": "Restricted"}, str(okafor): {"rights": "CC0"}})
     aside = silva.rename(silva.with_name("aside"))
     okafor.rename(silva), aside.rename(okafor)
-    after = publish(lasting_names={str(okafor): "silva"})
+    with pytest.raises(Refused, match="--moved"):
+        publish()
+    after = publish(moved=[(str(silva), str(okafor)), (str(okafor), str(silva))])
     found = {name: (one.about.rights, one.lasting_name) for name, one in after.items()}
-    assert found == {"okafor": ("Restricted", "silva"), "silva": ("CC0", "2~silva")}
+    assert found == {"okafor": ("Restricted", "silva"), "silva": ("CC0", "okafor")}
 
 
-def test_a_terminal_asks_whether_a_renamed_folders_link_should_go_on_working(archivist, folders):
+def test_a_terminal_previews_a_move_and_keeps_the_lasting_links(archivist, folders):
     archivist.daemon()
     command = "catalogue", "publish", "--public"
     archivist.ask(*command, *folders, "--title", "Harbour")
     excluding = archivist.run(*command, "--keep", folders[0], "--exclude", "tapes", "--preview")
     assert "silva (1 excluded)" in excluding.stdout
     renamed = [one.rename(one.with_name(f"box-{at}")) for at, one in enumerate(folders)]
-    preview = archivist.run(*command, *renamed, "--set", renamed[0], "rights", "CC0", "--preview").stdout
-    assert f"box-0 (was {folders[0]}, new description, no longer cited as silva)" in preview
+    moved = [word for pair in zip(folders, renamed, strict=True) for word in ("--moved", *pair)]
+    preview = archivist.run(
+        *command, *renamed, *moved, "--set", renamed[0], "rights", "CC0", "--preview"
+    ).stdout
+    assert f"box-0 (was {folders[0]}, new description, cited as silva)" in preview
     assert "rights: CC0" in preview
-    assert "--without" in archivist.refusal(*command, "--keep", *renamed)
-    done = archivist.at_terminal(*command, *renamed, typed=b"y\nn\n")
-    assert done.returncode == 0 and "Withdraw" not in done.stderr
+    assert "--moved" in archivist.refusal(*command, "--keep", *renamed)
+    done = archivist.at_terminal(*command, "--keep", *moved, "--cite-as", renamed[1], "box-1")
+    assert done.returncode == 0 and "withdraw" not in done.stderr
     assert [one.lasting_name for one in signed(archivist).values()] == ["silva", "box-1"]
 
 
@@ -141,11 +146,14 @@ def test_the_page_shows_a_renaming_and_a_new_publisher(page, archivist, folders)
     expect(page.get_by_label("Published by")).to_have_value("The Trust")
     aside = silva.rename(silva.with_name("aside"))
     okafor.rename(silva), aside.rename(okafor)
-    click(page, "Add a folder…")
-    pick(page, okafor)
-    expect(page.get_by_role("dialog")).to_have_count(0)
-    click(page, "Keep that link for okafor")
+    page.reload()
+    expect(page.locator("#question")).to_contain_text("Restricted")
+    for name, place in ("silva", okafor), ("okafor (replaced)", silva):
+        click(page, f"{name} has moved…")
+        pick(page, place)
+        expect(page.get_by_role("dialog")).to_have_count(0)
     expect(page.get_by_text("cited as silva")).to_be_visible()
     page.locator("#go").click()
     archivist.wait_for(lambda: signed(archivist)["okafor"].lasting_name == "silva")
+    assert signed(archivist)["okafor"].about.rights == "Restricted"
     assert signed(archivist)["okafor"].about.rights == "Restricted" and not signed(archivist)["silva"].about

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 from pathlib import Path
 
@@ -10,17 +11,24 @@ from msgspec.structs import replace
 
 from lab.rigs.daemon import answering
 from lanternfish.client.tasks.fixity_check import FixityCheck
+from lanternfish.daemon.folders import preview_share
 from lanternfish.library import links, rollback
 from lanternfish.library.damage import hashes_of_latest_link
 from lanternfish.library.database import EXCLUSIONS_LOST_MARKER_FILE
 from lanternfish.library.library import Library
+from lanternfish.library.moves import declare_moves
 from lanternfish.library.records import hashed_record_key
-from lanternfish.library.requests import ExcludeFiles, FixityCheckOptions, RemoveTransfer, ShareRequest
+from lanternfish.library.requests import (
+    ExcludeFiles,
+    FixityCheckOptions,
+    RemoveTransfer,
+    RequestWithExclusionRules,
+    ShareRequest,
+)
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import KEEP_STORED_RULES, SharedPath, StoreError
 from tests.client.test_reconciling import voices  # noqa: F401
 from tests.client.test_saved_downloads import checked, folder, get, later_edition  # noqa: F401
-from tests.open_bugs import open_bug
 from tests.store.rig import link, linux_only, put, rot
 
 # ruff: noqa: F811
@@ -98,7 +106,7 @@ def test_changes_that_nobody_has_named_are_not_accepted(shelf):
 
 
 def test_a_loss_after_a_persons_request_is_not_accepted(shelf):
-    with pytest.raises(Refused, match="has lost files"):
+    with pytest.raises(Refused, match="lost after your request"):
         shelf.share({"photo": b"photo"}, person=True, meanwhile=(shelf.path / "tape").unlink)
     assert shelf.unsound() == ["tape"]
 
@@ -320,7 +328,9 @@ def test_a_published_collection_takes_its_record_along_when_it_moves(owner, pers
     assert not (was_checked and unsound(old))
     (new := put(old.parent.rename(owner.folder / "new") / "tapes", {"a": b"a"})).joinpath("b").unlink()
     assert not (was_checked and unsound(new))  # Nothing connects the two places yet.
-    owner.do("publish", paths=[str(new)], unattended=not person)
+    terms = {"paths": [str(new)], "moved": [[str(old), str(new)]]}
+    with contextlib.nullcontext() if person else pytest.raises(Refused, match="--confirm"):
+        (owner.agree if person else owner.do)("publish", **terms)
     notice = owner.call("summary", id="Harbour")["notice"] or ""
     assert ("a (edited), b (removed)" in notice, unsound(new)) == (person, [] if person else ["a", "b"])
 
@@ -346,14 +356,16 @@ def test_a_folder_keeps_its_record_and_exclusions_when_its_symbolic_link_leads_t
 
 
 @linux_only
-def test_another_folder_behind_the_same_symbolic_link_gets_only_the_exclusions(tmp_path):
+def test_another_folder_behind_the_same_symbolic_link_is_a_question_and_has_the_exclusions(tmp_path):
     shelf = Shelf(tmp_path)
     (current := tmp_path / "current").symlink_to(shelf.path)
     shelf.path = current
     shelf.share(hidden=True, exclude=("notes",))
     current.unlink()
     current.symlink_to(other := put(tmp_path / "other", {".env": b"secret", "notes": b"n", "map": b"map"}))
-    shelf.share()
+    with pytest.raises(Refused, match=r"missing: .*tape.*private: .*\.env, map\. "):
+        shelf.share()
+    shelf.share(person=True, hidden=False)
     assert [*hashes_of_latest_link(shelf.library.database, shelf.library.database.choices, str(other))] == [
         "map"
     ]
@@ -366,7 +378,7 @@ def test_a_subfolders_exclusion_follows_a_symbolic_link_too(tmp_path):
     (current := tmp_path / "current").symlink_to(old := put(shelf.path, {"inner/names": b"names"}))
     shelf.path = current
     shelf.library.exclude_files(ExcludeFiles(str(current / "inner"), ["names"]))
-    shelf.share()
+    shelf.share(person=True)
     current.unlink()
     current.symlink_to(new := old.rename(tmp_path / "new"))
     shelf.share()
@@ -406,7 +418,7 @@ class LinkedShelf(Shelf):
     def point_at(self, disk):
         self.path.parent.unlink(missing_ok=True)
         self.path.parent.symlink_to(self.root / disk)
-        self.library = Library(self.library.home)
+        self.library = Library(self.library.home, at_terminal=True)
 
     def copy_to(self, disk):
         shutil.copytree(self.path, self.root / disk / "voices", dirs_exist_ok=True)
@@ -431,13 +443,14 @@ def test_earlier_links_follow_a_symbolic_link_to_a_new_disk(tmp_path):
 def test_the_preview_of_a_new_disk_does_not_count_as_the_move(tmp_path):
     (shelf := LinkedShelf(tmp_path)).share()
     shelf.copy_to("second")
-    shelf.library.review_files_to_share(ShareRequest(str(shelf.path)))
+    preview_share(shelf.library, shelf.path, RequestWithExclusionRules())
     shelf.point_at("first")
     shelf.share({"names": b"names", "photo": b"photo"}, exclude=("names",))
     shelf.copy_to("second")
     (shelf.path / "photo").unlink()
     assert shelf.unsound() == ["photo"]
-    shelf.share()
+    with pytest.raises(Refused, match="photo"):
+        shelf.share()
     assert shelf.record.rules.exclude == ("names",) and shelf.unsound() == ["photo"]
 
 
@@ -473,29 +486,37 @@ def test_a_subfolder_that_is_shared_first_from_a_new_disk_has_its_parents_exclus
     (shelf := LinkedShelf(tmp_path)).share({"inner/a": b"a", "inner/names": b"names"}, exclude=("names",))
     shelf.copy_to("second")
     shelf.path /= "inner"
-    shelf.share()
+    shelf.share(person=True)
     database = shelf.library.database
     assert [*hashes_of_latest_link(database, database.choices, shelf.record.root)] == ["a"]
 
 
 @linux_only
-def test_a_common_licence_brings_no_baseline_through_a_symbolic_link(tmp_path):
+@pytest.mark.parametrize(
+    "other",
+    [
+        {"LICENSE": b"free", "north": b"north", "south": b"south"},
+        {"LICENSE": b"free", "tape": b"a longer tape", "notes": b"n"},
+        {"LICENSE": b"free", "tape": b"a longer tape", "notes": b""},
+    ],
+)
+def test_whatever_a_symbolic_link_leads_to_is_compared_with_its_inventory(tmp_path, other):
     (shelf := LinkedShelf(tmp_path)).share({"LICENSE": b"free"})
-    put(tmp_path / "second/voices", {"LICENSE": b"free", "north": b"north", "south": b"south"})
+    put(tmp_path / "second/voices", other)
     shelf.point_at("second")
     shelf.share()
-    assert not shelf.unsound()
+    assert shelf.unsound() == ["notes", "tape"] and not shelf.unsound(accept=True)
 
 
 @linux_only
-def test_accepting_through_a_repointed_symbolic_link_leaves_the_other_folder_its_baseline(tmp_path):
+def test_accepting_through_a_repointed_symbolic_link_vouches_for_no_other_folder(tmp_path):
     shelf = LinkedShelf(tmp_path)
     assert not shelf.unsound()
     put(tmp_path / "second/voices", {"map": b"map"})
     shelf.point_at("second")
     assert not shelf.unsound(accept=True)
     shelf.path = put(tmp_path / "first/voices", {"tape": b"cut"})
-    assert shelf.unsound() == ["tape"]
+    assert shelf.check()["intact"] is None
 
 
 @linux_only
@@ -503,8 +524,7 @@ def test_a_preview_through_a_repointed_symbolic_link_stores_nothing(tmp_path):
     (shelf := LinkedShelf(tmp_path)).share(exclude=("notes",))
     shelf.copy_to("second")
     before = shelf.library.database.read_snapshot().paths
-    [selected] = shelf.library.review_files_to_share(ShareRequest(str(shelf.path))).selections.values()
-    assert [*selected.selection.files] == [("tape",)]
+    assert preview_share(shelf.library, shelf.path, RequestWithExclusionRules())["files"]["names"] == ["tape"]
     assert shelf.library.database.read_snapshot().paths == before
 
 
@@ -543,15 +563,6 @@ def test_a_baseline_that_was_made_by_the_real_path_follows_a_symbolic_link(tmp_p
 
 
 @linux_only
-def test_another_years_folder_of_the_same_name_brings_no_baseline(tmp_path):
-    (shelf := LinkedShelf(tmp_path)).share()
-    put(tmp_path / "second/voices", {"tape": b"a longer tape", "notes": b"n"})
-    shelf.point_at("second")
-    shelf.share()
-    assert not shelf.unsound()
-
-
-@linux_only
 def test_an_acceptance_through_a_symbolic_link_holds_for_a_folder_that_has_been_away(tmp_path):
     shelf = LinkedShelf(tmp_path)
     assert not shelf.unsound()
@@ -567,7 +578,7 @@ def test_an_acceptance_through_a_symbolic_link_holds_for_a_folder_that_has_been_
 @linux_only
 def test_a_second_move_brings_back_no_exclusion_that_was_lifted(tmp_path):
     shelf = Shelf(archive := tmp_path / "archive")
-    shelf.library = Library(Home(tmp_path / "home"))
+    shelf.library = Library(Home(tmp_path / "home"), at_terminal=True)
     shelf.share(exclude=("notes",))
     archive.symlink_to(archive.rename(tmp_path / "first"))
     shelf.share()
@@ -577,7 +588,7 @@ def test_a_second_move_brings_back_no_exclusion_that_was_lifted(tmp_path):
     archive.unlink()
     archive.symlink_to((tmp_path / "first").rename(tmp_path / "second"))
     for _ in range(2):
-        shelf.share()
+        shelf.share(person=True)
         assert not shelf.library.database.choices.own_exclusion_patterns(str(shelf.path.resolve()))
 
 
@@ -607,16 +618,15 @@ def test_what_was_accepted_on_a_spare_disk_holds_for_the_real_path_afterwards(tm
 
 @linux_only
 @pytest.mark.parametrize("other", [{"film": b"film"}, {}])
-def test_a_folder_that_a_symbolic_link_has_left_learns_nothing_of_another_folders_removals(tmp_path, other):
+def test_a_former_disk_is_compared_with_what_was_accepted_on_the_later_one(tmp_path, other):
     (shelf := LinkedShelf(tmp_path)).unsound()
     shelf.copy_to("second")
     (put(shelf.path, other) / "notes").unlink()
     shelf.unsound(accept=True)
     shelf.point_at("first")
-    shelf.unsound()
-    shelf.path = shelf.path.resolve()
-    (shelf.path / "notes").unlink()
-    assert shelf.unsound() == ["notes"]
+    for path in [shelf.path, shelf.path.resolve()]:
+        shelf.path = path
+        assert (shelf.check()["missing"], shelf.check()["added"]) == ([*other], ["notes"])
 
 
 @linux_only
@@ -630,13 +640,13 @@ def test_a_check_through_a_symbolic_link_undoes_nothing_that_the_real_path_has_a
     shelf.path = link
     shelf.point_at("first")
     put(real, {"notes": original})
-    assert not shelf.unsound()
+    with pytest.raises(Refused, match="record of its own"):
+        shelf.unsound()
     shelf.path = real
     assert shelf.unsound() == ["notes"]
 
 
 @linux_only
-@open_bug("move_back_revives_a_lifted_exclusion")
 def test_an_exclusion_that_was_lifted_on_a_spare_disk_does_not_return(tmp_path):
     (shelf := LinkedShelf(tmp_path)).share(exclude=("notes",))
     shelf.copy_to("second")
@@ -644,7 +654,7 @@ def test_an_exclusion_that_was_lifted_on_a_spare_disk_does_not_return(tmp_path):
     with shelf.library.database.transaction() as draft:
         draft.paths[hashed_record_key(shelf.record.root)] = replace(shelf.record, rules=KEEP_STORED_RULES)
     shelf.copy_to("first")
-    shelf.share()
+    shelf.share(person=True)
     assert not shelf.record.rules.exclude
 
 
@@ -657,10 +667,11 @@ def test_accepting_through_a_repointed_symbolic_link_hides_no_loss_that_it_did_n
     (put(real, {"map": b"", "added": b"added"}) / "film").unlink()
     shelf.path = link
     shelf.point_at("second")
-    assert not shelf.unsound(accept=True)
+    with pytest.raises(Refused, match="record of its own"):
+        shelf.unsound(accept=True)
     shelf.path = real
     (real / "added").unlink()
-    assert sorted(shelf.unsound()) == ["added", "film", "map"]
+    assert sorted(shelf.unsound()) == ["film", "map"]
 
 
 @linux_only
@@ -695,11 +706,11 @@ def test_a_file_that_has_grown_hides_none_that_a_move_has_emptied(tmp_path):
 
 
 @linux_only
-@pytest.mark.parametrize(
-    "on_second",
-    [{}, pytest.param({"notes": b"NOTES"}, marks=open_bug("returning_symlink_discards_a_later_record"))],
-)
-def test_a_symbolic_link_that_returns_keeps_what_the_first_disk_has_shared_meanwhile(tmp_path, on_second):
+@pytest.mark.parametrize("on_second", [{}, {"notes": b"NOTES"}])
+@pytest.mark.parametrize("has_moved", [False, True])
+def test_a_symbolic_link_that_returns_keeps_what_the_first_disk_has_shared_meanwhile(
+    tmp_path, on_second, has_moved
+):
     (shelf := LinkedShelf(tmp_path)).share()
     shelf.copy_to("second")
     shelf.share(on_second)
@@ -707,8 +718,13 @@ def test_a_symbolic_link_that_returns_keeps_what_the_first_disk_has_shared_meanw
     shelf.share({"film": b"a film"})
     shelf.path = link
     shelf.point_at("first")
-    shelf.share({"film": b"a f"})
-    assert shelf.unsound() == ["film"]
+    for attempt in lambda: shelf.share({"film": b"a f"}), shelf.unsound:
+        with pytest.raises(Refused, match="record of its own") as refusal:
+            attempt()
+    there, back = re.findall(r"--moved (\S+) (\S+)\.", str(refusal.value))
+    declare_moves(shelf.library.database, (there if has_moved else back,))
+    entry = shelf.check()
+    assert (entry["damaged"], entry["added"]) == (([*on_second], ["film"]) if has_moved else (["film"], []))
 
 
 @linux_only
@@ -726,25 +742,14 @@ def test_an_acceptance_by_the_real_path_holds_for_a_symbolic_link_with_its_own_b
 
 
 @linux_only
-def test_a_symbolic_link_that_returns_from_another_collection_erases_no_loss(tmp_path):
+def test_a_symbolic_link_that_returns_from_another_collection_accepts_nothing_unseen(tmp_path):
     (shelf := LinkedShelf(tmp_path)).unsound()
     put(tmp_path / "second/voices", {"film": b"film"})
     shelf.point_at("second")
-    shelf.unsound(accept=True)
+    assert shelf.check(accept=True)["accepted"] == ["notes", "tape"]
     shelf.point_at("first")
-    (shelf.path / "notes").unlink()
-    shelf.unsound(accept=True)
-    shelf.path = shelf.path.resolve()
-    assert shelf.unsound() == ["notes"]
-
-
-@linux_only
-def test_one_empty_file_does_not_make_another_years_folder_a_move(tmp_path):
-    (shelf := LinkedShelf(tmp_path)).share()
-    put(tmp_path / "second/voices", {"tape": b"a longer tape", "notes": b""})
-    shelf.point_at("second")
-    shelf.share()
-    assert not shelf.unsound()
+    with pytest.raises(StoreError, match="none of the collection's files"):
+        shelf.check()
 
 
 @linux_only

@@ -176,12 +176,14 @@ def test_a_licence_brings_no_exclusion_to_a_folder_that_has_little_else(owner, t
     assert "score.pdf" in nightly(owner, top)
 
 
-def test_a_copied_part_gets_the_patterns_although_its_own_files_are_larger(owner, top):
+def test_a_copied_part_gets_no_patterns_and_its_later_files_are_a_question(owner, top):
     put(top / "tapes", {"1.wav": PUBLIC["1.wav"], "2.wav": PUBLIC["2.wav"], "3.wav": b"third" * 99})
     put(top / "voices", {f"{n}.txt": b"%d" % n for n in range(4)})
     by_a_person(owner, top)
     put(top / "tapes", {"eva.pdf": b"Eva's consent"})
-    assert "eva.pdf" not in nightly(owner, top)
+    with pytest.raises(Refused, match=r"eva\.pdf"):
+        publish(owner, top)
+    assert "eva.pdf" not in settle(owner)
 
 
 def test_pages_that_agree_in_their_blank_parts_are_not_one_file(owner, top):
@@ -201,12 +203,14 @@ def test_a_large_copy_with_a_new_name_and_date_is_a_question(owner, top):
     confirm_only(owner, top, "form")
 
 
-def test_a_copied_part_gets_the_patterns_although_its_files_are_called_licences(owner, top):
+def test_a_copied_part_keeps_the_patterns_that_it_is_given_again(owner, top):
     boats = {f"licence-190{n}.tif": b"boat" * n for n in (1, 2)}
     put(top / "voices", boats | {f"{n}.txt": b"%d" % n for n in range(4)})
     by_a_person(owner, top)
     put(top / "boats", boats)
-    owner.agree("publish", **terms(top))
+    owner.agree(
+        "publish", **terms(top), choices={str(top / "boats"): {"exclude": ["*.pdf"]}}, exclude_as_is=True
+    )
     put(top / "boats", {"owners.pdf": b"Owners"})
     assert "owners.pdf" not in nightly(owner, top)
 

@@ -79,10 +79,10 @@ def test_an_unedited_cell_goes_on_following_the_collections_own_files(owner):
 
 def test_an_exported_row_does_not_land_on_the_collection_that_has_taken_its_folders_name(owner, top):
     heading, _, maps = owner.call("export").splitlines(keepends=True)
-    renumber(top)
+    owner.call("move", **renumber(top))
     for method in "preview_edition", "publish":
         with pytest.raises(Refused, match="Line 2: the folder is 'box-2', but the lasting_link"):
             owner.call(method, **terms(top), csv=heading + maps)
     corrected = heading + maps.replace("box-2", "box-3", 1)
     owner.agree("publish", **terms(top), csv=corrected)
-    assert publish(owner, top) == {"2~box-2": "Restricted", "box-3": "Public domain"}
+    assert publish(owner, top) == {"box-1": "Restricted", "box-2": "Public domain"}

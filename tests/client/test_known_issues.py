@@ -92,7 +92,7 @@ def test_an_exclusion_follows_a_symbolic_link_before_its_first_share_since_an_up
     owner.call("remove", id=owner.do("share", path=str(alias), exclude=["names"])["id"])
     with owner.client.library.database.transaction() as draft:
         for key, path in [*draft.paths.items()] * is_upgraded:
-            draft.paths[key] = replace(path, aliases=(), excluded_files=None)  # Release 0.2.0 kept neither.
+            draft.paths[key] = replace(path, place=None, excluded_files=None)  # Release 0.2.0 kept neither.
     owner.start()
     alias.unlink()
     alias.symlink_to(shutil.copytree(first, owner.folder / "second/scans"))
@@ -102,7 +102,6 @@ def test_an_exclusion_follows_a_symbolic_link_before_its_first_share_since_an_up
     assert "names" not in settle(owner)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/excluded-files.md")
 def test_two_common_logos_bring_no_exclusion_for_later_files(owner):
     top, logos = owner.folder / "holdings", {"crest.png": b"crest", "banner.png": b"banner"}
     publish(owner, top, exclude=[str(put(top / "voices", logos | {"ana.pdf": b"consent"}) / "*.pdf")])

@@ -45,9 +45,7 @@ def test_a_collection_in_anothers_former_place_is_asked_about_that_ones_excluded
     assert "list.csv" not in settle(owner)
 
 
-@pytest.mark.parametrize(
-    "accept", cases("edit_accepted_in_the_former_folder_changes_the_links_baseline", sound=False, faulty=True)
-)
+@pytest.mark.parametrize("accept", [False, True])
 def test_an_edit_that_is_accepted_in_a_links_former_folder_is_not_expected_in_its_new_one(owner, accept):
     def point_to(folder):
         alias.unlink(missing_ok=True)

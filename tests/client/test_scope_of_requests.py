@@ -144,13 +144,11 @@ def test_a_restored_home_names_the_later_collection_that_keep_would_drop(owner, 
     assert words in text and words in owner.call("summary", id="Harbour")["notice"]
 
 
-def answer_both_questions(owner, **terms):
-    asked = owner.call("preview_edition", **terms)
-    with pytest.raises(Refused, match="after the backup"):
-        owner.call("publish", **terms)
+def answer_the_question(owner, **terms):
+    asked = owner.call("preview_edition", **terms)["question"]
     with pytest.raises(Refused, match="may be private"):
-        owner.call("publish", **terms, confirm=asked["match_question"]["code"])
-    owner.do("publish", **terms, confirm=f"{asked['match_question']['code']}-{asked['question']['code']}")
+        owner.call("publish", **terms)
+    owner.do("publish", **terms, confirm=asked["code"])
 
 
 def test_a_later_collection_keeps_its_exclusion_although_it_has_moved_since_the_restore(owner, voices, maps):
@@ -160,7 +158,8 @@ def test_a_later_collection_keeps_its_exclusion_although_it_has_moved_since_the_
     owner.do("publish", **terms, exclude=["senders"])
     restore(owner, backup)
     moved = letters.parent.rename(owner.folder / "new") / "letters"
-    answer_both_questions(owner, keep=True, paths=[str(moved)], public=True)
+    assert "senders" in question(owner, "publish", keep=True, paths=[str(moved)], public=True)[0]
+    answer_the_question(owner, keep=True, paths=[str(moved)], public=True, moved=[[str(letters), str(moved)]])
     assert settle(owner) & {"letter", "senders"} == {"letter"}
 
 
@@ -178,7 +177,7 @@ def test_a_restored_home_gives_no_later_collections_lasting_link_to_another(owne
     before = cited()
     restore(owner, backup)
     again = {"keep": True, "paths": [early, late], "public": True}
-    answer_both_questions(owner, **again)
+    answer_the_question(owner, **again)
     assert cited() == before and before.keys() >= {"photos", "2~photos", "charts"}
 
 

@@ -160,7 +160,7 @@ def test_an_exclusion_that_is_lifted_after_a_move_is_lifted_for_visitors_too(own
     publish(owner, public=True, exclude=["members.txt"])
     (owner.folder / "disk").mkdir()
     terms = {"paths": [str((owner.folder / "papers").rename(owner.folder / "disk/papers"))], "public": True}
-    confirm(owner, "publish", **terms)
+    owner.do("publish", **terms, moved=[[str(owner.folder / "papers"), *terms["paths"]]])
     confirm(owner, "publish", **terms, lift_exclusions=True)
     [link] = listed(owner, room := ReadingRoom(owner.api, owner.client))
     assert len(owner.run(room.fetch_manifest(link)).files) == 2

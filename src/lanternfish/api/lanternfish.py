@@ -37,6 +37,7 @@ from lanternfish.library.own_links import load_anonymous_manifest
 from lanternfish.library.requests import (
     CollectionDescription,
     DownloadRequest,
+    Moves,
     PrioritiseDownload,
     PublishCatalogueRequest,
     RemoveTransfer,
@@ -180,11 +181,13 @@ class Lanternfish:
         confirm: str | None = None,
         add: Sequence[StrPath] = (),
         all_new_files: bool = False,
+        moved: Mapping[Any, StrPath] | None = None,
     ) -> str:
         """Seeds a file or folder in place until `close`. Returns its link, once others can find it.
 
         `confirm` is the code from a refusal that listed files. Without it, `add` lets out the new, edited or
         missing files that it names, and `all_new_files` the new files of a path that never had exclusions.
+        `moved` has the new path of each folder that has been moved or renamed, by its old one.
         What the command would remark on, such as damaged or omitted files, is issued as a `UserWarning`.
         """
         request = ShareRequest(
@@ -193,6 +196,7 @@ class Lanternfish:
             confirm=confirm,
             add=tuple(map(_absolute, _listed(add))),
             all_new_files=bool(all_new_files),
+            moved=_moves(moved),
         )
         sharing = self._perform(request, None)
         assert isinstance(sharing, ShareAnnounced)
@@ -327,6 +331,7 @@ class Lanternfish:
         confirm: str | None = None,
         add: Sequence[StrPath] = (),
         all_new_files: bool = False,
+        moved: Mapping[Any, StrPath] | None = None,
     ) -> str:
         """Adds collections to the home's catalogue, and seeds all that it lists until `close`.
 
@@ -354,6 +359,7 @@ class Lanternfish:
             confirm=confirm,
             add=tuple(map(_absolute, _listed(add))),
             all_new_files=bool(all_new_files),
+            moved=_moves(moved),
         )
         published = self._perform(request, None)
         assert isinstance(published, EditionPublished)
@@ -527,6 +533,10 @@ class Lanternfish:
             if isinstance(event, WaitingEvent)
         )
         raise TimeoutError(next(waits, "nothing has arrived"))
+
+
+def _moves(moved: Mapping[Any, StrPath] | None) -> Moves:
+    return tuple((_absolute(old), _absolute(new)) for old, new in dict(moved or {}).items())
 
 
 def _absolute(path: StrPath) -> str:

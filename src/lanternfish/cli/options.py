@@ -19,6 +19,7 @@ from typing import TYPE_CHECKING, Any, cast
 import click
 from click.core import ParameterSource
 
+from lanternfish.cli.named_paths import watched
 from lanternfish.cli.output import print_notice
 from lanternfish.directory import Network, parse_address
 from lanternfish.directory.versions import ReleaseVersion
@@ -223,6 +224,16 @@ def limits(function: CommandFunction) -> CommandFunction:
         return function(*first, limits=Limits(upload_limit, download_limit, monthly_limit), **rest)
 
     return command
+
+
+moved = click.option(
+    "--moved",
+    type=(watched, watched),
+    multiple=True,
+    metavar="OLD NEW",
+    callback=lambda context, option, pairs: tuple(tuple(map(os.path.abspath, pair)) for pair in pairs),
+    help="Say that a collection, or a folder above it, has been moved or renamed. Repeatable.",
+)
 
 
 def rules(function: CommandFunction) -> CommandFunction:

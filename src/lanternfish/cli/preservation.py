@@ -15,7 +15,7 @@ from click.core import ParameterSource
 
 from lanternfish.cli import full_disk
 from lanternfish.cli.named_paths import WatchedPath
-from lanternfish.cli.options import DURATION_PARAM_TYPE, CommonOptions, common, limits
+from lanternfish.cli.options import DURATION_PARAM_TYPE, CommonOptions, common, limits, moved
 from lanternfish.cli.output import (
     EventPrinter,
     describe_partial_copy,
@@ -37,7 +37,7 @@ if TYPE_CHECKING:
     from lanternfish.archive.fixity_log import FixityLog
     from lanternfish.client.client import Limits
     from lanternfish.library.library import Library
-    from lanternfish.library.requests import FixityCheckOptions
+    from lanternfish.library.requests import FixityCheckOptions, Moves
 
 MAX_NAMES_SHOWN = 10  # The most file names printed for each kind of problem. The fixity log lists them all.
 # Sleep for at most this many seconds at a time, because a sleep does not count time during which the machine
@@ -89,6 +89,7 @@ CHANGE_DESCRIPTIONS = {
 @click.option(
     "--log", type=WatchedPath(dir_okay=False, path_type=Path), help="Instead of the home's fixity.log."
 )
+@moved
 @common
 @limits
 def verify(
@@ -102,6 +103,7 @@ def verify(
     patience: float,
     accept: bool,
     log: Path | None,
+    moved: "Moves",
     limits: "Limits",
 ) -> None:
     """Check collections for damage, and repair them.
@@ -129,6 +131,11 @@ def verify(
         log=os.path.abspath(log) if log else None,
     )
     places = [os.path.abspath(path) for path in paths]
+    if moved:
+        from lanternfish.library.library import Library
+        from lanternfish.library.moves import declare_moves
+
+        declare_moves(Library(common.home).database, moved)
     if unschedule:
         DaemonClient(common.home).send_request(ScheduleFixityChecks(paths=places, every=0))
         return

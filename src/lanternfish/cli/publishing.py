@@ -15,6 +15,7 @@ from lanternfish.cli.options import (
     CommonOptions,
     common,
     limits,
+    moved,
     refuse_expanded_wildcards,
     rules,
 )
@@ -29,7 +30,6 @@ from lanternfish.cli.output import (
     replace_control_characters,
 )
 from lanternfish.cli.work import (
-    is_attended,
     withdrawing_first,
 )
 from lanternfish.host import Event
@@ -37,10 +37,9 @@ from lanternfish.manifest import shown
 
 if TYPE_CHECKING:
     from lanternfish.client.client import Limits
-    from lanternfish.library.library import Library
     from lanternfish.library.requests import (
         CollectionDescription,
-        PublishCatalogueRequest,
+        Moves,
         RequestWithExclusionRules,
     )
 
@@ -97,7 +96,7 @@ if TYPE_CHECKING:
     type=(WatchedPath(), str),
     multiple=True,
     metavar="PATH NAME",
-    help="The name in a collection's lasting link, such as its folder's old one. Remembered.",
+    help="The name in a collection's lasting link, which a renaming does not change. Remembered.",
 )
 # `--preview` shows a mistake before it goes out. How many it catches was not measured. It is off because
 # nothing is published with it. Turn it on to check an edition first. The journal has no entry on this flag;
@@ -106,6 +105,7 @@ if TYPE_CHECKING:
 # `--yes` lets a script withdraw collections. It is off because a forgotten `--keep`
 # would withdraw a whole archive (journal/unchanged-paths.md).
 @click.option("--yes", is_flag=True, help="Do not ask before withdrawing collections that are not named.")
+@moved
 @rules
 @common
 @limits
@@ -126,6 +126,7 @@ def publish(
     cite_as: tuple[tuple[str, str], ...],
     preview: bool,
     yes: bool,
+    moved: "Moves",
     rules: "RequestWithExclusionRules",
     confirm: str | None,
     add: tuple[str, ...],
@@ -178,10 +179,12 @@ def publish(
         drop_unnamed=yes,
         lasting_names={os.path.abspath(path): name for path, name in cite_as},
         keep=keep,
+        moved=moved,
         subfolders=[*map(os.path.abspath, subfolders)],
         without=[*map(os.path.abspath, without)],
         **asdict(rules),
     )
+    library = library.after_moves_of(typed) if preview else library
     excluding = [] if preview else [typed]
     with withdrawing_first(common, library, excluding, (*paths, *subfolders)) as code, errors_as_refusals():
         # These are read only now, since an exclusion must take effect even if they are refused.
@@ -205,33 +208,9 @@ def publish(
 
         (print_json if common.json else _show_changes)(preview_edition(library, wanted) | skipped)
     else:
-        if is_attended(common) and not yes:
-            wanted = _ask_about_lasting_links(library, wanted)
         perform_with_consent(
             common, "publish", [wanted], limits, print_event_json if common.json else print_event
         )
-
-
-def _ask_about_lasting_links(
-    library: "Library", request: "PublishCatalogueRequest"
-) -> "PublishCatalogueRequest":
-    """Asks whether renamed collections are to keep their lasting links."""
-    from msgspec.structs import replace
-
-    from lanternfish.daemon.edition_preview import preview_edition
-    from lanternfish.library.publication import paths_dropped_by
-
-    if not paths_dropped_by(library.database.read_snapshot(), request.paths):
-        return request
-    rows = preview_edition(library, request)["collections"]
-    names, taken = {**request.lasting_names}, {one["lasting_name"] for one in rows}
-    for one in rows:
-        if (old := one["former_lasting_name"]) and one["path"] not in names and old not in taken:
-            print_notice(f"{shown(one['path'])} may have been cited by a lasting link that ends in '{old}'.")
-            if click.confirm("Keep that link working, and so that name public?", err=True):
-                names[one["path"]] = old
-                taken.add(old)
-    return replace(request, lasting_names=names)
 
 
 def _signable(text: str) -> str:
@@ -283,8 +262,6 @@ def _show_changes(preview: dict[str, Any]) -> None:
             print_result(f"{'':9}{one['trouble']}")
     if question := preview["damage_question"]:
         print_result(f"{question['text']} If you made these changes, add --confirm {question['code']}")
-    if question := preview["match_question"]:
-        print_result(f"{question['text']} If that is right, add --confirm {question['code']}")
     if question := preview["question"]:
         for line in *question["lines"], f"To go ahead, add --confirm {question['code']}":
             print_result(line)

@@ -17,6 +17,7 @@ from lanternfish.cli.options import (
     CommonOptions,
     common,
     limits,
+    moved,
     refuse_expanded_wildcards,
     rules,
 )
@@ -38,7 +39,7 @@ from lanternfish.runtime.units import format_size
 
 if TYPE_CHECKING:
     from lanternfish.client.client import Limits
-    from lanternfish.library.requests import RequestWithExclusionRules
+    from lanternfish.library.requests import Moves, RequestWithExclusionRules
     from lanternfish.manifest import ShareUri
     from lanternfish.manifest.citation import Citation
 
@@ -169,6 +170,7 @@ def _resolve(common: CommonOptions, cited: "Citation", limits: "Limits") -> "tup
 # (journal/cheaper-bytes.md). It is off because it gives up the seeder's anonymity. Turn it on for an archive
 # whose address need not be secret.
 @click.option("--public", is_flag=True, help="Faster, but does not hide this machine's address.")
+@moved
 @rules
 @common
 @limits
@@ -176,6 +178,7 @@ def share(
     common: CommonOptions,
     paths: tuple[str, ...],
     public: bool,
+    moved: "Moves",
     rules: "RequestWithExclusionRules",
     confirm: str | None,
     add: tuple[str, ...],
@@ -192,7 +195,7 @@ def share(
     from lanternfish.library.stated_rules import bind_rules
 
     library, places = Library(common.home), [*map(os.path.abspath, paths)]
-    typed = [ShareRequest(place, hidden=rules.hidden, exclude=rules.exclude) for place in places]
+    typed = [ShareRequest(place, moved=moved, hidden=rules.hidden, exclude=rules.exclude) for place in places]
     with withdrawing_first(common, library, typed, paths) as code:
         refuse_expanded_wildcards(paths)
         each = bind_rules(library.database, rules, places, cwd=Path.cwd())

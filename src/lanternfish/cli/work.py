@@ -94,9 +94,12 @@ def withdrawing_first(
     """
     from lanternfish.cli.takedowns import TakedownReport
     from lanternfish.library.first_withdrawal import take_back, withdraw_before_reading
+    from lanternfish.library.moves import declare_moves, settle_places
     from lanternfish.library.requests import ShareRequest, takes_something_back
     from lanternfish.library.validation import errors_as_refusals, refusal_after_withdrawal
 
+    with contextlib.suppress(Refused):  # It is refused again below, once any files have been withdrawn.
+        declare_moves(library.database, requests[0].moved if requests else ())
     is_excluding = all(paths) and any(map(takes_something_back, requests))
     code = os.urandom(8).hex()
     withdrawn: list[str] = []
@@ -113,6 +116,7 @@ def withdrawing_first(
                     report.wait_and_tell()
         for path in paths:
             click.Path(exists=True).convert(path, None, click.get_current_context())
+        settle_places(library.database, requests)
         yield code if withdrawn else None
     except (Refused, click.BadParameter) as refusal:
         if not withdrawn:

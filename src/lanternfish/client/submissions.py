@@ -1,5 +1,6 @@
 """Checks the user's requests against the running tasks, and has the library commit them."""
 
+import contextlib
 from collections.abc import Mapping, Sequence
 from functools import partial
 
@@ -8,6 +9,7 @@ from lanternfish.client.task import TaskContext, TransferTask
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.host import PathQueue
 from lanternfish.library import requests
+from lanternfish.library.moves import declare_moves
 from lanternfish.library.validation import absolute_path, refusal_after_withdrawal, with_exact_link
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime.errors import Refused
@@ -38,6 +40,9 @@ async def store_requests(
             queue = PathQueue("validating", request.to)
         case _:
             queue = None
+    with contextlib.suppress(Refused):  # The library refuses it again, once any files have been withdrawn.
+        own = (one for one in wanted if isinstance(one, requests.RequestWithExclusionRules))
+        await store_moves(client, tuple(pair for one in own for pair in one.moved))
     withdrawn = await _withdraw_before_reading(client, wanted)
     try:
         accept = partial(client.library.accept_requests, *wanted)
@@ -47,6 +52,12 @@ async def store_requests(
     except Refused as refusal:
         client.reconcile_tasks(client.host.now)  # Even a refused request may have withdrawn a file.
         raise refusal_after_withdrawal(refusal, withdrawn) from None
+
+
+async def store_moves(client: TaskContext, moved: requests.Moves) -> None:
+    if moved:
+        declare = partial(declare_moves, client.library.database, moved)
+        await client.run_library_transaction(declare, PathQueue("validating", moved[0][1]))
 
 
 async def _withdraw_before_reading(

@@ -21,6 +21,7 @@ from lanternfish.client.catalogue_finder import note_origin
 from lanternfish.client.check_logs import open_fixity_log
 from lanternfish.client.client import Client
 from lanternfish.client.one_shot_requests import coroutine_for_request
+from lanternfish.client.submissions import store_moves
 from lanternfish.client.task import TransferTask
 from lanternfish.client.tasks.citations import resolve_link
 from lanternfish.client.tasks.publish import wait_for_takedown
@@ -318,6 +319,7 @@ class Api:
             requests.BackUpCatalogueKey,
         )
         self.register_handler(self._exclude, requests.ExcludeFiles)
+        self.register_handler(lambda request: store_moves(client, request.moved), requests.MoveCollections)
 
     def register_handler(self, handler: Callable[[Any], Awaitable[Any]], *kinds: type[Request]) -> None:
         """Registers a handler for these types of request."""
@@ -343,6 +345,7 @@ class Api:
             case FollowTransfer():
                 return EventStream(client, self._find(request.id), self._host.now, request.round)
             case requests.CheckFixityNow():
+                await store_moves(client, request.moved)
                 one_shot = self._checks.start_check(
                     absolute_path(request.path), with_absolute_log_path(request.to_fixity_options)
                 )
@@ -402,6 +405,7 @@ class Api:
             raise Refused("Edits can be accepted only in a single check, and not on a schedule.")
         if (request.only or request.confirm) and request.every is not None:
             raise Refused("A repair can be confirmed only for a single check, and not on a schedule.")
+        await store_moves(self._client, request.moved)
         task = self._find(request.id) if request.id else None
         paths = [*map(absolute_path, request.paths), *(task.collection_paths if task else ())]
         # A mirror that has given up all its copies still has a schedule to change or cancel.

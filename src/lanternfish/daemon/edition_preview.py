@@ -22,7 +22,7 @@ from lanternfish.library.records import PublishedCollection
 from lanternfish.library.requests import CollectionDescription, PublishCatalogueRequest
 from lanternfish.library.review import SharingReview
 from lanternfish.library.spreadsheets import read_descriptions_from_csv
-from lanternfish.library.succession import links_listed_for, recall_succession
+from lanternfish.library.succession import find_succession, links_listed_for
 from lanternfish.library.validation import errors_as_refusals
 from lanternfish.manifest import shown
 from lanternfish.runtime import Refused
@@ -40,6 +40,7 @@ def preview_edition(library: Library, request: PublishCatalogueRequest) -> dict[
     out.
     """
     with errors_as_refusals():
+        library = library.after_moves_of(request)
         choices, last = library.database.read_snapshot(), last_published_catalogue(library.database)
         csv, folders = request.csv, request.subfolders
         request = interpret_publication(library.database, request, must_exist=False)
@@ -47,7 +48,7 @@ def preview_edition(library: Library, request: PublishCatalogueRequest) -> dict[
         imported = {} if csv is None else read_descriptions_from_csv(csv, request.paths)
         there = [path for path in request.paths if os.access(path, os.R_OK)]
         review = library.review_files_to_share(replace(request, paths=there))
-        succession = review.succession if there else recall_succession(library.database, choices, {})
+        succession = review.succession if there else find_succession(library.database, {})
         require_rows_in_place(request, succession)
         describer = MetadataResolver(request, last, succession)
         names = choose_lasting_names(succession, there, request.lasting_names)
@@ -99,8 +100,8 @@ def _row(
     row = _blank(path, "changed" if listing else "new")
     if path in names:
         row["lasting_name"] = shown(names[path])
-    if origin and origin.root and origin.path != path:
-        row["moved_from"] = origin.path
+    if origin and origin.root and (was := origin.moved_from or origin.path) != path:
+        row["moved_from"] = was
     if origin and origin.lasting_names[0] != names[path]:
         row["former_lasting_name"] = origin.lasting_names[0]
     try:

@@ -65,6 +65,7 @@ def _is_folder(entry: os.DirEntry[str]) -> bool:
 def preview_share(library: Library, path: Path, stated: RequestWithExclusionRules) -> dict[str, Any]:
     """Returns the files that sharing a path would include and leave out, without changing anything."""
     refuse_empty_pattern(stated.exclude or ())
+    library = library.after_moves_of(ShareRequest(str(path)))
     asked, trouble = stated.selection_rules, None
     try:
         asked = bind_rules(library.database, stated, [str(path)])[str(path)]

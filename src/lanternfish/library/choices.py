@@ -186,27 +186,23 @@ class LibrarySnapshot:
                 found.append(PublishedCollection(path.root, path.root, link, typed))
         return tuple(found)
 
-    def roots_by_alias(self) -> dict[str, str]:
-        """Returns the real path to which each path through a symbolic link led when it was last named."""
+    def roots_by_spelling(self) -> dict[str, str]:
+        """Returns the real path for each path through a symbolic link that a listing or a transfer has."""
         known = (one for last in self.editions.values() for one in (*(last.retired or ()), *last.listings))
-        roots = {one.path: one.root for one in known if one.root}
+        roots = {one.path: one.root for one in known if one.root and one.root != one.path}
         for transfer in self.derived.select(self.transfers, Transfer.has_redirected_path).values():
-            roots |= transfer.roots  # Up to format 4, only these and the listings knew.
-        for path in self.derived.select(self.paths, SharedPathRecord.has_aliases).values():
-            roots |= dict.fromkeys(path.aliases, path.root or "")
+            roots |= {path: root for path, root in transfer.roots.items() if path != root}
         return roots
 
-    def later_places_of(self, path: SharedPathRecord) -> set[str]:
-        """Returns the real paths to which symbolic links have taken a path's record."""
-        places = set[str]()
-        while path.moved_to and path.moved_to not in places:
-            places.add(path.moved_to)
-            path = self.paths.get(hashed_record_key(path.moved_to), SharedPathRecord())
-        return places
-
-    def has_followed_a_symlink(self, old: SharedPathRecord, new: SharedPathRecord) -> bool:
-        """Whether a record continues another, with its links and what they have changed in its baseline."""
-        return new.root in self.later_places_of(old) and not {*old.past_links}.isdisjoint(new.past_links)
+    def places_by_root(self) -> dict[str, str]:
+        """Returns the place of each collection that is reached through a symbolic link, by its real path."""
+        places = {  # Up to format 4, only the listings and the transfers knew.
+            root: path
+            for path, root in self.roots_by_spelling().items()
+            if not self.paths.get(hashed_record_key(root), SharedPathRecord()).place
+        }
+        redirected = self.derived.select(self.paths, SharedPathRecord.has_redirected_place).values()
+        return places | {one.root: one.place for one in redirected if one.root and one.place}
 
     def overlaps_edition(self, root: str) -> bool:
         """Whether a path is, contains or lies inside a collection of the last edition."""
@@ -368,7 +364,7 @@ class LibrarySnapshot:
         """Returns the (path, link) pairs that a share or a published catalogue currently consists of."""
         if transfer.answered and isinstance(transfer.request, ShareRequest):
             [(path, root)] = transfer.roots.items()
-            name = components(path)[-1]
+            name = transfer.link_name or components(path)[-1]
             return [(root, one.link) for one in self.issued_links_of_path(root) if one.name == name][:1]
         if (
             transfer.answered
@@ -388,7 +384,9 @@ class LibrarySnapshot:
 
     def why_not_served(self, root: str, link: str) -> str:
         """Returns the reason, in words for the user, why one of a transfer's links is not being served."""
-        if (path := self.paths.get(hashed_record_key(root))) is None or path.rules is None or path.doubted:
+        if (path := self.paths.get(hashed_record_key(root))) is None:
+            return "it has been moved, or its record has been lost to damage"
+        if path.rules is None or path.doubted:
             return "a record of exclusions has been lost to damage"
         if path.copy_hold:
             return COPIED_HOME_REASON

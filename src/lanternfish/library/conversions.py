@@ -50,6 +50,19 @@ def _withdraw_permissions_to_undo_edits(tables: PlainTables) -> None:
             options.pop("insist", None)
 
 
+def _give_each_collection_one_place(tables: PlainTables) -> None:
+    """A record that a move had left behind stays, until its collection returns and sets it aside."""
+    listed = {one["path"] for edition in tables["editions"].values() for one in edition["listings"]}
+    for path in tables["paths"].values():
+        path.pop("moved_to", None)
+        if aliases := path.pop("aliases", ()):
+            path["place"] = min(aliases, key=lambda alias: alias not in listed)
+        brought = {one["link"]: one for one in path.pop("brought_links", ())}
+        if brought and path.get("links"):
+            own = [one | {"listed": True} if brought.pop(one["link"], None) else one for one in path["links"]]
+            path["links"] = [*own, *(one | {"whole": False} for one in brought.values())]
+
+
 # Only ever append to this list, and raise `HOME_FORMAT_VERSION` in each release that does.
 # A conversion changes the records in place. It is given every table, but the daemon's (`DAEMON_TABLES`) may
 # be converted apart from the others, and damage may have cost any record. Several commands may run it before
@@ -57,6 +70,7 @@ def _withdraw_permissions_to_undo_edits(tables: PlainTables) -> None:
 CONVERSIONS: list[Callable[[PlainTables], None]] = [
     _separate_merged_requests,
     _withdraw_permissions_to_undo_edits,
+    _give_each_collection_one_place,
 ]
 
 _COUNT_FIELD = "conversions"

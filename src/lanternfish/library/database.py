@@ -103,6 +103,10 @@ class Database:
                 with self._committing() as draft:
                     yield draft
 
+    def with_daemon_tables(self) -> "Database":
+        """Returns a view of this database in which any command can change the daemon's transfers."""
+        return self if self.for_daemon else Database(self.home, for_daemon=True, is_onlooker=True)
+
     def restamp(self, standing: Standing | None = None) -> None:
         """Has the current transaction count as a change of choices, even if it changes no table."""
         self._restamp = standing or self.guard.standing
@@ -146,7 +150,7 @@ class Database:
             self.read_snapshot()
         if self.guard.is_copy:
             # The daemon's tables catch up too, whichever command comes first.
-            whole = self if self.for_daemon else Database(self.home, for_daemon=True, is_onlooker=True)
+            whole = self.with_daemon_tables()
             whole._is_writer = True
             with whole._committing():
                 pass
@@ -460,6 +464,25 @@ class Database:
         system.fsync_path(self.home.path.resolve())
         self.warning = f"{self.path} was damaged, and what was sound in it has been kept. {advice}"
         self._checksums = None
+
+
+class Rehearsal(Database):
+    """A view of a database whose transactions change only its own snapshot, for a preview."""
+
+    def __init__(self, database: Database) -> None:
+        database.read_snapshot()
+        vars(self).update(vars(database), _documents={})
+
+    def read_snapshot(self) -> LibrarySnapshot:
+        return self.choices
+
+    @contextlib.contextmanager
+    def transaction(self, *, transfers_only: bool = False) -> Iterator[LibrarySnapshot]:
+        yield (draft := self.choices.copy())
+        self.choices = draft
+
+    def with_daemon_tables(self) -> Database:
+        return self
 
 
 def _hold_published_paths(choices: LibrarySnapshot) -> None:

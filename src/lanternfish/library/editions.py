@@ -31,7 +31,6 @@ from lanternfish.library.gate import Gate, OwnCollection
 from lanternfish.library.keys import load_or_create_signer, require_key_of_edition, signer_for_publishing
 from lanternfish.library.lasting_names import choose_lasting_names, describe_new_names
 from lanternfish.library.library import Library
-from lanternfish.library.likeness import Folder
 from lanternfish.library.lineage import (
     describe_unlisted_later_folders,
     holds_newest_edition,
@@ -50,19 +49,13 @@ from lanternfish.library.records import (
 )
 from lanternfish.library.requests import PublishCatalogueRequest, seeder_visibility_of
 from lanternfish.library.subscriptions import SubscriptionTable
-from lanternfish.library.succession import (
-    Succession,
-    links_listed_for,
-    match_folders,
-    move_listed_links,
-    recall_succession,
-)
+from lanternfish.library.succession import Succession, find_succession, links_listed_for
 from lanternfish.library.withdrawals import end_links_in_doubt
 from lanternfish.manifest import shown
 from lanternfish.manifest.citation import COLLECTION_ID_SIZE, is_collection_id
 from lanternfish.runtime.errors import Refused
-from lanternfish.store import LOCAL_DISK, SharedPath
-from lanternfish.store.selection import join_truncated, select_files_to_share
+from lanternfish.store import SharedPath
+from lanternfish.store.selection import join_truncated
 from lanternfish.wire import Malformed
 
 MAX_REMARKS_OF_A_KIND = 20
@@ -136,16 +129,8 @@ def draft_edition(
         cover = _cover(path, reading.shared_path, entries[path], listing, before, room_for_cover)
         item = _item(reading.shared_path, entries[path], cover, room_for_names)
         inherited = {old.link for old in (before and before.earlier) or ()} - ended - {item.link}
-        # An edition that this home did not sign may have ended any of them. And a different copy
-        # that is listed in place of its original may be a redaction.
-        is_copy = bool(
-            inherited
-            and listing
-            and listing.root not in roots
-            and listing.link != item.link
-            and os.path.exists(listing.root)
-        )
-        wanted = (asked - {item.link}) | (inherited if is_newest and not is_copy else set())
+        # An edition that this home did not sign may have ended any of them.
+        wanted = (asked - {item.link}) | (inherited if is_newest else set())
         earlier = _allowed_editions(library, reading, (listing and listing.root) or reading.root, wanted)
         # Another computer issued these, so their files are unknown. Any exclusion may concern them.
         if before and not (reading.rules.has_patterns or choices.withdrawn_contents):
@@ -247,7 +232,7 @@ def commit_published_edition(
         held = subscriptions.load_edition(followed.document) if followed and is_held else None
         only_adds = bool(held and catalogue.only_adds_to(held))
         pointer = sign_edition(signer, content, newest, unix_time, only_adds=only_adds)
-        listings, records = [], dict(draft.paths)
+        listings = []
         takedowns = {one.link: one.takedowns or 0 for one in catalogue.collections}
         allowances = {
             one.link: [old.link for old in one.earlier] for one in catalogue.collections if one.earlier
@@ -255,8 +240,6 @@ def commit_published_edition(
         for path, reading in readings.items():
             link, entry = links.issue_share_link(library, draft, id, reading), edition.entries[path]
             before = edition.succession.predecessors.get(path)
-            if draft.published_edition and not (before and before.root == reading.root):
-                move_listed_links(draft, records, reading.root, before)
             listings.append(
                 PublishedCollection(
                     path,
@@ -355,18 +338,12 @@ def note_takedown_announced(library: Library, pointer: bytes) -> None:
 def _succession_of(
     library: Library, transfer: Transfer, readings: dict[str, links.ScannedPath]
 ) -> Succession:
-    choices = library.database.choices
-    if transfer.predecessors or (choices.published_edition and transfer.predecessors is not None):
-        return recall_succession(library.database, choices, transfer.predecessors or {})
-    if not (known := recall_succession(library.database, choices, {})).listed:
-        return known
-    # An earlier release stored the request, or a new computer has fetched its last edition only since then.
-    folders = {
-        path: Folder(one.root, select_files_to_share(LOCAL_DISK, Path(one.root), one.rules).files, {})
-        for path, one in readings.items()
-    }
-    same = {(one.root, str(one.shared_path.manifest.uri)) for one in readings.values()}
-    return match_folders(library.database, choices, folders, same)
+    assert isinstance(transfer.request, PublishCatalogueRequest)
+    hashed = {path: str(one.shared_path.manifest.uri) for path, one in readings.items()}
+    found = find_succession(library.database, transfer.roots, transfer.request.moved, hashed)
+    known, keys = {one.key: one for one in (*found.retired, *found.listed)}, transfer.predecessors or {}
+    stored = {path: known[key] for path, key in keys.items() if key in known}
+    return found._replace(predecessors=stored) if stored else found
 
 
 def _retired_after(succession: Succession) -> tuple[PublishedCollection, ...]:

@@ -20,7 +20,6 @@ from lanternfish.library.contents import ContentId, content_of_hashed, read_cont
 from lanternfish.library.database import Database
 from lanternfish.library.records import SharedPathRecord, hashed_record_key
 from lanternfish.store import LOCAL_DISK, EntryKind, FileSelectionRules, join_manifest_path
-from lanternfish.store.dates import is_date_of_copy
 from lanternfish.store.disk import FileStat
 from lanternfish.store.mounts import disks_of
 from lanternfish.store.selection import FileSelection, PathComponents
@@ -42,12 +41,6 @@ class _Note(NamedTuple):
     sample: bytes
     modified: int = 0
 
-    def proves(self, file: Path, stat: FileStat) -> bool:
-        """Whether a file with this sample is this file. Different pages may agree in their blank parts."""
-        if not self.size:
-            return self.name == _name_of(file.name)
-        return self.size <= SAMPLES * SAMPLE_BYTES or is_date_of_copy(stat.modified, self.modified)
-
 
 class ExcludedFiles:
     """What the home's paths have excluded, including what one review finds."""
@@ -57,24 +50,12 @@ class ExcludedFiles:
     ) -> None:
         self._database, self._choices = database, choices
         self._notes: dict[str, list[_Note]] = {}
-        self._samples: dict[str, dict[int, list[_Note]]] = {}
         self._changed: set[str] = set()
         self._beyond_limit: set[str] = set()
         self._contents: dict[str, set[ContentId]] = {}
         for root, selection in selections.items():
             if selection.excluded or self._notes_of(root):
                 self._examine(root, selection)
-
-    def has_copy(self, origin: str, file: Path, stat: FileStat) -> bool:
-        """Whether a file is one that the real path `origin`, or one above or inside it, has excluded."""
-        if origin not in self._samples:
-            self._samples[origin] = defaultdict(list)
-            for root in origin, *self._choices.related_paths(origin):
-                for note in self._notes_of(root):
-                    self._samples[origin][note.size].append(note)
-        notes = self._samples[origin].get(stat.size, ())
-        sample = _sample_if_readable(file, stat) if notes else None
-        return any(note.sample == sample and note.proves(file, stat) for note in notes)
 
     def resembles_excluded(self, root: str, parts: PathComponents, stat: FileStat) -> bool:
         """Whether some path may have excluded this file, and it is not public all the same.
@@ -92,7 +73,8 @@ class ExcludedFiles:
         if not (origins or self._unnoted_rules.excludes(parts or (file.name,))):
             return False
         content = read_content(file, stat)
-        paths = filter(None, (self._choices.paths.get(hashed_record_key(one)) for one in {*origins, root}))
+        givers = origins - self._choices.current_settings.taken_back.keys() | {root}
+        paths = filter(None, (self._choices.paths.get(hashed_record_key(one)) for one in givers))
         return content not in self._listed_contents and not any(
             content in self._contents_of(link.document) for path in paths for link in path.links[:1]
         )
@@ -161,7 +143,7 @@ class ExcludedFiles:
     @cached_property
     def _listed_contents(self) -> set[ContentId]:
         edition = self._choices.published_edition
-        documents = map(self._choices.document_of_listing, edition.listings if edition else ())
+        documents = map(self._choices.document_of_listing, edition.listed() if edition else ())
         return {content for document in documents if document for content in self._contents_of(document)}
 
     def _contents_of(self, document: str) -> set[ContentId]:

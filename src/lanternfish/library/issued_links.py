@@ -77,10 +77,10 @@ def last_shared_manifest_and_rules(
 
 
 def earlier_manifests(library: Library, path: Path) -> Iterator[Manifest]:
-    """Yields the manifests of a path's links other than the latest, and of those from before a move."""
+    """Yields the manifests of a path's links other than the latest."""
     root = str(LOCAL_DISK.resolve(path))
     record = library.database.choices.paths.get(hashed_record_key(root), SharedPathRecord())
-    for issued in record.links[1:] + record.brought_links:
+    for issued in record.links[1:]:
         if shared_path := load_issued_link(library.database, root, issued.document):
             yield shared_path.manifest
 

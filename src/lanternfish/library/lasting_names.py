@@ -1,7 +1,7 @@
 """Chooses the name in each collection's lasting link. Nothing here performs I/O.
 
-That is its folder's name, unless another collection has ever had it. So a link that has been cited leads to
-the same collection or to none, until its publisher says otherwise.
+That is the name which its folder first had, unless another collection has ever had it. So a link that has
+been cited leads to the same collection or to none, until its publisher says otherwise.
 """
 
 import os
@@ -46,10 +46,8 @@ def choose_lasting_names(
     for path in unstated:
         if before := succession.predecessors.get(path):
             name = before.lasting_names[0]
-            # A folder may have been renamed in order to hide its name.
-            is_given_up = before.name != os.path.basename(path) and name.endswith(before.name)
             is_sole = bearers[_composed(name)] == 1 if before.key in listed else is_its_own(path, name)
-            if is_sole and not is_given_up:
+            if is_sole:
                 claim(path, name)
     for path in filter(stated.__contains__, paths):
         if fault := invalid_name_reason(name := stated[path]):

@@ -6,6 +6,7 @@ nothing, apart from withdrawing files.
 """
 
 import contextlib
+import copy
 import os
 import threading
 from collections import defaultdict
@@ -19,10 +20,10 @@ from lanternfish import system
 from lanternfish.library import followed_takedowns, rounds, taken_back
 from lanternfish.library.changes import changed_keys
 from lanternfish.library.choices import LibrarySnapshot
-from lanternfish.library.database import Database
+from lanternfish.library.database import Database, Rehearsal
 from lanternfish.library.earlier_editions import edition_replaced_by, with_earlier_edition
 from lanternfish.library.known_files import KnownFiles
-from lanternfish.library.moves import find_moves, follow_moves, locate_inner_paths, note_aliases
+from lanternfish.library.moves import locate_inner_paths, note_places, settle_places
 from lanternfish.library.path_rules import (
     add_exclusions,
     propose_rules_of,
@@ -79,7 +80,6 @@ from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.home import Home
 from lanternfish.store import (
     DownloadDestination,
-    FileSelectionRules,
     mount_point,
 )
 from lanternfish.store.source import FULL_DISK_ERRORS
@@ -200,6 +200,7 @@ class Library:
         self, requests: Sequence[TransferRequest], last_check: Callable[[], object]
     ) -> list[tuple[str, int]]:
         with errors_as_refusals(), contextlib.ExitStack() as stack:
+            settle_places(self.database, requests)
             validated = [self._validated(request) for request in requests]
             is_sharing = any(
                 isinstance(one.request, ShareRequest | PublishCatalogueRequest) for one in validated
@@ -213,10 +214,6 @@ class Library:
             ]
             with self.database.transaction(transfers_only=review is None) as draft:
                 last_check()
-                if review:
-                    follow_moves(draft, review.moves)
-                if review and review.following:
-                    add_exclusions(self.database, draft, {**review.following})
                 added = [self._add(draft, *pair) for pair in zip(validated, staged, strict=True)]
                 ids = [id for id, _ in added]
                 if review:
@@ -229,6 +226,7 @@ class Library:
     def exclude_files(self, request: ExcludeFiles) -> None:
         """Stores more exclusions for a path. It removes none, and gives out nothing."""
         with errors_as_refusals():
+            settle_places(self.database, [ShareRequest(request.path)])
             share = self._validated_share(
                 _only_added_patterns(ShareRequest(request.path, exclude=request.exclude))
             )
@@ -239,10 +237,8 @@ class Library:
         roots = {root: share.selection_rules for share, its in places for root in its.values()}
         named = {path: root for _, its in places for path, root in its.items()}
         with self.database.transaction() as draft:
-            follow_moves(draft, review.moves)
             add_exclusions(self.database, draft, roots)
-            if review.moves:
-                note_aliases(draft, named)
+            note_places(draft, named)
             review.record_exclusions(self.database, draft)
 
     def review_files_to_share(
@@ -250,43 +246,31 @@ class Library:
     ) -> "SharingReview":
         """Works out which files these requests would share if committed together, without committing them."""
         # Imported here, so that downloads, which need no review, start faster.
-        from lanternfish.library.likeness import Folder
         from lanternfish.library.review import review_files_to_share
-        from lanternfish.library.succession import rules_that_follow
 
         transfers = [Transfer(request, roots=_roots_of(request)) for request in requests]
-        roots = {path: root for transfer in transfers for path, root in transfer.roots.items()}
-        locate_inner_paths(self.database, roots.values())
-        moves, stored = find_moves(self.database, roots), self.database.read_snapshot()
-        if moves:
-            follow_moves(stored := stored.copy(), moves)
-        before = before_first_withdrawal(stored, transfers)
+        locate_inner_paths(self.database, [root for one in transfers for root in one.roots.values()])
+        before = before_first_withdrawal(self.database.read_snapshot(), transfers)
+        draft, ids = before.copy(), list[str]()
+        for transfer in transfers:
+            id = find_repeated_transfer(draft, transfer.request) or new_transfer_id(draft.transfers)
+            draft.transfers[id] = transfer
+            propose_rules_of(self.database, draft, id, transfer)
+            ids.append(id)
+        return review_files_to_share(self.database, before, draft, ids, self.can_ask, only_excluding)
 
-        def review_with(following: dict[str, FileSelectionRules]) -> "SharingReview":
-            draft, ids = before.copy(), list[str]()
-            add_exclusions(self.database, draft, following)
-            for transfer in transfers:
-                id = find_repeated_transfer(draft, transfer.request) or new_transfer_id(draft.transfers)
-                draft.transfers[id] = transfer
-                propose_rules_of(self.database, draft, id, transfer)
-                ids.append(id)
-            return review_files_to_share(
-                self.database, before, draft, ids, self.can_ask, only_excluding
-            )._replace(following=following, moves=moves)
-
-        review = review_with({})
-        if not review.succession.listed:
-            return review
-        folders = {
-            path: Folder(root, review.selections[root].selection.files, {}) for path, root in roots.items()
-        }
-        following = rules_that_follow(self.database, before, review.succession, folders, review.excluded)
-        return review_with(following) if following else review
+    def after_moves_of(self, request: ShareRequest | PublishCatalogueRequest) -> "Library":
+        """Returns this library as it would be once a request's collections have moved, for a preview."""
+        rehearsal = copy.copy(self)
+        rehearsal.database = Rehearsal(self.database)
+        before = rehearsal.database.choices
+        settle_places(rehearsal.database, [request])
+        return self if rehearsal.database.choices is before else rehearsal
 
     def snapshot_with_daemon_transfers(self) -> LibrarySnapshot:
         """Returns a database snapshot that includes the daemon's transfers, even if it is not running."""
         choices = self.database.read_snapshot()
-        if not self.database.path.exists():
+        if isinstance(self.database, Rehearsal) or not self.database.path.exists():
             return choices
         return Database(self.home, for_daemon=True, is_onlooker=True).read_snapshot()
 
@@ -544,7 +528,7 @@ class Library:
             draft.transfers[id], round = asked_again(id, draft.transfers[id], new, progress, staged)
         if isinstance(request, ShareRequest | PublishCatalogueRequest):
             propose_rules_of(self.database, draft, id, new)
-            note_aliases(draft, new.roots)
+            note_places(draft, new.roots)
         return id, round
 
     def _remove(self, draft: LibrarySnapshot, id: str, places: Collection[str]) -> None:

@@ -1,159 +1,70 @@
-"""Connects a request's paths with records that were stored under another path. Every function here blocks."""
+"""Decides when a collection's record moves. Every function here blocks.
+
+A collection has one place: the path as its owner first typed it. Whatever is there now is that collection, so
+its record follows a symbolic link that is pointed elsewhere. Only a declared move changes the place, and the
+files are never consulted. Both kinds of move are committed before a request is reviewed or a path is checked,
+so that all other code finds a record by its real path.
+"""
 
 import contextlib
-import dataclasses
 import os
 from collections import Counter
-from collections.abc import Collection, Mapping
-from itertools import islice
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from lanternfish.archive.downloads import names_of
+from lanternfish import system
 from lanternfish.library.choices import LibrarySnapshot
-from lanternfish.library.contents import split_ids
-from lanternfish.library.database import Database
-from lanternfish.library.exclusion_rules import combine_rules_strictly
-from lanternfish.library.path_table import parents
+from lanternfish.library.database import Database, Rehearsal
+from lanternfish.library.path_table import parents, rebased
 from lanternfish.library.records import SharedPathRecord, hashed_record_key
-from lanternfish.store import LOCAL_DISK, join_manifest_path
+from lanternfish.library.relocation import Move, relocate, relocate_transfers
+from lanternfish.library.requests import Moves, PublishCatalogueRequest, ShareRequest, TransferRequest
+from lanternfish.library.validation import absolute_path, errors_as_refusals, require_readable_path
+from lanternfish.manifest import shown
+from lanternfish.runtime.errors import Refused
+from lanternfish.store import LOCAL_DISK
+from lanternfish.store.hashes import move_cached_hashes
 
 
-class Move(NamedTuple):
-    """A recorded path that a symbolic link now redirects to another place."""
-
-    old: str
-    place: str
-    # Set if only an alias has changed, which may now name another collection: whether it does.
-    is_stranger: bool | None = None
+def settle_places(database: Database, requests: Sequence[TransferRequest]) -> None:
+    """Commits the moves that these requests declare, and then follows the paths that they name."""
+    if own := [one for one in requests if isinstance(one, ShareRequest | PublishCatalogueRequest)]:
+        declare_moves(database, tuple(pair for request in own for pair in request.moved))
+        follow_places(database, [path for request in own for path in _paths_of(request, database)])
 
 
-def find_moves(database: Database, roots: Mapping[str, str]) -> list[Move]:
-    """Finds the moves that a request would bring about. It stores nothing, since it may be only a preview.
-
-    `roots` has the real path of each path in a request. Accessing a disk may hang, so only the recorded
-    paths above, at or inside these are examined, and those to which one of them used to lead.
-    """
-    choices = database.read_snapshot()
-    aliases = choices.roots_by_alias()
-    above = {parent for path in roots for parent in parents(path)}
-    near = (
-        alias
-        for alias, root in aliases.items()
-        if alias != root
-        and alias not in roots
-        and (alias in above or not roots.keys().isdisjoint(parents(alias)))
-    )
-    leading = {alias: str(LOCAL_DISK.resolve(Path(alias))) for alias in near} | dict(roots)
-    targets = {aliases[path]: root for path, root in leading.items() if aliases.get(path, root) != root}
-    # A place from which an alias has been pointed away is not examined, unless the way leads through it.
-    turned = (path for path in leading if aliases.get(path) in targets)
-    known = {str(name): leading[path] for path in turned for name in names_of(Path(path))} | dict(roots)
-    redirected = [path for path, root in roots.items() if path != root]
-    moves = []
-    for old in sorted({*roots, *targets}.union(*map(choices.related_paths, redirected))):
-        if (path := choices.paths.get(hashed_record_key(old))) and path.root and path.rules:
-            leads_to = known.get(old) or (old if old in targets else str(LOCAL_DISK.resolve(Path(old))))
-            place = targets.get(old, leads_to)
-            later = choices.later_places_of(path)
-            if place != path.root and place not in later and targets.keys().isdisjoint(later):
-                is_stranger = None if place == leads_to else not _has_moved_to(database, path, Path(place))
-                moves.append(Move(old, place, is_stranger))
-    return moves
-
-
-def follow_moves(draft: LibrarySnapshot, moves: Collection[Move]) -> None:
-    """Copies each path's record to its new place. Another collection there gets only the restrictions."""
-    # Imported here, so that downloads start faster.
-    from lanternfish.library.succession import patterns_leaving
-
-    before = draft.copy() if moves else draft
-    for old, place, is_stranger in moves:
-        if not ((path := before.paths.get(key := hashed_record_key(old))) and (rules := path.rules)):
-            continue
-        if is_stranger is not None:  # Hidden files go out only from a place for which they were asked.
-            patterns = tuple(sorted({*patterns_leaving(before, old, place)})) or None
-            rules = dataclasses.replace(rules, hidden=None, exclude=patterns)
-        brought = SharedPathRecord() if is_stranger else replace(path, waived=(), aliases=())
-        here = draft.paths.get(hashed_record_key(place), replace(brought, rules=rules))
-        is_back = not is_stranger and old in before.later_places_of(here)
-        if is_back and not {*path.past_links} < {*here.past_links}:  # The record here is outdated.
-            withdrawn = b"".join(sorted({*split_ids(here.withdrawn), *split_ids(brought.withdrawn)}))
-            here = replace(brought, rules=here.rules, withdrawn=withdrawn, aliases=here.aliases)
-        draft.paths[hashed_record_key(place)] = replace(
-            here,
-            root=place,
-            rules=here.rules
-            and combine_rules_strictly(here.with_root_path(place).rules or here.rules, rules),
-            proposal=None,
-            moved_to=None,
-            copy_hold=here.copy_hold or path.copy_hold,
-            held_by_restore=here.held_by_restore or path.held_by_restore,
+def declare_moves(database: Database, moved: Moves) -> None:
+    """Moves the collections at or inside each old path, all together. Repeating that changes nothing."""
+    if not moved:
+        return
+    with errors_as_refusals():
+        pairs = {(absolute_path(old), require_readable_path(new)): None for old, new in moved}
+        for side in zip(*pairs, strict=True):
+            if twice := [path for path, count in Counter(side).items() if count > 1]:
+                raise Refused(f"{shown(twice[0])} is in two moves, but a collection has only one place.")
+        locate_inner_paths(database, [old for old, _ in pairs])
+        # An inner folder's own move comes last, and so overrides that of a folder above it.
+        _commit(
+            database, lambda now: [one for pair in sorted(pairs) for one in _declared(database, now, *pair)]
         )
-        draft.paths[key] = replace(draft.paths[key], moved_to=place)
 
 
-def latest_record_of(database: Database, path: Path) -> SharedPathRecord:
-    """Returns the record of the collection at a path, even if that has come from another place since."""
-    choices, names = database.choices, names_of(path)
-    found = (choices.paths.get(hashed_record_key(name)) for name in reversed(names))
-    record = next(filter(None, found), None)
-    if record and not record.moved_to:
-        return record
-    before = choices.paths.get(hashed_record_key(choices.roots_by_alias().get(str(path), path)))
-    is_back = record and before and before.root in choices.later_places_of(record)
-    if record and record.root == str(names[-1]) and not is_back:
-        return record
-    return before if before and _has_moved_to(database, before, path) else record or SharedPathRecord()
+def follow_places(database: Database, paths: Iterable[str]) -> None:
+    """Moves the records at, above or inside these paths to where their places lead now."""
+    with errors_as_refusals():
+        if (choices := database.read_snapshot()).paths:
+            named = {path: _real(path) for path in paths}
+            if _redirected(database, choices, named):
+                _commit(database, lambda latest: _redirected(database, latest, named))
 
 
-def former_places_of(choices: LibrarySnapshot, record: SharedPathRecord, root: Path) -> list[Path]:
-    """Returns the places from which the collection that has this record has followed a symbolic link.
-
-    The latest come first.
-    """
-    if record.root != str(root):
-        return [Path(record.root)] if record.root else []
-    left = [one for one in choices.paths.values() if choices.has_followed_a_symlink(one, record)]
-    left.sort(key=lambda one: len(choices.later_places_of(one)))
-    return [Path(one.root) for one in left if one.root]
-
-
-def _has_moved_to(database: Database, path: SharedPathRecord, place: Path) -> bool:
-    """Whether a place has most of the files of a path's latest link, or little else.
-
-    Their sizes must agree too. In a place that has the path's own name, a move may have cut them short.
-    Longer files show another collection, unless more emptied ones show a move that ran out of room.
-    """
-    document = path.links[0].document if path.links else path.removed_document
-    linked, sizes = database.file_hashes_of_link(document) if document else {}, Counter[str]()
-    for name, file in linked.items():
-        with contextlib.suppress(OSError):
-            size = join_manifest_path(place, *filter(None, name.split("/"))).stat().st_size
-            sizes["equal" if size == file.size else "shorter" if size < file.size else "longer"] += 1
-            sizes["emptied"] += size == 0 < file.size
-        if 2 * sizes["equal"] > len(linked):
-            return True
-    has_name = LOCAL_DISK.resolve(place).name == os.path.basename(path.root or "")
-    is_cut = has_name and (sizes["emptied"] > sizes["longer"] or not sizes["longer"])
-    if 2 * (found := sizes["equal"] + sizes["shorter"] * is_cut) > len(linked):
-        return True
-    present = (name for _, _, names in os.walk(place) for name in names if not name.startswith("."))
-    return found > 0 and len([*islice(present, 2 * found + 1)]) <= 2 * found
-
-
-def note_aliases(draft: LibrarySnapshot, roots: Mapping[str, str]) -> None:
-    """Remembers where a request's symbolic links lead. Call this in the transaction that stores it."""
-    known = draft.roots_by_alias()
-    for alias, root in roots.items():
-        for place in {root, known.get(alias, root)}:
-            if path := draft.paths.get(key := hashed_record_key(place)):
-                others = {*path.aliases} - {alias}
-                aliases = tuple(sorted(others | {alias} if place == root != alias else others))
-                if aliases != path.aliases:
-                    draft.paths[key] = replace(path, aliases=aliases)
+def note_places(draft: LibrarySnapshot, roots: dict[str, str]) -> None:
+    """Gives each of a request's collections a place, unless it has one. Call this inside a transaction."""
+    for path, root in roots.items():
+        if (record := draft.paths.get(key := hashed_record_key(root))) and not record.place:
+            draft.paths[key] = replace(record, place=path)
 
 
 def locate_inner_paths(database: Database, roots: Collection[str]) -> None:
@@ -170,3 +81,158 @@ def locate_inner_paths(database: Database, roots: Collection[str]) -> None:
                     draft.paths[hashed_record_key(folder)] = draft.paths.get(
                         hashed_record_key(folder), SharedPathRecord()
                     ).with_root_path(folder)
+
+
+def _commit(database: Database, find: Callable[[LibrarySnapshot], list[Move]]) -> None:
+    """Disks are asked outside the transaction, since one that hangs must not hold the home's lock."""
+    from lanternfish.library.inventories import convert_earlier_record  # Downloads start faster without it.
+
+    whole = database.with_daemon_tables()
+    while moves := find(seen := whole.read_snapshot()):
+        with whole.transaction() as draft:
+            if any(_record(draft, one.root) != _record(seen, one.root) for one in moves):
+                continue  # Another command may have made the move meanwhile.
+            for one in moves:
+                convert_earlier_record(whole, draft, one.root, one.place)
+            moves = relocate(draft, moves)
+        if whole is not database:
+            database.read_snapshot()
+            with database.transaction(transfers_only=True) as draft:
+                relocate_transfers(draft, moves)
+        if not isinstance(database, Rehearsal):
+            renamed = {Path(one.root): Path(one.new_root) for one in moves}
+            move_cached_hashes(LOCAL_DISK, database.home.path / "hashes", renamed)
+        return
+
+
+def _declared(database: Database, choices: LibrarySnapshot, old: str, new: str) -> list[Move]:
+    # The inode number tells a command that is run again from a second exchange of the same two names.
+    origin = old, LOCAL_DISK.inode_and_ctime(Path(_real(new)))[0]
+    arrived = [one for root in _found_at(choices, new) if (one := _record(choices, root).moved_from)]
+    if origin in arrived:
+        return []
+    found = _found_at(choices, top := old) or _found_at(choices, top := _real(old))
+    if not found and _was_only_checked(database, choices, top, old):
+        found = {top: top}
+    if not found:
+        is_done = old in dict(arrived) or _real(new) in choices.current_settings.taken_back
+        if is_done or _is_known_only_by_name(database, old):
+            return []
+        raise Refused(
+            f"This home knows no collection at {shown(old)}, so nothing was moved. Give the path by which it"
+            " was shared, published or checked."
+        )
+    places, moves = choices.places_by_root(), []
+    for root, path in found.items():
+        place, new_root = places.get(root, root), _real(new_place := rebased(path, top, new))
+        if place != path and place != root and _real(place) == new_root:
+            new_place = place  # Its symbolic link has been pointed there too.
+        moves.append(Move(root, new_root, old if place == root == top else place, new_place, origin))
+    return moves
+
+
+def _found_at(choices: LibrarySnapshot, top: str) -> dict[str, str]:
+    """Returns the real path of each collection or left-out folder at or inside a path, with its spelling."""
+    roots = [top] * (hashed_record_key(top) in choices.paths) + [*choices.current_settings.taken_back]
+    roots += filter(None, (one.root for one in choices.paths.values()))
+    known = {root: root for root in roots} | choices.roots_by_spelling()
+    known |= {place: root for root, place in choices.places_by_root().items()}
+    return {root: path for path, root in known.items() if path == top or top in parents(path)}
+
+
+def _was_only_checked(database: Database, choices: LibrarySnapshot, root: str, path: str) -> bool:
+    """Up to format 5, such a path had no record in the database."""
+    from lanternfish.library.inventories import load_inventory
+
+    return load_inventory(database, choices, root, path).inventory is not None
+
+
+def _is_known_only_by_name(database: Database, old: str) -> bool:
+    # Imported here, so that downloads start faster.
+    from lanternfish.library.succession import find_succession
+
+    names = (one.lasting_names[0] for one in find_succession(database, {}).listed if not one.root)
+    return os.path.basename(old) in names
+
+
+def _redirected(database: Database, choices: LibrarySnapshot, named: Mapping[str, str]) -> list[Move]:
+    """`named` has the real path of each of a request's paths. No other disk is asked, since it may hang."""
+    places = choices.places_by_root()
+    above = {*named}.union(*map(parents, named))
+    waiting = [root for root, place in places.items() if place in above]
+    for root, place in places.items():
+        top = next((one for one in parents(place) if one in named), None)
+        if top and _has_moved_with(place, root, top, named[top]):
+            waiting.append(root)
+    asked = {*waiting, *named}
+    for path, root in named.items():
+        if path != root:
+            waiting += [path, *(one for one in choices.related_paths(path) if one not in places)]
+    waiting += named.values()
+    moves: dict[str, Move] = {}
+    for root in waiting:
+        if root not in moves and hashed_record_key(root) in choices.paths:
+            place = places.get(root, root)
+            if (new_root := named.get(place) or _real(place)) != root and os.path.exists(new_root):
+                moves[root] = Move(root, new_root, place, place)
+                waiting.append(new_root)
+    # Format 5 left a copy of the record behind, which has the same place as the record that has moved.
+    ends = {one.new_root: one for one in reversed(moves.values()) if places.get(one.new_root) != one.place}
+    moves = {one.root: one for one in ends.values()}
+    while blocked := [
+        one
+        for one in moves.values()
+        if one.new_root not in moves and _would_hide_a_record(database, choices, one)
+    ]:
+        if (move := blocked[0]).root in asked and not (move.root in named and move.place not in above):
+            place, old = (system.quote_for_shell(shown(one)) for one in (move.place, move.root))
+            raise Refused(
+                f"{shown(move.place)} now leads to {shown(move.new_root)}, which has a record of its own. If"
+                f" the collection has moved there, add --moved {old} {place}. If it has stayed where it was,"
+                f" add --moved {place} {old}."
+            )
+        del moves[move.root]
+    return [*moves.values()]
+
+
+def _has_moved_with(place: str, root: str, top: str, real_top: str) -> bool:
+    inner = rebased(place, top, real_top)
+    way = [one for one in (inner, *parents(inner)) if real_top in parents(one)]
+    return inner != root and not any(map(os.path.islink, reversed(way)))
+
+
+def _would_hide_a_record(database: Database, choices: LibrarySnapshot, move: Move) -> bool:
+    """Whether the folder to which a place now leads has links or files that its collection lacks."""
+    from lanternfish.library.inventories import load_inventory
+
+    there, own = (_record(choices, one) for one in (move.new_root, move.root))
+    if any(hashed_record_key(one.link) not in own.past_links for one in there.links):
+        return True
+    if not (found := load_inventory(database, choices, move.new_root, move.new_root).inventory):
+        return False
+    known = load_inventory(database, choices, move.root, move.place).inventory
+    return not (known and found.files.items() <= known.files.items())
+
+
+def _paths_of(request: ShareRequest | PublishCatalogueRequest, database: Database) -> list[str]:
+    """Returns a request's paths. Its validation reports those that are not whole ones."""
+    typed, paths = [request.path] if isinstance(request, ShareRequest) else [], []
+    if isinstance(request, PublishCatalogueRequest):
+        typed = [*request.paths, *request.subfolders]
+    for path in typed:
+        with contextlib.suppress(Refused):
+            paths.append(absolute_path(path))
+    if isinstance(request, PublishCatalogueRequest) and (
+        edition := database.read_snapshot().published_edition
+    ):
+        listed = (one.path for one in edition.listings if one.path not in request.without)
+        paths += [one for one in listed if request.keep or os.path.dirname(one) in request.subfolders]
+    return paths
+
+
+def _record(choices: LibrarySnapshot, root: str) -> SharedPathRecord:
+    return choices.paths.get(hashed_record_key(root), SharedPathRecord())
+
+
+def _real(path: str) -> str:
+    return str(LOCAL_DISK.resolve(Path(path)))

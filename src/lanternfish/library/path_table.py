@@ -24,6 +24,11 @@ def parents(root: str) -> tuple[str, ...]:
     return tuple(map(str, PurePath(root).parents))
 
 
+def rebased(path: str, old: str, new: str) -> str:
+    """Returns what a path at or inside `old` becomes when that is renamed to `new`."""
+    return str(PurePath(new, PurePath(path).relative_to(old)))
+
+
 @lru_cache(maxsize=1 << 16)
 def folded_components(root: str) -> PathComponents:
     """Splits a path into components, normalised as a case-insensitive file system would compare them."""

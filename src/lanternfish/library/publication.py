@@ -100,7 +100,7 @@ def interpret_publication(
         elif not os.access(path, os.R_OK):
             raise Refused(
                 f"{shown(path)} is missing or unreadable. Connect its disk. If you have moved or renamed it,"
-                " give it to --without, and add its new path."
+                " say so with --moved OLD NEW."
             )
     unnamed = [path for root, path in by_root.items() if root not in chosen]
     rules = bind_rules(
@@ -217,14 +217,6 @@ def require_rows_in_place(request: PublishCatalogueRequest, succession: Successi
                 f" another collection's, '{shown(name)}'. Correct the folder, or clear the link. Nothing was"
                 " imported."
             )
-
-
-def paths_dropped_by(choices: LibrarySnapshot, paths: Collection[str]) -> list[str]:
-    """Returns the collections of the last edition that are none of these paths, under any name."""
-    listings, named = choices.published_edition.listings if choices.published_edition else (), {*paths}
-    if others := [one for one in listings if one.path not in named]:
-        named.update(map(os.path.realpath, paths))
-    return [shown(one.path) for one in others if one.root not in named]
 
 
 def _root_of(path: str) -> Path:

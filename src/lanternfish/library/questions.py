@@ -107,16 +107,6 @@ def damage_question(in_doubt: Mapping[Path, ContentId]) -> Question:
     )
 
 
-def match_question(doubts: Sequence[str]) -> Question:
-    """Asks whether some folders have been matched with the right earlier collections."""
-    text = f"A collection keeps its description, licence and lasting link when it moves. {' '.join(doubts)}"
-    return Question(
-        text,
-        hashlib.sha256(ascii(text).encode()).hexdigest()[:CODE_CHARACTERS],
-        "If that is wrong, publish one change at a time, and add new collections last. If it is right",
-    )
-
-
 def first_unanswered(questions: Iterable[Question | None], answers: Collection[str]) -> Question | None:
     """Returns the next question to ask, with a code that also repeats the answers to the others."""
     asked = [*filter(None, questions)]

@@ -96,8 +96,9 @@ class Transfer(StoredRecord, frozen=True):
     follows: int = 0
     # The version of the newest edition from elsewhere that the user has agreed to sign over.
     supersedes: int = 0
-    # For a pending publication, the `key` of the collection that each path continues. See `succession.py`.
+    # Only format 5 set this: for a pending publication, the `key` of the collection that each path continues.
     predecessors: dict[str, str] | None = None
+    link_name: str | None = None  # The name in a share's link, if its path has moved since that was issued.
 
     @property
     def has_pending_request(self) -> bool:
@@ -220,8 +221,6 @@ class SharedPathRecord(StoredRecord, frozen=True):
     shared_despite: int = 0
     # Whether the first release left a link for this path in the hash cache. See `links.early_link`.
     has_early_link: bool = False
-    # The new target of a redirected symbolic link, once the exclusions have been copied to that target.
-    moved_to: str | None = None
     # The metadata last entered for this path. Only formats up to 4 set this. See `retired_collections`.
     typed: CollectionDescription | None = None
     # The exclusions that were committed ahead of their request's review. See `first_withdrawal.py`.
@@ -232,10 +231,9 @@ class SharedPathRecord(StoredRecord, frozen=True):
     # served until a request that was accepted after that has issued one.
     copy_hold: Literal["found", "accepted"] | None = None
     held_by_restore: str = ""  # A random name for the restore, if no record vouched for it, until an answer.
-    # What was listed for its collection before that moved here. These may be allowed, but are never served.
-    brought_links: tuple[IssuedLink, ...] = ()
-    aliases: tuple[str, ...] = ()  # The paths through symbolic links that led here when they were last named.
     place: str | None = None  # The path as its owner first typed it, which may lead through symbolic links.
+    # The old path in its last declared move, and the inode number that the new one had then.
+    moved_from: tuple[str, int] | None = None
     inventory: str | None = None  # The document with the files that a check expects.
     has_excluded: bool = False  # Whether anything has ever been excluded from this collection.
     has_been_anonymous: bool = False  # Whether any of the `past_links` may identify a hidden publisher.
@@ -245,11 +243,8 @@ class SharedPathRecord(StoredRecord, frozen=True):
         is_anonymous = any(not (one.public or one.download) for one in links)
         return replace(self, has_been_anonymous=self.has_been_anonymous or is_anonymous)
 
-    def has_aliases(self) -> bool:
-        return bool(self.aliases)
-
-    def listed_links(self) -> list[IssuedLink]:
-        return [*{one.link: one for one in (*self.links, *self.brought_links) if one.listed}.values()]
+    def has_redirected_place(self) -> bool:
+        return self.place not in (None, self.root)
 
     def with_root_path(self, root: str) -> "SharedPathRecord":
         """Fills in the path of a record from an earlier release, which stored only the path's hash."""
@@ -264,7 +259,7 @@ class SharedPathRecord(StoredRecord, frozen=True):
             self.removed_document,
             self.amendments,
             self.excluded_files,
-            *(link.document for link in self.links + self.brought_links),
+            *(link.document for link in self.links),
         )
 
     def is_only_checked(self) -> bool:
@@ -314,6 +309,7 @@ class PublishedCollection(StoredRecord, frozen=True):
     takedowns: int = 0  # As in its entry.
     # The `id` of its entry. The `key` would not do, since a guess at the path could be checked against it.
     cited_id: str = ""
+    moved_from: str | None = None  # Its path in this edition, if it has moved since.
 
     @property
     def key(self) -> str:

@@ -191,6 +191,12 @@ class ExcludeFiles(Request, tag="exclude", frozen=True):
     whole: bool = False  # Takes a listed collection down, as a publication's `without` does.
 
 
+class MoveCollections(Request, tag="move", frozen=True):
+    """Says where collections have been moved or renamed to, without giving anything out."""
+
+    moved: Moves
+
+
 class MirrorCatalogueRequest(Request, tag="mirror", frozen=True):
     """Downloads and seeds the collections that a catalogue lists, using at most `disk` bytes if given."""
 
@@ -302,6 +308,7 @@ class ScheduleFixityChecks(FixityCheckOptions, tag="verify", frozen=True):
     # Keeps the options of each path that already has a schedule. It is off because the command states all of
     # them, and is for a caller that offers only the interval, as the page does.
     keep_options: bool = False
+    moved: Moves = ()
 
 
 class SubscribeToCatalogue(Request, tag="subscribe", frozen=True):
@@ -387,6 +394,7 @@ class CheckFixityNow(FixityCheckOptions, tag="inspect", frozen=True):
     """Checks one collection for damage immediately, and repairs it if necessary."""
 
     path: str
+    moved: Moves = ()
 
 
 OneShotRequest = ListFiles | LookUpCollection | FetchReplacementFiles | UpdateCatalogues

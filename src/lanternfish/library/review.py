@@ -39,8 +39,6 @@ from lanternfish.library.descriptions import as_description
 from lanternfish.library.differences import Comparer, Comparison, FilesSelectedFromPath
 from lanternfish.library.excluded_files import ExcludedFiles
 from lanternfish.library.keys import refuse_to_share_secrets
-from lanternfish.library.likeness import Folder
-from lanternfish.library.moves import Move
 from lanternfish.library.path_rules import rules_including_pending
 from lanternfish.library.questions import (
     CODE_SEPARATOR,
@@ -50,7 +48,6 @@ from lanternfish.library.questions import (
     damage_question,
     digest_of,
     first_unanswered,
-    match_question,
 )
 from lanternfish.library.records import (
     CopiedFile,
@@ -60,13 +57,13 @@ from lanternfish.library.records import (
     hashed_record_key,
 )
 from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest
-from lanternfish.library.succession import Succession, match_folders
+from lanternfish.library.succession import Succession, find_succession
 from lanternfish.library.validation import absolute_path, refuse_if_excluded_by_parent
 from lanternfish.library.wording import MAX_NAMES_SHOWN
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.home import refuse_to_share_home
-from lanternfish.store import LOCAL_DISK, FileSelectionRules, StoreError
+from lanternfish.store import LOCAL_DISK, StoreError
 from lanternfish.store.selection import FileSelection, select_files_to_share
 
 SharingRequest = ShareRequest | PublishCatalogueRequest
@@ -92,16 +89,10 @@ class SharingReview(NamedTuple):
     heirs: frozenset[str] = frozenset()  # The real paths into which one with exclusions may have been merged.
     supersedes: int = 0  # The version of the newer edition that the question warns of, if any.
     succession: Succession = Succession()  # Of the publication among the requests.
-    match_question: Question | None = None
-    following: Mapping[
-        str, FileSelectionRules
-    ] = {}  # The restrictions that follow its folders, by real path.
-    moves: Sequence[Move] = ()  # The review takes these for made. They are stored with its requests.
 
     def questions_as_json(self) -> dict[str, object]:
         """Returns the fields in which a preview has the questions."""
         asked = {"damage_question": self.damage_question, "question": self.consent_question}
-        asked["match_question"] = self.match_question
         return {name: question.to_json() if question else None for name, question in asked.items()}
 
     def record_exclusions(self, database: Database, draft: LibrarySnapshot) -> None:
@@ -134,10 +125,8 @@ class SharingReview(NamedTuple):
             # If a symbolic link was redirected since the review, its new target was not reviewed, so none of
             # the target's files is approved.
             found = {root: self.comparisons.get(root, Comparison()) for root in transfer.roots.values()}
-            keys = {path: one.key for path, one in self.succession.predecessors.items()}
             draft.transfers[id] = replace(
                 transfer,
-                predecessors=None if isinstance(request, ShareRequest) else keys,
                 request=replace(request, all_new_files=False, add=()),
                 supersedes=self.supersedes,
                 approvals={root: one.approval for root, one in found.items() if not one.unchanged_link},
@@ -228,7 +217,7 @@ class _Asker:
         self._stated = [*map(_request_of, stated or filter(None, [publication]))]  # An edition may be empty.
         self._answers = {code for one in self._stated for code in (one.confirm or "").split(CODE_SEPARATOR)}
         self._named = _files_named_by(self._stated, transfers)
-        self._listings = _listings_by_root(before, publication)
+        self._listings = {one.root: one for last in before.editions.values() for one in last.listings}
         self._newer = lineage.find_newer_edition(database, before)
         self._cannot_sign = bool(publication) and not lineage.may_sign_unasked(database, before)
         held = {path.root for path in before.restricted_paths().values() if path.copy_hold}
@@ -248,7 +237,7 @@ class _Asker:
 
     def ask(self, can_ask: bool, *, is_strict: bool) -> SharingReview:
         comparisons, damage, is_damage_asked = self._compare(can_ask, is_strict)
-        succession = self._match(comparisons)
+        succession = self._succession()
         left_out = {*self._before.current_settings.taken_back, *_left_out_by(self._publication)}
         is_dropping = any(
             isinstance(one, PublishCatalogueRequest) and one.drop_unnamed for one in self._stated
@@ -271,8 +260,7 @@ class _Asker:
                 agreed[root] = digest
         is_blind = self._cannot_sign and not self._ids
         consent = self._question(asked, leaving, succession) if asked or leaving or is_blind else None
-        match = match_question(succession.doubts) if succession.doubts else None
-        question = first_unanswered([damage if is_damage_asked else None, match, consent], self._answers)
+        question = first_unanswered([damage if is_damage_asked else None, consent], self._answers)
         waiting = (
             self._waiting(asked, leaving)
             if question and question == consent and not can_ask
@@ -298,7 +286,6 @@ class _Asker:
             ),
             supersedes=version or (lineage.NO_EDITION_FOUND if self._cannot_sign else 0),
             succession=succession,
-            match_question=match,
         )
 
     def _needing_code(
@@ -358,17 +345,10 @@ class _Asker:
             )
         return comparisons, damage, is_asked
 
-    def _match(self, comparisons: Mapping[str, Comparison]) -> Succession:
-        if not self._publication:
+    def _succession(self) -> Succession:
+        if not (publication := self._publication):
             return Succession()
-        folders = {
-            path: Folder(
-                root, self._review.selections[root].selection.files, comparisons[root].survey.contents
-            )
-            for path, root in self._publication.roots.items()
-        }
-        same = {(root, one.unchanged_link) for root, one in comparisons.items() if one.unchanged_link}
-        return match_folders(self._database, self._before, folders, same, self._review.excluded)
+        return find_succession(self._database, publication.roots, _request_of(publication).moved)
 
     def _question(
         self,
@@ -494,17 +474,6 @@ def _unanswered_restore(choices: LibrarySnapshot, root: str, selected: FilesSele
         return path.held_by_restore
     is_older = any(stat.modified <= restored_at for stat in selected.selection.files.values())
     return str(restored_at) if is_older else ""
-
-
-def _listings_by_root(
-    choices: LibrarySnapshot, publication: Transfer | None
-) -> dict[str, PublishedCollection]:
-    """Returns the last edition's collections, by the real paths to which a publication's paths now lead."""
-    roots = publication.roots if publication else {}
-    listings = choices.published_edition.listings if choices.published_edition else ()
-    return {one.root: one for one in listings} | {
-        roots[one.path]: one for one in listings if one.path in roots
-    }
 
 
 def _select_files(

@@ -69,6 +69,15 @@ def has_cached_hashes(disk: Disk, cache: Path, root: Path) -> bool:
     return disk.stat(hash_cache_path(cache, root, ".files")) is not None
 
 
+def move_cached_hashes(disk: Disk, cache: Path, roots: Mapping[Path, Path]) -> None:
+    """Gives each new path the cache of its old one, since the paths may have changed places."""
+    found = {new: load_cached_hashes(disk, cache, old) for old, new in roots.items()}
+    for root in {*roots, *found}:
+        if found.get(root) or has_cached_hashes(disk, cache, root):
+            path = hash_cache_path(cache, root, ".files")
+            write_checksummed_cache(disk, path, found.get(root, {}), durably=False)
+
+
 def load_cached_hashes(disk: Disk, cache: Path, root: Path) -> HashesByPath:
     """Returns the cached hashes of a shared path's files, or an empty mapping if there are none."""
     latest = read_checksummed_cache(disk, hash_cache_path(cache, root, ".files"), HashesByPath)

@@ -63,6 +63,7 @@ from lanternfish.library.issued_links import (
     latest_links_overlapping,
 )
 from lanternfish.library.library import Library
+from lanternfish.library.moves import follow_places
 from lanternfish.library.records import SharedPathRecord, hashed_record_key
 from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.manifest import Manifest, shown
@@ -138,6 +139,7 @@ class FixityCheck:
 
     def verify_and_log(self) -> FixityLogEntry:
         path, options = self._path, self.options
+        follow_places(self._library.database, [str(path)])
         root = LOCAL_DISK.resolve(path)
         for place in as_spelled_on_disk(path), root:
             Place(LOCAL_DISK, place).settle()

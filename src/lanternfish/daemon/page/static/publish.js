@@ -5,7 +5,7 @@ import { call, useAction, useQuery } from "./api.js";
 import { OTHER_FIELDS } from "./collection.js";
 import { send } from "./connection.js";
 import { go, open, updateRoute } from "./navigation.js";
-import { Status } from "./transfers.js";
+import { Moved, Status } from "./transfers.js";
 import { html, useLayoutEffect, useRef, useState } from "./vendor/preact.js";
 import { Busy, Check, Collapsible, CopyButton, DefinitionList, Dialog, Field, FolderPicker, Notice } from "./widgets.js";
 import { decodeText, filesAndSize, foldCase, joinWithDots, size, t } from "./words.js";
@@ -15,7 +15,7 @@ const MAX_CSV_BYTES = 8_000_000;
 const EXPORT_LIFETIME_MS = 60_000; // The browser has this long to begin saving an export.
 const ROWS_PER_PAGE = 20;
 const STATUS_COLOURS = { new: "good", changed: "warm", removed: "bad" };
-const ANSWER_LABELS = { damage_question: "review.vouch", match_question: "review.match", question: "review.confirm", late_question: "review.others" };
+const ANSWER_LABELS = { damage_question: "review.vouch", question: "review.confirm", late_question: "review.others" };
 const PICTURE = /\.(jpe?g|png|gif|webp|tiff?|bmp)$/i;
 
 const PublishModeTabs = ({ page }) => html`
@@ -145,8 +145,9 @@ function Edition({ publication, hasEdition }) {
     return { ...rest, descriptions: listed(descriptions), choices: listed(choices), lasting_names: listed(lasting_names) };
   }
   const isBegun = hasEdition || Object.keys(draft).length > 0;
-  const { result: preview, error, isStale } = useQuery(isBegun && "preview_edition", request(), { every: null, version: publication?.state });
-  const { result: usage } = useQuery(hasEdition && "usage", {}, { every: null });
+  const [moves, setMoves] = useState(0);
+  const { result: preview, error, isStale } = useQuery(isBegun && "preview_edition", request(), { every: null, version: `${publication?.state} ${moves}` });
+  const { result: usage } = useQuery(hasEdition && "usage", {}, { every: null, version: moves });
   const [words, setWords] = useState("");
   const { questions, confirm, isUnanswered } = useQuestions(isBegun ? { ...preview, late_question: publication?.question } : null);
 
@@ -165,6 +166,13 @@ function Edition({ publication, hasEdition }) {
   const adding = (list, path) => (old) => ({ [list]: [...new Set([...(old[list] ?? []), path])] });
   const setting = (table, path, value) => (old) => ({ [table]: { ...old[table], [path]: { ...old[table]?.[path], ...value } } });
   const restoring = (path) => (old) => ({ ...adding("paths", path)(old), without: old.without?.filter((one) => one !== path) });
+  // A move is stored at once, and what the draft says about the collection goes along.
+  const moving = (path) => (place) => {
+    const rename = (one) => (one === path ? place : one);
+    const renamed = (value) => (Array.isArray(value) ? value.map(rename) : value && Object.fromEntries(Object.entries(value).map(([key, one]) => [rename(key), one])));
+    setDraft((old) => Object.fromEntries(Object.entries(old).map(([name, value]) => [name, renamed(value)])));
+    setMoves((count) => count + 1);
+  };
   async function importCsv({ target }) {
     const [file] = target.files;
     const bytes = await file.slice(0, MAX_CSV_BYTES).arrayBuffer();
@@ -227,6 +235,7 @@ function Edition({ publication, hasEdition }) {
           <h3 class="grow"><bdi>${about.title ?? name}</bdi> <span class="pill" data-tone=${STATUS_COLOURS[status]}>${t(`edition.${status}`)}</span></h3>
           ${status !== "removed" && [button("describe", describe), button("review", review), button("leave", act(() => change(adding("without", path))))]}
           ${status === "removed" && !isDown && button("takeDown", act(() => call("exclude", { path, whole: true })))}
+          ${status === "changed" && Boolean(trouble || counts.deleted || one.edited) && html`<${Moved} path=${path} name=${name} onMoved=${moving(path)} />`}
           ${status === "removed" && button("restore", act(() => change(restoring(path))))}
         </div>
         <small>${joinWithDots(path, status !== "removed" && filesAndSize(one.files, one.bytes), status === "new" && !one.cover && t("publish.noCover"),

@@ -5,7 +5,7 @@ import { call, lookForEdition, useAction, useQuery } from "./api.js";
 import { Circuits, Pieces, Speed } from "./charts.js";
 import { currentRoute, open, updateRoute } from "./navigation.js";
 import { html, useState } from "./vendor/preact.js";
-import { Check, Collapsible, DefinitionList, Dialog, Notice } from "./widgets.js";
+import { Check, Collapsible, DefinitionList, Dialog, FolderPicker, Notice } from "./widgets.js";
 import { date, duration, has, joinWithDots, seeders, sentence, size, speed, t, waitingFor } from "./words.js";
 
 const ROWS_PER_PAGE = 50;
@@ -125,6 +125,21 @@ export function TransfersPage({ here: { search = "", atRisk = false, shown = ROW
     ]} />`;
 }
 
+// The button with which an owner says where a collection's folder is now.
+export function Moved({ path, name, onMoved }) {
+  const [picking, setPicking] = useState(false);
+  async function move(place) {
+    await call("move", { moved: [[path, place]] });
+    onMoved?.(place);
+  }
+  return html`
+    <button aria-label=${t("moved.buttonNamed", { name })} onClick=${() => setPicking(true)}>${t("moved.button")}</button>
+    ${picking && html`
+      <${FolderPicker} title=${t("moved.title", { name })} withFiles onChoose=${move} onClose=${() => setPicking(false)}>
+        <small>${t("moved.hint")}</small>
+      <//>`}`;
+}
+
 export function Status({ transfer, children }) {
   const { id, kind, state, saved, path, link, error, waiting } = transfer;
   const { act, errorMessage } = useAction();
@@ -139,7 +154,8 @@ export function Status({ transfer, children }) {
   const usual = html`
     ${isCatalogue(transfer) && link && html`<button onClick=${() => open({ page: "library", catalogue: link })}>${t("status.browse")}</button>`}
     ${kind === "publish" && html`<button onClick=${() => open({ page: "publish" })}>${t("status.update")}</button>`}
-    ${kind === "share" && html`<button onClick=${() => open({ page: "share", path, openly: transfer.public, question: transfer.question })}>${t("status.update")}</button>`}`;
+    ${kind === "share" && html`<button onClick=${() => open({ page: "share", path, openly: transfer.public, question: transfer.question })}>${t("status.update")}</button>`}
+    ${kind === "share" && html`<${Moved} path=${path} name=${transfer.name} />`}`;
   return html`
     <section class="panel stack tight" aria-label=${t(`kind.${kind}`)}>
       <div class="actions">
