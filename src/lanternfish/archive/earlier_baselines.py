@@ -5,7 +5,6 @@ each check from the *amendments* of the path's links. The inventory is what thei
 """
 
 import hashlib
-import time
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -93,11 +92,12 @@ def earlier_inventory(
     if not files:
         return None
     written = entry.modified if baseline and (entry := LOCAL_DISK.stat(baseline)) else 0
-    is_dated = baseline and (download or not notes) and written <= time.time_ns()
+    now = LOCAL_DISK.inode_and_ctime(baseline)[1] if baseline else 0  # By the disk's clock.
+    is_dated = baseline and (download or not notes) and written <= now
     return Inventory(
         manifest.name if manifest else links[-1].name if links else "collection",
         files,
-        newest=min(written, time.time_ns()),
+        newest=min(written, now),
         # No download has an empty name, so the one that is there replaces all but the user's own files.
         download="" if not baseline and any(one.is_in_download for one in changes) else download,
         saved_between=(0, written) if is_dated else None,

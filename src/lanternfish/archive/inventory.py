@@ -5,7 +5,6 @@ that, by answering a question that names it or with `verify --accept`. `library/
 """
 
 import contextlib
-import time
 from collections.abc import Collection, Iterable
 from pathlib import Path
 
@@ -129,9 +128,17 @@ def place_of(root: Path, name: str) -> Path:
 
 
 def newest_date(found: SharedPath, names: Collection[str]) -> int:
-    """Returns the latest date of these files. One in the future would make every edit look older."""
-    dates = (one.modified for name, one in found.file_hashes().items() if name in names) if names else ()
-    return min(max(dates, default=0), time.time_ns())
+    """Returns the latest date of these files, each of which is limited by the file's change time.
+
+    A date in the future would make every edit look older.
+    """
+    hashes, newest = found.file_hashes() if names else {}, 0
+    dates = [(one.modified, name) for name, one in hashes.items() if name in names]
+    for date, name in sorted(dates, reverse=True):
+        if date > newest:
+            with contextlib.suppress(OSError):
+                newest = max(newest, min(date, LOCAL_DISK.inode_and_ctime(place_of(found.path, name))[1]))
+    return newest
 
 
 def _date_saved(download: LocalCollection) -> int:
