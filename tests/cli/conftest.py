@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 
 import lanternfish
+from lab.rigs.daemon import code_in
 from lanternfish.cli.options import TEST_NETWORK_WARNING
 from lanternfish.daemon.remote import DaemonClient
 from lanternfish.runtime import Home
@@ -106,6 +107,15 @@ class Person(contextlib.ExitStack):
         """Runs a command that must succeed with --json, and returns its last line of output."""
         done = self.run(*argv, "--json", **details)
         assert done.returncode == 0, done.stderr
+        return json.loads(done.stdout.splitlines()[-1])
+
+    def agree(self, *argv):
+        """Does as `ask`, and repeats the command with the code of each question that it raises."""
+        given = []
+        while (done := self.run(*argv, *given, "--json")).returncode:
+            code = code_in(done.stderr)
+            assert code and code not in given, done.stderr
+            given = ["--confirm", code]
         return json.loads(done.stdout.splitlines()[-1])
 
     def confirmation(self, path, *only):

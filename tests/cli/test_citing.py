@@ -41,7 +41,7 @@ def test_a_program_publishes_and_another_searches_chooses_and_follows_a_correcti
 
         put(voices, {"side a/notes.txt": b"right!"})
         with pytest.warns(UserWarning, match="voices has changed"):
-            assert owner.publish(maps) == catalogue
+            assert owner.publish(maps, add=[voices / "side a/notes.txt"]) == catalogue
         assert node.open(f"{first.lasting_link}/side%20a/notes.txt").read() == b"right!"
         assert [one.name for one in node.search()] == ["maps", "voices"]
         with pytest.warns(UserWarning, match=node.search("voices")[0].link):
@@ -71,7 +71,7 @@ def test_get_follows_a_lasting_link_to_one_file_and_tells_of_a_replaced_edition(
     assert reader.has("first/voices") == {"side a/notes.txt": b"wrong"}
 
     put(archivist.folder, {"voices/side a/notes.txt": b"right!", "export.csv": exported.encode()})
-    archivist.ask("catalogue", "publish", "--keep", "--csv", "export.csv")
+    archivist.agree("catalogue", "publish", "--keep", "--csv", "export.csv")
     reader.ask("get", cited, "--to", "second")
     assert reader.has("second/voices") == {"side a/notes.txt": b"right!"}
     told = reader.start("get", f"{row['link']}/side a/notes.txt", "--to", reader.folder / "first").wait_for(
@@ -97,7 +97,7 @@ def test_the_page_cites_a_file_follows_that_link_and_tells_of_a_replaced_edition
     assert Citation.find(cited) == Citation.find(f"{first['lasting_link']}/side%20a/notes.txt")
 
     put(voices, {"side a/notes.txt": b"right!"})
-    archivist.ask("catalogue", "publish", "--keep")
+    archivist.agree("catalogue", "publish", "--keep")
     open_link(page, cited)
     expect(page.get_by_text("right!", exact=True)).to_be_visible()
     open_link(page, f"{first['link']}/side%20a/notes.txt")
@@ -117,7 +117,7 @@ def test_the_publish_page_is_searched_and_exported(page, archivist):
     assert saving.value.path().read_bytes().decode() == archivist.ask("catalogue", "export")["csv"]
 
 
-def test_a_person_is_asked_before_other_collections_are_withdrawn_and_a_script_is_not(archivist):
+def test_a_person_is_asked_before_other_collections_are_withdrawn_and_a_script_is_refused(archivist):
     def publish_at_terminal(answer, *arguments):
         return archivist.at_terminal("catalogue", "publish", *arguments, typed=answer)
 
@@ -128,10 +128,12 @@ def test_a_person_is_asked_before_other_collections_are_withdrawn_and_a_script_i
     a, b, c, d = (put(archivist.folder / name, {"tape": name.encode()}) for name in "abcd")
     archivist.ask("catalogue", "publish", a, b, c, d, "--title", "Harbour")
     refused = publish_at_terminal(b"\n", a)
-    assert refused.returncode and "withdraw 3 of" in refused.stderr and listed() == 4
+    assert refused.returncode and listed() == 4
+    assert all(f"  {one} (" in refused.stderr for one in (b, c, d))
     assert not publish_at_terminal(b"n\n", "--keep", "--without", d).returncode and listed() == 3
     assert not publish_at_terminal(b"y\n", a, b).returncode and listed() == 2
-    assert not archivist.run("catalogue", "publish", a).returncode and listed() == 1
+    assert "would be withdrawn" in archivist.refusal("catalogue", "publish", a) and listed() == 2
+    assert not archivist.run("catalogue", "publish", a, "--yes").returncode and listed() == 1
 
 
 @pytest.mark.parametrize("daemon", [False, True])

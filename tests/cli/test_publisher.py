@@ -13,7 +13,7 @@ def test_a_restored_home_never_calls_published_what_readers_would_ignore(archivi
 
     def publish(content):
         tape.write_bytes(content)
-        running = archivist.start("catalogue", "publish", tape, "--title", content.decode())
+        running = archivist.start("catalogue", "publish", tape, "--title", content.decode(), "--add", tape)
         return running, running.wait_for("published")["link"]
 
     assert publish(b"first")[0].terminate() == 0
@@ -34,7 +34,8 @@ def test_a_restored_home_never_calls_published_what_readers_would_ignore(archivi
     assert restored.process.returncode and "did not know" in capfd.readouterr().err
 
     if rekeyed:
-        assert "cannot sign" in archivist.refusal("catalogue", "publish", tape, "--all-new-files")
+        code = archivist.refusal("catalogue", "publish", tape, "--all-new-files").split()[-1].rstrip(".")
+        assert "cannot sign" in archivist.refusal("catalogue", "publish", tape, "--confirm", code)
         archivist.ask("catalogue", "rekey", stick)
     question = archivist.refusal("catalogue", "publish", tape)
     archivist.start("catalogue", "publish", tape, "--confirm", question.split()[-1].rstrip(".")).wait_for(

@@ -291,8 +291,9 @@ def test_the_page_publishes_from_a_new_home_that_has_only_the_key(page, archivis
         pick(page, maps)
         expect(page.get_by_role("dialog")).to_have_count(0)
         page.get_by_label("The catalogue\u2019s title").fill("Maps")
-        if knows_of_the_edition:
-            page.get_by_label("None of these files is private").check()
+        known = "There is a newer edition" if knows_of_the_edition else "found no newer edition"
+        expect(page.locator("#question")).to_contain_text(known)
+        page.get_by_label("None of these files is private").check()
         click(page, "Publish 1 collection")
         if not knows_of_the_edition:
             assert "newer edition" in archivist.transfer(state="failed")["error"]

@@ -3,6 +3,7 @@
 import pytest
 from playwright.sync_api import expect
 
+from lab.rigs.daemon import code_in
 from lanternfish.runtime import Refused
 from tests.cli.browser import click, page, pick, visit  # noqa: F401
 from tests.cli.publishers import publish, signed, through_all, through_commands  # noqa: F401
@@ -39,7 +40,9 @@ def test_only_its_own_flag_lifts_an_exclusion(publish, folders):
     publish(*folders, exclude=["tapes"])
     with pytest.raises(Refused, match="is empty"):
         publish(folders[0], exclude=[""], all_new_files=True)
-    after = publish(folders[0], lift_exclusions=True, all_new_files=True)
+    with pytest.raises(Refused, match="which you had excluded") as question:
+        publish(folders[0], lift_exclusions=True, all_new_files=True)
+    after = publish(folders[0], lift_exclusions=True, confirm=code_in(question.value))
     assert (after["silva"].files, after["okafor"].files) == (2, 1)
 
 
@@ -48,7 +51,7 @@ def test_a_refused_request_still_ends_an_edition(publish, folders):
     silva, okafor = folders
     old = publish(*folders)["silva"].link
     put(silva, {"notes.jpg": b"redacted"})
-    assert publish(allow_editions=[old])["silva"].earlier
+    assert publish(allow_editions=[old], add=[str(silva / "notes.jpg")])["silva"].earlier
     away = okafor.rename(okafor.with_name("unplugged"))
     with pytest.raises(Refused, match="missing"):
         publish(end_editions=[old], descriptions={str(silva): {"title": "A draft"}})

@@ -4,7 +4,8 @@ import pytest
 
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.daemon.remote import DaemonClient
-from lanternfish.library.keys import load_or_create_signer
+from lanternfish.library.database import Database
+from lanternfish.library.keys import signer_for_publishing
 from lanternfish.runtime import Home
 
 pytestmark = pytest.mark.slow
@@ -12,7 +13,10 @@ pytestmark = pytest.mark.slow
 
 def test_a_subscription_outlasts_a_crash_before_any_answer(archivist, reader):
     home, api = Home(archivist.home), DaemonClient(Home(reader.home))
-    link, regretted = str(load_or_create_signer(home).uri), str(CatalogueUri.from_secret_key(bytes(32)))
+    link, regretted = (
+        str(signer_for_publishing(Database(home)).uri),
+        str(CatalogueUri.from_secret_key(bytes(32))),
+    )
     daemon = reader.daemon()
     api.call("subscribe", link=link)
     api.call("subscribe", link=regretted)

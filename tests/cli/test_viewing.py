@@ -220,7 +220,7 @@ def test_fifty_thousand_files_make_a_few_hundred_rows(page, reader, archivist):
 
 def publish(archivist, name, files):
     """Publishes a collection through the archivist's daemon, and returns the catalogue's link and its own."""
-    link = archivist.ask("catalogue", "publish", put(archivist.folder / name, files), "--title=Harbour")[
+    link = archivist.agree("catalogue", "publish", put(archivist.folder / name, files), "--title=Harbour")[
         "link"
     ]
     return link, archivist.ask("catalogue", "browse")["link"]

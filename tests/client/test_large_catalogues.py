@@ -101,7 +101,7 @@ def test_the_catalogue_leads_to_nothing_that_it_does_not_list(owner, reader, bac
     catalogue, paths, links = publish(owner)
     subscribe(reader, catalogue)
     owner.call("share", path=paths[0])
-    owner.do("publish", paths=paths[1:], title="Letters")
+    owner.agree("publish", paths=paths[1:], title="Letters")
     assert owner.client.seeds.served_files(links[0])
     assert not can_get(reader, links[0])
     assert can_get(reader, links[1])

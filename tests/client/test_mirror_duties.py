@@ -88,7 +88,7 @@ def test_a_mirror_that_was_away_catches_up_before_it_serves(owner, reader, reque
 
     reader.do("mirror", **request_to_mirror)
     reader.kill()
-    owner.do("publish", paths=[str(put(owner.folder / "maps", {"a": b"a"}))], title="Films")
+    owner.agree("publish", paths=[str(put(owner.folder / "maps", {"a": b"a"}))], title="Films")
     reader.start()
     reader.sim.run_until(lambda: served() & {"film", "maps"}, 120, step=0.01)
     assert "film" not in served()
@@ -100,7 +100,7 @@ def test_a_mirror_that_starts_offline_catches_up_before_it_serves(world, owner, 
 
     reader.do("mirror", **request_to_mirror)
     reader.kill()
-    owner.do("publish", paths=[str(put(owner.folder / "maps", {"a": b"a"}))], title="Films")
+    owner.agree("publish", paths=[str(put(owner.folder / "maps", {"a": b"a"}))], title="Films")
     back_at = world.sim.now + 100
     world.sim.taps.append(lambda sender, *_: sender is not reader.machine or world.sim.now > back_at)
     reader.start()

@@ -30,7 +30,7 @@ def test_editions_that_share_their_files_are_charged_for_them_once(world, owner,
     link = owner.do("publish", paths=[str(folder)], title="Harbour")["link"]
     reader.do("mirror", link=link, to=str(mirror), disk=2_600_000)
     for count in 2, 3:
-        owner.do("publish", paths=[str(put(folder, {"notes": b"0" * count}))], title="Harbour")
+        owner.agree("publish", paths=[str(put(folder, {"notes": b"0" * count}))], title="Harbour")
         world.sim.run_until(lambda count=count: len([*mirror.glob("*/voices/notes")]) == count, 200, step=1)
     world.sim.run(30)
     *_, holdings = (one for one in reader.events if one["event"] == "holdings")
@@ -88,7 +88,7 @@ def test_a_full_mirror_stops_serving_what_its_catalogue_withdraws(
     id = reader.do("mirror", link=link, to=str(reader.folder / "mirror"))["id"]
     fill(reader.folder / "mirror")
     reader.full = is_home_full
-    owner.do("publish", paths=[maps], title="Harbour")
+    owner.agree("publish", paths=[maps], title="Harbour")
     world.sim.run_until(lambda: "names" not in served(reader), 120, step=1)
     assert "maps" in served(reader) and reader.call("summary", id=id)["waiting"]["stage"] == "disk"
     if not is_home_full:
@@ -119,7 +119,7 @@ def test_a_stranded_draft_makes_way_for_its_successor_and_keeps_its_complete_fil
     rot(folder / "tape", 0)  # The mirror gets all but one piece.
     reader.call("mirror", link=link, to=str(mirror), disk=6_000_000)
     world.sim.run_until(lambda: any(one.get("verified_bytes", 0) > 3_737_856 for one in reader.events), 200)
-    owner.do("publish", paths=[str(put(folder, {"notes": b"the.", "tape": 4 * TAPE}))], title="Harbour")
+    owner.agree("publish", paths=[str(put(folder, {"notes": b"the.", "tape": 4 * TAPE}))], title="Harbour")
     world.sim.run_until(lambda: [*mirror.glob("*/voices/tape")], 300, step=1)
     assert sorted(path.read_bytes() for path in mirror.rglob("notes")) == [b"teh", b"the."]
     assert used_bytes(mirror) < 6_000_000
@@ -152,7 +152,7 @@ def test_a_mirror_announces_its_collections_once_its_catalogue_is_no_longer_larg
     monkeypatch.setattr(pointer, "LARGE_CATALOGUE_COLLECTIONS", 4)
     paths = [str(put(owner.folder / name, {"a": name.encode()})) for name in "abcd"]
     reader.do("mirror", link=owner.do("publish", paths=paths, title="H")["link"], to=str(reader.folder / "m"))
-    listed = owner.call("show", id=owner.do("publish", paths=paths[1:], title="H")["id"])["collections"]
+    listed = owner.call("show", id=owner.agree("publish", paths=paths[1:], title="H")["id"])["collections"]
     world.sim.run_until(
         lambda: len({one["edition"] for one in reader.events if one["event"] == "mirrored"}) == 2, 200
     )
@@ -186,10 +186,10 @@ def test_a_draft_that_is_listed_again_does_not_grow_while_it_has_no_room(world, 
     world.sim.run_until(lambda: used_bytes(mirror) > 400_000, 100, step=1)
     reader.call("configure", download_limit=None)
     reader.kill()
-    owner.do("publish", paths=[maps], title="Harbour")
+    owner.agree("publish", paths=[maps], title="Harbour")
     reader.start()
     world.sim.run_until(lambda: [*mirror.glob("*/maps/map")], 200, step=1)
-    owner.do("publish", paths=[maps, tapes], title="Harbour", all_new_files=True)
+    owner.agree("publish", paths=[maps, tapes], title="Harbour")
     for _ in range(120):
         world.sim.run(1)
         assert used_bytes(mirror) <= 6_500_000

@@ -156,7 +156,7 @@ def test_an_earlier_edition_in_the_download_folder_is_found_although_it_is_not_l
 def test_a_reader_who_saw_a_takedown_is_told_of_the_correction(owner, reader):
     olds = [publish(owner, reader, {"a": text}) for text in (b"t", b"teh")]
     other = str(put(owner.folder / "other", {"b": b"b"}))
-    reader.stream("update_catalogues", links=[owner.do("publish", paths=[other])["link"]])
+    reader.stream("update_catalogues", links=[owner.agree("publish", paths=[other])["link"]])
     assert not reader.call("resolve", link=olds[0])["newer_link"]
     new = publish(owner, reader, {"a": b"the."})
     assert [reader.call("resolve", link=old)["newer_link"] for old in olds] == [new, new]

@@ -119,7 +119,7 @@ def test_an_edition_that_was_ended_after_the_backup_is_not_allowed_again(owner, 
     with contextlib.nullcontext() if is_signed else pytest.raises(Refused):
         owner.do("publish", keep=True, end_editions=[old], **({} if is_signed else {"csv": ""}))
     restore(owner, backup)
-    owner.do("publish", keep=True, all_new_files=True)
+    owner.agree("publish", keep=True)
     assert not last_published_catalogue(owner.client.library.database).allowed_editions()
 
 
@@ -131,6 +131,7 @@ def test_nothing_is_inherited_from_a_thiefs_edition(world, owner, reader, voices
     shutil.copy(owner.home / WORKING_KEY_FILE, thief.home)
     forgery = str(put(thief.folder / "voices", {"a": b"forged"}))
     lies = {"title": "Lie", "publisher": "Lie", "descriptions": {forgery: "Lie"}}
+    thief.stream("update_catalogues", links=[link])
     thief.agree("publish", paths=[forgery], **lies)
     home = owner if computer == "same" else reader
     home.stream("update_catalogues", links=[link])

@@ -26,7 +26,7 @@ def test_a_mirror_that_cannot_fetch_a_newer_edition_gives_out_nothing_that_it_wi
 ):
     reader.do("mirror", **request_to_mirror)
     reader.kill()
-    owner.do("publish", paths=[str(put(owner.folder / "maps", {"a": b"a"}))], title="Films")
+    owner.agree("publish", paths=[str(put(owner.folder / "maps", {"a": b"a"}))], title="Films")
     owner.kill()
     reader.start()
     reader.sim.run(120)

@@ -3,11 +3,12 @@
 import contextlib
 import shutil
 import sqlite3
+from functools import partial
 from unittest.mock import patch
 
 import pytest
 
-from lab.rigs.daemon import SimulatedDaemon
+from lab.rigs.daemon import SimulatedDaemon, answering
 from lanternfish.library import editions, links
 from lanternfish.library.library import Library
 from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest
@@ -275,7 +276,8 @@ def test_a_mistyped_pattern_leaves_a_downloads_file_selection_unchanged(world, o
 def publish_without_the_daemon(owner, path):
     owner.kill()
     library = Library(Home(owner.home))
-    [id] = library.add_transfers(PublishCatalogueRequest([path], "Harbour", drop_unnamed=True))
+    request = partial(PublishCatalogueRequest, [path], "Harbour", drop_unnamed=True)
+    [id] = answering(lambda code: library.add_transfers(request(confirm=code)))
     transfer = library.database.choices.transfers[id]
     readings = {path: links.scan_path(library, id, transfer, path)}
     draft = editions.draft_edition(library, transfer, readings)

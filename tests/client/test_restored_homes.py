@@ -211,7 +211,7 @@ def test_only_what_was_withdrawn_after_the_backup_stops_being_served(owner, voic
             assert served(owner) <= {"sheet"}
             owner.sim.run(0.2)
         assert served(owner) == {"sheet"}
-    owner.do("publish", keep=True, all_new_files=True)
+    owner.agree("publish", keep=True)
     assert settle(owner) == {"sheet", "tape", "notes"}
 
 
@@ -332,7 +332,7 @@ def test_a_collection_that_was_dropped_after_the_backup_is_never_served_again(ow
     owner.sim.run(3600)  # The relays forget the newer edition.
     restore(owner, backup)
     assert "sheet" not in settle(owner)
-    owner.do("publish", keep=True, without=[maps], all_new_files=True)
+    owner.agree("publish", keep=True, without=[maps])
     assert settle(owner) == {"tape", "notes", "names.csv"}
 
 
@@ -340,12 +340,12 @@ def test_a_collection_that_was_dropped_after_the_backup_is_never_served_again(ow
 def test_nor_does_a_script_that_keeps_the_backups_collections_list_it_again(owner, voices, maps, is_named):
     owner.do("publish", paths=[voices, maps], title="Harbour")
     backup = back_up(owner)
-    owner.do("publish", **({"keep": True, "without": [maps]} if is_named else {"paths": [voices]}))
+    owner.agree("publish", **({"keep": True, "without": [maps]} if is_named else {"paths": [voices]}))
     restore(owner, backup)
-    owner.do("publish", keep=True, all_new_files=True)
+    owner.agree("publish", keep=True)
     assert settle(owner) == {"tape", "notes", "names.csv"}
     for paths in [maps], []:
-        owner.do("publish", keep=True, paths=paths, all_new_files=True)
+        owner.agree("publish", keep=True, paths=paths)
     assert "sheet" in settle(owner)
 
 
@@ -355,7 +355,7 @@ def test_nor_if_the_release_that_dropped_it_kept_no_note_of_that(owner, voices, 
     with mock.patch("lanternfish.library.taken_back.record"):
         owner.do("publish", keep=True, without=[maps])
     restore(owner, backup)
-    owner.do("publish", keep=True, all_new_files=True)
+    owner.agree("publish", keep=True)
     assert settle(owner) == {"tape", "notes", "names.csv"}
 
 

@@ -80,14 +80,14 @@ def test_a_folder_that_a_refused_request_left_out_stays_out_until_it_is_named(ow
     owner.do("publish", keep=True, public=True)
     assert [*signed(owner)] == ["maps"]
     for paths in [voices], []:
-        owner.do("publish", keep=True, paths=paths, public=True, all_new_files=True)
+        owner.agree("publish", keep=True, paths=paths, public=True)
         assert [*signed(owner)] == ["maps", "voices"]
 
 
 def test_an_ending_outlasts_a_failed_allowance_and_overtakes_one_that_is_being_prepared(owner, voices, maps):
     old, terms = signed(owner)["voices"].link, {"keep": True, "public": True}
     put(Path(voices), {"tape": b"redacted"})
-    owner.do("publish", allow_editions=[old], **terms)
+    owner.agree("publish", allow_editions=[old], **terms)
     with pytest.raises(Refused, match="no rows"):
         owner.call("publish", end_editions=[old], csv="", **terms)
     with pytest.raises(Refused, match="bag"):
@@ -223,7 +223,8 @@ def test_no_mistake_in_a_command_lets_a_nightly_one_list_what_it_left_out(owner,
     assert CliRunner().invoke(catalogue, words + mistake).exit_code
     nightly = {"subfolders": [str(owner.folder / "holdings")], "public": True}
     owner.do("publish", **nightly)
-    assert [*signed(owner)] == ["maps"] and voices in question(owner, "publish", **nightly)[0]
+    owner.do("publish", **nightly)
+    assert [*signed(owner)] == ["maps"] and voices in question(owner, "publish", paths=[voices], **nightly)[0]
 
 
 @pytest.mark.parametrize("other", ["signed", "refused"])
@@ -243,12 +244,12 @@ def test_a_command_that_was_paused_does_not_keep_an_outdated_list(owner, voices,
 def test_a_new_computer_goes_on_allowing_an_edition_until_it_is_ended(owner, reader, voices, maps, ending):
     old = signed(owner)["voices"].link
     put(Path(voices), {"tape": b"corrected"})
-    link = owner.do("publish", keep=True, allow_editions=[old], public=True)["link"]
+    link = owner.agree("publish", keep=True, allow_editions=[old], public=True)["link"]
     reader.stream("update_catalogues", links=[link])
     owner.kill()
     shutil.copy(owner.home / "catalogue.key", reader.home)
     for _ in range(2):
-        reader.do("publish", paths=[voices], all_new_files=True)
+        reader.agree("publish", paths=[voices])
         assert [one.link for one in signed(reader)["voices"].earlier] == [old]
     reader.do("publish", keep=True, **{ending: [old if ending == "end_editions" else "tape"]})
     assert not signed(reader)["voices"].earlier

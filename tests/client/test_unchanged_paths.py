@@ -29,7 +29,7 @@ def test_a_new_edition_scans_only_the_collections_that_have_changed(owner, scann
     owner.do("publish", paths=paths, title="Harbour")
     owner.start()
     put(Path(paths[1]), {"tape": b"corrected"})
-    notice = owner.do("publish", keep=True, descriptions={paths[0]: {"title": "Tides"}})["notice"]
+    notice = owner.agree("publish", keep=True, descriptions={paths[0]: {"title": "Tides"}})["notice"]
     assert scanned == ["a", "b", "c", "b"]
     assert "Left out of c" in notice and "b has changed" in notice
     assert owner.call("search", words="tides")["matches"] == 1

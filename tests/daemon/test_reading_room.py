@@ -273,7 +273,7 @@ def test_an_exclusion_from_a_listed_download_needs_no_record_of_its_files(owner,
 
 def correct(owner):
     put(owner.folder / "papers", {"minutes.txt": b"Not carried at %d" % owner.sim.now})
-    return owner.call("show", id=owner.do("publish", keep=True)["id"])["collections"][0]["link"]
+    return owner.call("show", id=owner.agree("publish", keep=True)["id"])["collections"][0]["link"]
 
 
 @pytest.mark.parametrize("before", ["nothing", "a cut", "the monthly limit"])

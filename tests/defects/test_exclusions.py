@@ -28,7 +28,7 @@ def share_alone(archivist, *arguments):
 
 def test_a_restart_does_not_bring_back_a_shares_older_exclusions(archivist, reader, voices):
     def publish(*flags):
-        archivist.ask("catalogue", "publish", voices, "--title", "Harbour", *flags)
+        archivist.agree("catalogue", "publish", voices, "--title", "Harbour", *flags)
         return reader.files_behind(archivist.api("show", id="Harbour")["collections"][0]["link"])
 
     daemon = archivist.daemon()
@@ -41,7 +41,7 @@ def test_a_restart_does_not_bring_back_a_shares_older_exclusions(archivist, read
     archivist.settled("voices")
     archivist.settled("Harbour")
     archivist.write("voices", {"tape2.wav": 1000})
-    assert publish("--all-new-files") == ["tape.wav", "tape2.wav"]
+    assert publish("--add", voices / "tape2.wav") == ["tape.wav", "tape2.wav"]
 
 
 def test_a_confirmed_exclusion_survives_a_kill_while_another_folder_is_hashed(archivist, reader, voices):

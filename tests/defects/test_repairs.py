@@ -59,7 +59,7 @@ def test_rot_beside_a_corrected_file_is_repaired_from_a_mirror_of_the_latest_edi
     catalogue = archivist.ask(*publish)["link"]
     archivist.ask("verify", folder)
     (folder / "notes.txt").write_bytes(b"May 1973")
-    assert archivist.at_terminal(*publish).returncode == 0
+    assert archivist.at_terminal(*publish, typed=b"y\n").returncode == 0
     keeper.start("catalogue", "mirror", catalogue, "--to", keeper.folder, "--public").wait_for("mirrored")
     rot(folder / "tape.wav")
     archivist.ask(*archivist.confirmation(folder), "--patience", "40s")

@@ -88,9 +88,9 @@ def test_earlier_homes_keep_their_links_exclusions_selections_and_catalogues(peo
     assert list(reader.has("room/voices")) == ["tape2.wav"]
 
     # Exclusions hold without being repeated, even for a folder that was shared without the daemon.
-    voices = archivist.ask("share", archivist.folder / "voices", "--all-new-files")["link"]
+    voices = archivist.ask("share", archivist.folder / "voices", "--add", "voices/new.txt")["link"]
     assert stranger.files_behind(voices) == ["new.txt", "tape1.wav", "tape2.wav"]
-    letters = archivist.ask("share", archivist.folder / "letters", "--all-new-files")["link"]
+    letters = archivist.ask("share", archivist.folder / "letters", "--add", "letters/new.txt")["link"]
     assert stranger.files_behind(letters) == ["1901.txt", "1902.txt", "new.txt"]
     assert stranger.can_fetch(links["letters, earlier"])
 

@@ -37,6 +37,7 @@ from lanternfish.runtime.errors import Refused
 from lanternfish.store import KEEP_STORED_RULES, LOCAL_DISK, STAGING_FOLDER, EntryKind
 from lanternfish.store.selection import is_hidden_file
 
+OVERTAKEN_MESSAGE = "Another `publish` has changed the catalogue since this one began. Publish again."
 CANNOT_ALLOW_MESSAGE = (
     "An edition can be allowed only if your catalogue used to list it for one of these collections,"
     " and it has no file that is excluded or left out now"
@@ -197,6 +198,9 @@ def require_possible_terms(
     database: Database, request: PublishCatalogueRequest, succession: Succession
 ) -> None:
     """Refuses, before a request is stored, the names and allowances that would keep it from being signed."""
+    edition = database.choices.published_edition
+    if edition and request.kept_from and request.kept_from[0] != edition.number:
+        raise Refused(OVERTAKEN_MESSAGE)  # Any question would be about the other publication's changes.
     require_rows_in_place(request, succession)
     if request.lasting_names:
         choose_lasting_names(succession, request.paths, request.lasting_names)
