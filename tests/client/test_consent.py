@@ -145,6 +145,15 @@ def test_a_folder_that_was_left_out_stays_out_until_a_person_says_otherwise(owne
     assert name in listed(owner)
 
 
+def test_a_folder_that_a_release_dropped_without_a_note_stays_out(owner, top, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr("lanternfish.library.taken_back.record", lambda *_: None)
+        owner.do("publish", paths=[str(top / "maps")], public=True, drop_unnamed=True)
+    owner.do("publish", **terms(top, all_new_files=True))
+    assert listed(owner).keys() == {"maps"}
+    assert "1.wav" in refusal(owner, **terms(top, paths=[str(top / "voices")], all_new_files=True))
+
+
 def test_a_left_out_folder_is_recognised_under_another_name(owner, top):
     put(top, {"donors/addresses.csv": b"addresses"})
     owner.do("publish", **terms(top, without=[str(top / "donors")]))

@@ -5,7 +5,6 @@ they were then. Every function here blocks.
 """
 
 import hashlib
-import os
 from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
@@ -18,6 +17,7 @@ from lanternfish.library.exclusion_rules import EffectiveExclusionRules
 from lanternfish.library.questions import Difference
 from lanternfish.library.records import hashed_record_key
 from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest
+from lanternfish.library.taken_back import left_out_paths
 from lanternfish.library.unchanged import state_of_files, terms_of_scan
 from lanternfish.library.wording import MAX_NAMES_SHOWN
 from lanternfish.manifest import shown
@@ -57,7 +57,7 @@ class Comparer:
     ) -> None:
         self._draft, self._withdrawn, self._excluded = draft, withdrawn, excluded
         self._withdrawn_sizes = {*map(size_of, withdrawn)}
-        self._left_out = [*map(Path, filter(os.path.isabs, draft.current_settings.taken_back))]
+        self._left_out = [*map(Path, left_out_paths(draft))]
 
     def _left_out_of(self, root: Path, previous: HashesByPath) -> list[Path]:
         """Returns the left-out paths in or above a path, unless its owner has let their files out there."""

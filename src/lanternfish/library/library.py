@@ -509,14 +509,9 @@ class Library:
     def _add(self, draft: LibrarySnapshot, new: Transfer, staged: bool) -> tuple[str, int]:
         request = new.request
         if isinstance(request, PublishCatalogueRequest) and draft.published_edition:
-            number, kept = request.kept_from or (draft.published_edition.number, [])
-            is_taken_back = any(new.roots.get(path) in draft.current_settings.taken_back for path in kept)
-            if is_taken_back or number != draft.published_edition.number:
-                raise Refused(
-                    "Another `publish` has changed the catalogue since this one began. Publish again."
-                )
+            taken_back.require_same_edition(draft, request)
             request = replace(request, kept_from=None)
-            new = replace(new, request=request, follows=number)
+            new = replace(new, request=request, follows=draft.published_edition.number)
             taken_back.note_named_again(draft, {*new.roots.values(), *request.allow_editions})
         if (id := find_repeated_transfer(draft, request)) is None:
             id = new_transfer_id(draft.transfers)

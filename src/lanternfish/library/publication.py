@@ -37,7 +37,6 @@ from lanternfish.runtime.errors import Refused
 from lanternfish.store import KEEP_STORED_RULES, LOCAL_DISK, STAGING_FOLDER, EntryKind
 from lanternfish.store.selection import is_hidden_file
 
-OVERTAKEN_MESSAGE = "Another `publish` has changed the catalogue since this one began. Publish again."
 CANNOT_ALLOW_MESSAGE = (
     "An edition can be allowed only if your catalogue used to list it for one of these collections,"
     " and it has no file that is excluded or left out now"
@@ -71,7 +70,7 @@ def interpret_publication(
         for folder in request.subfolders
         for path in _subfolders(require_readable_path(folder), {*listed})
     ]
-    out, roots = choices.current_settings.taken_back, {one.path: one.root for one in listings}
+    out, roots = taken_back.left_out_paths(choices), {one.path: one.root for one in listings}
     still_out = {path for path in (*listed, *inner) if roots.get(path, path) in out}
     still_out |= {path for path in inner if out and str(_root_of(path)) in out}
     named = [*map(absolute_path, request.paths), *(path for path in inner if path not in still_out)]
@@ -198,9 +197,7 @@ def require_possible_terms(
     database: Database, request: PublishCatalogueRequest, succession: Succession
 ) -> None:
     """Refuses, before a request is stored, the names and allowances that would keep it from being signed."""
-    edition = database.choices.published_edition
-    if edition and request.kept_from and request.kept_from[0] != edition.number:
-        raise Refused(OVERTAKEN_MESSAGE)  # Any question would be about the other publication's changes.
+    taken_back.require_same_edition(database.choices, request)  # Or the question would mislead.
     require_rows_in_place(request, succession)
     if request.lasting_names:
         choose_lasting_names(succession, request.paths, request.lasting_names)

@@ -318,7 +318,7 @@ class _Asker:
         withdrawn = before.withdrawn_contents.union(*review.withdrawn.values())
         comparer, cache = Comparer(self._draft, withdrawn, review.excluded), database.home.path / "hashes"
         documents = {root: self._previous_document(root, is_strict) for root in self._ids}
-        returning = before.current_settings.taken_back.keys() & self._ids if self._publication else set()
+        returning = taken_back.left_out_paths(before) & self._ids.keys() if self._publication else set()
         listed_whole = self._doubted | returning
         comparisons = {
             root: Comparison(unchanged_link=link)

@@ -70,6 +70,22 @@ def note_issued(draft: LibrarySnapshot, link: str) -> None:
         _store(draft, {one: how for one, how in known.items() if one != link})
 
 
+def left_out_paths(choices: LibrarySnapshot) -> set[str]:
+    """Returns the real paths that only an answer lists again. Release 0.2.0 noted none that it dropped."""
+    listed = {one.root for edition in choices.editions.values() for one in edition.listings}
+    dropped = {one.root for one in choices.retired_collections() if one.root and one.link} - listed
+    return dropped.union(filter(os.path.isabs, choices.current_settings.taken_back))
+
+
+def require_same_edition(choices: LibrarySnapshot, request: PublishCatalogueRequest) -> None:
+    """Refuses a request whose list of collections was worked out before another request changed it."""
+    if (edition := choices.published_edition) and request.kept_from:
+        number, kept = request.kept_from
+        unwanted = {one.path for one in edition.listings if one.root in choices.current_settings.taken_back}
+        if number != edition.number or not unwanted.isdisjoint(kept):
+            raise Refused("Another `publish` has changed the catalogue since this one began. Publish again.")
+
+
 def firmly(choices: LibrarySnapshot) -> set[str]:
     return {one for one, how in choices.current_settings.taken_back.items() if how == "firmly"}
 
