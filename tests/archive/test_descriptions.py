@@ -480,6 +480,7 @@ def test_a_renamed_folder_keeps_its_description_and_a_stranger_does_not_get_it(o
     shutil.rmtree(owner.voices)
     for name in (files := {"tape.wav": b"TAPE", "photos/quay.png": picture()}):
         os.utime(put(owner.holdings / "other", {name: files[name]}) / name, (1, 1))
+    holdings["moved"] = [[owner.maps, str(owner.holdings / "charts")]]
     rows = {row["name"]: row for row in owner.call("preview_edition", **holdings)["collections"]}
     assert (rows["charts"]["about"], rows["other"]["about"]) == ({"title": "Typed"}, {})
     publish(owner, **holdings)

@@ -3,8 +3,13 @@
 import csv
 
 import pytest
+from playwright.sync_api import expect
 
+from tests.cli.browser import click, look, page, visit  # noqa: F401
+from tests.cli.publishers import signed
 from tests.store.rig import put
+
+# ruff: noqa: F811
 
 pytestmark = pytest.mark.slow
 FILES = {"voices/1.wav": b"first voice", "voices/2.wav": b"second voice", "maps/north.tif": b"north"}
@@ -52,3 +57,20 @@ def test_a_service_that_has_lost_a_file_serves_its_last_edition_and_waits(archiv
     reader.ask("get", maps["link"], "--to", "got")
     assert reader.has("got/maps") == {"north.tif": b"north"}
     assert not service.said("published") and archivist.ask("catalogue", "export")["csv"] == before
+
+
+def test_the_page_names_every_change_and_has_one_box_for_them(page, archivist):
+    visit(page, archivist)
+    top = put(archivist.folder / "holdings", FILES)
+    archivist.ask(*command_for(top), "--set", top / "voices", "rights", "CC BY 4.0")
+    put(top, {"voices/1.wav": b"", "maps/north.tif": b"NORTH"})
+    (top / "voices/2.wav").unlink()
+    click(page, "Publish")
+    for words in "1.wav (was 11 bytes, now 0)", "2.wav", "north.tif", "CC BY 4.0":
+        expect(page.locator("#question")).to_contain_text(words)
+    expect(page.locator("#go")).to_be_disabled()
+    look(page, "question")
+    page.get_by_label("I mean all these changes").check()
+    page.locator("#go").click()
+    archivist.transfer(state="seeding", total_bytes=len(b"NORTH"))
+    assert signed(archivist)["voices"].files == 1 and archivist.ask("verify", top / "voices")["intact"]

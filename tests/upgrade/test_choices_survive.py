@@ -50,7 +50,7 @@ def people(request, unpacked, network_file):
         yield users
 
 
-def test_earlier_homes_keep_their_links_exclusions_selections_and_catalogues(people):
+def test_earlier_homes_keep_their_links_exclusions_selections_and_catalogues(people, request):
     archivist, reader, keeper, stranger = people
     links = json.loads((ROOT / "links.json").read_text())
     stranger.daemon()
@@ -97,7 +97,8 @@ def test_earlier_homes_keep_their_links_exclusions_selections_and_catalogues(peo
     # The next edition has the same link, title and descriptions, and the reader accepts it.
     publish = "catalogue", "publish", archivist.folder / "maps", archivist.folder / "photos"
     question = archivist.refusal(*publish)
-    assert "new.txt" in question and "harbour.tif" not in question
+    may_be_a_backup = request.node.callspec.id in ("c5145e2", "e2e0ed49")  # It then lists every file.
+    assert "new.txt" in question and ("harbour.tif" in question) == may_be_a_backup
     published = archivist.ask(*publish, "--confirm", question.split()[-1].rstrip("."))
     assert published["link"] == links["catalogue"]
     assert reader.ask("catalogue", "update")["publisher"] == "The Harbour Trust"
