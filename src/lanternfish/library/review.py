@@ -256,7 +256,9 @@ class _Asker:
                 is_waived = request.all_new_files and may_waive and not _has_had_exclusions(self._draft, root)
                 if files := self._needing_code(root, found, is_strict, is_waived):
                     asked[root] = files
-            if not request.all_new_files and (root in asked or is_strict or self._review.has_excluded):
+            # Consent to sign over an unknown history is for one request, so no later script inherits it.
+            is_lasting = not (request.all_new_files or self._cannot_sign)
+            if is_lasting and (root in asked or is_strict or self._review.has_excluded):
                 agreed[root] = digest
         is_blind = self._cannot_sign and not self._ids
         consent = self._question(asked, leaving, succession) if asked or leaving or is_blind else None
