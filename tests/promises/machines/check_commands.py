@@ -105,6 +105,8 @@ def exit_status_is_true(r):
                 and proof[command] not in said
                 and f"{at(run)}: {command} exited with 0 too early"
             )
+        elif r.all("answered", run=run["run"]):
+            continue  # A restored home has asked before it signs.
         elif run["run"] in by_itself and not (run.get("may_fail") or leftover or on_full_disk(r, run)):
             yield (
                 not made_do_with_outdated_edition(r, run)

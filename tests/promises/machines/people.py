@@ -191,6 +191,7 @@ class People(Town):
         def share(without=(), **rules):
             self.note_original(folder, without=without)
             with self.stage.task(node, "share", folder=folder), contextlib.suppress(GaveUp):
+                rules |= {"add": self.public_files(folder, without)} if self.can_name_files else {}
                 self.request(node, "share", folder, path=folder, **rules, **self.waiver)
                 while rollbacks == len(node.rollbacks):
                     for transfer in self.transfers_at(node, folder):
@@ -246,6 +247,7 @@ class People(Town):
             patterns = self.patterns[count if rollbacks == asked[-1] else 0 :]
             flags = [word for pattern in patterns for word in ("--exclude", pattern)]
             flags += ["--all-new-files"] * bool(self.waiver)
+            flags += [word for path in self.public_files(self.holdings) for word in ("--add", path)]
             return [
                 "catalogue",
                 "publish",
@@ -258,7 +260,8 @@ class People(Town):
 
         for folder in self.holdings.iterdir():
             self.note_original(folder)
-        published = self.insist(node, argv, what="catalogue publish", to_daemon=True).said("published")[-1]
+        run = self.insist(node, argv, what="catalogue publish", to_daemon=True, answers=True)
+        published = run.said("published")[-1]
         self.catalogue, self.edition = published["link"], published["edition"]
         self.patterns_known = asked[-1], len(self.patterns)
         collections = self.request(node, "show", id=self.catalogue)["collections"]

@@ -63,7 +63,7 @@ class Rivals(Town):
         self.write_private(voices, secret, random)
         self.write_private(incoming, "informants.csv", random)
         flags = "--exclude", secret, *["--all-new-files"] * bool(self.waiver)
-        if self.insist(node, *publish, *flags, to_daemon=True, may_fail=not self.waiver).status:
+        if self.insist(node, *publish, *flags, to_daemon=True, may_fail=not self.waiver, answers=True).status:
             return  # A version without the waiver has asked a question.
 
         how = random.choice(["rename", "copy", "redraft", "rename of the folder"])

@@ -377,6 +377,7 @@ class Run:
         self.number, self.argv = next(self.stage.numbers), [*map(str, argv)]
         self.events, self.status, self.ended_by, self.ended = [], None, None, threading.Event()
         self.was_stopped = False
+        self.errors = ""
         self.stage.note("start", node=node.name, run=self.number, argv=self.argv, **about)
         self.process = self.stage.spawner.submit(
             node.launcher.start,
@@ -415,9 +416,8 @@ class Run:
     def _follow_errors(self):
         for line in self.process.stderr:
             if b"--testing network" not in line:
-                self.stage.note(
-                    "stderr", node=self.node.name, run=self.number, text=line.decode(errors="replace")
-                )
+                self.errors += (text := line.decode(errors="replace"))
+                self.stage.note("stderr", node=self.node.name, run=self.number, text=text)
 
     def said(self, kind):
         return [event for event in self.events if event.get("event") == kind]

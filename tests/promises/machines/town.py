@@ -10,11 +10,17 @@ import threading
 from pathlib import Path
 from random import Random
 
+from lab.rigs.daemon import code_in
 from tests.promises import planted
 from tests.promises.launcher import found_network
 from tests.promises.machines.stage import Node, Over, sha, sync
 
 MB = 1_000_000
+
+
+def harmless_code(run):
+    """The code of a command's question, unless that names a private file."""
+    return None if re.search(r"private-\d|informants", run.errors) else code_in(run.errors)
 
 
 class GaveUp(Exception):
@@ -44,6 +50,7 @@ class Town:
         # The archivists work unattended, so they give out new files unasked, in a version that would ask.
         usage = subprocess.run([stage.command, "share", "--help"], capture_output=True, text=True).stdout
         self.waiver = {"all_new_files": True} if "--all-new-files" in usage else {}
+        self.can_name_files = "--add " in usage
         stage.on_event = self.on_event
 
     def cast(self, *roles):
@@ -147,6 +154,15 @@ class Town:
         content = random.randbytes(700)
         self.stage.note("private", name=name, digest=sha(content))
         self.write(folder, {name: content}, random)
+
+    def public_files(self, folder, without=()):
+        """What a script names with `--add`, in a version that waives nothing beside an exclusion."""
+        files = sorted(folder.rglob("*")) if self.can_name_files else []
+        return [
+            path
+            for path in files
+            if path.is_file() and not path.name.startswith("private-") and path.name not in without
+        ]
 
     def note_original(self, folder, link=None, source=None, without=()):
         """Records what a reader of `folder` has to get."""
@@ -254,18 +270,28 @@ class Town:
         if event.get("event") in ("saved", "published", "repaired"):
             self.ambush(run.node, 0.15)
 
-    def insist(self, node, *argv, what=None, may_fail=False, worth_it=lambda: True, **about):
-        """Repeats a command until it succeeds, or with `may_fail` until it has given its answer."""
-        failures = 0
+    def insist(self, node, *argv, what=None, may_fail=False, worth_it=lambda: True, answers=False, **about):
+        """Repeats a command until it succeeds, or with `may_fail` until it has given its answer.
+
+        With `answers`, a person confirms what a restored home asks, unless that names a private file.
+        """
+
+        def words():
+            return [*(argv[0]() if callable(argv[0]) else argv), *confirmation]
+
+        failures, confirmation = 0, []
         with self.stage.task(
             node, what or " ".join(map(str, argv[:2] if argv[0] == "catalogue" else argv[:1])), **about
         ):
             while failures < 5 and worth_it():
-                run = node.start(*argv, may_fail=may_fail, **about).wait(or_until=lambda: not worth_it())
+                run = node.start(words, may_fail=may_fail, **about).wait(or_until=lambda: not worth_it())
                 if not run.ended.is_set():
                     run.interrupt()
                 elif run.status == 0 or (may_fail and run.status > 0):
                     return run
+                elif answers and node.rollbacks and (code := harmless_code(run)) not in (None, *confirmation):
+                    self.stage.note("answered", node=node.name, run=run.number)
+                    confirmation = ["--confirm", code]
                 elif run.status != -signal.SIGKILL:
                     failures += node.has_room.is_set()
                     self.stage.sleep(4)
