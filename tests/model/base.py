@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import re
 import shutil
 import tempfile
 from collections import Counter
@@ -19,7 +20,6 @@ from lab.rigs.daemon import SimulatedDaemon
 from lab.world import World
 from lanternfish.runtime import Refused
 from lanternfish.store import STAGING_FOLDER, LocalDisk
-from tests.library.rig import files_in_question
 from tests.model.files import Files, read_tree
 
 # The daemon tries a failed transfer again after two minutes, so it is given a little longer than that.
@@ -50,6 +50,12 @@ def require(condition: object, complaint: str) -> None:
 
 def pick(options, number):
     return sorted(options)[number % len(options)]
+
+
+def files_in_question(text: str) -> list[str]:
+    """The whole path of each file that a question lists, whether as new, changed, missing or damaged."""
+    groups = re.findall(r"[:;] in (/[^:]*): (.*?)(?=; in /|\. [A-Z]|\.?$)", re.sub(r" \([^)]*\)", "", text))
+    return [f"{folder}/{name}" for folder, names in groups for name in names.split(", ")]
 
 
 def key_of(summary: dict) -> tuple[str, str]:

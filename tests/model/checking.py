@@ -1,10 +1,14 @@
 """People and scripts give out one changing folder, over many editions, and checks must tell the truth."""
 
+from pathlib import Path
+
 from hypothesis import strategies as st
 from hypothesis.stateful import precondition, rule
 
+from lab.rigs.daemon import code_in
 from lanternfish.library.links import MAX_LINKS_PER_PATH
-from tests.model.base import Scene, pick, picks, require, tally
+from lanternfish.runtime import Refused
+from tests.model.base import Scene, files_in_question, pick, picks, require, tally
 from tests.model.files import read_tree
 
 NAMES = "tape.wav", "notes.txt", "box/photo.jpg"
@@ -19,11 +23,12 @@ class Checking(Scene):
         (self.folder / "box").mkdir(parents=True)
         self.writes = self.editions = 0
         self.record: dict[str, bytes] = {}
-        # The files of the latest link and of the last edition. A removed share's link stays the latest.
+        self.unlogged: set[str] = set()  # What answers have accepted since the last check.
+        # The files of the latest link and of the last edition.
         self.given: dict[str, dict[str, bytes]] = {}
         for name in "README", *NAMES:
             self._write(name)
-        self.give_out("share", "api")
+        self.give_out("share", "script")
 
     def _write(self, name: str) -> None:
         self.writes += 1  # Each version has its own size, so none can be taken for rot.
@@ -32,22 +37,36 @@ class Checking(Scene):
     @rule(which=picks, is_lost=st.booleans())
     def change_a_file(self, which, is_lost):
         name = pick(NAMES, which)
-        if name in self.given["share"] and name not in self.record:
-            return  # A known issue: journal/bugs/new_file_under_a_removed_name_is_called_damaged.md.
         with self.by_hand():
             (self.folder / name).unlink(missing_ok=True) if is_lost else self._write(name)
 
-    @rule(method=st.sampled_from(["share", "publish"]), who=st.sampled_from(["person", "script", "api"]))
+    @rule(method=st.sampled_from(["share", "publish"]), who=st.sampled_from(["person", "script", "--add"]))
     def give_out(self, method, who):
+        """A person answers whatever is asked. A script cannot, but may name the files that it means."""
         path, files = str(self.folder), read_tree(self.folder)
+        if ("share", path) not in self.paused:  # Its links have gone with it.
+            self.given["share"] = self.given.get("publish", {})
+        before = self.given.get(method, self.given["share"])
+        changed = {name for name, content in before.items() if files.get(name) != content}
         request = {"path": path} if method == "share" else {"paths": [path], "title": "Harbour"}
-        self.owner.do(
-            method, public=True, **request, **{} if who == "api" else {"unattended": who == "script"}
-        )
+        request["add"] = [str(self.folder / name) for name in sorted(changed) if who == "--add"]
+        needs_answer, is_answered = method == "publish" and changed and who != "--add", who == "--add"
+        try:
+            self.owner.do(method, public=True, **request)
+            require(not needs_answer, f"a change to {changed} is published unasked")
+        except Refused as refusal:
+            require(needs_answer, f"a valid request was refused: {refusal}")
+            listed = {str(Path(one).relative_to(self.folder)) for one in files_in_question(str(refusal))}
+            require(listed == changed, f"a question names {listed}, and not {changed}")
+            if not (is_answered := who == "person"):
+                return
+            self.owner.do(method, public=True, **request, confirm=code_in(refusal))
         self.paused[method, path * (method == "share")] = False
-        before = self.given.get(method, self.given.get("share", {}))
-        if who == "person":
-            self.record = {k: v for k, v in self.record.items() if before.get(k) == files.get(k)}
+        if is_answered:
+            self.unlogged |= {
+                name for name in changed & self.record.keys() if files.get(name) != self.record[name]
+            }
+            self.record = {name: content for name, content in self.record.items() if name not in changed}
         self.record = files | self.record
         self.given |= {"share": files, method: files}
         self.editions += 1
@@ -72,8 +91,9 @@ class Checking(Scene):
         events = self.owner.stream("inspect", path=str(self.folder), repair=False, accept=accept)
         entry = next(event["entry"] for event in events if "entry" in event)
         unsound = {name for name, content in self.record.items() if files.get(name) != content}
+        accepted, self.unlogged = self.unlogged | (unsound if accept else set()), set()
+        require({*entry.get("accepted", ())} == accepted, f"an acceptance misnames {accepted}: {entry}")
         if accept:
-            require({*entry["accepted"]} == unsound, f"an acceptance misnames {unsound}: {entry}")
             self.record, unsound = files, set()
         found = {*entry["damaged"], *entry["missing"]}
         require(unsound <= found, f"a check hides the damage to {unsound - found}")

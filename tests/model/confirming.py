@@ -8,10 +8,10 @@ from pathlib import Path
 from hypothesis import strategies as st
 from hypothesis.stateful import precondition, rule
 
+from lab.rigs.daemon import code_in
 from lanternfish.runtime import Refused
 from tests.client.restoring import what_it_does_unconfirmed
-from tests.library.rig import files_in_question
-from tests.model.base import Scene, job_counts, pick, picks, require, tally
+from tests.model.base import Scene, files_in_question, job_counts, pick, picks, require, tally
 from tests.model.files import identity, read_tree
 from tests.model.sharing import listing, matches
 
@@ -164,6 +164,9 @@ class Confirming(Scene):
             )
         else:
             pattern = None
+        # Earlier links follow a symbolic link, with what they have already given out under it.
+        for folder, root in zip(folders, roots, strict=True):
+            known.allowed |= {(root / path, content) for path, content in known.linked.get(folder, ())}
         is_behind = method == "publish" and known.edition != self.newest_edition
         self.has_withdrawn = False
         listed = self._ask(method, answer, params | {"public": True, "all_new_files": answer == "waive"})
@@ -172,9 +175,7 @@ class Confirming(Scene):
             if pattern and self.has_withdrawn:
                 self._exclude(roots[0], pattern, everything)
             return
-        confirmed = (
-            everything if answer == "waive" else {file for file in everything if str(file[0]) in listed}
-        )
+        confirmed = {file for file in everything if str(file[0]) in listed}
         kind = method if known.edition else "share"  # A first edition is compared with the shares.
         # A folder's previous link follows it behind a symbolic link, so it is compared by relative names.
         previous = {
@@ -183,11 +184,12 @@ class Confirming(Scene):
             for path, content in known.previous.get((kind, folder), set())
             | known.previous.get((kind, root), set())
         }
+        if answer == "waive":  # That covers only new files, in a folder that has never had an exclusion.
+            open_roots = {*roots} - {root for root, _ in known.exclusions}
+            earlier = {path for path, _ in previous}
+            confirmed |= {file for root in open_roots for file in files[root] if file[0] not in earlier}
         allowed = confirmed if is_behind else confirmed | previous if known.has_excluded else everything
         known.allowed |= allowed
-        # Earlier links follow a symbolic link, with what they have already given out under it.
-        for folder, root in zip(folders, roots, strict=True):
-            known.allowed |= {(root / path, content) for path, content in known.linked.get(folder, ())}
         known.withdrawn -= {content for path, content in everything if str(path) in listed}
         if pattern:
             self._exclude(roots[0], pattern, everything)
@@ -205,17 +207,16 @@ class Confirming(Scene):
             self.owner.call(method, **params)
             return []
         except Refused as refusal:
-            if "confirm" not in params and "would count as the collection" in str(refusal):
-                # It asks whether a folder is one that was listed before. The answer releases no file.
-                self.has_withdrawn = "no longer served" in str(refusal)
-                return self._ask(method, answer, params | {"confirm": str(refusal).split()[-1]})
-            require("may be private" in str(refusal), f"a valid request was refused: {refusal}")
+            require(code := code_in(refusal), f"a valid request was refused: {refusal}")
             if answer == "decline":
-                self.has_withdrawn |= "no longer served" in str(refusal)
+                self.has_withdrawn = refusal.reason == "withdrawn"
                 return None
-            self.owner.call(method, **params | {"confirm": str(refusal).split()[-1]})
+            # A restored home may hear of a newer edition while its owner reads the question.
+            is_first = "confirm" not in params
+            require(is_first or "newer edition" in str(refusal), f"an answer was refused: {refusal}")
+            require(code != params.get("confirm"), f"a question has come back: {refusal}")
             tally["questions confirmed"] += 1
-            return files_in_question(str(refusal))
+            return self._ask(method, answer, params | {"confirm": code}) or files_in_question(str(refusal))
         finally:
             self._is_asking = False
 

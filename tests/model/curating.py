@@ -1,5 +1,6 @@
 """An archivist who moves, renames and describes collections, and gives flags to one of them with `keep`."""
 
+import contextlib
 import csv
 import os
 from dataclasses import dataclass, field
@@ -10,7 +11,7 @@ from hypothesis.stateful import rule
 
 from lanternfish.library.lineage import last_published_catalogue
 from lanternfish.runtime import Refused
-from tests.model.base import Scene, require
+from tests.model.base import Scene, Violation, require
 
 FILES = ["tape.wav", "map.tif", "letter.txt", "diary.txt", "names.csv", "notes.bak"]
 PLACES = ["holdings/box-1", "holdings/box-2", "holdings/box-3", "annex/box-1", "annex/box-2"]
@@ -41,10 +42,13 @@ class Curating(Scene):
                 self.files.write(box.path / name, self.files.content(name))
         self._publish(descriptions={str(box.path): {"rights": box.rights} for box in self.boxes})
 
-    @rule(which=boxes, place=st.sampled_from(PLACES), loses_dates=st.booleans())
-    def move(self, which, place, loses_dates):
+    @rule(
+        which=boxes, place=st.sampled_from(PLACES), loses_dates=st.booleans(), script_runs_first=st.booleans()
+    )
+    def move(self, which, place, loses_dates, script_runs_first):
         """If the place is taken, the two collections change places."""
         box, target, aside = self.boxes[which], self.disk / place, self.disk / "aside"
+        places = [one.path for one in self.boxes]
         with self.by_hand():
             target.parent.mkdir(exist_ok=True)
             box.path.rename(aside)
@@ -53,7 +57,13 @@ class Curating(Scene):
             box.path = aside.rename(target)
             for file in box.path.iterdir() if loses_dates else ():
                 os.utime(file, (self.steps * 7, self.steps * 7))
-        self._publish()
+        moved = [(old, one.path) for old, one in zip(places, self.boxes, strict=True) if old != one.path]
+        if moved and script_runs_first:
+            paths = [str(one.path) for one in self.boxes]
+            with contextlib.suppress(Refused):
+                self.owner.call("publish", paths=paths, public=True, all_new_files=True)
+                raise Violation(f"a script has published a move that nobody declared: {moved}")
+        self._publish(moved=[[str(old), str(new)] for old, new in moved])
 
     @rule(which=boxes)
     def change_a_licence(self, which):
@@ -71,7 +81,7 @@ class Curating(Scene):
             require(other is box or other.link == link, f"a choice is lost: {other.path} changed unasked")
 
     def would_confirm(self, listed_files: list[str]) -> bool:
-        """This owner confirms any list unread, but no folder should be hard to recognise."""
+        """This owner confirms any list of files unread, but a declared move takes no collection away."""
         return bool(listed_files)
 
     def _publish(self, **params) -> None:
@@ -94,8 +104,7 @@ class Curating(Scene):
             )
             box.lasting_links.add(cited[box.link])
             for lasting in sorted(box.lasting_links):
-                right = [box.link] if lasting == cited[box.link] else [box.link, None]
-                require(self._resolve(lasting) in right, f"{lasting} does not lead to {box.path}")
+                require(self._resolve(lasting) == box.link, f"{lasting} does not lead to {box.path}")
 
     def _resolve(self, lasting: str) -> str | None:
         try:

@@ -141,10 +141,8 @@ class Mirroring(Scene):
         daemon, folder = self.neighbour(publisher), self.root / publisher / NAME
         self.catalogues.setdefault(publisher, "")
         self._note_what_others_have()
-        events = daemon.follow(
-            daemon.call("publish", paths=[str(folder)], title=publisher, public=True)["id"]
-        )
-        self.catalogues[publisher] = next(one["link"] for one in events if one["event"] == "published")
+        published = daemon.agree("publish", paths=[str(folder)], title=publisher, public=True)
+        self.catalogues[publisher] = published["link"]
 
     def _note_what_others_have(self) -> None:
         """Only a mirror with a limit may delete, and only what a running publisher has on its disk."""

@@ -66,14 +66,15 @@ class Folder:
     files: dict[str, bytes] = field(default_factory=dict)
     exclude: list[str] = field(default_factory=list)
     hidden: bool = False
-    hidden_was_allowed: bool = False
     links: dict[tuple[str, str], list[Link]] = field(default_factory=dict)  # by transfer, the latest last
     latest: Link | None = None  # of any transfer
     first_checked: Link | None = None
 
     def wanted(self) -> set[str]:
-        visible = (path for path in self.files if self.hidden or not path.startswith("."))
-        return {path for path in visible if not matches(path, self.exclude)}
+        return {path for path in self.files if not self.keeps_out(path)}
+
+    def keeps_out(self, path: str) -> bool:
+        return (path.startswith(".") and not self.hidden) or matches(path, self.exclude)
 
     def changed_since(self, link: Link) -> list[str]:
         return [path for path in link.files if identity(self.files.get(path, b"")) != link.files[path]]
@@ -84,6 +85,8 @@ class Sharing(Scene):
         super().__init__()
         self.has_excluded = False
         self._is_excluding = False  # whether the latest offer has an exclusion
+        self._published: set[str] = set()
+        self._may_be_asked_about: set[str] = set()  # the files that were edited or deleted
         self.folders = {name: Folder(self.disk / "holdings" / name) for name in NAMES}
         for folder in self.folders.values():
             for path in FIRST_FILES:
@@ -134,7 +137,9 @@ class Sharing(Scene):
         self.files.write(bag / "manifest-sha256.txt", b"0" * 64 + b"  data/a.tif\n")
         self.files.write(bag / "data" / "a.tif", b"not what the bag's manifest says")
         path = str(self.folders[name].path)
-        params = {"paths": [path, str(bag)], "choices": {path: {"hidden": True}}, "public": True}
+        # To confirm that a collection leaves would take it down, whatever became of the request.
+        paths = [str(self.folders[one].path) for one in sorted({name, *self._published})]
+        params = {"paths": [*paths, str(bag)], "choices": {path: {"hidden": True}}, "public": True}
         if self.ask("publish", fault, may_refuse=True, **params):
             self.suffer(fault)
             try:
@@ -171,12 +176,15 @@ class Sharing(Scene):
 
     @rule(name=names, path=st.sampled_from(LATER_FILES))
     def add_a_file(self, name, path):
+        if path in self.folders[name].files:
+            self._may_be_asked_about.add(str(self.folders[name].path / path))
         self._write(self.folders[name], path, SMALL)
 
     @rule(name=names, which=picks, how=st.sampled_from(["rewrite", "same size", "delete", "rot", "rot"]))
     def change_a_file(self, name, which, how):
         folder = self.folders[name]
         path = pick(folder.files, which)
+        self._may_be_asked_about.add(str(folder.path / path))
         if how == "rot":
             with self.by_hand():
                 folder.files[path] = self.files.rot(folder.path / path)
@@ -226,9 +234,12 @@ class Sharing(Scene):
     @rule()
     def a_stranger_reads_the_catalogue(self):
         stranger, link = self.neighbour("friend"), self.transfers()[PUBLICATION]["link"]
+        is_told = self.wait_until(lambda: self.transfers()[PUBLICATION]["takedown"] in (None, "announced"))
+        require(is_told, "a file is leaked: a takedown is never announced")
         stranger.stream("update_catalogues", links=[link], patience=60)
         listed = {found["link"] for found in stranger.call("search", catalogue=link)["collections"]}
-        signed = {one.links[PUBLICATION][-1].uri for one in self.folders.values() if PUBLICATION in one.links}
+        latest = (one.links[PUBLICATION][-1] for one in self.folders.values() if PUBLICATION in one.links)
+        signed = {one.uri for one in latest if not one.was_excluded}
         require(listed == signed, "a link is dead: readers are offered another edition than was published")
 
     def note_withdrawal(self) -> None:
@@ -236,12 +247,14 @@ class Sharing(Scene):
         self.has_excluded = True
 
     def would_confirm(self, listed_files: list[str]) -> bool:
-        """This owner moves no files. But one who has never excluded anything is asked only about rot.
+        """This owner moves no files. But one who has never excluded anything is asked about no new file.
 
         The model's rot is a write that keeps the date, and so cannot be told from a redaction.
         """
-        lineages = (self.files.lineage(Path(path).read_bytes()) for path in listed_files)
-        return self.has_excluded or all(len(lineage) > 1 for lineage in lineages)
+        return self.has_excluded or all(
+            path in self._may_be_asked_about or len(self.files.lineage(Path(path).read_bytes())) > 1
+            for path in listed_files
+        )
 
     # The invariants.
 
@@ -250,8 +263,7 @@ class Sharing(Scene):
         for seeding in self.seedings():
             if folder := self.folders.get(seeding.manifest.name):
                 for path in listing(seeding.manifest):
-                    is_private = path.startswith(".") and not folder.hidden_was_allowed
-                    require(not (is_private or matches(path, folder.exclude)), f"a file is leaked: {path}")
+                    require(not folder.keeps_out(path), f"a file is leaked: {path}")
 
     def visible_choices(self) -> dict:
         return super().visible_choices() | {name: self._rules_shown(name) for name in NAMES}
@@ -270,7 +282,7 @@ class Sharing(Scene):
                 stopped = self.wait_until(lambda name=name: not self._serves(name), 1)
                 require(stopped, f"a choice is lost: {name} is served although it was paused or removed")
             for links in folder.links.values():
-                links[-1].was_excluded |= any(matches(path, folder.exclude) for path in links[-1].files)
+                links[-1].was_excluded |= any(map(folder.keeps_out, links[-1].files))
                 earlier = [link for link in links[:-1] if self._is_intact(folder, link)]
                 links[:-1] = earlier[-MAX_EARLIER_LINKS:]
 
@@ -285,7 +297,7 @@ class Sharing(Scene):
         latest = links[-1]
         # Rot is found only when a file is read, so it need not have been reported yet.
         edited = [path for path in folder.changed_since(latest) if not self._rotted(folder, latest, path)]
-        is_excluded = latest.was_excluded or any(matches(path, folder.exclude) for path in latest.files)
+        is_excluded = latest.was_excluded or any(map(folder.keeps_out, latest.files))
 
         def is_accounted_for():
             summary = self.transfers()[key]
@@ -304,16 +316,21 @@ class Sharing(Scene):
     # Helpers.
 
     def _offer(self, method: str, key, rules: dict, params: dict, fault) -> None:
-        self._is_excluding = any(exclude for exclude, _ in rules.values())
+        self._is_excluding = any(
+            exclude or (hidden is False and self.folders[name].hidden)
+            for name, (exclude, hidden) in rules.items()
+        )
         if not self.ask(method, fault, **params):
             return
         self.paused[key] = False
         self.has_excluded |= self._is_excluding
+        if key == PUBLICATION:  # To leave a collection out is to exclude it.
+            self.has_excluded |= not self._published <= rules.keys()
+            self._published = {*rules}
         for name, (exclude, hidden) in rules.items():
             folder = self.folders[name]
             folder.exclude = folder.exclude if exclude is None else exclude
             folder.hidden = folder.hidden if hidden is None else hidden
-            folder.hidden_was_allowed |= folder.hidden
         self.suffer(fault)
         if self.database_is_damaged:
             self.sim.run(1)
@@ -323,7 +340,14 @@ class Sharing(Scene):
         try:
             self.owner.follow(summary["id"])
         except Refused as refusal:
-            require(fault in (FULL_BEFORE, FULL_AFTER), f"a valid request failed: {refusal}")
+            # Rot in a file that only a check has recorded is found once the file has been read.
+            doubt = re.search(
+                r"out: (\S+) changed while the size and date .* --confirm ([\w-]+)", str(refusal)
+            )
+            if doubt and len(self.files.lineage(Path(doubt[1]).read_bytes())) > 1:
+                params = params | {"confirm": doubt[2]}
+            else:
+                require(fault in (FULL_BEFORE, FULL_AFTER), f"a valid request failed: {refusal}")
             self.check_nothing_is_leaked()
             self.owner.follow(self.call_and_confirm(method, params)["id"])
         shown = self.owner.call("show", id=summary["id"])
@@ -390,7 +414,7 @@ class Sharing(Scene):
 
     @staticmethod
     def _is_intact(folder: Folder, link: Link) -> bool:
-        is_excluded = link.was_excluded or any(matches(path, folder.exclude) for path in link.files)
+        is_excluded = link.was_excluded or any(map(folder.keeps_out, link.files))
         return not (is_excluded or folder.changed_since(link))
 
     def _intact_links(self) -> list[tuple[Folder, Link]]:

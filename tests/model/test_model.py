@@ -157,7 +157,7 @@ def test_a_first_exclusion_counts_even_if_its_request_stops_at_a_question_about_
         call.publish({"voices": None}, fault=None),
         call.publish({"maps": ["tape.wav"]}, fault=None),
     )
-    assert tally["questions confirmed"] == asked + 2
+    assert tally["questions confirmed"] == asked + 3  # The first is whether `maps` is to leave.
 
 
 def test_a_restored_home_may_ask_whether_a_folder_is_a_later_collection():
