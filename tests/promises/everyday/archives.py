@@ -194,7 +194,8 @@ def reader_meets_only_a_stale_mirror(rig: Rig, relays: list[Command], random: Ra
 
     def publish(name: str) -> tuple[Command, dict]:
         make(folder := rig.root / "holdings" / name, SCANS, random)
-        publisher = Command(rig, "publisher", "catalogue", "publish", folder, "--title=Harbour", "--public")
+        flags = "--title=Harbour", "--public", "--yes"  # The folder takes the place of the earlier one.
+        publisher = Command(rig, "publisher", "catalogue", "publish", folder, *flags)
         return publisher, publisher.expect("published")
 
     def edition_after(home: str, *argv: str) -> int:
