@@ -17,7 +17,7 @@ from lanternfish.client.tasks import fixity_check
 from lanternfish.client.tasks.catalogue_mirror import CatalogueMirror
 from lanternfish.client.tasks.claiming import DestinationClaimer
 from lanternfish.client.tasks.download import DownloadTask
-from lanternfish.library import library, path_rules, stated_rules
+from lanternfish.library import first_withdrawal, library, path_rules, stated_rules
 from lanternfish.library.database import Database
 from lanternfish.library.gate import CopiedCollection, Edition, Gate
 from lanternfish.library.library import Library
@@ -248,7 +248,11 @@ def exclusion_lost_in_crash():
             if path.proposal and earlier.get(key):
                 draft.paths[key] = earlier[key]
 
-    return [around(path_rules, "_propose", propose), at_each_start(forget_proposals)]
+    return [
+        patch.object(first_withdrawal, "_withdraw_files", lambda *_: []),
+        around(path_rules, "_propose", propose),
+        at_each_start(forget_proposals),
+    ]
 
 
 @bug(
