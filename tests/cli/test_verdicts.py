@@ -24,3 +24,10 @@ def test_other_bytes_of_the_old_size_are_not_simply_called_an_edit(tmp_path):
     (shelf := Shelf(tmp_path)).share()
     os.utime(put(shelf.path, {"tape": b"TAPE", "notes": b"longer notes"}) / "tape", (1, 1))
     assert "tape (edited or damaged)" in (said := said_of(shelf)) and "notes (edited)" in said
+
+
+def test_an_excluded_file_that_has_gone_is_not_simply_asked_back(tmp_path):
+    (shelf := Shelf(tmp_path)).share()
+    shelf.share(exclude=("notes",))
+    (shelf.path / "notes").unlink()
+    assert "you had excluded notes, which has gone; if you deleted it" in said_of(shelf)

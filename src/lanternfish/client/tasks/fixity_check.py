@@ -124,6 +124,7 @@ class FixityCheck:
         self._unlinked: list[str] = []  # Damaged files that cannot be downloaded, because no link has them.
         self._superseded: list[int] = []  # Files that match the inventory, but not the latest link.
         self._unconfirmed: list[int] = []  # Files that match an entry for which nobody has vouched.
+        self._withdrawn: list[str] = []  # Missing files that their owner had excluded, and may have deleted.
         self._uncovered: list[str] = []  # Damaged files whose names conflict with those of earlier ones.
         self._forgotten: list[str] = []  # Damaged files that are in neither the inventory nor any link.
         # The links that have some of the files to repair, in the order in which they are tried.
@@ -194,6 +195,8 @@ class FixityCheck:
         if _link_of(self._saved_download()) != _link_of(saved):
             raise StoreError("the collection was updated or removed during the check; verify again")
         self._superseded = self._matching(inventory.superseded if latest else (), findings)
+        gone = self._names(findings.missing)
+        self._withdrawn = sorted(name for name in gone if rules and rules.excludes(tuple(name.split("/"))))
         self._unconfirmed = self._matching(inventory.unconfirmed, findings)
         if findings.damaged_or_missing_files or repairable:
             self._plan_repair(findings.damaged_or_missing_files, repairable, shared, saved, latest)
@@ -476,6 +479,12 @@ class FixityCheck:
             )
             return self._record("failed", message=message, changed=sorted({*names, *left}))
         unlinked = self._unlinked if options.repair and not options.accept else []
+        if left and left == self._withdrawn and not (options.only or options.confirm or self._forgotten):
+            message = (
+                f"you had excluded {join_truncated(left, 3)}, which has gone; if you deleted it, record that"
+                " with --accept"
+            )
+            return self._record("failed", message=message, changed=left)
         if names := sorted({*self._forgotten}.difference(repaired, left).union(unlinked)):
             listed = join_truncated(names, 3)
             message = f"{listed} is not part of its latest link, so it must be restored from a backup"
