@@ -410,6 +410,8 @@ def test_a_confirmed_edit_that_kept_its_date_is_shared_and_accepted_despite_an_o
         patch.setattr(links, "require_files_unchanged_since_review", lambda *_: None)
         assert "has a new link" in share(library, own, all_new_files=True)[1]
     share(library, own, all_new_files=True)
+    entry = FixityCheck(library, own, FixityCheckOptions()).verify_and_log()
+    assert entry["intact"] and entry["accepted"] == ["sub/c"]
     assert accept(library, own) == []  # The answer to the question has accepted it already.
 
 

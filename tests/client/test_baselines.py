@@ -97,6 +97,12 @@ def test_a_persons_changes_are_named_and_outlast_a_scripts_link(shelf):
     assert not shelf.unsound()
 
 
+@pytest.mark.parametrize("accept", [False, True])
+def test_the_next_check_logs_what_an_answer_has_accepted(shelf, accept):
+    shelf.share({"tape": b"redacted"}, person=True)
+    assert shelf.check(accept=accept)["accepted"] == ["tape"] and "accepted" not in shelf.check()
+
+
 def test_changes_that_nobody_has_named_are_not_accepted(shelf):
     names = [f"scan {number:03}" for number in range(202)]
     shelf.share(dict.fromkeys(names, b"scan"))

@@ -161,7 +161,7 @@ def _accepted_inventory(
     vet(found, sorted(name or found.manifest.name for name in changed))
     found.save_hashes()
     newest = max(old.newest, newest_date(found, files))
-    return Inventory(found.manifest.name, files, newest)
+    return Inventory(found.manifest.name, files, newest, unlogged=old.unlogged)
 
 
 def damaged_files_outside_manifest(expected: LocalCollection, inventory: Inventory) -> list[str]:
