@@ -127,6 +127,7 @@ If you read only a few entries, read these five:
 | [When a draft may go](drafts.md) | Which unfinished files are kept, and which other calls discard data or suppress an error? |
 | [Cheaper bytes](cheaper-bytes.md) | Which reduces the relays' work most: mirrors, shorter paths or caches? |
 | [Packing](packing.md) | How are pieces compressed between the two ends, when seeders may compress differently? |
+| [Silence is no answer](silence-is-no-answer.md) | When may a mirror or gateway serve, if it may have missed a takedown? |
 | [Mirrors](mirrors.md) | What should a mirror with a small disk hold, and how can it learn the demand? |
 
 ## The application

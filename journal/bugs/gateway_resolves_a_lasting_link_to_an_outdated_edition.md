@@ -6,10 +6,11 @@
 
 **Cause.** A visitor's link is read in the held edition, which was never compared with the newest pointer.
 
-**Fix.** The visitor gets the operator's notice whenever the gateway knows of a newer edition.
+**Fix.** A gateway [serves nothing of a catalogue](../silence-is-no-answer.md) until it has the correction. If the newer edition only
+adds, or the operator has named the edition to serve, the visitor gets a notice.
 
 **Test.** `test_a_visitor_is_told_if_a_lasting_link_is_read_in_an_outdated_edition` in `tests/client/test_citing.py`.
 
-**Cost.** None. A gateway that has heard of no newer edition, because it is offline, still gives no notice.
+**Cost.** Visitors wait for a few seconds after each correction.
 
-**Failed attempts.** None.
+**Failed attempts.** At first there was only the notice, and the replaced collection was still served.

@@ -8,10 +8,9 @@ although the publisher was online. It is no regression.
 **Cause.** Its minute for catching up [begins anew only while it is offline](mirror_that_starts_offline_serves_a_withdrawn_file.md), and an answer from a directory
 ends that.
 
-**Fix.** Open. The minute could run only while some relay answers.
+**Fix.** The minute is gone. A mirror [waits for the ring's answer](../silence-is-no-answer.md), however long that takes.
 
-**Test.** The strict expected failure is a case of `test_a_mirror_that_reaches_only_directories_catches_up_before_it_serves` in
-`tests/client/test_known_issues_with_controls.py`.
+**Test.** `test_a_mirror_that_reaches_only_directories_catches_up_before_it_serves` in `tests/client/test_known_issues_with_controls.py`.
 
 **Cost.** None.
 

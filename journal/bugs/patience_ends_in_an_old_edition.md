@@ -9,12 +9,11 @@ answer as enough 25 s later, although the relay may have missed an edition.
 **Cause.** Both waits are bounded, so that a source which never returns cannot stop a mirror or an update for good. The reader's
 also runs during its own outage.
 
-**Fix.** None. A mirror that served nothing until the edition arrived would fail just when the publisher is gone, which is what it
-is for. The pointer would have to say whether its edition withdraws anything. The reader could count only the time in which other
-relays answer.
+**Fix.** [Silence is no answer](../silence-is-no-answer.md). A mirror serves nothing while it lacks an edition that did more than add,
+and a reader counts only the time in which other relays answer.
 
-**Test.** The two expected failures in `tests/client/test_outages.py`.
+**Test.** `tests/client/test_outages.py` and `tests/client/test_dark_mirrors.py`.
 
-**Cost.** None.
+**Cost.** A publisher that vanishes just after a takedown darkens its mirrors, until their operators name the edition to serve.
 
-**Failed attempts.** None was built.
+**Failed attempts.** That entry has them.

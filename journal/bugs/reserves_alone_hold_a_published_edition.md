@@ -11,10 +11,11 @@ updates succeeded with the old edition.
 publisher announces to the first four relays that work, and any four of the eight include one of the five that are read. A reserve's
 empty page does not count as the ring's first answer. Two reserves may always stay silent, so a network of six waits for none.
 
-Open: a publisher that reached fewer than four of the eight, and then went offline, may still be missed.
+A publisher that reached fewer than four of the eight, and then went offline, could still be missed. So `published`
+[now needs four](../silence-is-no-answer.md), and a lookup reads any five.
 
-**Test.** `test_an_edition_that_only_the_reserves_hold_is_not_passed_over` in `tests/client/test_restarted_ring.py`, with three, four and
-five relays cut off. The test after it has dead reserves.
+**Test.** `test_an_edition_that_only_the_reserves_hold_is_not_passed_over` in `tests/client/test_restarted_ring.py`, with three to six
+relays cut off. The test after it has dead reserves.
 
 **Cost.** Five circuits for each lookup of a pointer instead of three. In the simulator, one to three dead relays among the eight
 delayed the answer to between 3.0 and 7.2 s, where an update takes at least 4 s anyway.
