@@ -13,6 +13,7 @@ from lanternfish.archive.publisher import sign_edition
 from lanternfish.archive.signer import CatalogueSigner
 from lanternfish.client.tasks.announcing import CataloguePointerAnnouncer, look_up_catalogue_pointer
 from lanternfish.client.tasks.catalogue_update import INCOMPLETE_ANSWER_MESSAGE
+from lanternfish.daemon import edition_watch
 from lanternfish.daemon.reading_room import CatalogueIsDark, NotOffered, ReadingRoom
 from lanternfish.directory import Side
 from lanternfish.host import no_op_callback
@@ -257,3 +258,16 @@ def test_an_update_says_so_if_most_of_the_ring_relays_stay_silent(scene):
     ):
         events = reader.stream("update_catalogues", links=[scene.catalogue])
     assert [one["message"] for one in events if one["event"] == "outdated"] == [INCOMPLETE_ANSWER_MESSAGE]
+
+
+def test_catalogues_that_take_turns_at_a_gateway_need_no_whole_turn_to_be_offered(scene, monkeypatch):
+    monkeypatch.setattr(edition_watch, "MAX_WATCHED_CATALOGUES", 1)
+    links = [scene.catalogue]
+    for name in "deeds", "songs":
+        other = scene.newcomer()
+        paths = [str(put(other.folder / name, {"page": name.encode()}))]
+        links.append(other.do("publish", paths=paths, title=name)["link"])
+    scene.holder.stream("update_catalogues", links=links)
+    scene.room, began = ReadingRoom(scene.holder.api, scene.holder.client), scene.sim.now
+    assert scene.offered() == {"letters", "maps", "deeds", "songs"}
+    assert scene.sim.now < began + edition_watch.TURN_S

@@ -3,11 +3,13 @@
 from itertools import count
 
 import pytest
+from click.testing import CliRunner
 
 from lab.rigs.daemon import SimulatedDaemon
 from lab.world import World
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
+from lanternfish.cli.catalogue import catalogue as catalogue_commands
 from lanternfish.daemon.reading_room import ReadingRoom
 from lanternfish.library.database import Database
 from lanternfish.library.subscriptions import SubscriptionTable
@@ -80,3 +82,27 @@ def test_only_the_users_own_search_for_news_counts_as_seeing_it(tmp_path):
     assert names(daemon.call("search", only_news=True)) == {"b", "c", "d"}
     arrive(table, "a1 b1 c1 d1 e1")
     assert names(daemon.call("search", only_news=True)) == {"e"}
+
+
+def command(home, *words):
+    return (
+        CliRunner().invoke(catalogue_commands, [*words, "--home", str(home)], catch_exceptions=False).output
+    )
+
+
+def test_browsing_counts_as_seeing_the_news_and_listing_does_not(table, tmp_path):
+    arrive(table, "a1", "a1 b1")
+    assert "1 new" in command(tmp_path, "list")
+    arrive(table, "a1 b1 c1")
+    assert "2 new" in command(tmp_path, "browse", "--news")
+    arrive(table, "a1 b1 c1 d1")
+    assert "1 new" in command(tmp_path, "list")
+
+
+def test_the_list_names_what_was_withdrawn_and_the_command_that_serves_a_held_edition(table, tmp_path):
+    arrive(table, "a1 b1", "b1")
+    table.store_if_newer(SignedEditionPointer.sign(SECRET, next(VERSIONS), ShareUri.for_manifest(b"lost")))
+    listed = command(tmp_path, "list")
+    assert "Withdrawn or replaced: a\n" in listed
+    command(tmp_path, *listed.split("`")[1].split()[2:])
+    assert "no collection is served" not in command(tmp_path, "list")
