@@ -5,7 +5,8 @@ from lanternfish.link import Link
 from lanternfish.onion import CircuitManager
 
 LINE_REVIEW_INTERVAL_S = 1.0
-PING_AFTER_SILENCE_S = 5.0
+# The guard that was last heard is pinged first, and the others only if it does not answer.
+PING_AFTER_SILENCE_S, PING_ALL_AFTER_SILENCE_S = 5.0, 7.0
 # A shorter break leaves a lookup's circuits open, and its next poll fetches what it has missed.
 BREAK_S = 10.0
 
@@ -42,9 +43,11 @@ class LineWatch:
     async def wait_for_end_of_break(self, breaks: int) -> None:
         """Returns once the count has passed `breaks`. Meanwhile it pings quiet guards."""
         while self.count_breaks() == breaks:
-            if self._host.now > self._heard_at + PING_AFTER_SILENCE_S:
+            if (silent_s := self._host.now - self._heard_at) > PING_AFTER_SILENCE_S:
                 links = self._open_links()
-                for link in [link for link in links if link.circuits] or links[-1:]:
+                links = [link for link in links if link.circuits] or links[-1:]
+                links.sort(key=lambda link: -link.heard_at)
+                for link in links if silent_s > PING_ALL_AFTER_SILENCE_S else links[:1]:
                     link.ping(self._host.now)
             await self._host.sleep(LINE_REVIEW_INTERVAL_S)
 
