@@ -16,7 +16,7 @@ its publisher has gone.
 
 A mirror or gateway is *dark*, and serves no collection of a catalogue, in two cases.
 
-1. The ring has not answered since it started, woke or regained its line.
+1. The ring has not answered since it started or woke, or since its line last failed.
 2. It has heard of an edition that dropped or changed something, and does not have that edition or a later one.
 
 The pointer names the last such edition, so one that only adds darkens nobody. If the publisher has gone for good, the operator names
@@ -60,7 +60,9 @@ newer edition. The quorum used to be three replicas and two reserves. Any five a
 ## What it costs, and what is left
 
 - A publisher that vanishes just after a takedown, before any mirror has the edition, darkens its mirrors until their operators act.
-- A gateway that starts without a line offers nothing, even from its own disk. One that loses its line goes on serving what it has.
+- A gateway without a line offers nothing, even from its own disk, unless its operator names the edition. At first it went on serving
+  during an outage, and darkened when it next heard a guard. The model-based test found that visitors got in 1.7 to 3.2 s before that.
+- In 300 idle seconds in the simulator, a gateway sent 121 datagrams where release 0.3.0 sent 104, and a mirror 1,380 against 1,388. That is one run of each.
 - A publication waits while five of its eight ring relays are down.
 - A mirror cannot hear of a takedown that nobody announces any more. After a break of under 10 s, it hears at its next poll.
 - A mirror takes an answer that ended by patience, so it can miss a takedown while the four relays that hold it all stay silent.

@@ -246,6 +246,17 @@ def test_a_gateway_that_starts_without_a_line_offers_nothing(scene):
     assert scene.offered() == {"letters", "maps"}
 
 
+def test_a_gateway_without_its_line_offers_only_an_edition_that_its_operator_has_named(scene):
+    scene.gateway()
+    scene.holder.machine.cut()
+    scene.sim.run(15)
+    with pytest.raises(CatalogueIsDark):
+        scene.holder.run(scene.room.require_offered(scene.letters))
+    assert not scene.offered()
+    scene.serve_first_edition()
+    assert scene.offered() == {"letters", "maps"}
+
+
 def test_an_update_says_so_if_most_of_the_ring_relays_stay_silent(scene):
     reader, uri = scene.holder, CatalogueUri.parse(scene.catalogue)
     assert "outdated" not in str(reader.stream("update_catalogues", links=[scene.catalogue]))

@@ -29,7 +29,7 @@ MAY_DELETE = {
     "runtime/": "the home's state, locks and sockets",
     "archive/bag_export.py": "a temporary folder that it made, and the copies in it",
     "cli/doctor.py": "a temporary home that it made",
-    "client/tasks/subscriber.py": "a scratch folder in the home",
+    "client/tasks/catalogue_update.py": "a scratch folder in the home",
     "library/database.py": "the home's database, once a copy has been set aside",
     "library/earlier_homes.py": "the marker that an earlier release kept beside the home",
     "library/keys.py": "the home's copy of a key, once the other copy is verified and synced",

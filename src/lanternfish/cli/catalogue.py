@@ -166,7 +166,8 @@ def unsubscribe(common: CommonOptions, which: str) -> None:
 def serve(common: CommonOptions, which: str, edition: int) -> None:
     """Let your mirror or gateway serve EDITION, although a newer one may have withdrawn something.
 
-    Use this only if the publisher has gone for good. `lanternfish catalogue list` gives the number.
+    Use this only if the publisher has gone for good, or for a gateway that has no network. EDITION is the
+    number that `lanternfish catalogue list --json` gives as "edition".
     """
     from lanternfish.library.requests import ServeHeldEdition
 

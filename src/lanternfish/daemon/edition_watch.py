@@ -33,8 +33,10 @@ EDITION_PATIENCE_S = 3600.0
 # Visitors wait for a catalogue that has been dark for less than this. After that, its operator is warned.
 CATCHING_UP_S = 30.0
 
+_NO_ANSWER = f"{SILENT_RING_CAUSE}, so no collection is served"
 SILENT_RING_WARNING = (
     "Visitors get nothing of a catalogue, since too few relays have said whether it has a newer edition."
+    " For a reading room without a network, see `lanternfish catalogue serve --help`."
 )
 LACKING_EDITION_WARNING = (
     "Visitors get nothing of a catalogue, since an edition that may have withdrawn something has not arrived."
@@ -91,7 +93,13 @@ class EditionWatch:
             newest = one.heard
         if cause := why_edition_may_not_be_served(newest, record.version, record.waived_version):
             return cause
-        return None if one and self._has_answer(one) else f"{SILENT_RING_CAUSE}, so no collection is served"
+        # Visitors may notice that the line is back before the node does. But an operator who has named this
+        # edition may have a reading room with no line at all.
+        if self._line and self._line[1].is_down:
+            may_serve = record.waived_version >= newest.version
+        else:
+            may_serve = one is not None and self._has_answer(one)
+        return None if may_serve else _NO_ANSWER
 
     def is_catching_up(self, link: str) -> bool:
         """Whether a catalogue has been dark for so short a time that a visitor had better wait for it."""
@@ -143,7 +151,7 @@ class EditionWatch:
             one.dark_since = min(one.dark_since, self._host.now) if cause else math.inf
             is_overdue = bool(cause) and not self.is_catching_up(link)
             if is_overdue and not one.was_overdue:
-                self._warn(LACKING_EDITION_WARNING if self._has_answer(one) else SILENT_RING_WARNING)
+                self._warn(SILENT_RING_WARNING if cause == _NO_ANSWER else LACKING_EDITION_WARNING)
             if record and one.version not in (None, record.version) and record.withdrawn_names:
                 self._warn(WITHDRAWAL_WARNING)
             one.was_overdue, one.version = is_overdue, record.version if record else None
