@@ -374,6 +374,13 @@ class LibrarySnapshot:
             return [(listing.root, listing.link) for listing in self.published_edition.listings]
         return []
 
+    def doubt_subscriptions(self) -> None:
+        """Keeps the followed catalogues from visitors, until the user subscribes to each again."""
+        chosen = {self.own_catalogue, *map(self.link_of_transfer, self.transfers.values())}
+        for link, one in self.catalogues.items():
+            if link not in chosen:
+                self.catalogues[link] = replace(one, is_only_cited=True)
+
     def link_of_transfer(self, transfer: Transfer) -> str | None:
         """Returns a transfer's link, or None for a share or catalogue whose link has not been issued yet."""
         if isinstance(transfer.request, ShareRequest):

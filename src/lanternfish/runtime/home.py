@@ -55,6 +55,7 @@ from lanternfish.wire.stamps import (
 
 HOME_FORMAT_VERSION = 6  # The library's records are converted, as `library/conversions.py` lists.
 FIRST_FORMAT_WITH_LIBRARY = 2
+FORMAT_THAT_SUBSCRIBED_BY_CITING = 4  # In release 0.2.0, opening a lasting link subscribed to its catalogue.
 NETWORK_FILE_NAME = "network.toml"
 FORMAT_WITHOUT_LIBRARY = 1
 SECRET_BYTES = 32

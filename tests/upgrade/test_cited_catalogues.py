@@ -1,0 +1,28 @@
+"""Release 0.2.0 did not record whether a catalogue was followed only because a lasting link was opened."""
+
+import pytest
+
+from lanternfish.library.gate import Edition, Gate
+from lanternfish.library.library import Library
+from lanternfish.library.requests import SubscribeToCatalogue
+from lanternfish.runtime import Home
+from tests.upgrade.rig import upgraded_choices
+
+
+def offered(choices):
+    return [link for link in choices.catalogues if not Gate(choices).why_withheld(Edition(link), "visitors")]
+
+
+def test_a_gateway_offers_such_a_catalogue_only_once_the_subscription_is_repeated(tmp_path):
+    [link] = (choices := upgraded_choices("a58953ad", "reader", tmp_path)).catalogues
+    assert choices.catalogues[link].document and not offered(choices)
+    assert not offered(Library(home := Home(tmp_path / "reader/home"), for_daemon=True).database.choices)
+    Library(home).change_subscription(SubscribeToCatalogue(link))
+    assert offered(Library(home, for_daemon=True).database.choices) == [link]
+
+
+@pytest.mark.parametrize(
+    ("commit", "person"), [("a58953ad", "keeper"), ("3331745e", "reader"), ("fc2e646a", "reader")]
+)
+def test_a_mirrored_catalogue_and_other_releases_subscriptions_stay_on_offer(tmp_path, commit, person):
+    assert offered(upgraded_choices(commit, person, tmp_path))
