@@ -85,6 +85,12 @@ seeder that notices a lost file also stops announcing a whole copy.
 **Cost.** One circuit and 2 s for each set of introduction circuits in a count, and 12 s for a dead one. A seeder has at most
 eight sets.
 
-**Open.** A seeder that removes one collection keeps the circuits that it shares with others
-(`test_a_seeder_of_many_collections_does_not_count_for_one_that_it_has_removed`). Only a connection could tell, or a last
-announcement at each removal. Neither was built.
+**A gap in that fix.** A seeder that removes one collection keeps the circuits that it shares with others. It now replaces that collection's
+descriptor, ten seconds later, with one that claims no whole copy (`rendezvous/service/farewells.py`,
+`test_a_seeder_of_many_collections_does_not_count_for_one_that_it_has_removed`). That costs four circuits, and only where a descriptor would last
+ten minutes or more.
+
+**Open.** A collection that has gone while its seeder was stopped gets no such descriptor, since the home keeps only a hash of what it
+announced (`test_nor_does_it_count_for_one_that_has_gone_while_it_was_stopped`). Two fixes were rejected unbuilt. A connection would let a
+stranger's descriptor make a hidden seeder dial. A probe that makes the seeder announce again would cost every large archive four circuits
+for each collection, for each count.

@@ -69,11 +69,36 @@ def test_another_seeder_counts_once_and_only_while_it_offers_everything(world, o
 
 
 @pytest.mark.usefixtures("lasting_descriptors")
-@open_bug("partial_seeder_counts_as_a_copy")
 def test_a_seeder_of_many_collections_does_not_count_for_one_that_it_has_removed(world, owner, reader):
     shared = owner.do("share", path=str(put(owner.folder / "box4", FILES)))
     ids = [reader.do("share", path=str(put(reader.folder / f"box{n}", FILES)))["id"] for n in range(5)]
     reader.call("remove", id=ids[-1])
+    world.sim.run(100)
+    assert counted(world, owner, shared["id"]) == (1, True)
+
+
+@pytest.mark.usefixtures("lasting_descriptors")
+@pytest.mark.parametrize("pause_s", [1, 11, 60])
+def test_it_counts_again_for_one_that_it_has_resumed(world, owner, reader, pause_s):
+    shared = owner.do("share", path=str(put(owner.folder / "box5", FILES)))
+    ids = [reader.do("share", path=str(put(reader.folder / f"box{n}", FILES)))["id"] for n in range(6)]
+    reader.call("pause", id=ids[-1])
+    world.sim.run(pause_s)
+    reader.call("resume", id=ids[-1])
+    world.sim.run(30)
+    assert counted(world, owner, shared["id"]) == (2, False)
+
+
+@pytest.mark.usefixtures("lasting_descriptors")
+@open_bug("partial_seeder_counts_as_a_copy")
+def test_nor_does_it_count_for_one_that_has_gone_while_it_was_stopped(world, owner, reader):
+    shared = owner.do("share", path=str(put(owner.folder / "box4", FILES)))
+    for n in range(5):
+        reader.do("share", path=str(put(reader.folder / f"box{n}", FILES)))
+    world.sim.run(20)
+    reader.kill()
+    shutil.rmtree(reader.folder / "box4")
+    reader.start()
     world.sim.run(100)
     assert counted(world, owner, shared["id"]) == (1, True)
 

@@ -5,12 +5,11 @@ This is the counterpart of an onion service in Tor.
 
 from lanternfish.rendezvous.service.announcer import Announcer, PublishedDescriptor
 from lanternfish.rendezvous.service.listener import (
-    UNLISTED,
-    Listing,
     OfferedCollection,
     SeederListener,
     is_own_descriptor,
 )
+from lanternfish.rendezvous.service.listing import UNLISTED, Listing
 
 __all__ = [
     "UNLISTED",

@@ -28,9 +28,11 @@ from lanternfish.rendezvous.introduction import (
 from lanternfish.rendezvous.service.announcer import Announcer, PublishedDescriptor
 from lanternfish.rendezvous.service.copy_turns import CopyTurns
 from lanternfish.rendezvous.service.expected import ExpectedCollections
+from lanternfish.rendezvous.service.farewells import Farewells, say_farewell
 from lanternfish.rendezvous.service.intro_circuits import IntroCircuitSet, IntroPointClaim
 from lanternfish.rendezvous.service.join import RendezvousJoin
 from lanternfish.rendezvous.service.lane_tester import LaneTester
+from lanternfish.rendezvous.service.listing import UNLISTED, Listing
 from lanternfish.rendezvous.service.standing import (
     NEW_LABEL_SAVE_DELAY_S,
     STANDING_SAVE_DELAY_S,
@@ -69,17 +71,6 @@ STALLED_LANE_AFTER_S, STALLED_LANE_PENALTY_CIRCUITS = 1.4, 1000
 MIN_SEEDING_BYTES_PER_S = 3 * CELL_WIRE_BYTES
 
 AdmitCallback = Callable[[bytes, float], bytes | None]
-
-
-class Listing(NamedTuple):
-    """An offer's place in a large catalogue that the seeder publishes or mirrors."""
-
-    catalogue: ShareUri | None = None  # The topic of the catalogue's seeders, if the catalogue lists it.
-    delay_s: float = 0  # How long its own announcement can wait, because it has another seeder.
-    is_edition: bool = False  # Whether it belongs to the catalogue as a whole, and so must never wait.
-
-
-UNLISTED = Listing()
 
 
 class _Route(NamedTuple):
@@ -126,6 +117,7 @@ class SeederListener:
         self._public = public
         self._announcer = Announcer(host, circuits, directory_client, public, self._review_standing_offers)
         self._lane_tester = LaneTester(host, circuits)
+        self._farewells = Farewells(host)
         # Large catalogues and their editions have an announcer of their own, so that they never queue behind
         # their collections, and are renewed as often as a small seeder's descriptors.
         self._catalogue_announcer = Announcer(host, circuits, directory_client, public)
@@ -167,6 +159,7 @@ class SeederListener:
         distinguishes this stored copy from others that are seeded with the same secret. Each offer has new
         keys, but takes over the ring slots of the last offer of the same copy.
         """
+        self._farewells.cancel(uri, now)
         standing = self._standing.get(uri, now) if complete and not listing.is_edition else None
         if standing and sum(map(len, self._sets.values())) < ALWAYS_ANNOUNCED_OFFERS:
             standing = standing._replace(renew_at_unix=0)
@@ -346,6 +339,8 @@ class SeederListener:
             if label in self._routes and self._routes[label].offer is offer:
                 del self._routes[label]
         self._end_turn(offer, now)
+        if self._standing.get(offer._uri, now):
+            self._farewells.add(offer._uri, partial(say_farewell, offer), now)
         for join in [join for join, owner in self._joins.items() if owner is offer]:
             del self._joins[join]
             join.abandon(now)
@@ -413,12 +408,15 @@ class OfferedCollection:
 
     @cached_property
     def _published(self) -> PublishedDescriptor:
+        return self._take_slots(self._is_origin, self._on_announcement_result)
+
+    def _take_slots(self, is_origin: bool, on_result: Callable[[float], None]) -> PublishedDescriptor:
         return PublishedDescriptor(
             self._announcer,
             self._uri,
             derive_key(self._listener._secret, b"lanternfish slots" + self._uri.info_hash + self._copy),
-            self._is_origin,
-            self._on_announcement_result,
+            is_origin,
+            on_result,
             owner_secret=self._seeder_keys.lasting_secret,
         )
 
@@ -486,7 +484,7 @@ class OfferedCollection:
             self._timer.set(now)
 
     def close(self, now: float) -> None:
-        """Stops offering the collection. Open connections continue, and announcements are left to expire."""
+        """Stops offering the collection. Open connections continue, and brief announcements just expire."""
         if not self._closed:
             self.set_catalogue(None, now)
             self._closed = True

@@ -1,0 +1,16 @@
+"""What a seeder's owner says about how one collection is to be announced."""
+
+from typing import NamedTuple
+
+from lanternfish.manifest import ShareUri
+
+
+class Listing(NamedTuple):
+    """An offer's place in a large catalogue that the seeder publishes or mirrors."""
+
+    catalogue: ShareUri | None = None  # The topic of the catalogue's seeders, if the catalogue lists it.
+    delay_s: float = 0  # How long its own announcement can wait, because it has another seeder.
+    is_edition: bool = False  # Whether it belongs to the catalogue as a whole, and so must never wait.
+
+
+UNLISTED = Listing()
