@@ -16,7 +16,8 @@ def offered(choices):
 def test_a_gateway_offers_such_a_catalogue_only_once_the_subscription_is_repeated(tmp_path):
     [link] = (choices := upgraded_choices("a58953ad", "reader", tmp_path)).catalogues
     assert choices.catalogues[link].document and not offered(choices)
-    assert not offered(Library(home := Home(tmp_path / "reader/home"), for_daemon=True).database.choices)
+    home = Home(tmp_path / "reader/home")
+    assert not offered(Library(home, for_daemon=True).database.choices)
     Library(home).change_subscription(SubscribeToCatalogue(link))
     assert offered(Library(home, for_daemon=True).database.choices) == [link]
 
