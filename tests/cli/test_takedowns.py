@@ -111,3 +111,14 @@ def test_a_file_that_is_left_out_on_a_shares_screen_stops_at_once(page, archivis
     expect(page.locator("#unsaved")).to_be_visible()
     click(page, "Stop sharing it now")
     expect(page.locator("#unsaved")).to_have_count(0)
+
+
+def test_python_is_warned_when_an_update_stops_its_seeding(archivist, reader, network_file, folders):
+    archivist.daemon()
+    catalogue = archivist.ask(*PUBLISH, folders[0])["link"]
+    with Lanternfish(reader.home, network_file) as node:
+        node.subscribe(catalogue)
+        node.get(node.search()[0].link, reader.folder, seed=True, public=True)
+        archivist.ask(*PUBLISH, "--keep", "--without", folders[0])
+        with pytest.warns(match="no longer seeded"):
+            node.update()

@@ -96,9 +96,21 @@ def test_the_last_collection_can_be_taken_down_and_brought_back(owner, reader, v
 
 def test_excluding_a_collections_only_file_takes_it_down(owner, reader, maps):
     catalogue = owner.do("publish", paths=[maps], title="Harbour")["link"]
-    refused(owner, "publish", keep=True, exclude=["quay"])
+    refused(owner, "publish", paths=[maps], exclude=["quay"])
     announced(owner)
     assert not listed(reader, catalogue)
+
+
+@pytest.mark.parametrize("how", ["keep", "subfolders", "in one step"])
+def test_a_collection_with_nothing_left_holds_up_no_later_edition(owner, reader, voices, maps, how):
+    catalogue = owner.do("publish", paths=[voices, maps], title="Harbour")["link"]
+    if how != "in one step":
+        owner.call("exclude", path=maps, exclude=["quay"])
+    terms = {"subfolders": [str(owner.folder / "holdings")]} if how == "subfolders" else {"keep": True}
+    summary = owner.do("publish", **terms, exclude=["quay"] if how == "in one step" else None)
+    assert "No longer listed" in summary["notice"]
+    owner.do("publish", **terms)
+    assert listed(reader, catalogue).keys() == {"voices"}
 
 
 def test_keep_brings_a_corrected_collection_back_and_a_reader_updates(owner, reader, voices, maps):

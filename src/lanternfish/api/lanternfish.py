@@ -6,7 +6,7 @@ import os
 import sys
 import threading
 import warnings
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, Self
@@ -24,6 +24,7 @@ from lanternfish.client.events import (
     Event,
     LinkResolved,
     Progress,
+    SeedingTakenDown,
     ShareAnnounced,
     WaitingEvent,
 )
@@ -154,6 +155,8 @@ class Lanternfish:
         self._callers: dict[str, _Callers] = {}  # By the link of a download, or the path of a share.
         self._sought: set[str] = set()  # The absent catalogues for which a search has waited already.
         self._manifests: dict[str, Manifest] = {}  # By link.
+        self._untold = deque[str]()
+        self._client.listeners.append(self._note_takedown)
         self._thread = threading.Thread(target=self._run, name="lanternfish", daemon=True)
         self._thread.start()
 
@@ -373,6 +376,18 @@ class Lanternfish:
             patience = min((s for s in (self._timeout_s, max_patience_s) if s is not None), default=None)
             update = coroutine_for_request(UpdateCatalogues(links, patience, only_followed))
             self._bridge.run(run_to_end(self._client, update))
+            self._warn_of_takedowns()
+
+    def _note_takedown(self, event: Event, _: object) -> None:
+        if isinstance(event, SeedingTakenDown):
+            self._untold.append(f"{event.link}: {event.message}")
+
+    def _warn_of_takedowns(self) -> None:
+        """Says, in the caller's thread, why downloads are no longer seeded."""
+        self._bridge.run(self._client.newer_editions.obey_takedowns())
+        with contextlib.suppress(IndexError):
+            while True:
+                warnings.warn(self._untold.popleft(), stacklevel=4)
 
     def _resolve(self, link: str) -> LinkResolved:
         from lanternfish.client.tasks.citations import resolve_link

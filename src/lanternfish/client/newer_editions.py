@@ -38,7 +38,7 @@ class NewerEditionWatcher:
         while True:
             await self._client.host.sleep(NEWER_EDITION_POLL_INTERVAL_S)
             with contextlib.suppress(OSError, Refused):  # The next round tries again.
-                await self._obey_takedowns()
+                await self.obey_takedowns()
             with contextlib.suppress(OSError, Refused):
                 await self.refresh()
             for task in self._downloads() if self.by_link else ():
@@ -49,7 +49,7 @@ class NewerEditionWatcher:
                 ):
                     self._tell(task, newer.link)
 
-    async def _obey_takedowns(self) -> None:
+    async def obey_takedowns(self) -> None:
         database = self._client.library.database
         if (choices := database.choices) is not self._obeyed:
             if any(followed_takedowns.has_unread_edition(choices, one) for one in choices.transfers.values()):

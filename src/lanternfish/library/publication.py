@@ -3,6 +3,7 @@
 The terminal, the API, Python and the page all come here. Every function here blocks.
 """
 
+import contextlib
 import os
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -16,6 +17,7 @@ from lanternfish.library.database import Database
 from lanternfish.library.descriptions import as_description
 from lanternfish.library.lasting_names import choose_lasting_names
 from lanternfish.library.lineage import links_allowed_elsewhere
+from lanternfish.library.records import SharedPathRecord, hashed_record_key
 from lanternfish.library.requests import (
     CollectionDescription,
     PublishCatalogueRequest,
@@ -34,8 +36,15 @@ from lanternfish.library.validation import (
 from lanternfish.manifest import shown
 from lanternfish.manifest.citation import COLLECTION_URI_PREFIX, ListedCollection
 from lanternfish.runtime.errors import Refused
-from lanternfish.store import KEEP_STORED_RULES, LOCAL_DISK, STAGING_FOLDER, EntryKind
-from lanternfish.store.selection import is_hidden_file
+from lanternfish.store import (
+    KEEP_STORED_RULES,
+    LOCAL_DISK,
+    STAGING_FOLDER,
+    EntryKind,
+    FileSelectionRules,
+    StoreError,
+)
+from lanternfish.store.selection import is_hidden_file, select_files_to_share
 
 CANNOT_ALLOW_MESSAGE = (
     "An edition can be allowed only if your catalogue used to list it for one of these collections,"
@@ -147,19 +156,25 @@ def interpret_publication(
         raise Refused("An edition cannot be both allowed and ended, so it counts as ended. Publish again.")
     ended.update(link for link in (unsigned.end_editions if unsigned else ()) if link not in allowed)
     names = [(listed_as(path), name, _as_lasting_link(name)) for path, name in request.lasting_names.items()]
+    # A collection that has nothing left since its takedown must not hold up the others.
+    down = {*(choices.published_edition.taken_down or ())} if choices.published_edition else ()
+    unasked = (one for one in listings if one.link in down and one.path not in request.paths)
+    emptied = {
+        one.path for one in unasked if one.path in rules and _is_empty(choices, one.root, rules[one.path])
+    }
     return replace(
         request.with_rules(KEEP_STORED_RULES),
-        paths=paths,
+        paths=[path for path in paths if path not in emptied],
         title=request.title or (unsigned.title if unsigned else None),
         publisher=unsigned.publisher if unsigned and request.publisher is None else request.publisher,
-        descriptions={**descriptions},
+        descriptions={path: one for path, one in descriptions.items() if path not in emptied},
         choices={
             path: RequestWithExclusionRules().with_rules(rules[path])
             for path in paths
-            if rules[path] != KEEP_STORED_RULES
+            if rules[path] != KEEP_STORED_RULES and path not in emptied
         },
         exclude_as_is=True,
-        kept_from=(edition.number, unnamed)
+        kept_from=(edition.number, [path for path in unnamed if path not in emptied])
         if request.keep and (edition := choices.published_edition)
         else request.kept_from,
         exported_rows=request.exported_rows
@@ -170,6 +185,7 @@ def interpret_publication(
         left_out=[
             *(str(_root_of(path)) for path in (*request.left_out, *request.without)),
             *sorted(roots[path] for path in still_out & roots.keys() if _root_of(path) not in by_root),
+            *sorted(roots[path] for path in emptied),
         ],
         allow_editions=allowed,
         end_editions=sorted(ended),
@@ -178,6 +194,15 @@ def interpret_publication(
         without=[],
         csv=None,
     )
+
+
+def _is_empty(choices: LibrarySnapshot, root: str, asked: FileSelectionRules) -> bool:
+    stored = choices.paths.get(hashed_record_key(root), SharedPathRecord()).rules or KEEP_STORED_RULES
+    rules = choices.effective_rules(root, asked.applied_on_top_of(stored))
+    with contextlib.suppress(OSError, StoreError):  # The review reports these.
+        found = select_files_to_share(LOCAL_DISK, Path(root), rules)
+        return bool(rules.barred_by) or not (found.files or found.unacceptable)
+    return False
 
 
 def _as_lasting_link(name: str) -> ListedCollection | None:

@@ -203,9 +203,12 @@ function Edition({ publication, hasEdition }) {
   // The request lists exactly the paths that are on the screen, so that a subfolder created since the preview
   // is not published unseen. The daemon refuses it if another edition has been signed since the preview.
   async function publish() {
-    const { descriptions, choices, lasting_names } = request();
+    // The preview also removes a collection that has nothing left since its takedown.
+    const isEmptied = ({ path, status }) => status === "removed" && publication?.takedown?.collections.includes(path);
+    const without = [...(draft.without ?? []), ...collections.filter(isEmptied).map(({ path }) => path)];
+    const { descriptions, choices, lasting_names } = request({ without });
     const naming = { title: terms.title.trim(), publisher: terms.publisher.trim() };
-    await call("publish", { ...terms, ...naming, paths: listed.map(({ path }) => path), left_out: draft.without, descriptions, choices, lasting_names, confirm,
+    await call("publish", { ...terms, ...naming, paths: listed.map(({ path }) => path), left_out: without, descriptions, choices, lasting_names, confirm,
       kept_from: preview.kept_from });
     update(() => ({ draft: {}, heading: {}, sent: { draft, heading, follows: preview.kept_from[0], answered: publication?.question?.code } }));
     scrollTo(0, 0);
