@@ -203,6 +203,10 @@ def pick(page, path):
     click(page, "Choose")
 
 
+def decline_backup(page):
+    page.get_by_label("First back up the catalogue").uncheck()
+
+
 def visit(page, person, *options):
     daemon = person.daemon("--page", "--downloads", person.folder / "downloads", *options)
     page.goto(daemon.said("ready")[0]["page"])

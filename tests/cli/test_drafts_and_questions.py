@@ -5,7 +5,7 @@ import os
 import pytest
 from playwright.sync_api import expect
 
-from tests.cli.browser import Calls, button, click, page, pick, visit  # noqa: F401
+from tests.cli.browser import Calls, button, click, decline_backup, page, pick, visit  # noqa: F401
 from tests.cli.publishers import signed
 from tests.client.test_reconciling import INVALID_BAG
 from tests.store.rig import put, rot
@@ -44,6 +44,7 @@ def test_a_draft_is_not_lost(page, archivist, how):
     add(other, put(archivist.folder / "harbour-maps", INVALID_BAG))
     if how == "a failed publication":
         (page := other).get_by_label("The catalogue\u2019s title").fill("Quay")
+        decline_backup(page)
         page.locator("#go").click()
         archivist.transfer(kind="publish", state="failed")
     click(page, "Publish")
@@ -104,6 +105,8 @@ def test_a_namesake_is_published_with_its_draft_once_its_box_is_ticked(page, arc
         archivist.ask("catalogue", "publish", archivist.folder / "first", "--title", "Harbour")
     add(page, namesake)
     page.get_by_label("The catalogue\u2019s title").fill("Quay")
+    if is_first:
+        decline_backup(page)
     page.locator("#go").click()
     expect(page.locator("#late_question")).to_contain_text("scan.txt")
     expect(page.locator("#go")).to_be_disabled()
@@ -155,6 +158,7 @@ def test_a_repair_that_waits_says_why_can_be_stopped_and_is_not_dropped_in_silen
 def test_a_draft_that_was_published_does_not_return_with_a_later_question(page, archivist, namesake):
     add(page, archivist.folder / "first")
     page.get_by_label("The catalogue\u2019s title").fill("Misspelt")
+    decline_backup(page)
     page.locator("#go").click()
     archivist.transfer(name="Misspelt", state="seeding")
     archivist.ask("catalogue", "publish", "--keep", "--title", "Corrected")
@@ -170,6 +174,7 @@ def test_a_draft_that_has_returned_goes_once_its_request_succeeds_after_all(page
     visit(page, archivist)
     add(page, put(archivist.folder / "harbour-maps", INVALID_BAG))
     page.get_by_label("The catalogue\u2019s title").fill("Quay")
+    decline_backup(page)
     page.locator("#go").click()
     failed = archivist.transfer(kind="publish", state="failed")
     expect(button(page, "Discard changes")).to_be_visible()

@@ -14,6 +14,7 @@ from tests.cli.browser import (
     allow_clipboard,
     button,
     click,
+    decline_backup,
     look,
     page,  # noqa: F401
     pick,
@@ -77,6 +78,7 @@ def test_an_archivist_sees_what_goes_out_then_publishes_updates_and_verifies(pag
     expect(page.get_by_label("The catalogue\u2019s title")).to_be_focused()
     assert archivist.ask("list")["transfers"] == []
     page.keyboard.type("Harbour Street Archive")
+    decline_backup(page)
     click(page, "Publish 1 collection")
 
     expect(page.get_by_text("Back up your catalogue\u2019s key now")).to_be_visible()
@@ -158,6 +160,7 @@ def test_two_hundred_folders_are_added_at_once_and_an_update_shows_only_what_cha
     expect(page.get_by_text("200 new collections")).to_be_visible()
     page.get_by_label("The catalogue\u2019s title").fill("Boxes")
     put(holdings, {"made after the list was shown/private.txt": b"me"})
+    decline_backup(page)
     click(page, "Publish 200 collections")
     expect(page.get_by_text("200 unchanged collections")).to_be_visible()
 
@@ -212,6 +215,7 @@ def test_changes_that_overlap_while_previews_are_slow_are_all_kept(page, archivi
     page.get_by_label("None of these files is private").check()
     expect(page.locator("#go")).to_be_enabled()
     assert page.locator("#altered h3 bdi").all_text_contents() == ["letters"]
+    decline_backup(page)
     click(page, "Publish 1 collection")
     archivist.transfer(state="seeding", total_bytes=len("letters"))
 

@@ -154,6 +154,16 @@ def describe_catalogue_key(database: Database) -> dict[str, Any] | None:
 def back_up_master_key(database: Database, request: BackUpCatalogueKey) -> dict[str, Any] | None:
     """Copies the master key into a folder that is not shared, and records the backup's location."""
     home, folder = database.home, Path(os.path.realpath(absolute_path(request.folder)))
+    if not folder.is_dir() or folder.is_relative_to(home.path.resolve()):
+        raise Refused("Choose a folder outside Lanternfish's own, ideally on a disk that you can lock away.")
+    for path in request.before_publishing:
+        if folder.is_relative_to(os.path.realpath(absolute_path(path))):
+            raise Refused(
+                f"You are publishing {shown(path)}, and the key is secret. Choose a folder outside it."
+            )
+    if request.before_publishing and not database.read_snapshot().own_catalogue:
+        with errors_as_refusals():
+            signer_for_publishing(database)
     if not (home.path / f"{CATALOGUE_KEY_NAME}.key").exists():
         why = (
             "was moved out of it by `catalogue rekey`"
@@ -161,8 +171,6 @@ def back_up_master_key(database: Database, request: BackUpCatalogueKey) -> dict[
             else "is made when you first publish"
         )
         raise Refused(f"This home has no key to back up. The catalogue's key {why}.")
-    if not folder.is_dir() or folder.is_relative_to(home.path.resolve()):
-        raise Refused("Choose a folder outside Lanternfish's own, ideally on a disk that you can lock away.")
     require_key_of_edition(home, database.read_snapshot().own_catalogue)
     secret = home.load_or_create_secret(CATALOGUE_KEY_NAME)
     backup = folder / _backup_name(CatalogueUri.from_secret_key(secret))

@@ -355,6 +355,7 @@ class BackUpCatalogueKey(Request, tag="back_up_key", frozen=True):
     """Copies the secret key of the user's catalogue into a folder, as a backup."""
 
     folder: str
+    before_publishing: tuple[str, ...] = ()  # The paths of a first edition. The key is then made if need be.
 
 
 # The next requests run only while a command waits for them, and are never stored.

@@ -33,6 +33,7 @@ const store = (path, { exclude = [], hidden }) =>
 export function PublishPage() {
   const { result: key } = useQuery("key");
   const { result: own } = useQuery("list", { kind: "publish" });
+  const [backsUp, setBacksUp] = useState(true);
   if (key === undefined || !own) return null;
   const [publication] = own.transfers;
   return html`
@@ -44,7 +45,8 @@ export function PublishPage() {
         <button onClick=${() => open({ page: "collection", id: publication.id })}>${t("care.title")}</button>
       <//>`}
     ${key && html`<${Key} ...${key} />`}
-    ${publication?.state !== "reading" && html`<${Edition} publication=${publication} hasEdition=${Boolean(key?.has_edition)} />`}`;
+    ${publication?.state !== "reading" && html`<${Edition} publication=${publication} hasEdition=${Boolean(key?.has_edition)}
+      needsBackup=${!key || (key.needs_backup && !key.has_edition)} backsUp=${backsUp} setBacksUp=${setBacksUp} />`}`;
 }
 
 function Key({ link, fingerprint, backup, needs_backup }) {
@@ -130,7 +132,7 @@ function useDraft(publication) {
 
 // The editor for the catalogue's next edition. Its draft holds only the user's changes, as parameters for
 // `publish`.
-function Edition({ publication, hasEdition }) {
+function Edition({ publication, hasEdition, needsBackup, backsUp, setBacksUp }) {
   const { draft, heading, update } = useDraft(publication);
   const setDraft = (edit) => update((old) => ({ draft: edit(old.draft) }));
   const setHeading = (heading) => update(() => ({ heading }));
@@ -213,6 +215,12 @@ function Edition({ publication, hasEdition }) {
     update(() => ({ draft: {}, heading: {}, sent: { draft, heading, follows: preview.kept_from[0], answered: publication?.question?.code } }));
     scrollTo(0, 0);
   }
+  // The first publication backs up its key before it begins, so that no catalogue depends on a single copy of it.
+  const backUpAndPublish = () => setDialog(html`
+    <${FolderPicker} title=${t("key.where")} onClose=${close}
+      onChoose=${(folder) => call("back_up_key", { folder, before_publishing: listed.map(({ path }) => path) }).then(publish)}>
+      <small>${t("key.why")} ${t("key.secret")}</small>
+    <//>`);
   const discard = () => update(() => ({ draft: {}, heading: {} }));
   const close = () => setDialog(null);
   const pick = (title, onChoose, withFiles) => () =>
@@ -287,12 +295,13 @@ function Edition({ publication, hasEdition }) {
       <${Rows} id="altered" collections=${found ?? altered} row=${row} />
       ${!found && unchanged.length > 0 && html`
         <${Collapsible} summary=${t("publish.unchanged", { count: unchanged.length })}><${Rows} collections=${unchanged} row=${row} /><//>`}
-      <form class="stack" onSubmit=${act(publish)}>
+      <form class="stack" onSubmit=${act(needsBackup && backsUp ? backUpAndPublish : publish)}>
         <div class="pair">
           <${Field} label=${t("publish.name")} required ...${field("title")} />
           <${Field} label=${t("publish.publisher")} ...${field("publisher")} />
         </div>
         <${Check} label=${t("common.public")} checked=${terms.public} onChange=${() => setHeading({ ...heading, public: !terms.public })} />
+        ${needsBackup && html`<${Check} label=${t("key.first")} checked=${backsUp} onChange=${() => setBacksUp(!backsUp)} />`}
         ${questions}
         <div class="actions">
           <button id="go" class="primary" disabled=${busy || isUnanswered || isStale || Boolean(error) || (listed.length === 0 && !(hasEdition && altered.length)) || listed.some(({ trouble }) => trouble)}>
