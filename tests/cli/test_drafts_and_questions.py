@@ -116,6 +116,24 @@ def test_a_namesake_is_published_with_its_draft_once_its_box_is_ticked(page, arc
     archivist.wait_for(lambda: "second" in signed(archivist))
 
 
+def test_every_changed_file_is_named_before_it_is_accepted_and_an_outdated_link_is_not_intact(
+    page, archivist
+):
+    visit(page, archivist)
+    names = [f"{name}.txt" for name in "abcde"]
+    archivist.ask("share", folder := put(archivist.folder / "maps", dict.fromkeys([*names, "f"], b"north")))
+    put(folder, dict.fromkeys(names[:3], b"north-east") | {"d.txt": b""}).joinpath("e.txt").unlink()
+    for name in "My collections", "maps", "Check and repair":
+        click(page, name)
+    expect(page.locator("#unsound li")).to_have_text(names)
+    click(page, "I made these changes")
+    expect(page.locator("#fixity-note")).to_contain_text("your changes are now the record")
+    expect(page.get_by_text("Readers cannot finish")).to_be_visible()
+    assert "differ from its link" in page.locator("#fixity").inner_text()
+    archivist.ask("share", folder)
+    expect(page.locator("#fixity")).to_contain_text("Intact")
+
+
 def test_accepting_corruption_advises_the_button_that_repairs_it(page, archivist):
     visit(page, archivist)
     archivist.ask("share", folder := put(archivist.folder / "maps", {"quay.txt": b"north"}))

@@ -138,7 +138,8 @@ def test_an_archivist_sees_what_goes_out_then_publishes_updates_and_verifies(pag
     expect(page.locator("#fixity-note")).to_contain_text("nothing is put back")
     look(page, "edited")
     click(page, "I made these changes")
-    expect(page.locator("#fixity")).to_contain_text("Intact")
+    expect(page.locator("#fixity-note")).to_contain_text("your changes are now the record")
+    expect(page.locator("#fixity")).to_contain_text("differ from its link")
     bad = [put(archivist.folder / name, {f"{name}.txt": b""}) for name in ("com1 ", "more")]
     put(bad[1], {"prn": b""})
     refusal = archivist.refusal("catalogue", "publish", folder, *bad)

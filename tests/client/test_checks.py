@@ -427,3 +427,18 @@ def test_a_program_that_starts_again_cannot_hide_a_truncated_file(tmp_path):
         share(library, folder)
         assert FixityCheck(library, folder, FixityCheckOptions()).verify_and_log()["damaged"] == damaged
         put(folder, {"sheet": b""})
+
+
+def test_an_acceptance_covers_only_the_files_that_were_shown_although_a_later_check_found_more(
+    world, owner, voices
+):
+    owner.do("share", path=voices)
+    checked(owner, put(Path(voices), {"tape": b"edited"}))
+    seen = owner.call("unsound", path=voices)
+    assert seen == ["tape"]
+    Path(voices, "interviews/notes").unlink()
+    checked(owner, voices)
+    owner.call("verify", paths=[voices], accept=True, seen=seen)
+    world.sim.run(10)
+    assert "interviews/notes changed too" in owner.call("summary", id="voices")["fixity"]["message"]
+    assert checked(owner, voices)["missing"] == ["interviews/notes"]

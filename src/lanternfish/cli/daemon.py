@@ -192,9 +192,10 @@ def _check(transfer: dict[str, Any]) -> str | None:
     if not (last := transfer.get("fixity")) or not last["time"]:
         return None
     scope = f" ({describe_partial_copy(last['part'])})" if last.get("part") else ""
-    return f"Checked {last['time'][:10]}{scope}: {last['state']}" + f"; {last['message']}" * bool(
-        last["message"]
-    )
+    state = last["state"]
+    if last.get("differs_from_link") and state not in ("damaged", "failed"):
+        state = "passed, but its files now differ from its link"
+    return f"Checked {last['time'][:10]}{scope}: {state}" + f"; {last['message']}" * bool(last["message"])
 
 
 def _amount(transfer: dict[str, Any]) -> str:

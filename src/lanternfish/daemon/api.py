@@ -183,6 +183,12 @@ class ShowRepairPlan(Request, tag="plan", frozen=True):
     path: str
 
 
+class ListUnsoundFiles(Request, tag="unsound", frozen=True):
+    """An API request for the names of the files that did not pass a path's latest check."""
+
+    path: str
+
+
 class StopRepairs(Request, tag="stop_repairs", frozen=True):
     """An API request to stop waiting for sound copies of a transfer's damaged files."""
 
@@ -262,6 +268,9 @@ class Api:
         self.register_handler(self._verify, requests.ScheduleFixityChecks)
         self.register_handler(
             lambda query: self._checks.repair_plan(absolute_path(query.path)), ShowRepairPlan
+        )
+        self.register_handler(
+            lambda query: self._checks.unsound_files(absolute_path(query.path)), ListUnsoundFiles
         )
         self.register_handler(lambda query: self._checks.stop_repairs(self._find(query.id)), StopRepairs)
         self.register_handler(catalogues.subscribe, requests.SubscribeToCatalogue)

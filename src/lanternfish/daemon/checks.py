@@ -30,6 +30,7 @@ from lanternfish.client.client import Client
 from lanternfish.client.events import Event, FixityCheckLogged
 from lanternfish.client.task import OneShotTask, TransferTask
 from lanternfish.client.tasks.download import DownloadTask
+from lanternfish.client.tasks.share import SeedingTask
 from lanternfish.client.tasks.verify import disks_behind, inspect
 from lanternfish.host import ConditionVariable, PathQueue, SilentDiskError, TaskGroup, no_op_callback
 from lanternfish.library.records import FixityCheckSchedule
@@ -105,13 +106,18 @@ class FixityScheduler:
             self._permitted.pop(path, None)
             self._interrupted.discard(path)
             if is_single and (request.only or request.confirm or request.accept):
-                seen = self._results.get(path, {}).get("unsound") or request.seen
+                reported = self._results.get(path, {}).get("unsound") or None
+                seen = reported if request.seen is None else request.seen
                 self._permitted[path] = replace(request.to_fixity_options, seen=seen)
         self._client.reconcile_tasks(self._host.now)
 
     async def repair_plan(self, path: str) -> dict[str, Any] | None:
         """Returns the repairs that the latest check of a path has left to a person's confirmation."""
         return self._results.get(path, {}).get("plan")
+
+    async def unsound_files(self, path: str) -> list[str]:
+        """Returns the names of all the files whose changes an acceptance of a path would take in."""
+        return sorted(self._results.get(path, {}).get("unsound") or ())
 
     async def _scheduled_names_of(self, request: ScheduleFixityChecks) -> list[str]:
         """Returns a request's paths, and every other spelling of them that has a scheduled fixity check.
@@ -184,6 +190,8 @@ class FixityScheduler:
         if worst["state"] == "damaged" and worst["path"] in self._interrupted:
             worst["message"] = f"{worst['message']}. {INTERRUPTED_REMARK}"
         return worst | {
+            # A pass is about the inventory, and about the past. It says nothing of what readers can get now.
+            "differs_from_link": isinstance(task, SeedingTask) and task.has_unservable_files,
             "repairing": bool(self._repairs_of(paths)),
             "checking": running or any(schedule.at_once for schedule in schedules),
             "every_s": max(one.every or 0 for one in schedules) if is_covered else None,
@@ -453,7 +461,7 @@ def _apply_log_entry(results: dict[str, dict[str, Any]], entry: FixityLogEntry) 
         elif accepted := entry.get("accepted"):
             message = f"your changes are now the record: {join_truncated(accepted, 3)}"
     elif state == "repaired" and (left := sorted({*(unsound or ())}.difference(entry["files"]))):
-        state, message = "damaged", f"damaged or missing: {join_truncated(left, 3)}"
+        state, message, unsound = "damaged", f"damaged or missing: {join_truncated(left, 3)}", tuple(left)
     elif state == "repaired":
         message = f"replaced with sound copies: {join_truncated(entry['files'], 3)}."
         if entry["kept_in"]:

@@ -286,6 +286,11 @@ class SeedingTask(TransferTask):
         return self._outcome
 
     @property
+    def has_unservable_files(self) -> bool:
+        """Whether readers cannot finish one of its links, since files are no longer as it has them."""
+        return bool(self._paths_in_doubt()) or any(seed.file_warning for seed in self._seeds())
+
+    @property
     def refusal_reason(self) -> str | None:
         return self.error or self.transfer.refusal
 

@@ -74,10 +74,11 @@ function CheckForEditions() {
   return followed.length > 0 && html`<div class="actions"><button onClick=${check}>${t(label)}</button></div>${errorMessage}`;
 }
 
-function lastCheck({ state, time, checking, repairing, part }) {
+function lastCheck({ state, time, checking, repairing, part, differs_from_link }) {
   if (repairing) return t("care.repairing");
   if (checking || state === "unchecked") return t(checking ? "care.checking" : "care.unchecked");
-  return joinWithDots(t(`fixity.${state}`), part && t("care.part", { files: part.files, count: part.total_files }), date(time));
+  const verdict = differs_from_link && !hasFailedCheck({ fixity: { state } }) ? "differs" : state;
+  return joinWithDots(t(`fixity.${verdict}`), part && t("care.part", { files: part.files, count: part.total_files }), date(time));
 }
 
 export function TransfersPage({ here: { search = "", atRisk = false, shown = ROWS_PER_PAGE }, node }) {
@@ -194,8 +195,8 @@ function RepairDialog({ path, plan, onClose }) {
   const [ticked, setTicked] = useState(new Set(files.filter(({ change }) => change === "corrupted").map(({ code }) => code)));
   const tick = (codes) => ({ target }) =>
     setTicked(new Set(target.checked ? [...ticked, ...codes] : [...ticked].filter((code) => codes.length === 1 && code !== codes[0])));
-  const label = ({ name, change, differs_in }) => html`
-    <bdi>${name}</bdi> <small>${t(`planned.${change}`)} ${differs_in && t("care.differs", { path: differs_in })}</small>`;
+  const label = ({ name, change, same_size, differs_in }) => html`
+    <bdi>${name}</bdi> <small>${t(`planned.${same_size ? "editedOrDamaged" : change}`)} ${differs_in && t("care.differs", { path: differs_in })}</small>`;
   const restore = async () => {
     if (!ticked.size) throw new Error(t("care.tickOne"));
     await call("verify", { paths: [path], confirm: [...ticked] });
@@ -215,6 +216,10 @@ export function FixityPanel({ transfer }) {
   const [restoring, setRestoring] = useState(null);
   const verify = (terms) => act(() => call("verify", terms));
   const every = fixity.every_s ?? 0;
+  const isDamaged = fixity.state === "damaged" && !fixity.checking;
+  // Only the files in this list can be accepted, whatever a later check may have found.
+  const { result, isStale } = useQuery(isDamaged && "unsound", { path: fixity.path }, { every: null, version: fixity.time });
+  const seen = isStale ? null : result;
   const count = transfer.seeders === null ? t("care.counting") : seeders(transfer.seeders);
   return html`
     <section class="panel stack" aria-labelledby="care">
@@ -236,11 +241,14 @@ export function FixityPanel({ transfer }) {
           <p class="grow">${t("care.needsSharer")}</p>
           <button onClick=${act(() => call("stop_repairs", { id }))}>${t("care.stop")}</button>
         </div>`}
-      ${fixity.state === "damaged" && !fixity.checking && html`
+      ${isDamaged && seen && html`
+        <ul id="unsound" class="listing" tabindex="0" aria-label=${t("care.unsound")}>
+          ${seen.map((name) => html`<li key=${name}><bdi>${name}</bdi></li>`)}
+        </ul>
         <div class="actions">
           <small class="grow">${t("care.undoing")}</small>
           ${(kind === "share" || kind === "publish") && html`
-            <button onClick=${verify({ paths: [fixity.path], accept: true })}>${t("care.accept")}</button>`}
+            <button onClick=${verify({ paths: [fixity.path], accept: true, seen })}>${t("care.accept")}</button>`}
           <button onClick=${act(async () => setRestoring({ path: fixity.path, plan: await call("plan", { path: fixity.path }) }))}>${t("care.restore")}</button>
         </div>`}
       ${restoring && html`<${RepairDialog} ...${restoring} onClose=${() => setRestoring(null)} />`}
