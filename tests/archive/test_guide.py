@@ -130,11 +130,11 @@ def test_the_archivists_guide(desks, tmp_path):
     until(desks.next("reader"), "Everything in this edition is saved")
 
     checked = output(desks.next("archivist"))
-    assert checked.count(": intact") == checked.count("its first check") == 2
+    assert checked.count(": intact") == 2 and "present contents" not in checked
     sound = (voices / "data/Inês.wav").read_bytes()
     (voices / "data/Inês.wav").write_bytes(sound[:-1] + bytes([sound[-1] ^ 1]))
     assert "NOT INTACT" in output(desks.start("archivist", "lanternfish verify holdings/* --no-repair"), 1)
-    assert "leave   data/Inês.wav (edited)" in output(
+    assert "leave   data/Inês.wav (edited or damaged)" in output(
         desks.start("archivist", "lanternfish verify holdings/*"), 1
     )
     plan = output(desks.start("archivist", "lanternfish verify holdings/* --only 'data/*.wav'"), 1)
