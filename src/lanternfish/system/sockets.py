@@ -66,7 +66,8 @@ def receive_noting_asked_address(
     sock: socket.socket, asked: dict[tuple[str, int], bytes], buffer: memoryview
 ) -> tuple[int, tuple[str, int]]:
     """Like `recvfrom_into`, but also notes under the sender the packed address to which it has sent."""
-    assert sys.platform != "win32"
+    if sys.platform == "win32":
+        return sock.recvfrom_into(buffer)
     size, options, _, source = sock.recvmsg_into([buffer], _OPTIONS_BYTES)
     for _, kind, value in options:
         if kind in (_IP_PKTINFO, _IPV6_PKTINFO):
