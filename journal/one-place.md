@@ -38,6 +38,8 @@ looks like files or collections that come and go, which [needs an answer](consen
 - The first version carried an outer folder's exclusion only if the relative path to that folder had changed. From `box-1` and from `part 1`
   it is `..` both times, so `box-1/notes/names.csv` was dropped. The converted tests caught it. It now compares the paths in both directions.
 - A collection that was taken down and then renamed passed as new with `--all-new-files`, because its old link made its files count as public.
+- The question offered `--moved box-1 box-3` after a renumbering, since only those two paths had left and arrived. That would have swapped the
+  licences. It now names a pair only if no other collection has changed.
 
 ## What it costs
 

@@ -108,7 +108,7 @@ def test_renumbered_folders_keep_their_licences_and_their_lasting_links(owner, t
             os.utime(file, (1, 1))
         elif files == "renamed too":
             file.rename(file.with_name(f"{file.parent.name}_{file.name}"))
-    stopped(owner, top, "--moved", "Restricted", "Public domain")
+    stopped(owner, top, "--moved OLD NEW", "Restricted", "Public domain")
     stored = owner.client.library.database.read_snapshot()
     rows = owner.call("preview_edition", **terms(top), **moved)["collections"]
     assert [[*map(row.get, ("name", "status", "moved_from", "lasting_name", "fields"))] for row in rows] == [
@@ -246,7 +246,7 @@ def test_two_equal_successors_are_a_question(owner, top):
 def test_a_split_is_a_question(owner, top):
     moved = move(top / "box-1", top / "most")
     os.renames(top / "most" / "3.wav", top / "box-1" / "3.wav")
-    stopped(owner, top, "1.wav, 2.wav", "Restricted")
+    stopped(owner, top, "1.wav, 2.wav", "Restricted", "--moved OLD NEW")
     stopped(owner, top, "most: 3.wav", **moved)
     assert person(owner, top, **moved) == {"box-1": "Restricted", "2~box-1": None, "box-2": "Public domain"}
     assert entries(owner)["box-1"].name == "most"

@@ -78,6 +78,20 @@ def test_rot_in_a_copy_that_is_said_to_be_the_collection_is_not_shared_as_new(ow
     assert unsound(owner, new) == ["north.tif"]
 
 
+def test_a_collection_that_has_moved_gets_no_verdict_of_the_one_that_was_there(owner, top):
+    def state():
+        return owner.call("summary", id="Harbour")["fixity"]["state"]
+
+    for box in "box-1", "box-2":
+        owner.stream("inspect", path=str(top / box))
+    assert state() == "intact"
+    owner.call("move", **swap(top))
+    assert state() == "unchecked"
+    for box in "box-1", "box-2":
+        owner.stream("inspect", path=str(top / box))
+    assert state() == "intact"
+
+
 def test_a_folder_that_was_only_checked_moves_too(owner):
     old = put(owner.folder / "old/maps", MAPS)
     assert not unsound(owner, old)

@@ -33,7 +33,7 @@ from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.client.tasks.share import SeedingTask
 from lanternfish.client.tasks.verify import disks_behind, inspect
 from lanternfish.host import ConditionVariable, PathQueue, SilentDiskError, TaskGroup, no_op_callback
-from lanternfish.library.records import FixityCheckSchedule
+from lanternfish.library.records import FixityCheckSchedule, hashed_record_key
 from lanternfish.library.requests import FixityCheckOptions, ScheduleFixityChecks
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
@@ -173,11 +173,14 @@ class FixityScheduler:
         download = task.staging.name if isinstance(task, DownloadTask) else None
         results = []
         for path in paths:
-            known = (self._results.get(one) for one in (task.transfer.roots.get(path, path), path))
-            latest = max(filter(None, known), key=lambda one: one["time"], default=None)
+            root = task.transfer.roots.get(path, path)
+            # A result from before a move was another collection's.
+            moves = self._client.choices.current_settings.moves.get(hashed_record_key(root))
+            known = (one for one in map(self._results.get, (root, path)) if one and one["moves"] == moves)
+            latest = max(known, key=lambda one: one["time"], default=None)
             results.append(dict(latest or _result(path, "unchecked")))
         for result in results:
-            for private in "unsound", "plan", "names", "is_unfinished", "finished_at":
+            for private in "unsound", "plan", "names", "is_unfinished", "finished_at", "moves":
                 result.pop(private, None)
             if (subject := result.pop("download", None)) and download and subject != download:
                 result.update(_result(result["path"], "unchecked"))
@@ -476,6 +479,7 @@ def _apply_log_entry(results: dict[str, dict[str, Any]], entry: FixityLogEntry) 
             "message": message,
             "part": entry.get("part"),
             "download": entry.get("download"),
+            "moves": entry.get("moves"),
             "unsound": unsound,
             "plan": plan,
             "names": names,

@@ -429,6 +429,8 @@ class Settings(StoredRecord, frozen=True):
     taken_back: dict[str, Literal["firmly", "unless named"]] = {}
     # When the home was restored without a record, in nanoseconds, until its owner says that it lacks nothing.
     restored_at: int = 0
+    # For the key of each real path, how many declared moves have begun or ended there. A check notes that.
+    moves: dict[str, int] = {}
     made_key: str | None = None  # The link of the catalogue whose key this home has made itself.
     restored_since_signing: bool = False  # Whether the home has been restored since it last signed.
     later_catalogue: str | None = None  # The link that a restored home first published after its backup.

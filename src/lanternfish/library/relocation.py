@@ -166,7 +166,10 @@ def _relocate_edition(before: LibrarySnapshot, draft: LibrarySnapshot, moves: Ma
     if unsigned := settings.unsigned_publication:
         paths = {path: one.new_place for one in moves.values() for path in (one.root, one.place)}
         unsigned = unsigned[0], _with_paths(unsigned[1], paths)
-    if (changed := replace(settings, taken_back=taken_back, unsigned_publication=unsigned)) != settings:
+    ends = {hashed_record_key(root) for one in moves.values() if one.origin for root in one[:2]}
+    counts = settings.moves | {key: settings.moves.get(key, 0) + 1 for key in sorted(ends)}
+    changed = replace(settings, taken_back=taken_back, unsigned_publication=unsigned, moves=counts)
+    if changed != settings:
         draft.settings[SINGLE_ROW_KEY] = changed
 
 

@@ -386,11 +386,13 @@ class _Asker:
         arrivals = [path for path in roots if path not in succession.predecessors]
         departures = [one.path for one in succession.dropped if one.root]
         hints = ["To list the last edition's collections too, add --keep."] if leaving else []
-        if len(arrivals) == len(departures) == 1:
+        # A collection that has changed may be another in its place, as when folders are renumbered.
+        changed = sum(any(not one.is_new for one in its) for its in asked.values())
+        if len(arrivals) == len(departures) == 1 and not changed:
             hints.append(
                 f"If it has only moved, add --moved {_quoted(departures[0])} {_quoted(arrivals[0])}."
             )
-        elif departures or sum(any(not one.is_new for one in its) for its in asked.values()) > 1:
+        elif departures or changed > 1 or (changed and arrivals):
             hints.append("If a folder has moved, or two have changed places, say so with --moved OLD NEW.")
         if files:
             hints.append("Add an --exclude or --without for any that is private.")

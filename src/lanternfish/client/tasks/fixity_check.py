@@ -540,6 +540,9 @@ class FixityCheck:
         last_order = max(self._last_order, last_entry_order(logs))
         with self._library.fixity_log_lock:
             order = next_entry_order(home, last_order)
+        root = hashed_record_key(self._subject.get("root", self._path))
+        if moves := self._library.database.choices.current_settings.moves.get(root):
+            fields = fields | {"moves": moves}
         entry = {
             "event": event,
             "time": datetime.now(UTC).isoformat(timespec="seconds"),
