@@ -12,7 +12,7 @@ the figures below are those of the bugs' own entries.
 
 | bug | the reason | what follows |
 |---|---|---|
-| `another_homes_repair_undoes_an_accepted_edit` | falls | a fix is possible on Linux and macOS |
+| `another_homes_repair_undoes_an_accepted_edit` | falls | fixed, but on Windows and between computers |
 | `schedule_undoes_a_redaction_that_kept_its_date` | falls as a proof, stands as a choice | a limit |
 | `moved_downloads_rot_is_given_out_again` | falls as a proof, stands as a choice | a limit |
 | `download_meets_at_a_former_guard` | falls as a proof, stands as a choice | a limit |
@@ -38,6 +38,7 @@ every share below it for good. Besides, a person ordered the repair, and the edi
 **It falls.** The note is not the only possible sign. Both accounts can open the collection itself, and the kernel tells either whether the other holds a lock on
 it. Such a lock writes nothing, and ends with its process, so it blocks a share only while a repair really waits. That a person ordered the repair is no excuse, since
 another person accepted the edit later, and the later word counts everywhere else. Nor does the kept edit help an account that cannot open the folder where it is kept.
+The lock is now taken and tested.
 
 ### [`schedule_undoes_a_redaction_that_kept_its_date`](bugs/schedule_undoes_a_redaction_that_kept_its_date.md)
 

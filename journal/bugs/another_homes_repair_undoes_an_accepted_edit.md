@@ -28,5 +28,7 @@ collection's disk. A user who may not write to the working folder still cannot s
 error again. Now an acceptance or a share is refused if it cannot read or delete a note about its files, and names the note
 (`test_a_home_that_cannot_stop_a_waiting_repair_confirms_nothing`).
 
-One case is open, as an expected failure of that test: a `.lanternfish` further up, which the account may not even list. Refusing
-there would let any account's private download folder block every share below it, for good.
+**A `.lanternfish` further up, which the account may not even list.** Refusing there outright would let any account's private download folder block
+every share below it, for good. So a repair also holds a lock on one byte of the path that it repairs, and an account that finds the folder closed tests
+that lock. It is refused only while the repair lives (`test_a_closed_working_folder_stops_only_what_a_living_repair_concerns`). The lock names no files, so
+the refusal covers the whole path. Windows cannot lock a folder, and a network disk does not pass a folder's lock on, so there this remains a limit.

@@ -87,11 +87,7 @@ def failing(monkeypatch, operation, code):
         ("remove", errno.EROFS),
         ("read", errno.EIO),
         ("list_folder", errno.EIO),
-        pytest.param(
-            "list_folder",
-            errno.EACCES,
-            marks=pytest.mark.xfail(strict=True, reason="a folder that may not be read hides its repairs"),
-        ),
+        pytest.param("list_folder", errno.EACCES, marks=linux_only),
     ],
 )
 def test_a_home_that_cannot_stop_a_waiting_repair_confirms_nothing(
@@ -102,6 +98,19 @@ def test_a_home_that_cannot_stop_a_waiting_repair_confirms_nothing(
     with pytest.raises((StoreError, Refused, OSError), match=os.strerror(code)[1:]):
         decide(colleague, own / "inner")
     assert check.to_repair
+
+
+@linux_only
+def test_a_closed_working_folder_stops_only_what_a_living_repair_concerns(
+    library, own, colleague, monkeypatch
+):
+    check = confirmed(library, put(own, {"inner/tape": b"redacted since"}), EVERYTHING)
+    failing(monkeypatch, "list_folder", errno.EACCES)
+    assert share(colleague, put(own.with_name("neighbour") / "inner", {"mine": b"mine"}))
+    with pytest.raises(Refused, match=r"a repair of .*own is waiting"):
+        share(colleague, own / "inner")
+    check._consent._held.close()
+    assert share(colleague, own / "inner")
 
 
 @linux_only

@@ -2,7 +2,8 @@
 
 A confirmed repair may wait hours for a seeder, and homes know nothing of each other. So the repair keeps a
 note in its working folder, and goes ahead only if that is still there. Whoever accepts or shares the files
-meanwhile deletes it. A note that a crash leaves behind permits nothing. Everything here blocks.
+meanwhile deletes it. A note that a crash leaves behind permits nothing. The repair also marks the path
+itself, for accounts that may not list that folder. Everything here blocks.
 """
 
 import contextlib
@@ -19,6 +20,7 @@ from lanternfish.store.removal import delete_working_files, remove_if_empty
 from lanternfish.store.source import CONSENT_NOTE_PREFIX
 
 _MAX_PATH_BYTES = 1 << 16
+_WAITING_REPAIR = b"a repair is waiting"
 
 
 class RepairConsent:
@@ -30,6 +32,7 @@ class RepairConsent:
         self._has_made_folder = not LOCAL_DISK.stat(folder)
         self._failure: OSError | None = None
         self._held = contextlib.ExitStack()
+        self._held.callback(system.mark_path(root, _WAITING_REPAIR))
         subject = self._name_of(root)
         try:
             LOCAL_DISK.make_folder(folder)
@@ -67,11 +70,11 @@ def withdraw_consent_to_repair(new: SharedPath, old: SharedPath | None = None) -
     files = {*new.manifest.files}.symmetric_difference(old.manifest.files if old else ())
     places = {join_manifest_path(new.path, *file.path * new.manifest.is_folder) for file in files}
     folders = {above for folder in {place.parent for place in places} for above in (folder, *folder.parents)}
-    for note in (note for folder in folders for note in _notes_in(folder / STAGING_FOLDER)):
+    concerned = folders | places
+    for note in (note for folder in folders for note in _notes_in(folder / STAGING_FOLDER, concerned)):
         try:
             if any(
-                one in folders or one in places or (not old and one.is_relative_to(new.path))
-                for one in _subjects_of(note)
+                one in concerned or (not old and one.is_relative_to(new.path)) for one in _subjects_of(note)
             ):
                 delete_working_files(LOCAL_DISK, note)
         except FileNotFoundError:
@@ -85,12 +88,26 @@ def withdraw_consent_to_repair(new: SharedPath, old: SharedPath | None = None) -
             ) from None
 
 
-def _notes_in(folder: Path) -> list[Path]:
-    # Another account's closed folder shows nothing, and must not block every share below it for good.
-    with contextlib.suppress(FileNotFoundError, NotADirectoryError, PermissionError):
+def _notes_in(folder: Path, concerned: set[Path]) -> list[Path]:
+    """Another account's closed folder stops a request only while a repair has marked a `concerned` path."""
+    try:
         names = LOCAL_DISK.list_folder(folder)
-        return [folder / name for name in names if name.startswith(CONSENT_NOTE_PREFIX) and "." not in name]
-    return []
+    except (FileNotFoundError, NotADirectoryError):
+        return []
+    except PermissionError as error:
+        for path in concerned:
+            # Closing the root folder would drop the lock that names this process.
+            if (
+                path.name
+                and path.is_relative_to(folder.parent)
+                and system.is_path_marked(path, _WAITING_REPAIR)
+            ):
+                raise StoreError(
+                    f"a repair of {shown(path)} is waiting, may undo your changes, and cannot be stopped"
+                    f" from here ({error.strerror}). Have the owner of {shown(folder)} stop it, and ask again"
+                ) from None
+        return []
+    return [folder / name for name in names if name.startswith(CONSENT_NOTE_PREFIX) and "." not in name]
 
 
 def _subjects_of(note: Path) -> list[Path]:

@@ -346,6 +346,25 @@ def is_name_locked(file: BinaryIO, name: bytes) -> bool:
     return _lock_byte(file.fileno(), _F_OFD_GETLK, fcntl.F_WRLCK, _offset_for(name))["type"] != fcntl.F_UNLCK
 
 
+def mark_path(path: Path, name: bytes) -> Callable[[], None]:
+    """Marks a file or folder for `is_path_marked`, until the returned function is called or the process ends.
+
+    Nothing is written. A path that cannot be opened or locked stays unmarked.
+    """
+    with contextlib.suppress(OSError), contextlib.ExitStack() as held:
+        descriptor = held.enter_context(_opened(path, os.O_RDONLY | os.O_NONBLOCK))
+        _lock_byte(descriptor, _F_OFD_SETLK, fcntl.F_RDLCK, _offset_for(name))
+        return held.pop_all().close
+    return lambda: None
+
+
+def is_path_marked(path: Path, name: bytes) -> bool:
+    """Whether any account on this computer is in `mark_path`. It needs only the permission to read."""
+    with contextlib.suppress(OSError), _opened(path, os.O_RDONLY | os.O_NONBLOCK) as descriptor:
+        return _lock_byte(descriptor, _F_OFD_GETLK, fcntl.F_WRLCK, _offset_for(name))["type"] != fcntl.F_UNLCK
+    return False
+
+
 def _lock_byte(descriptor: int, command: int, kind: int, offset: int) -> dict[str, int]:
     """Sets or tests a lock on one byte, and returns the fields of the kernel's answer."""
     layout, fields = _FLOCK_LAYOUT

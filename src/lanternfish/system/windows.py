@@ -254,6 +254,15 @@ def may_be_held(path: Path) -> bool:
     return True
 
 
+def mark_path(path: Path, name: bytes) -> Callable[[], None]:
+    """Does nothing, since Windows cannot lock a folder, and an open file could not be replaced."""
+    return lambda: None
+
+
+def is_path_marked(path: Path, name: bytes) -> bool:
+    return False
+
+
 @contextlib.contextmanager
 def watch_for_deletion(folder: Path) -> Iterator[Callable[[], bool]]:
     yield lambda: False  # A folder that holds an open lock cannot be deleted.
