@@ -26,6 +26,7 @@ knows only what the daemon's owner knows: which files they made, and which reque
 | `checking` | people and scripts change, share and publish one folder, over more than 32 editions. It checks what `verify` finds |
 | `curating` | move collections, exchange their places, change a licence, and give flags to one with `keep` |
 | `visiting` | a gateway's operator follows, cites, mirrors, excludes, publishes and moves the home. It checks what visitors get |
+| `withdrawing` | take a file or a collection down by every route, revise, add and bring back; a nightly script and a new computer; a mirror and a gateway that sleep, lose their line or are killed; a follower who seeds. [It checks](#takedowns) that a takedown reaches every copy, and takes nothing else down |
 | `nesting` | share and publish folders that lie inside one another, add and lift exclusions, rename. It checks only for losses and leaks |
 
 Every scene can also pause, resume, remove, wait, kill the daemon and damage its cache. Three requests in eight carry a
@@ -95,6 +96,62 @@ The five newest scenes ran against the source of a58953ad, with CI's seed and no
 | `curating` | 160 | A collection that had moved was published under another's licence. |
 | `restoring` | 152 | A home that came back from a snapshot seeded without a confirmation. |
 | `visiting` | 206 | Opening one lasting link gave visitors the whole catalogue. |
+
+## Takedowns
+
+Release 0.3.0 passed all twelve scenes, although most of its takedowns reached no mirror. Every scene looked only at what the owner's own daemon served. `withdrawing`
+has four more daemons: a mirror, a gateway, a follower who seeds, and a reader who says what the newest edition lists. It was written from the rules in words, before
+its author had seen the code for them.
+
+A takedown is one request, and nobody makes a second, whatever the answer was. Afterwards:
+
+1. The publisher serves no ended link, and announces an edition that lacks it and keeps every other collection.
+2. A mirror or gateway that is awake stops too. One that has been away for a minute gives out nothing of it when it returns, even if the publisher stalls just then.
+   Strangers wait for the mirror with the old links, over the network, so the check does not depend on how a mirror goes dark.
+3. An edition that only adds darkens neither, even if it cannot be fetched.
+4. A follower stops once it has updated, and stays stopped across a restart until its owner resumes. It stops for no correction, and for no other catalogue's takedown.
+5. No script lists a folder that was left out, or gives out a truncated, missing or reverted file. No new computer signs unasked.
+
+The publisher never leaves for longer than the ring keeps its pointer, since nobody could then know of the takedown. The gateway is asked through its
+`ReadingRoom`, and not over HTTP.
+
+### It fails on release 0.3.0
+
+The scene ran against the source of fc2e646a, with no planted bug: `python -m tests.model --scene withdrawing --seed N`. The three seeds made 316 steps together, with the replays.
+
+| seed | the last step | violation |
+|---|---|---|
+| 0 | `leave_a_collection_out(is_answered=False)`, the second of its run | a file is leaked: the publisher serves ['voices'] |
+| 1 | `stop_giving_out_hidden_files(is_answered=False)`, the seventh | a file is leaked: the publisher serves ['maps'] |
+| 2 | `a_script_publishes_from_a_new_computer(is_alone=False)`, the second | a file is leaked: a home without the history has signed unasked |
+
+A search stops at the shallowest bug, which says nothing of the other checks. So `tests/model/test_takedowns.py` has the shortest run to each. On fc2e646a, 17 of the 20 failed:
+
+| run | violation on fc2e646a |
+|---|---|
+| the page saves, a publication is refused, the only file | No edition without the file is announced. |
+| hidden files, a script after a takedown | The publisher serves the link. |
+| an allowed edition | The mirror goes on serving it. |
+| the last collection | The request is refused. |
+| the mirror sleeps, or loses its line | A waiting stranger gets the collection. |
+| the gateway sleeps, loses its line, or is killed | Visitors get the ended link. |
+| a follower seeds | It goes on seeding. |
+| a file is truncated, missing or reverted | The script publishes it. |
+| a new computer | It signs unasked. |
+
+The three that held are a mirror that is killed, and the two that guard against stopping too much. One of those, an edition that only adds, did fail on the first code for the rules, whose
+publisher did not yet say that an edition only adds.
+
+### What it found in the new code
+
+| scene and seed | bug |
+|---|---|
+| `withdrawing`, 0 and 1 | Once a collection's only file had been excluded, every later `publish --keep` was refused, since that collection was empty. |
+| `withdrawing`, 2 and 3 | A gateway served an ended link for 1.7 to 3.2 s after its line had returned, in nine outages of nine. It noticed a break only once it heard a relay again. |
+| `checking`, 0 | If the next check after an answer was `verify --accept`, no entry of the log named the edits that the answer had accepted. |
+
+The short run for the gateway had passed in spite of the second bug. Its gateway went away before the ring had first answered it, and so was dark anyway. Only the search, whose invariants wait for
+the gateway before the first step, showed that. The scene now waits for it as it is set up.
 
 ## Does it find old defects?
 

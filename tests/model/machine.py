@@ -14,6 +14,7 @@ from tests.model.restoring import Restoring
 from tests.model.sampling import Sampling
 from tests.model.sharing import Sharing
 from tests.model.visiting import Visiting
+from tests.model.withdrawing import Withdrawing
 
 STEPS_IN_A_RUN = 50
 
@@ -37,6 +38,7 @@ SCENES = {
         Sampling,
         Checking,
         Visiting,
+        Withdrawing,
     )
 }
 
