@@ -130,6 +130,11 @@ class Scene(RuleBasedStateMachine):
     def transfers(self) -> dict[tuple[str, str], dict]:
         return {key_of(summary): summary for summary in self.owner.call("list")["transfers"]}
 
+    def has_announced_any_takedown(self) -> bool:
+        """Whether the owner is told that the mirrors have nothing more to wait for."""
+        takedown = self.transfers()["publish", ""]["takedown"]
+        return not takedown or takedown["announced"]
+
     def seedings(self) -> list:
         """All that the owner's node would give to a stranger who had the link."""
         return [seeding for seeding in self.owner.client.user_node._seedings.values() if not seeding.closed]

@@ -234,7 +234,7 @@ class Sharing(Scene):
     @rule()
     def a_stranger_reads_the_catalogue(self):
         stranger, link = self.neighbour("friend"), self.transfers()[PUBLICATION]["link"]
-        is_told = self.wait_until(lambda: self.transfers()[PUBLICATION]["takedown"] in (None, "announced"))
+        is_told = self.wait_until(self.has_announced_any_takedown)
         require(is_told, "a file is leaked: a takedown is never announced")
         stranger.stream("update_catalogues", links=[link], patience=60)
         listed = {found["link"] for found in stranger.call("search", catalogue=link)["collections"]}

@@ -13,8 +13,12 @@ from tests.model.sharing import Sharing
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")  # by a killed daemon
 
 
+# That scene has five daemons, and lives through minutes of absence.
+MARKS = {"withdrawing": pytest.mark.timeout(1800)}
+
+
 @pytest.mark.slow
-@pytest.mark.parametrize("scene", SCENES)
+@pytest.mark.parametrize("scene", [pytest.param(scene, marks=MARKS.get(scene, ())) for scene in SCENES])
 def test_the_invariants_hold_after_every_step(scene):
     explore(SCENES[scene], runs=10, number=0)
 

@@ -276,6 +276,9 @@ class Withdrawing(Scene):
     def _check_follower(self) -> None:
         leaked = self.stopped & _served_by(self.follower)
         require(not leaked, f"a file is leaked: the follower goes on seeding {self._names(leaked)}")
+        for link in sorted(self.stopped):
+            cause = self.follower.call("summary", id=link)["taken_down_by"]
+            require(cause == self.catalogue, "the follower has stopped, and does not say why")
         wanted = self.seeded & self.spared | self.resumed
         is_seeding = self.wait_until(lambda: wanted <= _served_by(self.follower))
         require(is_seeding, f"a link is dead: the follower has stopped one of {self._names(wanted)}")
@@ -301,6 +304,7 @@ class Withdrawing(Scene):
         self.check_nothing_is_leaked()
         self.suffer(fault)
         self._read_the_edition(lambda listed: links.isdisjoint(listed.values()))
+        require(self.wait_until(self.has_announced_any_takedown), "a takedown is never called announced")
         require(others.items() <= self.listed.items(), f"a takedown in {name} has changed another collection")
         if name not in self.listed:
             self.allowed = {link for link in self.allowed if self.links[link].name != name}
