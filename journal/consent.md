@@ -49,6 +49,11 @@ The table at the top of `library/review.py` is the whole rule. A guess, in `excl
 - *Flag every file below a left-out folder, for ever.* Whoever replaced one large collection by its subfolders would have been asked about each later file.
   The mark now lapses for a collection once its owner has let files out there.
 - *A service waits at any question.* A script that lifted an exclusion then hung where it used to fail.
+- *A hash of all the reviewed names holds the later scan to them.* That also refused a request which an exclusion had overtaken. Each file of the previous
+  link now has a stamp of its own, so the refusal can name the lost file too.
+- *An agreed list stays agreed until it is published.* That spares a killed command its question. But consent to sign over an unknown history then outlived
+  a failed request, and a later script would have inherited it. That consent is now for one request.
+- *The rule would make the code smaller.* It deleted four mechanisms, but the question, the waiting service and the record of history are larger than they were.
 
 ## What is left
 

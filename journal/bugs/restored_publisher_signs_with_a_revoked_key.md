@@ -10,7 +10,9 @@ with 0, and called the later edition older.
 **Fix.** An update fails, and says that the publisher must `rekey`, if all that is on offer is dated later than its edition, and
 signed with a replaced key. `home show` and the guide list `rekey` among the steps to repeat.
 
-Open: the publisher still says `published`. Without a record or an announcement it cannot know of the later key, as [after a
+If the restore shows, the publisher [is asked before it signs](../consent.md), and advised to `rekey`.
+
+Open: after a restore that leaves no sign, the publisher still says `published`. Without a record or an announcement it cannot know of the later key, as [after a
 snapshot](whole_disk_snapshot_goes_unnoticed.md). It stops once any mirror announces an edition of that key.
 
 **Test.** `test_an_update_fails_if_a_restored_publisher_signs_with_a_replaced_key` in `tests/client/test_other_editions.py`.

@@ -42,6 +42,8 @@ def test_a_person_confirms_one_list_and_a_script_names_its_files(archivist):
     assert exported() == second
     archivist.ask(*command, "--add", "holdings/maps/north.tif")
     assert exported() != second
+    (top / "maps").rename(top / "charts")
+    assert f"--moved {top / 'maps'} {top / 'charts'}" in archivist.run(*command, "--preview").stdout
 
 
 def test_a_service_that_has_lost_a_file_serves_its_last_edition_and_waits(archivist, reader):

@@ -263,7 +263,7 @@ def _show_changes(preview: dict[str, Any]) -> None:
     if question := preview["damage_question"]:
         print_result(f"{question['text']} If you made these changes, add --confirm {question['code']}")
     if question := preview["question"]:
-        for line in *question["lines"], f"To go ahead, add --confirm {question['code']}":
+        for line in *question["lines"], *question["hints"], f"To go ahead, add --confirm {question['code']}":
             print_result(line)
     counts = ", ".join(f"{count:,} {status}" for status, count in preview["counts"].items())
     print_notice(f"Collections: {counts}. Nothing has been published yet.")

@@ -54,7 +54,8 @@ class Question:
         )
 
     def to_json(self) -> dict[str, Any]:
-        return {"text": self.text, "code": self.code, "lines": [*self.lines] or [self.text]}
+        lines = [*self.lines] or [self.text]
+        return {"text": self.text, "code": self.code, "lines": lines, "hints": [*self.hints]}
 
 
 def is_question(refusal: Refused) -> bool:
