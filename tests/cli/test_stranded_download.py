@@ -27,7 +27,7 @@ def test_the_waiting_command_says_how_to_go_on(reader, archivist):
     old.wait_for("progress", lambda event: event["verified_bytes"] > SIZE / 4)
     old.kill()
     put(archivist.folder / "talks", {"notes": b"right"})
-    archivist.ask("catalogue", "publish", "--keep")
+    archivist.agree("catalogue", "publish", "--keep")
     old = reader.start("get", link, "--to", room)
     reader.ask("catalogue", "update")
     advice = old.wait_for("newer_edition")["message"].partition("run: lanternfish ")[2]
