@@ -20,6 +20,7 @@ from msgspec.structs import replace
 
 from lanternfish import system
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry, EditionChanges, lists_link
+from lanternfish.archive.news import gathered_news, withdrawn_names
 from lanternfish.archive.pointer import (
     CatalogueUri,
     SignedEditionPointer,
@@ -39,7 +40,6 @@ _DECODED: WeakValueDictionary[str, Catalogue] = WeakValueDictionary()
 _WHOLE_EDITIONS_LOCK = threading.Lock()
 # Beyond this many links that one catalogue has stopped listing, the oldest are forgotten.
 MAX_FORMER_LINKS = 5000
-MAX_WITHDRAWN_NAMES = 20  # Further collections that an edition withdraws are not named.
 
 # Why a catalogue is fetched: to subscribe to it, to open a lasting link, or only if it is followed already.
 FetchPurpose = Literal["subscribe", "cite", "update"]
@@ -204,11 +204,11 @@ class SubscriptionTable:
                 followed = replace(
                     _with_former_links(followed, held or catalogue, catalogue),
                     news=news,
-                    gathered_news=_gathered(unseen, held, news, catalogue)
+                    gathered_news=gathered_news(unseen, held, news, catalogue)
                     if unseen and held and news
                     else None,
                     is_news_seen=False,
-                    withdrawn_names=_withdrawn_names(held or catalogue, catalogue),
+                    withdrawn_names=withdrawn_names(held or catalogue, catalogue),
                 )
             followed = replace(followed, version=pointer.version, document=document, awaited=False)
         draft.catalogues[str(uri)] = followed
@@ -264,32 +264,6 @@ def why_edition_may_not_be_served(newest: SignedEditionPointer, held: int, waive
         " arrived, so no collection is served. If its publisher has gone for good, run `lanternfish catalogue"
         f" serve {CatalogueUri(newest.key).fingerprint} {unix_time_of_version(held)}`"
     )
-
-
-def _gathered(
-    unseen: EditionChanges, held: Catalogue, news: EditionChanges, new: Catalogue
-) -> EditionChanges:
-    """Adds an edition's news to the unseen news of the `held` one. What is new stays new if it is changed."""
-    were_new, were_changed = ([held.collections[at] for at in one] for one in (unseen.new, unseen.changed))
-    new_links, changed_links = ({item.link for item in items} for items in (were_new, were_changed))
-    new_names, changed = {item.name for item in were_new}, {*news.changed}
-    still_new = {
-        at
-        for at, item in enumerate(new.collections)
-        if item.link in new_links or (at in changed and item.name in new_names)
-    }
-    changed |= {at for at, item in enumerate(new.collections) if item.link in changed_links}
-    added, never_seen = still_new.union(news.new), max(0, len(were_new) - len(still_new))
-    removed = unseen.removed + max(0, news.removed - never_seen)
-    return EditionChanges(tuple(sorted(added)), tuple(sorted(changed - added)), removed)
-
-
-def _withdrawn_names(held: Catalogue, new: Catalogue) -> tuple[str, ...]:
-    allowed = {item.link for item in (*new.collections, *new.allowed_editions())}
-    served = *held.collections, *held.allowed_editions()
-    return tuple(dict.fromkeys(item.name for item in served if item.link not in allowed))[
-        :MAX_WITHDRAWN_NAMES
-    ]
 
 
 def describe_replacement(newer_link: str) -> str:

@@ -189,8 +189,8 @@ class CatalogueMirror:
         parts = self._stored_bytes | {
             uri: one.verified_bytes for uri, one in self.arriving.items() if one.store
         }
-        saved = (size if uri in whole else min(size, parts.get(uri, 0)) for uri, size in sizes.items())
-        return sum(saved), sum(sizes.values())
+        begun = sum(min(size, sizes.get(uri, 0)) for uri, size in parts.items() if uri not in whole)
+        return begun + sum(sizes.get(uri, 0) for uri in whole), sum(sizes.values())
 
     @property
     def is_complete(self) -> bool:
@@ -361,7 +361,8 @@ class CatalogueMirror:
         After a start, the home knows only the names of those that the edition has withdrawn.
         """
         if self._permit.served_version:
-            return [(self._items[uri].name, str(uri)) for uri in self._wanted if uri in self._items]
+            items = filter(None, map(self._items.get, {**self.places, **self._stored_bytes, **self.arriving}))
+            return [(item.name, item.link) for item in items]
         known, resumed = self._subscriber.subscription, self._subscriber.resumed_version
         return [(name, None) for name in known.withdrawn_names] if known and 0 < resumed < version else []
 
