@@ -96,7 +96,10 @@ class EntryIndex:
     def __init__(self, entries: Sequence[CatalogueEntry]) -> None:
         self._by_link = {link: one for one in entries for link in one.links}
         self._by_id, self._by_name = dict[str, list[CatalogueEntry]](), dict[str, list[CatalogueEntry]]()
+        self._without_id_by_name: dict[str, list[CatalogueEntry]] = {}
         for one in entries:
+            if not one.id:
+                self._without_id_by_name.setdefault(one.lasting_name, []).append(one)
             self._by_id.setdefault(one.id or "", []).append(one)
             self._by_name.setdefault(one.lasting_name, []).append(one)
 
@@ -106,7 +109,7 @@ class EntryIndex:
     def continuing(self, id: str, lasting_name: str) -> CatalogueEntry | None:
         """Returns the only entry with this id. The name decides only where either has no id."""
         found = self._by_id.get(id) if id else None
-        found = found or [one for one in self._by_name.get(lasting_name, ()) if not (id and one.id)]
+        found = found or (self._without_id_by_name if id else self._by_name).get(lasting_name, [])
         return found[0] if len(found) == 1 else None
 
 
