@@ -71,7 +71,7 @@ def files_possibly_edited_by_user(
     manifest = collection.manifest
     known = {} if collection.downloaded else load_cached_hashes(LOCAL_DISK, cache, collection.path)
     dates = ModificationTimes(LOCAL_DISK, record_folder_of(collection), manifest)
-    # A download that has a baseline still knows the dates of the files that it saved.
+    # A download that has an inventory still knows the dates of the files that it saved.
     saved = None if collection.downloaded else saved or download_saved_at_path(collection.path)
     unedited = (
         {saved.manifest.files[file] for file in files_with_saved_size_and_mtime(saved)} if saved else ()
@@ -261,7 +261,7 @@ class CollectionRepair:
         collection = self._collection
         if collection.downloaded:
             replaced = _uri_of(find_download_at_path(collection.path)) != self._uri
-        else:  # A download with an accepted baseline is not marked as downloaded, but can still be updated.
+        else:  # A download with accepted changes is not marked as downloaded, but can still be updated.
             replaced = _uri_of(download_saved_at_path(collection.path)) != self._last_saved
         if replaced:
             delete_working_files(LOCAL_DISK, self.scratch)
