@@ -53,6 +53,8 @@ The table at the top of `library/review.py` is the whole rule. A guess, in `excl
   link now has a stamp of its own, so the refusal can name the lost file too.
 - *An agreed list stays agreed until it is published.* That spares a killed command its question. But consent to sign over an unknown history then outlived
   a failed request, and a later script would have inherited it. That consent is now for one request.
+- *A share of unchanged files needs no question.* An independent tester left a folder out, and a script's `share` revived the link that had been taken down.
+  Such a share now lists every file.
 - *The rule would make the code smaller.* It deleted four mechanisms, but the question, the waiting service and the record of history are larger than they were.
 
 ## What is left

@@ -154,6 +154,16 @@ def test_a_folder_that_a_release_dropped_without_a_note_stays_out(owner, top, mo
     assert "1.wav" in refusal(owner, **terms(top, paths=[str(top / "voices")], all_new_files=True))
 
 
+def test_no_script_revives_a_link_that_was_taken_down_by_sharing_its_folder(owner, top):
+    owner.do("publish", **terms(top, without=[str(top / "voices")]))
+    share = {"path": str(top / "voices"), "public": True}
+    text = refusal(owner, "share", **share, all_new_files=True)
+    assert "1.wav (which you had left out)" in text and "1.wav" not in settle(owner)
+    owner.do("share", **share, confirm=code_in(text))
+    owner.do("share", **share)
+    assert "1.wav" in settle(owner)
+
+
 def test_a_left_out_folder_is_recognised_under_another_name(owner, top):
     put(top, {"donors/addresses.csv": b"addresses"})
     owner.do("publish", **terms(top, without=[str(top / "donors")]))

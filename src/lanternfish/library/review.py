@@ -320,7 +320,13 @@ class _Asker:
         withdrawn = before.withdrawn_contents.union(*review.withdrawn.values())
         comparer, cache = Comparer(self._draft, withdrawn, review.excluded), database.home.path / "hashes"
         documents = {root: self._previous_document(root, is_strict) for root in self._ids}
-        returning = taken_back.left_out_paths(before) & self._ids.keys() if self._publication else set()
+        ended = before.current_settings.taken_back
+        # A share of a left-out folder is asked about for as long as it would revive a link that was ended.
+        returning = {
+            root
+            for root in taken_back.left_out_paths(before) & self._ids.keys()
+            if self._publication or any(one.link in ended for one in before.issued_links_of_path(root)[:1])
+        }
         listed_whole = self._doubted | returning
         comparisons = {
             root: Comparison(unchanged_link=link)
