@@ -42,3 +42,21 @@ fc2e646a and of the divided package gave the same count and hash in all eight ru
 | `yardstick/workloads/smoke.json` | 2 | 280,424 | 4cc6b1234fc00207 |
 
 Those runs fill no table of links, so the eviction's proof is its tests, in which only imports and the paths of two attributes changed.
+
+## The compiled path
+
+Real processes under the judge, both builds in turn on one machine of 32 cores that ran nothing else. The three workloads ran
+side by side, on 12, 8 and 12 cores. Each cell has seeds 7111, 7112 and 7113, and no run had a violation.
+
+| | fc2e646a | divided |
+|---|---|---|
+| `duel-busy`, time ÷ ideal, p50 | 1.84, 1.68, 1.64 | 1.88, 1.76, 1.70 |
+| its p95 | 2.47, 2.12, 2.03 | 3.11, 2.12, 2.10 |
+| its relays busy | 82%, 85%, 83% | 80%, 83%, 86% |
+| its relays' processor seconds for a GB | 301, 282, 281 | 306, 288, 279 |
+| `single-hidden`, time ÷ ideal | 1.07, 1.07, 1.06 | 1.08, 1.07, 1.07 |
+| `sprint`, Mbit/s | 221, 235, 226 | 220, 218, 245 |
+| its relays' processor seconds for a GB | 43, 42, 43 | 42, 42, 40 |
+
+The processor time is unchanged. Since both builds make the same decisions, the pair of 2.47 and 3.11 shows how far chance alone
+moves the 95th percentile of 40 downloads.

@@ -5,3 +5,83 @@
 At real speeds and sizes, what does a download wait for, how far is it from what the relays' lines allow, and why are the
 last ones last? One machine cannot say. `peak` already fills 32 cores with 30 relays and collections at a quarter of their
 size, and 120 downloads have no slowest hundredth to speak of.
+
+## The run
+
+    lab population 1 --network-part 0.15 > population.json
+    lab machine population.json --seed 7101 --warmup 110 --linger 30 ...
+    lab report population.json */machine.digest --seed 7101 --machines 60
+
+The product was fc2e646a, compiled: 450 relays, 6,000 users, and 1,500 downloads of 217 MB that start within two minutes. It ran
+once, on 60 virtual machines of 8 cores with a 1,500-byte MTU, and took 268 core-hours. Such machines differ in speed by up to
+a factor of two. Measured from outside in the eighth minute, the median one was 72% busy, and the busiest 91%.
+
+**This is 15% of the full size.** The whole needs about 3,200 cores, and 2,048 can be had at once. About a half could have run
+once, on all of the 1,000 core-hours that were available. We kept 730 of them for the runs that must judge the cures.
+
+All 325 GB were saved and identical to the originals. Time ÷ ideal was **1.88 at p50, 2.36 at p95,** 2.75 at p99 and 3.67 at worst. A
+third of this size had given 1.80 and 2.33, so size itself costs little. The report is `lab/results/fc2e646/many-machines.jsonl`.
+
+## The table
+
+| | | | | |
+|---|---|---|---|---|
+| **The whole job** | **took** | **limit** | **ratio** | |
+| Until the last download was saved | 1,505 s | 1,053 s | 1.43 | |
+| **Seconds from a download's start until** | **half** | **90%** | **99%** | **the last** |
+| the relay list | 0.7 | 1.1 | 1.5 | 2.3 |
+| the manifest | 3.9 | 4.6 | 5.1 | 6.0 |
+| the first verified piece | 5.1 | 6.1 | 7.5 | 10.4 |
+| half of the bytes | 731 | 1,149 | 1,360 | 1,405 |
+| the last piece | 1,095 | 1,338 | 1,418 | 1,452 |
+| saved | 1,096 | 1,339 | 1,419 | 1,453 |
+| the ideal, for comparison | 588 | 615 | 628 | 630 |
+| **Seconds from the run's start until saved** | **half** | **90%** | **99%** | **the last** |
+| downloads | 1,159 | 1,411 | 1,467 | 1,505 |
+| all of one machine's downloads | 1,458 | 1,479 | | 1,505 |
+| **Share of the time until 90% were saved** | **computing** | **awaiting a core** | **disk job running** | |
+| relays | 17.8% | 8.5% | 0.6% | |
+| seeders | 3.1% | 2.4% | 0.2% | |
+| downloaders | 4.2% | 2.9% | 0.3% | |
+| **Downloads waited for** | **relays** | **seeders' lines** | **finding a seeder** | **all else** |
+| | 96.7% | 2.9% | 0.2% | 0.2% |
+| **Relays' capacity was** | **sent** | **idle: no cells came** | **idle: shaper behind** | **idle: grants** |
+| all relays | 81.0% | 13.7% | 3.5% | 1.9% |
+| the 20 machines whose relays least awaited a core (3.8%) | 82.5% | 15.4% | 1.7% | 0.3% |
+| the 20 whose relays most did (14.4%) | 77.7% | 13.4% | 4.8% | 4.1% |
+| **Uplinks used, in seconds 300-600** | **under 20 Mbit/s** | **20-50** | **80-150** | |
+| `seed` relays | 94% | 90% | 82% | |
+| `download` relays | 72% | 78% | 83% | |
+| **Why the last were last** | **connections** | **kbit/s on each** | **have a public seeder** | **awaiting a core** |
+| the last tenth to be saved | 3.9 | 333 | 8% | 2.6% |
+| all | 6.5 | 284 | 44% | 2.8% |
+
+**The limit.** Relays' uplinks add up to 13,624 Mbit/s, or 1,703 MB/s. A cell carries 1,110 bytes in 1,260, and each link loses
+3% on average, which the ends resend. So a verified byte costs relays at least 6.22 from a hidden seeder, and 3.62 from a public one.
+Public seeders' 857 Mbit/s can give 83.5 MB/s. With all of those lines full from the first second, and nothing spent on
+acknowledgements or circuits, 325 GB take 1,053 s. A crowd that ended together then would be at about 1.7 times the ideal.
+
+**The 452 s above it.** Relays sent 2,006 GB where the limit has 1,793, which is 125 s. The other 327 s are idle uplinks, with the
+arrivals and the tail included.
+
+**The method.** Each node notes about once a second what holds it back (`lab/activities.py`). "Relays" is what remains when
+nothing at either end does, so it is inferred. A relay's unused capacity since the last note goes to the state that it is in then.
+The kernel counts the processor's time and the wait for a core.
+
+## What it says
+
+- **Machines mostly wait, and for one thing.** Starting, hashing and disks are under 1% of a download's time. Only relays'
+  uplinks matter, so the cure is in how circuits are placed, and not in any one node's speed.
+- **The long tail is short:** 94 s, or 6% of the run. The 95th percentile ends with the crowd, and so follows goodput.
+- **The last are held to few connections.** Each of theirs is faster than the mean, their machines are no slower, and they
+  are spread over 52 of the 60. They take nine tenths of their time to reach half of their bytes, because short downloads go first.
+- **The worst ratios are early arrivals.** All of the worst 15 started in the first 11 s, when the ideal gives them an empty
+  network. Their ideal was 163-501 s, and they took 503-1,442.
+- **The sides are uneven.** Small `seed` relays are full while small `download` relays idle for a quarter of the time. Every
+  path crosses both sides, so the full ones set the pace. Large `seed` relays also fall from 82% to 75% over ten minutes, and middling `download`
+  relays from 78% to 73%. That is a lead on why use falls in a long run, and is not traced.
+- **Processor time costs about five points,** through the shaper and through false verdicts on downlinks. Both grow with the
+  wait for a core. The uplink's estimator cost nothing.
+- Relays dropped 4.0 million stale cells and 3.9 million for circuits that had closed. Together that is 0.5% of what they sent.
+
+So the order is: placement (14 points of capacity), bytes beyond the floor (11%), and pauses and grants (5 points).
