@@ -7,7 +7,7 @@ from random import Random
 
 import pytest
 
-from lab.rigs.daemon import SimulatedDaemon
+from lab.rigs.daemon import SimulatedDaemon, code_in
 from lab.world import World
 from lanternfish.directory import Side
 from lanternfish.runtime import Refused
@@ -83,8 +83,13 @@ def test_a_new_computer_on_four_relays_finds_the_edition_whatever_its_lane(tmp_p
 
     new = next(one for one in computers() if first_two_hops(one).isdisjoint(first_two_hops(old)) == are_apart)
     rekey(new, key)
-    with pytest.raises(Refused, match="newer edition"):
-        new.do("publish", paths=[str(put(new.folder / "voices", files))], title="Harbour")
+    request = {"paths": [str(put(new.folder / "voices", files))], "title": "Harbour"}
+    with pytest.raises(Refused, match=r"may lack the catalogue's history.*names") as question:
+        new.do("publish", **request)
+    if not are_apart:  # Its lanes can reach the edition, so even an owner who agrees is told of it.
+        with pytest.raises(Refused, match="There is a newer edition"):
+            new.do("publish", **request, confirm=code_in(question.value))
+    assert not new.client.choices.published_edition
 
 
 @pytest.mark.parametrize("outage_s", [5, 110])
