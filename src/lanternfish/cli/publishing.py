@@ -55,7 +55,11 @@ if TYPE_CHECKING:
 # (journal/bugs/keep_drops_every_collection.md).
 @click.option("--keep", is_flag=True, help="Also list every collection of the last edition.")
 @click.option(
-    "--without", metavar="PATH", type=watched, multiple=True, help="Do not list this collection. Repeatable."
+    "--without",
+    metavar="PATH",
+    type=watched,
+    multiple=True,
+    help="Take down or leave out a folder. Repeatable.",
 )
 @click.option("--title", help="The catalogue's title. Needed the first time only.")
 @click.option("--publisher", help="The publisher's name to show to readers. Remembered.")
