@@ -2,13 +2,17 @@
 
 import shutil
 from pathlib import Path
+from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
+from lanternfish.library.library import Library
+from lanternfish.library.requests import ExcludeFiles
 from lanternfish.manifest.citation import Citation, ListedCollection
-from lanternfish.runtime import Refused
+from lanternfish.runtime import Home, Refused
 from tests.client.restoring import back_up, restore, roll_back
 from tests.client.test_reconciling import served, settle, voices  # noqa: F401
 from tests.store.rig import put
@@ -222,6 +226,8 @@ def test_a_follower_stops_seeding_when_it_hears_and_can_resume(owner, reader, vo
     reader.start()
     summary = reader.call("summary", id=download["id"])
     assert not settle(reader) and summary["taken_down_by"] == catalogue and "resume" in summary["notice"]
+    reader.call("pause", id=download["id"])
+    assert not reader.call("resume", id=download["id"])["seed"]
     assert reader.call("resume", id=download["id"])["public"]
     listed(reader, catalogue)
     assert "names.csv" in settle(reader)
@@ -332,3 +338,35 @@ def test_the_pointer_names_the_last_edition_that_took_down_or_changed_something(
     assert not only_adds(lambda: owner.do("publish", keep=True, descriptions={maps: "Quays"}))
     assert not only_adds(lambda: (owner.call("exclude", path=voices, exclude=["*.csv"]), announced(owner)))
     assert only_adds(lambda: owner.do("publish", keep=True))
+
+
+def test_a_folder_that_is_listed_in_spite_of_an_outer_exclusion_survives_another_commands(
+    owner, voices, maps
+):
+    owner.do("share", path=str(owner.folder / "holdings"), exclude=["voices"])
+    owner.agree("publish", paths=[voices], title="Harbour", lift_exclusions=True)
+    put(Path(maps), {"draft": b"draft"})
+    Library(Home(owner.home)).exclude_files(ExcludeFiles(maps, ("draft",)))
+    assert "tape" in settle(owner) and takedown(owner) is None
+
+
+def test_an_unreadable_edition_holds_up_no_exclusion(owner, voices):
+    owner.do("publish", paths=[voices], title="Harbour")
+    with (database := owner.client.library.database).transaction() as draft:
+        [(key, edition)] = draft.editions.items()
+        draft.editions[key] = replace(edition, document=database.add_document(b"{"), taken_down=None)
+    assert owner.call("exclude", path=voices, exclude=["*.csv"])["collections"] == [voices]
+    assert "names.csv" not in served(owner)
+
+
+def test_what_an_earlier_release_excluded_but_never_published_is_taken_down(owner, reader, voices, maps):
+    catalogue = owner.do("publish", paths=[voices, maps], title="Harbour")["link"]
+    owner.kill()
+    with mock.patch("lanternfish.library.takedown.note"):
+        (library := Library(Home(owner.home))).exclude_files(ExcludeFiles(voices, ("*.csv",)))
+        with library.database.transaction() as draft:
+            [(key, edition)] = draft.editions.items()
+            draft.editions[key] = replace(edition, taken_down=None)
+    owner.start()
+    announced(owner)
+    assert listed(reader, catalogue).keys() == {"maps"}

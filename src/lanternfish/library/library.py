@@ -295,10 +295,12 @@ class Library:
                 case PauseTransfer(), _:
                     transfer = replace(transfer, paused=True)
                 case ResumeTransfer(), DownloadRequest(seed=seed):
+                    was_paused = transfer.paused  # The end of a pause is no decision about a takedown.
                     transfer = replace(rounds.retried(transfer, progress), paused=False)
                     if not staged and (seed or not progress.saved):
                         transfer = rounds.restarted(transfer)
-                    transfer = followed_takedowns.resumed(transfer, is_saved=bool(progress.saved))
+                    if not was_paused:
+                        transfer = followed_takedowns.resumed(transfer, is_saved=bool(progress.saved))
                 case ResumeTransfer(), _:
                     transfer = replace(transfer, paused=False)
                 case AddFilesToDownload(files=files), DownloadRequest():

@@ -5,6 +5,7 @@ them ends with `note`, whichever interface it came from. The publication then si
 those links. The edition's `listings` and `document` stay, so that `--keep` can list a corrected collection.
 """
 
+import contextlib
 from collections.abc import Collection
 from typing import Any, Protocol
 
@@ -13,12 +14,19 @@ from msgspec.structs import replace
 from lanternfish.archive.catalogue import Catalogue
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.contents import content_of_hashed
-from lanternfish.library.records import SINGLE_ROW_KEY, PublishedCollection, PublishedEdition
+from lanternfish.library.exclusion_rules import EffectiveExclusionRules
+from lanternfish.library.records import (
+    SINGLE_ROW_KEY,
+    PublishedCollection,
+    PublishedEdition,
+    hashed_record_key,
+)
 from lanternfish.library.wording import MAX_NAMES_SHOWN
 from lanternfish.manifest import shown
 from lanternfish.store import FileSelectionRules
 from lanternfish.store.hashes import HashesByPath
 from lanternfish.store.selection import join_truncated
+from lanternfish.wire import Malformed
 
 ANNOUNCEMENT_PATIENCE_S = 45  # After this long, a caller is told that the mirrors do not know yet.
 NOT_PUBLISHING = (
@@ -50,11 +58,12 @@ def note(database: Documents, before: LibrarySnapshot, draft: LibrarySnapshot) -
     def is_touched(listing: PublishedCollection, link: str) -> bool:
         if listing.root in taken_back or link in taken_back:
             return True
-        return is_narrower and _has_excluded_file(database, draft, listing, link)
+        return is_narrower and _has_excluded_file(database, before, draft, listing, link)
 
-    content = database.load_document(edition.document)
-    entries = Catalogue.decode(content).collections if content else ()
-    allowed = {one.link: [old.link for old in one.earlier] for one in entries if one.earlier}
+    allowed: dict[str, list[str]] = {}
+    with contextlib.suppress(Malformed):  # A damaged edition is never served, and must block no transaction.
+        entries = Catalogue.decode(database.load_document(edition.document) or b"").collections
+        allowed = {one.link: [old.link for old in one.earlier] for one in entries if one.earlier}
     # Identical folders have one entry, which stays for as long as one of them does.
     stays: dict[str, bool] = {}
     for listing in edition.listings:
@@ -68,17 +77,29 @@ def note(database: Documents, before: LibrarySnapshot, draft: LibrarySnapshot) -
 
 
 def _has_excluded_file(
-    database: Documents, choices: LibrarySnapshot, listing: PublishedCollection, link: str
+    database: Documents,
+    before: LibrarySnapshot,
+    choices: LibrarySnapshot,
+    listing: PublishedCollection,
+    link: str,
 ) -> bool:
-    own = FileSelectionRules(exclude=tuple(choices.own_exclusion_patterns(listing.root)))
-    rules, withdrawn = choices.effective_rules(listing.root, own), choices.withdrawn_contents
-    if rules.barred_by or not (rules.has_patterns or withdrawn):
-        return bool(rules.barred_by)
+    def rules_in(snapshot: LibrarySnapshot) -> EffectiveExclusionRules:
+        own = FileSelectionRules(exclude=tuple(sorted(snapshot.own_exclusion_patterns(listing.root))))
+        return snapshot.effective_rules(listing.root, own)
+
+    rules, withdrawn = rules_in(choices), choices.withdrawn_contents
+    # An override counts although the transfer that holds it may be another process's.
+    path = choices.paths.get(hashed_record_key(listing.root))
+    if {*rules.barred_by} - {bar for _, bar in (path.waived if path else ())}:
+        return True
+    if not (rules.has_patterns or withdrawn):
+        return False
     issued = (one.document for one in choices.issued_links_of_path(listing.root) if one.link == link)
     document = choices.document_of_listing(listing) if link == listing.link else next(issued, None)
     if not (document and (files := database.file_hashes_of_link(document))):
-        # Its files are unknown, because another computer issued it or because its record is damaged.
-        return rules.has_patterns or link != listing.link
+        # Another computer issued it, or its record is damaged. So any new restriction may concern it.
+        is_foreign = link != listing.link and not withdrawn <= before.withdrawn_contents
+        return is_foreign or (rules.has_patterns and rules != rules_in(before))
     return any(
         (name and rules.excludes(tuple(name.split("/")))) or content_of_hashed(file) in withdrawn
         for name, file in files.items()
