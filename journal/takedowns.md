@@ -42,7 +42,7 @@ a follower that never saw the edition in between, which is the usual case.
 
 ## Options that were rejected
 
-None of these was built, and nothing here was timed. They were rejected by argument.
+None of these was built. They were rejected by argument.
 
 | option | why not |
 |---|---|
@@ -61,6 +61,8 @@ None of these was built, and nothing here was timed. They were rejected by argum
 
 - A mistyped pattern that matches a published file takes its collection off every mirror, until the next publication.
   Mirrors delete nothing. Followers who heard of it stay stopped until their owners resume.
+- An exclusion that withdraws content reads every listed link's record before it is committed. For 300 collections of two files
+  that took 0.15 s of processor time with a connection for each, and 0.024 s with one connection (one run each, on a busy machine).
 - `publish --exclude` may sign two editions, one without the collection and one with its correction.
 - The counter is per collection. A follower that misses both an `--end-edition` and an ordinary correction stops
   seeding a link that was only replaced.

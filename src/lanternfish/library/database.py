@@ -12,6 +12,7 @@ import sqlite3
 import threading
 from collections.abc import Iterator
 from dataclasses import replace
+from functools import cache
 from pathlib import Path
 
 import msgspec
@@ -169,10 +170,7 @@ class Database:
             yield (draft := self.choices.copy())
             stamp = self._adopt(draft) if self.guard.is_copy else None
             if draft.editions:
-                # Imported here, so that commands that use no catalogue start faster.
-                from lanternfish.library import takedown
-
-                takedown.note(self, self.choices, draft)
+                self._note_takedown(draft)
             checksums = {table: dict(sums) for table, sums in self._checksums.items()}
             if self._is_outdated:
                 checksums = rows.rewrite_tables(connection, self.choices, self._tables())
@@ -185,6 +183,19 @@ class Database:
             self.guard.finish_commit(stamp)
         self._checksums, self._documents, self._is_outdated = checksums, {}, False
         self._publish(draft if draft != self.choices else self.choices)
+
+    def _note_takedown(self, draft: LibrarySnapshot) -> None:
+        # Imported here, so that commands that use no catalogue start faster.
+        from lanternfish.library import takedown
+
+        # It may read a document for each collection, and connecting takes far longer than reading one.
+        with contextlib.ExitStack() as stack:
+            connect = cache(lambda: stack.enter_context(self._connect(self.path)))
+            takedown.note(
+                lambda digest: self._documents.get(digest) or rows.read_document(connect(), digest),
+                self.choices,
+                draft,
+            )
 
     def _publish(self, choices: LibrarySnapshot) -> None:
         """Shows other threads the choices, which they never see as confirmed too soon or too long."""

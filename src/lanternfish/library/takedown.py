@@ -6,15 +6,17 @@ those links. The edition's `listings` and `document` stay, so that `--keep` can 
 """
 
 import contextlib
-from collections.abc import Collection
-from typing import Any, Protocol
+from collections.abc import Callable, Collection
+from typing import Any
 
+import msgspec
 from msgspec.structs import replace
 
 from lanternfish.archive.catalogue import Catalogue
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.contents import content_of_hashed
 from lanternfish.library.exclusion_rules import EffectiveExclusionRules
+from lanternfish.library.link_documents import LinkNameAndFileHashes
 from lanternfish.library.records import (
     SINGLE_ROW_KEY,
     PublishedCollection,
@@ -24,7 +26,6 @@ from lanternfish.library.records import (
 from lanternfish.library.wording import MAX_NAMES_SHOWN
 from lanternfish.manifest import shown
 from lanternfish.store import FileSelectionRules
-from lanternfish.store.hashes import HashesByPath
 from lanternfish.store.selection import join_truncated
 from lanternfish.wire import Malformed
 
@@ -35,16 +36,8 @@ NOT_PUBLISHING = (
 )
 
 
-class Documents(Protocol):
-    """What this module uses of the database, whose transactions call it."""
-
-    def load_document(self, digest: str) -> bytes | None: ...
-
-    def file_hashes_of_link(self, digest: str) -> HashesByPath: ...
-
-
-def note(database: Documents, before: LibrarySnapshot, draft: LibrarySnapshot) -> None:
-    """Adds to `taken_down` whatever a transaction's restrictions touch. It reads only the home."""
+def note(load: Callable[[str], bytes | None], before: LibrarySnapshot, draft: LibrarySnapshot) -> None:
+    """Adds to `taken_down` whatever a transaction's restrictions touch. `load` returns a document."""
     if not (edition := draft.published_edition):
         return
     taken_back = draft.current_settings.taken_back
@@ -58,11 +51,11 @@ def note(database: Documents, before: LibrarySnapshot, draft: LibrarySnapshot) -
     def is_touched(listing: PublishedCollection, link: str) -> bool:
         if listing.root in taken_back or link in taken_back:
             return True
-        return is_narrower and _has_excluded_file(database, before, draft, listing, link)
+        return is_narrower and _has_excluded_file(load, before, draft, listing, link)
 
     allowed: dict[str, list[str]] = {}
     with contextlib.suppress(Malformed):  # A damaged edition is never served, and must block no transaction.
-        entries = Catalogue.decode(database.load_document(edition.document) or b"").collections
+        entries = Catalogue.decode(load(edition.document) or b"").collections
         allowed = {one.link: [old.link for old in one.earlier] for one in entries if one.earlier}
     # Identical folders have one entry, which stays for as long as one of them does.
     stays: dict[str, bool] = {}
@@ -77,7 +70,7 @@ def note(database: Documents, before: LibrarySnapshot, draft: LibrarySnapshot) -
 
 
 def _has_excluded_file(
-    database: Documents,
+    load: Callable[[str], bytes | None],
     before: LibrarySnapshot,
     choices: LibrarySnapshot,
     listing: PublishedCollection,
@@ -96,10 +89,11 @@ def _has_excluded_file(
         return False
     issued = (one.document for one in choices.issued_links_of_path(listing.root) if one.link == link)
     document = choices.document_of_listing(listing) if link == listing.link else next(issued, None)
-    if not (document and (files := database.file_hashes_of_link(document))):
+    if not (document and (content := load(document))):
         # Another computer issued it, or its record is damaged. So any new restriction may concern it.
         is_foreign = link != listing.link and not withdrawn <= before.withdrawn_contents
         return is_foreign or (rules.has_patterns and rules != rules_in(before))
+    _, files = msgspec.msgpack.decode(content, type=LinkNameAndFileHashes)
     return any(
         (name and rules.excludes(tuple(name.split("/")))) or content_of_hashed(file) in withdrawn
         for name, file in files.items()
