@@ -57,6 +57,12 @@ None of these was built. They were rejected by argument.
 | The collection's key in the home as its public id | That key is a hash of the folder's path, against which a guess at a hidden publisher's user name could be checked. |
 | An id of four bytes | Two of 40,000 entries would share one in about one catalogue of six. Six bytes make it three in a million. |
 
+## What went wrong
+
+- A collection whose only file was excluded refused every later `--keep`. The model found that. It now stays out.
+- A command does not see the daemon's transfers, and so missed the override by which a folder was listed inside an excluded one. Any
+  exclusion elsewhere took that folder down. That was found by reading.
+
 ## What it costs
 
 - A mistyped pattern that matches a published file takes its collection off every mirror, until the next publication.
@@ -66,7 +72,9 @@ None of these was built. They were rejected by argument.
 - `publish --exclude` may sign two editions, one without the collection and one with its correction.
 - The counter is per collection. A follower that misses both an `--end-edition` and an ordinary correction stops
   seeding a link that was only replaced.
-- Redacting a file by editing it is a correction, and stops no follower. An exclusion or `--without` does.
+- Redacting a file by editing it is a correction, and stops no follower. An exclusion, `--without` or `--end-edition` does.
+  At first only listed and allowed links counted, so a file that was deleted, published and only then excluded stayed with the followers.
+  A tester found that. Now a replaced link counts too, and its takedown changes only the entry's counter.
 - Releases before this one call a lasting link with an id mistyped.
 - `taken_back.py` was meant to go. It stays, as the memory of folders that were left out and of links that were ended.
 

@@ -125,7 +125,7 @@ def test_keep_brings_a_corrected_collection_back_and_a_reader_updates(owner, rea
     cited = reader.call("cite", link=before["voices"], catalogue=catalogue, name="voices")
     owner.call("exclude", path=voices, exclude=["*.csv"])
     announced(owner)
-    assert "voices" not in listed(reader, catalogue)
+    assert "voices" not in listed(reader, catalogue) and "voices" not in owner.call("export")
     assert owner.do("publish", keep=True)["takedown"] is None
     corrected = listed(reader, catalogue)["voices"]
     assert reader.call("resolve", link=cited)["link"] == corrected != before["voices"]
@@ -370,3 +370,23 @@ def test_what_an_earlier_release_excluded_but_never_published_is_taken_down(owne
     owner.start()
     announced(owner)
     assert listed(reader, catalogue).keys() == {"maps"}
+
+
+@pytest.mark.parametrize("how", ["exclude", "publish", "end"])
+def test_a_link_that_was_replaced_first_can_still_be_taken_from_its_followers(owner, reader, voices, how):
+    catalogue, download = seeding_follower(owner, reader, voices)
+    Path(voices, "interviews/names.csv").unlink()
+    owner.agree("publish", keep=True)
+    before = listed(reader, catalogue)
+    assert "names.csv" in served(reader)
+    terms = {"end_editions": [download["link"]]} if how == "end" else {"exclude": ["*.csv"]}
+    if how == "exclude":
+        owner.call("exclude", path=voices, **terms)
+        assert announced(owner)["older_editions"] == [download["link"]]
+    else:
+        owner.agree("publish", keep=True, **terms)
+    assert listed(reader, catalogue) == before and not served(reader) and "tape" in served(owner)
+    for _ in range(2):  # A script that repeats itself takes nothing down again.
+        pointer = owner.client.choices.published_edition.pointer
+        owner.agree("publish", keep=True, **terms)
+        assert owner.client.choices.published_edition.pointer == pointer

@@ -6,7 +6,7 @@ All text in a catalogue comes from its publisher, and is untrusted. Every limit 
 
 import re
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Annotated
 
 import msgspec
@@ -146,16 +146,13 @@ class Catalogue(msgspec.Struct, frozen=True, weakref=True):
             for old in item.earlier or ()
         ]
 
-    def without(self, links: set[str]) -> "Catalogue":
-        """Returns this edition without these links, whether they are listed or allowed."""
+    def without(self, links: set[str], counts: Mapping[str, int]) -> "Catalogue":
+        """Returns this edition without these links. `counts` has each entry's further takedowns, by link."""
 
         def reduced(item: CatalogueEntry) -> CatalogueEntry:
-            if not (ended := links.intersection(item.links)):
-                return item
-            earlier = tuple(old for old in item.earlier or () if old.link not in ended)
-            return replace(
-                item, earlier=earlier or msgspec.UNSET, takedowns=(item.takedowns or 0) + len(ended)
-            )
+            earlier = tuple(old for old in item.earlier or () if old.link not in links)
+            takedowns = (item.takedowns or 0) + counts.get(item.link, 0)
+            return replace(item, earlier=earlier or msgspec.UNSET, takedowns=takedowns or msgspec.UNSET)
 
         return replace(
             self, collections=tuple(reduced(one) for one in self.collections if one.link not in links)

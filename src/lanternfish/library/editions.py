@@ -50,6 +50,7 @@ from lanternfish.library.records import (
 from lanternfish.library.requests import PublishCatalogueRequest, seeder_visibility_of
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.library.succession import Succession, find_succession, links_listed_for
+from lanternfish.library.takedown import counts_by_listed_link
 from lanternfish.library.withdrawals import end_links_in_doubt
 from lanternfish.manifest import shown
 from lanternfish.manifest.citation import COLLECTION_ID_SIZE, is_collection_id
@@ -103,6 +104,7 @@ def draft_edition(
     roots = {*transfer.roots.values()}
     is_newest = holds_newest_edition(library.database, choices)
     taken_down = choices.published_edition.taken_down if choices.published_edition else ()
+    counts = counts_by_listed_link(choices)
     ended = {*choices.current_settings.taken_back, *request.end_editions, *(taken_down or ())}
 
     def standing(path: str) -> tuple[bool, int]:
@@ -143,7 +145,9 @@ def draft_edition(
         cited_as = msgspec.UNSET if name in (item.name, Path(path).name) else name
         takedowns = listing.takedowns + 1 if listing else 0  # A collection that has been away.
         if before:
-            takedowns = (before.takedowns or 0) + len(ended.intersection(before.links))
+            takedowns = (before.takedowns or 0) + max(
+                counts.get(before.link, 0), len(ended.intersection(before.links))
+            )
         items[item.link] = replace(
             item,
             earlier=earlier or msgspec.UNSET,
@@ -314,7 +318,9 @@ def sign_takedown(library: Library, unix_time: float) -> None:
             return
         require_key_of_edition(library.home, last.link)
         signer = load_or_create_signer(library.home)
-        catalogue = _load(library, last.document)[1].without({*(last.taken_down or ())})
+        catalogue = _load(library, last.document)[1].without(
+            {*(last.taken_down or ())}, counts_by_listed_link(draft)
+        )
         content = catalogue.encode()
         pointer = sign_edition(
             signer, content, SignedEditionPointer.decode(signer.uri, last.pointer), unix_time

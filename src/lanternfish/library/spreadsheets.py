@@ -114,7 +114,7 @@ def export_descriptions(database: Database, usage: UsageTotals) -> str:
     csv.writer(text).writerow(columns)
     # Outside quotation marks, LibreOffice would also split a cell at a semicolon.
     rows = csv.DictWriter(text, columns, quoting=csv.QUOTE_NONNUMERIC)
-    for listing in (one for one in edition.listings if one.link in items):
+    for listing in (one for one in edition.listed() if one.link in items):
         item, name = items[listing.link], PurePath(listing.path).name
         about = item.to_dublin_core()
         texts = {

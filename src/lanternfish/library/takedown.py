@@ -6,7 +6,7 @@ those links. The edition's `listings` and `document` stay, so that `--keep` can 
 """
 
 import contextlib
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from typing import Any
 
 import msgspec
@@ -21,6 +21,7 @@ from lanternfish.library.records import (
     SINGLE_ROW_KEY,
     PublishedCollection,
     PublishedEdition,
+    SharedPathRecord,
     hashed_record_key,
 )
 from lanternfish.library.wording import MAX_NAMES_SHOWN
@@ -62,11 +63,47 @@ def note(load: Callable[[str], bytes | None], before: LibrarySnapshot, draft: Li
     for listing in edition.listings:
         for link in listing.link, *allowed.get(listing.link, ()):
             stays[link] = stays.get(link) or not is_touched(listing, link)
+    for listing in (one for one in edition.listings if stays[one.link]):
+        for link in _newly_touched_former_links(load, before, draft, listing, is_narrower):
+            stays.setdefault(link, False)
     known = edition.taken_down or ()
     new = sorted({link for link in stays if not stays[link]}.difference(known))
     draft.editions[SINGLE_ROW_KEY] = replace(
         edition, taken_down=(*known, *new), takedown="unsigned" if new else edition.takedown
     )
+
+
+def _newly_touched_former_links(
+    load: Callable[[str], bytes | None],
+    before: LibrarySnapshot,
+    draft: LibrarySnapshot,
+    listing: PublishedCollection,
+    is_narrower: bool,
+) -> Iterator[str]:
+    """No mirror serves a link that has been replaced, but a follower may still seed it."""
+    path = draft.paths.get(hashed_record_key(listing.root), SharedPathRecord())
+    if len(path.past_links) < 2:
+        return
+    unlisted = {one.link for one in path.links if not one.listed}
+    for link in draft.current_settings.taken_back.keys() - before.current_settings.taken_back.keys():
+        if hashed_record_key(link) in path.past_links and link not in unlisted:
+            yield link
+    for link in (one.link for one in path.links if is_narrower and one.listed and one.link != listing.link):
+        was, now = (_has_excluded_file(load, before, one, listing, link) for one in (before, draft))
+        if now and not was:
+            yield link
+
+
+def counts_by_listed_link(choices: LibrarySnapshot) -> dict[str, int]:
+    """Returns how many links of each collection have been taken down since the last publication."""
+    if not ((edition := choices.published_edition) and edition.taken_down):
+        return {}
+    down, counts = {*map(hashed_record_key, edition.taken_down)}, dict[str, int]()
+    for one in edition.listings:
+        past = choices.paths.get(hashed_record_key(one.root), SharedPathRecord()).past_links
+        own = down.intersection((*past, *map(hashed_record_key, (one.link, *one.foreign_links))))
+        counts[one.link] = max(len(own), counts.get(one.link, 0))
+    return counts
 
 
 def _has_excluded_file(
