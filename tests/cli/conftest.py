@@ -145,7 +145,7 @@ class Person(contextlib.ExitStack):
 
     def overview(self):
         """What `list --json` prints. Asking the daemon directly costs a three-hundredth as much."""
-        return DaemonClient(Home(self.home)).call("list")
+        return DaemonClient(Home(Path(self.environment["LANTERNFISH_HOME"]))).call("list")
 
     def transfer(self, **expected):
         """Waits until the daemon lists a transfer with the given field values, and returns it."""
