@@ -2,10 +2,10 @@
 
 `pytest -n auto --queue=FOLDER` uses it, and leaves each test's duration and each failure in that folder.
 A test starts only when the cores that it declares with the marker `cores` are free. Tests on the real clock
-get half of the machine, and take precedence over the simulations, which run on the rest at a lower priority.
+get half of the machine, and take precedence over the simulations, most of which run at a lower priority.
 
 `durations.txt` gives the order. It may be out of date, since a test that it does not name starts early.
-`python -m tests.scheduling FOLDER` writes it anew from a run.
+`python -m tests.scheduling FOLDER` writes it anew from a run. See journal/one-queue-of-tests.md.
 """
 
 import os
@@ -22,6 +22,8 @@ from tests.tiers import function_of
 DURATIONS = Path(__file__).with_name("durations.txt")
 UNTIMED_S = 60
 SIMULATION_NICENESS = 10
+# A simulation that takes this long keeps its priority, since a crowded start could bring it to its timeout.
+NEVER_YIELDS_S = 120
 # The slow tests in these folders start real processes. Elsewhere, such a test has the marker `realtime`.
 REAL_TIME_FOLDERS = "tests/cli/", "tests/defects/", "tests/operator/", "tests/system/", "tests/upgrade/"
 
@@ -174,6 +176,7 @@ class Worker:
     """The hooks of a process that runs tests."""
 
     def __init__(self) -> None:
+        self._seconds = read_durations()
         self._niceness = os.nice(0)
         # Where a lowered priority is for good, as it is without root, counting the cores must be enough.
         try:
@@ -183,8 +186,7 @@ class Worker:
 
     @pytest.hookimpl(trylast=True)
     def pytest_collection_modifyitems(self, items: list[pytest.Item]) -> None:
-        seconds = read_durations()
-        items.sort(key=lambda item: -seconds.get(function_of(item.nodeid), UNTIMED_S))
+        items.sort(key=self._expected_seconds, reverse=True)
         for item in items:  # Of a test's markers, xdist tells the scheduler only the name of its group.
             item.add_marker(pytest.mark.xdist_group("{:d} {:d}".format(*demand_of(item))))
 
@@ -192,11 +194,14 @@ class Worker:
     def pytest_runtest_protocol(self, item: pytest.Item, nextitem: pytest.Item | None) -> bool:
         if nextitem is item:
             if self._may_regain_priority:
-                yielded = 0 if demand_of(item).is_real_time else SIMULATION_NICENESS
-                os.setpriority(os.PRIO_PROCESS, 0, self._niceness + yielded)
+                yields = not demand_of(item).is_real_time and self._expected_seconds(item) < NEVER_YIELDS_S
+                os.setpriority(os.PRIO_PROCESS, 0, self._niceness + (SIMULATION_NICENESS if yields else 0))
             # The next test is not known yet, so only the session's fixtures are kept for it.
             item.config.pluginmanager.getplugin("runner").pytest_runtest_protocol(item, item.session)
         return True
+
+    def _expected_seconds(self, item: pytest.Item) -> float:
+        return self._seconds.get(function_of(item.nodeid), UNTIMED_S)
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
