@@ -23,6 +23,8 @@ from axe_playwright_python.sync_playwright import Axe
 from PIL import Image
 from playwright.sync_api import expect, sync_playwright
 
+from tests.cli.conftest import wait_for
+
 TIMEOUT_MS = 90_000
 DRIVER_EXIT_S = 35  # The driver itself waits for up to 30 s for browsers that are still open.
 TAPE_TIME = 1200
@@ -66,6 +68,7 @@ def playwright_driver(patience_s=DRIVER_EXIT_S):
 
 @contextlib.contextmanager
 def chromium(*options):
+    """Each test starts its own, since closing only a window can hang (journal/one-queue-of-tests.md)."""
     program = shutil.which("chromium") or shutil.which("chromium-browser") or shutil.which("google-chrome")
     if not program:
         pytest.skip("no Chromium on the PATH")
@@ -124,6 +127,7 @@ class Calls:
         self.methods = set()
         self.alter = lambda method, result: result
         self._holding, self._held = None, []
+        self._page, self._polls = page, 0
         page.route_web_socket("**/tab", self._connect)
 
     def hold(self, method):
@@ -135,18 +139,26 @@ class Calls:
             daemon, text = self._held.pop(0)
             daemon.send(text)
 
+    def wait_for_polls(self, count):
+        """Waits until the tab, which polls its daemon once a second, has had so many more answers."""
+        enough = self._polls + count
+        # Playwright passes messages on only during a call.
+        wait_for(lambda: self._page.evaluate("true") and self._polls >= enough)
+
     def _connect(self, tab):
         daemon, asked = tab.connect_to_server(), {}
 
         def from_tab(text):
             if method := (message := json.loads(text)).get("method"):
-                asked[message["id"]] = method
+                asked[message["id"]] = message
                 self.methods.add(method)
             self._held.append((daemon, text)) if method and method == self._holding else daemon.send(text)
 
         def from_daemon(text):
             if "result" in (message := json.loads(text)):
-                message["result"] = self.alter(asked.pop(message["id"]), message["result"])
+                call = asked.pop(message["id"])
+                self._polls += call["method"] == "list" and call.get("params") == {"limit": 0}
+                message["result"] = self.alter(call["method"], message["result"])
             tab.send(json.dumps(message))
 
         tab.on_message(from_tab)

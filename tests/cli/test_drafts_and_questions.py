@@ -39,8 +39,10 @@ def test_a_draft_outlasts_its_tab_and_a_tiff_is_suggested_as_its_cover(page, arc
 
 @pytest.mark.parametrize("how", ["an older tab", "a failed publication"])
 def test_a_draft_is_not_lost(page, archivist, how):
+    other = page.context.new_page()
+    calls = Calls(other if how == "a failed publication" else page)
     visit(page, archivist)
-    (other := page.context.new_page()).goto(archivist.ask("page")["url"])
+    other.goto(archivist.ask("page")["url"])
     add(other, put(archivist.folder / "harbour-maps", INVALID_BAG))
     if how == "a failed publication":
         (page := other).get_by_label("The catalogue\u2019s title").fill("Quay")
@@ -50,7 +52,7 @@ def test_a_draft_is_not_lost(page, archivist, how):
     click(page, "Publish")
     expect(page.locator("#go")).to_be_visible()
     expect(page.locator("#altered")).to_contain_text("harbour-maps")
-    page.wait_for_timeout(2000)
+    calls.wait_for_polls(3)
     assert page.locator("#altered").filter(has_text="harbour-maps").count()
 
 
@@ -181,10 +183,11 @@ def test_a_draft_that_was_published_does_not_return_with_a_later_question(page, 
     archivist.transfer(name="Misspelt", state="seeding")
     archivist.ask("catalogue", "publish", "--keep", "--title", "Corrected")
     archivist.refusal("catalogue", "publish", "--keep", namesake)
+    calls = Calls(page)
     page.reload()
     expect(page.locator("#late_question")).to_be_visible()
     expect(page.get_by_text("1 unchanged collection")).to_be_visible()
-    page.wait_for_timeout(1000)
+    calls.wait_for_polls(2)
     assert page.get_by_label("The catalogue\u2019s title").input_value() == "Corrected"
 
 
