@@ -84,6 +84,7 @@ If you read only a few entries, read these five:
 | [The peak, with the dialler and the cell plane](peak-with-the-dialler.md) | What did those changes give together, under the judge? |
 | [Holding those changes back](dialler-lines-and-plane-held-back.md) | Why were they first taken out again? |
 | [Tests that ran out of time](crowded-tests.md) | Why did correct tests fail when all ran together? |
+| [One queue of tests](one-queue-of-tests.md) | How are the tests spread over the cores, and what did not make them cheaper? |
 | [Jobs of many queues take turns](many-threads.md) | Why a restart with thousands of collections spent its time in the kernel. |
 | [Ordinary days](ordinary-days.md) | What slows steady arrivals of mixed sizes, and how was the controller tuned for them? |
 | [The retry budget](retry-budget.md) | Why did overload cause a collapse, and what prevents it? |

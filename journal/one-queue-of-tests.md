@@ -1,0 +1,52 @@
+# One queue of tests
+
+`.ci/run` took 35-40 minutes on 32 cores, and timing decided some of its failures. Five stages ran in series. Two used only four or five
+workers, so that a few named tests had the machine to themselves, while other tests forked eight processes that nobody counted. The first failed
+stage hid all later ones.
+
+Every figure below is from a single run on a virtual machine of 32 cores that other work shared. They show causes and rough sizes.
+
+## The queue
+
+`tests/scheduling.py` is a scheduler for pytest-xdist. It starts the longest test whose declared cores are free. The builds, Wine, the linters
+and the fuzzers run beside it, and on fewer than 16 cores they run after it.
+
+| question | options | choice |
+|---|---|---|
+| How are real-time tests kept from simulations? | Pin each test to its cores, divide the machine in two, or use priorities. | Priorities, with half of the cores counted for real-time tests. Such a test mostly waits, and then wants several cores for a browser, a daemon and eight relays. Sixteen of them used 7-9 cores, with Wine beside them. Pinning was not built: one core would slow those bursts, and two would idle. |
+| Where does the order come from? | A marker on each test, or a generated file. | A file, by function. A name that it lacks counts as a minute, and so starts early. A stale name does nothing. |
+| xdist's worker starts a test only once it holds the next. | Accept that, replace the worker's loop, or send each test twice. | Send it twice, and skip the repeat. Otherwise the second-longest test can wait behind the longest. The price is that a module's fixtures are set up for each test, which concerns two modules. |
+
+## What each change gained by itself
+
+| change | before | after |
+|---|---|---|
+| The queue, with the other stages beside it | 35-40 minutes | not yet timed on an idle machine |
+| The cost budget plays its three workloads at once. Its figures are identical. | `make check` took about 5 minutes. | It took under 3. |
+| `Person.transfer` polls the daemon's socket, and runs the command only once there is a match. | 276 ms of processor time for each poll | under 1 ms; the effect on a whole run was not measured |
+| Three pauses in the scenes of old homes and two in the tests of drafts were replaced, or preceded, by a wait for an event. | | No time was gained. A slow machine can no longer skip the step. |
+| Tests whose readers fetched equal links now salt their content. | Eight tests shared one link. | No failure had been traced to this. |
+
+## What failed, or was not worth it
+
+**One browser for each worker.** A launch costs 1.9 s on one core, and a new window in a running browser 0.5 s, so about 130 tests would save
+three processor minutes in all. But closing a window hung for good in 9 of 40 tries, when a daemon had just stopped and its two tabs were leaving
+their address. Closing the whole browser has a deadline, after which Playwright kills it. Each test therefore still starts its own.
+
+**A low priority for every simulation.** The longest with the default timeout of 480 s need 130-195 s of processor time. When other work took two
+thirds of the machine, five of them timed out. With a third taken, one needed 422 s. Simulations of two minutes or more now keep their priority.
+
+**Background jobs of a shell ignore SIGINT,** and so do all their children. The stages restore the signal, since tests interrupt commands.
+
+**Cheaper simulations.** We expected waste in the rigs, and found a flat profile. In the simulated attacks no function has over 7% of the samples.
+
+| idea | measurement |
+|---|---|
+| Remember verified signatures. | It saves 11% of an idle world's time, and nothing of a download's. It would put a cache between the tests and the code that they check. |
+| Debian's optimised Python | It saves 5% of an idle world's time, and nothing of a download's. |
+| Collect the tests only once. | Collecting takes 8 s in each worker, or 28 s in a fresh clone, but all workers do so at the same time. |
+| Share a settled world among tests. | Settling takes 0.9 s, which is about 3% of the tests that were profiled. |
+| Skip idle simulated time. | Ten idle relays and three directories cost 30 ms for each simulated second, so a test that waits an hour takes two minutes. That is the largest item left, but the waits belong to the scenes. Slower directories would change every seed's run. |
+
+The tests that are not slow took 185 processor minutes with every core busy, where about 90 had been recorded. Each core of this machine is much
+slower when all are in use, so filling idle cores gains less than their number suggests.
