@@ -85,3 +85,19 @@ The kernel counts the processor's time and the wait for a core.
 - Relays dropped 4.0 million stale cells and 3.9 million for circuits that had closed. Together that is 0.5% of what they sent.
 
 So the order is: placement (14 points of capacity), bytes beyond the floor (11%), and pauses and grants (5 points).
+
+## Baselines on one machine
+
+The judge ran these on 32 cores that did nothing else, with no violation. `wide` and `evening` ran side by side on 20 and 12 cores,
+and `peak` alone. `peak` is of the build with [`link` divided](parts-of-link.md), which sends the same datagrams, and that entry has
+`duel-busy`, `single-hidden` and `sprint`. Each cell has seeds 7121, 7122 and 7123. In the runs of the last two seeds, the host withheld
+37-59 processor seconds, which is under 1% of those used.
+
+| fc2e646a | time ÷ ideal, p50 | p95 | worst | relays busy | relayed bytes for each verified one |
+|---|---|---|---|---|---|
+| `wide` | 1.24, 1.60, 1.10 | 2.22, 3.76, 2.71 | 3.09, 3.98, 3.01 | 68%, 63%, 66% | 6.8, 6.7, 6.7 |
+| `evening` | 2.50, 2.67, 3.09 | 6.21, 6.37, 6.55 | 10.97, 7.62, 7.77 | 77%, 71%, 75% | 6.4, 7.1, 7.0 |
+| `peak` | 1.58, 1.33, 1.41 | 2.06, 1.81, 2.03 | 2.41, 2.17, 2.39 | 88%, 89%, 91% | 5.8, 5.8, 5.6 |
+
+Seeds differ by more than most cures will gain: on 7122, `peak` is already at 1.33 and 1.81. So compare builds only on the same
+seeds. A pair of `wide` and `evening` takes seven to nine minutes, and so does `peak`.
