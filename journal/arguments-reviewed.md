@@ -86,7 +86,7 @@ already, while one is online.
 
 **The reason.** The same.
 
-**It stands only for a restore that leaves no trace.** After an ordinary restore, the home knows that it is a copy, and that its key may have been replaced. It can ask before it signs on the ring's silence.
+**It stands only for a restore that leaves no trace.** After an ordinary restore, the home knows that it is a copy, and that its key may have been replaced. So it now asks before it signs on the ring's silence, and advises a `rekey`.
 After a snapshot it knows nothing. Followers do know, but they announce nothing, and if they did, a publisher could count and watch them. The note of generations beside the master key knows too, but that key is meant to be locked away.
 
 ### [`two_rekeys_in_one_minute`](bugs/two_rekeys_in_one_minute.md)
@@ -94,7 +94,7 @@ After a snapshot it knows nothing. Followers do know, but they announce nothing,
 **The reason.** Nothing tells of an unused key that was made with another copy of the master key.
 
 **It stands.** A fresh list would correct a clock that is behind, but needs the network while the master key is connected, and does nothing if the other clock was ahead. A generation far in the future only moves the race, since the
-other computer would have done the same. A revocation by name needs the name. But `rekey` says that readers will reject "an earlier key", which it cannot know. What it knows is the date that it has given the new key.
+other computer would have done the same. A revocation by name needs the name. But `rekey` says that readers will reject "an earlier key", which it cannot know. What it knows is the date that it has given the new key, and its notice does not name that yet.
 
 ### [`damaged_colleague_confirms_a_restored_directory`](bugs/damaged_colleague_confirms_a_restored_directory.md)
 

@@ -153,6 +153,9 @@ publisher did not yet say that an edition only adds.
 The short run for the gateway had passed in spite of the second bug. Its gateway went away before the ring had first answered it, and so was dark anyway. Only the search, whose invariants wait for
 the gateway before the first step, showed that. The scene now waits for it as it is set up.
 
+It missed a route, which a tester with real processes found: a private file is deleted and published away, and only then excluded. The scene excludes only files that the newest edition
+lists. As before, the model finds nothing in a step that it lacks.
+
 ## Does it find old defects?
 
 `tests/model/bugs.py` puts old defects back as patches. CI replays a short run for each. This table is of a blind
