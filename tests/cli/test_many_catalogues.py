@@ -56,6 +56,7 @@ def test_several_costly_catalogues_keep_a_daemon_within_512_mib(tmp_path):
         assert peak_mib(daemon) <= 512
 
 
+@pytest.mark.cores(2)
 def test_a_mirror_of_costly_editions_keeps_a_daemon_within_512_mib(archivist, reader):
     archivist.command = [sys.executable, "-c", HOSTILE_PUBLISHER]
     daemon, client = reader.daemon(), DaemonClient(Home(reader.home))

@@ -1,6 +1,7 @@
 """The promises, in the simulator. A failing test's name holds its seed."""
 
 from contextlib import nullcontext
+from multiprocessing import get_context
 from random import Random
 from statistics import fmean
 
@@ -14,6 +15,7 @@ from tests.promises.storm import usual_cast
 
 pytestmark = pytest.mark.slow
 
+PROCESSES = 3
 STALL_BOUND_MS = 50
 BULK_GAP_MS = 273  # among 96 circuits at 10 Mbit/s; the least of seeds 1 to 3 at 79e9ced
 SMALL_CROWD_GAP_MS = 250  # the README's bound among 50 circuits
@@ -117,11 +119,17 @@ def test_a_crowd_in_trouble_stalls_nobody_else():
     assert mean_of_worst_percent(gaps["impaired"]) <= mean_of_worst_percent(gaps["loaded"])
 
 
+def gaps_of(seed):
+    crowding.measure(seed, pooled_gaps=(gaps := {}))
+    return gaps
+
+
+@pytest.mark.cores(PROCESSES)
 def test_a_crowd_in_trouble_lengthens_no_bystanders_gaps():
     """One run's 99th percentile jumps about (journal/bugs/one_run_judged_a_crowds_gaps.md)."""
-    gaps = {}
-    for seed in range(1, 13):
-        crowding.measure(seed, pooled_gaps=gaps)
+    with get_context("fork").Pool(PROCESSES) as pool:
+        runs = pool.map(gaps_of, range(1, 13), chunksize=1)
+    gaps = {phase: [gap for run in runs for gap in run[phase]] for phase in ("loaded", "impaired")}
     assert 1000 * percentile(gaps["impaired"], 99) <= SMALL_CROWD_GAP_MS
     assert percentile(gaps["impaired"], 98) <= percentile(gaps["loaded"], 98)
     assert mean_of_worst_percent(gaps["impaired"]) <= mean_of_worst_percent(gaps["loaded"])
