@@ -153,7 +153,9 @@ def test_what_is_typed_outranks_the_bag_and_lasts_until_it_is_replaced(owner):
     assert colour_of(maps["cover"]) == "blue"
 
     moved = Path(owner.maps).rename(put(owner.folder / "new disk", {"a": b"a"}) / "maps")
-    publish(owner, paths=[str(moved)], without=[owner.maps], descriptions={str(moved): {"cover": ""}})
+    publish(
+        owner, paths=[str(moved)], moved=[(owner.maps, str(moved))], descriptions={str(moved): {"cover": ""}}
+    )
     assert (listed(owner)["maps"]["title"], listed(owner)["maps"]["cover"]) == ("Typed", None)
 
 

@@ -10,7 +10,6 @@ from lab.rigs.daemon import SimulatedDaemon
 from lanternfish import system
 from lanternfish.library import editions, links
 from lanternfish.library.library import DISK_RESERVE_FILE
-from lanternfish.runtime import Refused
 from tests.archive.plans import restore_files
 from tests.client.test_reconciling import INVALID_BAG, voices  # noqa: F401
 from tests.client.test_restored_homes import served
@@ -86,15 +85,18 @@ def test_a_file_that_is_deleted_to_make_room_is_not_in_the_link(owner, voices, m
     assert served(owner) == {"tape", "notes"}
 
 
-def test_an_edition_that_drops_a_collection_fails_instead_of_waiting(owner, voices, monkeypatch):
+def test_an_edition_that_drops_a_collection_and_cannot_be_stored_serves_it_no_more(
+    owner, voices, monkeypatch
+):
     maps = str(put(owner.folder / "maps", {"sheet": b"sheet"}))
     owner.do("publish", paths=[voices, maps], title="Voices")
-    fill_up_before_an_edition(monkeypatch)
-    id = owner.call("publish", keep=True, without=[maps])["id"]
-    owner.sim.run(100)
-    assert not waits(owner)
-    with pytest.raises(Refused, match="space"):
-        owner.follow(id)
+    with monkeypatch.context() as patch:
+        fill_up_before_an_edition(patch)
+        id = owner.call("publish", keep=True, without=[maps])["id"]
+        owner.sim.run(100)
+        assert waits(owner) and "sheet" not in served(owner) and "tape" in served(owner)
+    owner.follow(id)
+    assert [one["name"] for one in owner.call("search")["collections"]] == ["voices"]
 
 
 def test_a_wait_for_room_does_not_read_unchanged_files_again(owner, voices, monkeypatch):
