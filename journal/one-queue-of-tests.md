@@ -21,11 +21,16 @@ and the fuzzers run beside it, and on fewer than 16 cores they run after it.
 
 | change | before | after |
 |---|---|---|
-| The queue, with the other stages beside it | 35-40 minutes | not yet timed on an idle machine |
+| The queue, with the other stages beside it | 35-40 minutes | 26 min 24 s, while other work took 8-18 cores for the first 16 minutes. The run used 590 processor minutes, so an idle machine needs at least 18.5. |
+| The twelve seeds of a crowd in trouble run in three processes. | It needs 318 s of processor time, and timed out in that run. | 108 s |
 | The cost budget plays its three workloads at once. Its figures are identical. | `make check` took about 5 minutes. | It took under 3. |
 | `Person.transfer` polls the daemon's socket, and runs the command only once there is a match. | 276 ms of processor time for each poll | under 1 ms; the effect on a whole run was not measured |
 | Three pauses in the scenes of old homes and two in the tests of drafts were replaced, or preceded, by a wait for an event. | | No time was gained. A slow machine can no longer skip the step. |
 | Tests whose readers fetched equal links now salt their content. | Eight tests shared one link. | No failure had been traced to this. |
+
+That run had no idle tail: its last tests took under a second each. The real-time tests were over after nine minutes, and the builds and Wine
+too. Its order came from partial timings, and all its simulations had the low priority. Another run, which got only a third of the machine, was
+stopped after 15 minutes. What remains is processor time, which no scheduler can shorten.
 
 ## What failed, or was not worth it
 
@@ -33,8 +38,8 @@ and the fuzzers run beside it, and on fewer than 16 cores they run after it.
 three processor minutes in all. But closing a window hung for good in 9 of 40 tries, when a daemon had just stopped and its two tabs were leaving
 their address. Closing the whole browser has a deadline, after which Playwright kills it. Each test therefore still starts its own.
 
-**A low priority for every simulation.** The longest with the default timeout of 480 s need 130-195 s of processor time. When other work took two
-thirds of the machine, five of them timed out. With a third taken, one needed 422 s. Simulations of two minutes or more now keep their priority.
+**A low priority for every simulation.** Four of the longest, which have the default timeout of 480 s, need 130-195 s of processor time. When other work took two
+thirds of the machine, five tests timed out. With a third taken, one needed 422 s. Simulations of two minutes or more now keep their priority.
 
 **Background jobs of a shell ignore SIGINT,** and so do all their children. The stages restore the signal, since tests interrupt commands.
 
