@@ -4,7 +4,7 @@
 workers, so that a few named tests had the machine to themselves, while other tests forked eight processes that nobody counted. The first failed
 stage hid all later ones.
 
-Every figure below is from a single run on a virtual machine of 32 cores that other work shared. They show causes and rough sizes.
+Every figure below is from a single run on a virtual machine of 32 cores, which other work shared unless it says otherwise. They show causes and rough sizes.
 
 ## The queue
 
@@ -21,14 +21,14 @@ and the fuzzers run beside it, and on fewer than 16 cores they run after it.
 
 | change | before | after |
 |---|---|---|
-| The queue, with the other stages beside it | 35-40 minutes | 26 min 24 s, while other work took 8-18 cores for the first 16 minutes. The run used 590 processor minutes, so an idle machine needs at least 18.5. |
+| The queue, with the other stages beside it | 35-40 minutes | 21 min 7 s in a fresh clone on the nearly idle machine, of which installing and compiling took 1.5. It used 584 processor minutes, so no order can bring it under 18.3. An earlier run took 26 min 24 s, while other work took 8-18 cores for the first 16 minutes. |
 | The twelve seeds of a crowd in trouble run in three processes. | It needs 318 s of processor time, and timed out in that run. | 108 s |
 | The cost budget plays its three workloads at once. Its figures are identical. | `make check` took about 5 minutes. | It took under 3. |
 | `Person.transfer` polls the daemon's socket, and runs the command only once there is a match. | 276 ms of processor time for each poll | under 1 ms; the effect on a whole run was not measured |
 | Three pauses in the scenes of old homes and two in the tests of drafts were replaced, or preceded, by a wait for an event. | | No time was gained. A slow machine can no longer skip the step. |
 | Tests whose readers fetched equal links now salt their content. | Eight tests shared one link. | No failure had been traced to this. |
 
-That run had no idle tail: its last tests took under a second each. The real-time tests were over after nine minutes, and the builds and Wine
+That earlier run had no idle tail: its last tests took under a second each. The real-time tests were over after nine minutes, and the builds and Wine
 too. Its order came from partial timings, and all its simulations had the low priority. Another run, which got only a third of the machine, was
 stopped after 15 minutes. What remains is processor time, which no scheduler can shorten.
 

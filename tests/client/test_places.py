@@ -21,6 +21,7 @@ from tests.client.test_moved_collections import (
     unsound,
 )
 from tests.client.test_reconciling import settle
+from tests.open_bugs import open_bug
 from tests.store.rig import put, rot
 
 # ruff: noqa: F811
@@ -135,6 +136,21 @@ def test_a_move_lifts_no_exclusion_that_was_made_for_the_new_path(owner, top):
     owner.call("exclude", path=str(top / "voices"), exclude=["1.wav"])
     person(owner, top, **moved)
     assert "1.wav" not in settle(owner)
+
+
+@pytest.mark.parametrize(
+    "is_one_step",
+    [True, pytest.param(False, marks=open_bug("exchange_in_two_moves_takes_down_the_other_collection"))],
+)
+def test_an_exchange_in_two_moves_excludes_nothing_from_the_other_collection(owner, top, is_one_step):
+    put(top / "box-2", {"1.wav": b"a public voice"})
+    person(owner, top, exclude=[str(top / "box-1" / "1.wav")])
+    first, second = swap(top)["moved"]
+    displaced = [f"{first[0]} (replaced)", first[1]]
+    for moved in [[first, second]] if is_one_step else [[second], [displaced]]:
+        owner.call("move", moved=moved)
+    person(owner, top)
+    assert "1.wav" in settle(owner)
 
 
 def test_a_move_ends_no_other_share(owner, voices):
