@@ -101,3 +101,18 @@ and `peak` alone. `peak` is of the build with [`link` divided](parts-of-link.md)
 
 Seeds differ by more than most cures will gain: on 7122, `peak` is already at 1.33 and 1.81. So compare builds only on the same
 seeds. A pair of `wide` and `evening` takes seven to nine minutes, and so does `peak`.
+
+## After the rules for publishing
+
+Those rules also changed lookups, a home's first draw of guards, and sockets. So 5e65be5c ran in turn with fc2e646a, as in [the
+entry on `link`](parts-of-link.md#the-compiled-path), on seeds 7131 and 7132. No run had a violation. Nothing got slower, and two
+pairs are too few to show a gain.
+
+| | fc2e646a | 5e65be5c |
+|---|---|---|
+| `duel-busy`, time ÷ ideal, p50 / p95 | 1.78 / 2.05, 1.75 / 2.36 | 1.67 / 1.90, 1.77 / 2.22 |
+| `single-hidden`, time ÷ ideal | 1.07, 1.07 | 1.06, 1.07 |
+| `sprint`, Mbit/s | 214, 218 | 244, 241 |
+
+The pair on seed 7133 is set aside, since the host withheld 2,382 and 673 processor seconds. It gave 2.64 / 4.52 against 1.79 / 2.49,
+1.13 against 1.08, and 66 against 144.
