@@ -23,7 +23,7 @@ events in which the sources disagreed:
 | A download? | Its own record is its inventory, until a file is added, shared or accepted. The inventory then notes the download's link and the date of its `saved` marker, and takes in the download's files again when either differs. | Comparing the marker's date with the inventory's, which a wrong clock defeats. |
 | A link that gives out another version without an answer? | The entry stays, and is marked `superseded`. The file fails its check in either version, since readers cannot fetch the recorded one. | Comparing with the latest link at each check, which is how an accepted removal came back. |
 | A person's `share` that raises no question? | It accepts nothing, and its notice names the files and `--accept`. | Asking every time, which would stop scripts that only share. |
-| An excluded file that has gone? | It is missing until that is accepted, and the check [says that it had been excluded](bugs/verify_wants_a_withdrawn_file_back.md). | Dropping it at the next publication, which would let a script hide the loss of a private master. |
+| An excluded file that has gone? | It is missing until that is accepted, or [a person asks for a link](bugs/verify_wants_a_withdrawn_file_back.md), whose notice names it. | Dropping it at any publication, which would let a script hide the loss of a private master. |
 | A damaged inventory? | Checks fail until `--accept`, as with a damaged baseline. | Rebuilding it from the links, which would vouch for a script's truncation. |
 | Two writers? | A scan prepares its entry outside the transaction, and makes it again inside if the inventory has changed. An acceptance that is overtaken fails. | A lock that a check would hold while it hashes. |
 

@@ -9,10 +9,14 @@ The other order works, and nothing private goes out.
 **Cause.** A collection that moves onto another's path takes on the exclusions made for that path, since they may have been meant for
 the files that are there now. After the first half of an exchange, nothing says that they belong to the collection that has left.
 
-**Fix.** Open. The page should ask where the displaced collection has gone, and send both moves together, as `--moved` can.
+**Fix.** A listed collection cannot take the place of another published one, if that has exclusions or the two may have been exchanged,
+until the same request says where the other is, or that it has gone. The refusal changes nothing. The page then asks, and sends all the
+moves together. It does the same for two shares, which it could not exchange at all.
 
-**Test.** `test_an_exchange_in_two_moves_excludes_nothing_from_the_other_collection` in `tests/client/test_places.py`.
+**Test.** `test_an_exchange_in_two_moves_excludes_nothing_from_the_other_collection` in `tests/client/test_places.py`, and
+`test_the_page_asks_about_the_collection_whose_place_is_taken` in `tests/cli/test_moves.py`.
 
-**Cost.** None.
+**Cost.** One more `--moved` when a collection replaces a deleted one that had exclusions.
 
 **Failed attempts.** None was built. Dropping those exclusions would give out a file that was excluded after the folder had moved.
+Handing them back at the second move would come too late, since the takedown has been signed by then.

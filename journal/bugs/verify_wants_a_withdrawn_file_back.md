@@ -6,12 +6,14 @@
 
 **Cause.** Removals were learnt from a new link, and an excluded file's removal changes none.
 
-**Fix.** The check says that the file had been excluded, and asks for `--accept` if its owner deleted it. Until then the check fails,
-since the loss of a private master looks the same. Release 0.3.0 told the two apart by whether a person was at the terminal, which
-[one inventory](../inventory.md) no longer guesses.
+**Fix.** A link accepts the deletion of an excluded file if the request says that a person reads its notice (`unattended` is false), as
+those from a terminal and the page do, or names the file with `--add`. The notice names the file, and the next check logs it. The file
+must have gone before the request. After a script's link the check still fails, and says that the file had been excluded.
 
-**Test.** `test_a_withdrawn_file_is_missed_until_a_person_accepts_its_removal` in `tests/client/test_baselines.py`.
+**Test.** `test_a_withdrawn_file_is_missed_until_a_person_publishes_its_removal` and the two after it in `tests/client/test_baselines.py`.
 
-**Cost.** One more command after a withdrawn file is destroyed.
+**Cost.** If a withdrawn master is lost, and its owner publishes in person before any check, only that notice and the check's log report it.
+A script that runs in a terminal counts as a person. Nothing else is accepted in this way: no edit, and no file that is not excluded.
 
-**Failed attempts.** None was built. Dropping the entry at the next publication would let a nightly script hide that loss.
+**Failed attempts.** Always requiring `--accept` was built, and called a collection damaged after its owner had followed the guide.
+Dropping the entry at any publication would let a nightly script hide a loss. A question would stop a publication over a file that is not in it.

@@ -63,3 +63,29 @@ def test_the_page_moves_a_share(page, archivist):
     click(page, "voices has moved…")
     pick(page, new)
     archivist.transfer(path=str(new), link=link, state="seeding")
+
+
+@pytest.mark.parametrize("other", ["exchanged", "gone"])
+def test_the_page_asks_about_the_collection_whose_place_is_taken(page, archivist, other):
+    visit(page, archivist)
+    silva = put(archivist.folder / "silva", FILES)
+    okafor = put(archivist.folder / "okafor", {"tape.wav": b"another tape", "names.csv": b"public names"})
+    terms = "--title", "Harbour", "--public", "--exclude", silva / "names.csv"
+    archivist.ask("catalogue", "publish", silva, okafor, *terms)
+    aside = silva.rename(archivist.folder / "aside")
+    okafor.rename(silva)
+    if other == "exchanged":
+        aside.rename(okafor)
+    click(page, "Publish")
+    click(page, "okafor has moved…")
+    pick(page, silva)
+    expect(page.get_by_role("dialog")).to_contain_text("where is the other collection")
+    pick(page, okafor) if other == "exchanged" else click(page, "It has gone")
+    expect(page.get_by_role("dialog")).to_have_count(0)
+    stored = Library(Home(archivist.home)).snapshot_with_daemon_transfers()
+    assert bool(stored.own_exclusion_patterns(str(silva))) == (other == "gone")
+    if other == "exchanged":
+        expect(page.get_by_text("cited as okafor")).to_be_visible()
+        page.locator("#go").click()
+        archivist.wait_for(lambda: signed(archivist)["silva"].lasting_name == "okafor")
+        assert [signed(archivist)[name].files for name in ("silva", "okafor")] == [2, 2]

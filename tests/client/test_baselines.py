@@ -49,7 +49,9 @@ class Shelf:
         named = tuple(str(self.path / one) for one in files or () if person or not (self.path / one).exists())
         for name, content in (files or {}).items():
             (self.path / name).unlink() if content is None else put(self.path, {name: content})
-        request = ShareRequest(str(self.path), all_new_files=True, **{"add": named} | terms)
+        request = ShareRequest(
+            str(self.path), all_new_files=True, unattended=not person, **{"add": named} | terms
+        )
 
         def ask(confirm=None):
             return self.library.add_transfers(replace(request, confirm=confirm))
@@ -117,12 +119,39 @@ def test_a_loss_after_a_persons_request_is_not_accepted(shelf):
     assert shelf.unsound() == ["tape"]
 
 
-def test_a_withdrawn_file_is_missed_until_a_person_accepts_its_removal(shelf):
+@pytest.mark.parametrize("by", ["a person", "a script that names it", "--accept"])
+def test_a_withdrawn_file_is_missed_until_a_person_publishes_its_removal(shelf, by):
     shelf.share({"private/names": b"names"})
     shelf.share(exclude=("private",), person=True)
     assert "may be damaged: private/names" in shelf.share({"private/names": None})
     assert shelf.unsound() == ["private/names"]
-    assert not shelf.unsound(accept=True) and not shelf.unsound()
+    shelf.share()
+    assert shelf.unsound() == ["private/names"]
+    if by == "--accept":
+        assert not shelf.unsound(accept=True)
+    else:
+        terms = {"person": True} if by == "a person" else {"add": (str(shelf.path / "private/names"),)}
+        assert "private/names (removed)" in shelf.share(**terms)
+        assert shelf.check()["accepted"] == ["private/names"]
+    assert not shelf.unsound()
+
+
+def test_a_person_accepts_only_the_deletion_of_a_withdrawn_file_and_only_if_it_had_gone(shelf):
+    shelf.share({"private/names": b"names", "private/master": b"master"})
+    shelf.share(exclude=("private",), person=True)
+    put(shelf.path, {"private/names": b""})
+    shelf.share(person=True, meanwhile=(shelf.path / "private/master").unlink)
+    assert shelf.unsound() == ["private/master", "private/names"]
+
+
+@pytest.mark.parametrize("unattended", [False, True])
+def test_only_a_persons_edition_accepts_the_deletion_of_a_withdrawn_file(owner, voices, unattended):
+    owner.do("publish", paths=[voices], title="Harbour")
+    owner.do("publish", keep=True, exclude=["*.csv"])
+    Path(voices, "interviews/names.csv").unlink()
+    owner.do("publish", keep=True)
+    owner.do("publish", keep=True, unattended=unattended)
+    assert checked(owner, voices)["missing"] == ["interviews/names.csv"] * unattended
 
 
 @pytest.mark.parametrize("how", ["removal", "exclusion"])

@@ -21,7 +21,6 @@ from tests.client.test_moved_collections import (
     unsound,
 )
 from tests.client.test_reconciling import settle
-from tests.open_bugs import open_bug
 from tests.store.rig import put, rot
 
 # ruff: noqa: F811
@@ -138,19 +137,32 @@ def test_a_move_lifts_no_exclusion_that_was_made_for_the_new_path(owner, top):
     assert "1.wav" not in settle(owner)
 
 
-@pytest.mark.parametrize(
-    "is_one_step",
-    [True, pytest.param(False, marks=open_bug("exchange_in_two_moves_takes_down_the_other_collection"))],
-)
-def test_an_exchange_in_two_moves_excludes_nothing_from_the_other_collection(owner, top, is_one_step):
+@pytest.mark.parametrize("half", [None, 0, 1])
+def test_an_exchange_in_two_moves_excludes_nothing_from_the_other_collection(owner, top, half):
     put(top / "box-2", {"1.wav": b"a public voice"})
     person(owner, top, exclude=[str(top / "box-1" / "1.wav")])
-    first, second = swap(top)["moved"]
-    displaced = [f"{first[0]} (replaced)", first[1]]
-    for moved in [[first, second]] if is_one_step else [[second], [displaced]]:
-        owner.call("move", moved=moved)
+    moved = swap(top)["moved"]
+    if half is not None:
+        before = owner.client.library.database.read_snapshot()
+        with pytest.raises(Refused, match="place of another collection"):
+            owner.call("move", moved=[moved[half]])
+        assert owner.client.library.database.read_snapshot() == before
+    owner.call("move", moved=moved)
     person(owner, top)
     assert "1.wav" in settle(owner)
+    assert not owner.client.choices.own_exclusion_patterns(str(top / "box-1"))
+    assert owner.client.choices.own_exclusion_patterns(str(top / "box-2"))
+
+
+def test_a_collection_takes_on_anothers_exclusions_only_once_that_is_said_to_have_gone(owner, top):
+    put(top / "box-2", {"1.wav": b"another voice"})
+    person(owner, top, exclude=[str(top / "box-1" / "1.wav")])
+    shutil.rmtree(box := top / "box-1")
+    moved = move(top / "box-2", box)["moved"]
+    with pytest.raises(Refused, match="or that it has gone"):
+        owner.call("move", moved=moved)
+    assert person(owner, top, moved=[*moved, [str(box), f"{box} (replaced)"]]) == {"box-2": "Public domain"}
+    assert settle(owner) == {*MAPS}
 
 
 def test_a_move_ends_no_other_share(owner, voices):

@@ -1,7 +1,8 @@
 """A collection's inventory: the names, sizes and hashes with which fixity checks compare its files.
 
 A file enters with the first link or check that has it. Its entry changes or leaves only if a person accepts
-that, by answering a question that names it or with `verify --accept`. `library/inventories.py` stores it.
+that: by answering a question that names it, with `verify --accept`, or by excluding and deleting the file and
+then asking for a link in person. `library/inventories.py` stores it.
 """
 
 import contextlib

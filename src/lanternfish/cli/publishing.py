@@ -30,6 +30,7 @@ from lanternfish.cli.output import (
     replace_control_characters,
 )
 from lanternfish.cli.work import (
+    is_attended,
     withdrawing_first,
 )
 from lanternfish.host import Event
@@ -177,6 +178,7 @@ def publish(
         public=public,
         confirm=confirm,
         all_new_files=all_new_files,
+        unattended=not is_attended(common),
         allow_editions=[*allow_edition],
         end_editions=[*end_edition],
         add=tuple(map(os.path.abspath, add)),

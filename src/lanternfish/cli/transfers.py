@@ -26,6 +26,7 @@ from lanternfish.cli.process import error_for_early_stop
 from lanternfish.cli.work import (
     EventHandler,
     connect_to_running_daemon,
+    is_attended,
     perform_transfers,
     run_on_in_process_node,
     run_one_shot_request,
@@ -208,6 +209,7 @@ def share(
             exclude_as_is=True,
             confirm=confirm or code,
             all_new_files=all_new_files,
+            unattended=not is_attended(common),
             add=tuple(map(os.path.abspath, add)),
         ).with_rules(its_rules)
         for path, its_rules in each.items()

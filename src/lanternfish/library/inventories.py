@@ -141,6 +141,17 @@ def prepare_link_entry(
     return LinkEntry(commit, remarks, not doubted.isdisjoint(downloaded))
 
 
+def find_deleted_excluded_files(
+    database: Database, choices: LibrarySnapshot, root: str, rules: FileSelectionRules
+) -> list[str]:
+    """Returns the inventory's files that the rules exclude, and that have gone."""
+    inventory = load_inventory(database, choices, root, root).inventory
+    excluded = (
+        name for name in (inventory.files if inventory else ()) if name and rules.excludes(parts_of(name))
+    )
+    return [name for name in excluded if not _is_left_out(Path(root), name, rules)]
+
+
 def _is_left_out(root: Path, name: str, rules: FileSelectionRules) -> bool:
     """Whether the rules keep a file out of the link, and it may still be there."""
     if not (name and rules.omits_path(parts_of(name))):

@@ -40,15 +40,24 @@ def declare_moves(database: Database, moved: Moves) -> None:
     if not moved:
         return
     with errors_as_refusals():
-        pairs = {(absolute_path(old), require_readable_path(new)): None for old, new in moved}
+        gone = {absolute_path(old) for old, new in moved if new == f"{old} (replaced)"}
+        pairs = {
+            (path, require_readable_path(new)): None
+            for old, new in moved
+            if (path := absolute_path(old)) not in gone
+        }
         for side in zip(*pairs, strict=True):
             if twice := [path for path, count in Counter(side).items() if count > 1]:
                 raise Refused(f"{shown(twice[0])} is in two moves, but a collection has only one place.")
         locate_inner_paths(database, [old for old, _ in pairs])
-        # An inner folder's own move comes last, and so overrides that of a folder above it.
-        _commit(
-            database, lambda now: [one for pair in sorted(pairs) for one in _declared(database, now, *pair)]
-        )
+
+        def find(now: LibrarySnapshot) -> list[Move]:
+            # An inner folder's own move comes last, and so overrides that of a folder above it.
+            moves = [one for pair in sorted(pairs) for one in _declared(database, now, *pair)]
+            _require_whole_exchange(now, {one.root: one for one in moves}, {*map(_real, gone)})
+            return moves
+
+        _commit(database, find)
 
 
 def follow_places(database: Database, paths: Iterable[str]) -> None:
@@ -129,6 +138,26 @@ def _declared(database: Database, choices: LibrarySnapshot, old: str, new: str) 
             new_place = place  # Its symbolic link has been pointed there too.
         moves.append(Move(root, new_root, old if place == root == top else place, new_place, origin))
     return moves
+
+
+def _require_whole_exchange(choices: LibrarySnapshot, moves: Mapping[str, Move], gone: set[str]) -> None:
+    """Refuses to put a listed collection in the place of another published one, which may have moved too.
+
+    That one's exclusions could be meant for either collection, and only their owner knows which.
+    """
+    listed = {one.root: one.link for edition in choices.editions.values() for one in edition.listings}
+    others = {*listed, *(one.root for one in choices.retired_collections())} - moves.keys() - gone
+    for move in (one for one in moves.values() if one.root in listed and one.new_root in others):
+        is_another = move.new_root in listed and listed[move.new_root] != listed[move.root]  # Not its copy.
+        may_be_exchanged = is_another and os.path.exists(move.root)
+        if may_be_exchanged or choices.own_exclusion_patterns(move.new_root):
+            place = shown(move.new_place)
+            old, aside = map(system.quote_for_shell, (place, f"{place} (replaced)"))
+            raise Refused(
+                f"{place} is the place of another collection, so nothing was moved. Say where that one is now"
+                f" too, with --moved {old} NEW, or that it has gone, with --moved {old} {aside}",
+                "occupied",
+            )
 
 
 def _found_at(choices: LibrarySnapshot, top: str) -> dict[str, str]:

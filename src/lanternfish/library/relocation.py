@@ -107,7 +107,8 @@ def _displaced_by(choices: LibrarySnapshot, moves: Mapping[str, Move]) -> Iterat
         for id in choices.transfers_about(hashed_record_key(root)) if move.origin else ():
             raise Refused(
                 f"{shown(move.new_place)} is shared as another collection, so nothing was moved. Say where"
-                f" that one has moved too, or first run: lanternfish remove {id}"
+                f" that one has moved too, or first run: lanternfish remove {id}",
+                "occupied",
             )
         names = (f"{root} (replaced{f' {number}' * (number > 1)})" for number in count(1))
         aside = next(one for one in names if hashed_record_key(one) not in choices.paths)

@@ -141,7 +141,8 @@ class ShareRequest(RequestWithExclusionRules, tag="share", frozen=True):
     # The confirmation code from an earlier refusal that listed possibly private files.
     confirm: str | None = None
     all_new_files: bool = False  # See `review.py`. It is cleared before the request is stored.
-    unattended: bool = True  # It has no effect. Release 0.3.0 documented it, and stored it.
+    # False if a person will read the notice. Only then does the link accept an excluded file's deletion.
+    unattended: bool = True
     add: tuple[str, ...] = ()  # The paths of the new, edited or missing files whose change is meant.
     moved: Moves = ()  # See `moves.py`.
 

@@ -38,6 +38,7 @@ from lanternfish.library.database import Database
 from lanternfish.library.descriptions import as_description
 from lanternfish.library.differences import Comparer, Comparison, FilesSelectedFromPath
 from lanternfish.library.excluded_files import ExcludedFiles
+from lanternfish.library.inventories import find_deleted_excluded_files
 from lanternfish.library.keys import refuse_to_share_secrets
 from lanternfish.library.path_rules import rules_including_pending
 from lanternfish.library.questions import (
@@ -217,6 +218,7 @@ class _Asker:
         self._stated = [*map(_request_of, stated or filter(None, [publication]))]  # An edition may be empty.
         self._answers = {code for one in self._stated for code in (one.confirm or "").split(CODE_SEPARATOR)}
         self._named = _files_named_by(self._stated, transfers)
+        self._destroyed = {root: self._destroyed_files(root) for root in transfers}
         self._listings = {one.root: one for last in before.editions.values() for one in last.listings}
         self._newer = lineage.find_newer_edition(database, before)
         self._cannot_sign = bool(publication) and not lineage.may_sign_unasked(database, before)
@@ -271,9 +273,8 @@ class _Asker:
         accepted = {}
         for root, found in comparisons.items():
             seen = {one.path for one in asked.get(root, ())} | self._named | found.survey.in_doubt.keys()
-            accepted[root] = tuple(
-                one.name for one in found.differences if not one.is_new and one.path in seen
-            )
+            meant = (one.name for one in found.differences if not one.is_new and one.path in seen)
+            accepted[root] = (*meant, *self._destroyed[root])
         version = self._newer.version if self._newer else self._before.outdating_version
         return self._review._replace(
             comparisons=comparisons,
@@ -289,6 +290,17 @@ class _Asker:
             supersedes=version or (lineage.NO_EDITION_FOUND if self._cannot_sign else 0),
             succession=succession,
         )
+
+    def _destroyed_files(self, root: str) -> list[str]:
+        """Returns the excluded files whose deletion is meant. It changes no link, so no question names them.
+
+        A script has to name each one, so that it cannot hide the loss of a private master.
+        """
+        is_attended, rules = not self._requests[root].unattended, self._review.selections[root].rules
+        if not ((is_attended or self._named) and _has_had_exclusions(self._draft, root)):
+            return []
+        gone = find_deleted_excluded_files(self._database, self._before, root, rules)
+        return [name for name in gone if is_attended or Path(root, name) in self._named]
 
     def _needing_code(
         self, root: str, found: Comparison, is_strict: bool, is_waived: bool
@@ -331,7 +343,7 @@ class _Asker:
         comparisons = {
             root: Comparison(unchanged_link=link)
             for root, one in review.selections.items()
-            if root not in listed_whole
+            if not (root in listed_whole or self._destroyed[root])
             and (link := comparer.unchanged_link(cache, self._ids[root], root, one, documents[root]))
         }
         changed = {root: one for root, one in review.selections.items() if root not in comparisons}

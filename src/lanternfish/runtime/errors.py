@@ -13,7 +13,9 @@ class Refused(Exception):
     reads `reason`, which the control socket passes on.
     """
 
-    def __init__(self, message: str | None, reason: Literal["full_disk", "withdrawn"] | None = None) -> None:
+    def __init__(
+        self, message: str | None, reason: Literal["full_disk", "withdrawn", "occupied"] | None = None
+    ) -> None:
         super().__init__(message)
         self.reason = reason
 

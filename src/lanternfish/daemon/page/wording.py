@@ -43,6 +43,7 @@ _REWORDINGS = [
         ", with --lift-exclusions": "",
         r"A script can name the files that it means, .*\. (?=To go ahead)": "",
         "To list the last edition's collections too, add --keep. ": "",
+        " too, with --moved .*": " too.",
         "(add|say so with) --moved .*?\\.(?= Add an| To go ahead)": "say so under “Publish”.",
         "Add an --exclude or --without": "Choose “Leave out”",
         "add an --exclude|give it to --without": "choose “Leave out”",

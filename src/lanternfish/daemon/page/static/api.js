@@ -8,7 +8,7 @@ export const POLL_MS = IS_GATEWAY ? 5000 : 1000;
 
 export async function call(method, params = {}) {
   const reply = await request(method, params);
-  if ("error" in reply) throw new Error(reply.error);
+  if ("error" in reply) throw Object.assign(new Error(reply.error), { reason: reply.reason });
   return reply.result;
 }
 

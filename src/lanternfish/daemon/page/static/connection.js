@@ -67,7 +67,7 @@ export function connect(onEnd, onDraft) {
 
 export const send = (message) => ending ?? socket.send(JSON.stringify(message));
 
-// Resolves to `{ result }` or `{ error }`.
+// Resolves to `{ result }` or `{ error, reason }`.
 export function request(method, params) {
   if (IS_GATEWAY) {
     const asked = fetch(`api/${method}`, { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(params) });

@@ -169,8 +169,8 @@ function Edition({ publication, hasEdition, needsBackup, backsUp, setBacksUp }) 
   const setting = (table, path, value) => (old) => ({ [table]: { ...old[table], [path]: { ...old[table]?.[path], ...value } } });
   const restoring = (path) => (old) => ({ ...adding("paths", path)(old), without: old.without?.filter((one) => one !== path) });
   // A move is stored at once, and what the draft says about the collection goes along.
-  const moving = (path) => (place) => {
-    const rename = (one) => (one === path ? place : one);
+  const moving = (places) => {
+    const rename = (one) => places.get(one) ?? one;
     const renamed = (value) => (Array.isArray(value) ? value.map(rename) : value && Object.fromEntries(Object.entries(value).map(([key, one]) => [rename(key), one])));
     setDraft((old) => Object.fromEntries(Object.entries(old).map(([name, value]) => [name, renamed(value)])));
     setMoves((count) => count + 1);
@@ -211,7 +211,7 @@ function Edition({ publication, hasEdition, needsBackup, backsUp, setBacksUp }) 
     const { descriptions, choices, lasting_names } = request({ without });
     const naming = { title: terms.title.trim(), publisher: terms.publisher.trim() };
     await call("publish", { ...terms, ...naming, paths: listed.map(({ path }) => path), left_out: without, descriptions, choices, lasting_names, confirm,
-      kept_from: preview.kept_from });
+      kept_from: preview.kept_from, unattended: false });
     update(() => ({ draft: {}, heading: {}, sent: { draft, heading, follows: preview.kept_from[0], answered: publication?.question?.code } }));
     scrollTo(0, 0);
   }
@@ -246,7 +246,7 @@ function Edition({ publication, hasEdition, needsBackup, backsUp, setBacksUp }) 
           <h3 class="grow"><bdi>${about.title ?? name}</bdi> <span class="pill" data-tone=${STATUS_COLOURS[status]}>${t(`edition.${status}`)}</span></h3>
           ${status !== "removed" && [button("describe", describe), button("review", review), button("leave", act(() => change(adding("without", path))))]}
           ${status === "removed" && !isDown && button("takeDown", act(() => call("exclude", { path, whole: true })))}
-          ${status === "changed" && Boolean(trouble || counts.deleted || one.edited) && html`<${Moved} path=${path} name=${name} onMoved=${moving(path)} />`}
+          ${status === "changed" && Boolean(trouble || counts.deleted || one.edited) && html`<${Moved} path=${path} name=${name} onMoved=${moving} />`}
           ${status === "removed" && button("restore", act(() => change(restoring(path))))}
         </div>
         <small>${joinWithDots(path, status !== "removed" && filesAndSize(one.files, one.bytes), status === "new" && !one.cover && t("publish.noCover"),
@@ -458,7 +458,7 @@ function Share({ path, openly, question }) {
     (rules.exclude.some((one) => ![...stored, ...saved.exclude].includes(one)) || (rules.hidden === false && saved.hidden !== false));
   const hasSaved = saved.exclude.length > 0 || saved.hidden === false;
   const takedown = useQuery(hasSaved && "list", { kind: "publish" }).result?.transfers[0]?.takedown;
-  const share = async () => open({ page: "collection", id: (await call("share", { path, ...rules, public: openly, confirm })).id });
+  const share = async () => open({ page: "collection", id: (await call("share", { path, ...rules, public: openly, confirm, unattended: false })).id });
   return html`
     <section class="panel stack">
       <h2 dir="auto">${path}</h2>

@@ -126,18 +126,36 @@ export function TransfersPage({ here: { search = "", atRisk = false, shown = ROW
     ]} />`;
 }
 
-// The button with which an owner says where a collection's folder is now.
+// The button with which an owner says where a collection's folder is now. If that is another collection's
+// place, it asks where that one is, and so on. The moves are made together or not at all.
 export function Moved({ path, name, onMoved }) {
-  const [picking, setPicking] = useState(false);
+  const [earlier, setEarlier] = useState(null); // The moves that wait for the answer, or null if nothing is asked.
+  const { act, errorMessage } = useAction();
+  const from = earlier?.at(-1)?.[1] ?? path;
+  const close = () => setEarlier((now) => (now === earlier ? null : now));
   async function move(place) {
-    await call("move", { moved: [[path, place]] });
-    onMoved?.(place);
+    const moved = [...earlier, [from, place]];
+    try {
+      await call("move", { moved });
+    } catch (error) {
+      if (error.reason !== "occupied" || moved.some(([old]) => old === place)) throw error;
+      return setEarlier(moved);
+    }
+    onMoved?.(new Map(moved));
   }
+  async function replace() {
+    await call("move", { moved: [...earlier, [from, `${from} (replaced)`]] });
+    onMoved?.(new Map(earlier));
+    close();
+  }
+  const title = earlier?.length ? t("moved.otherTitle") : t("moved.title", { name });
   return html`
-    <button aria-label=${t("moved.buttonNamed", { name })} onClick=${() => setPicking(true)}>${t("moved.button")}</button>
-    ${picking && html`
-      <${FolderPicker} title=${t("moved.title", { name })} withFiles onChoose=${move} onClose=${() => setPicking(false)}>
-        <small>${t("moved.hint")}</small>
+    <button aria-label=${t("moved.buttonNamed", { name })} onClick=${() => setEarlier([])}>${t("moved.button")}</button>
+    ${earlier && html`
+      <${FolderPicker} key=${from} title=${title} withFiles onChoose=${move} onClose=${close}>
+        <small>${earlier.length ? t("moved.otherHint", { path: from }) : t("moved.hint")}</small>
+        ${earlier.length > 0 && html`<div class="actions"><button type="button" onClick=${act(replace)}>${t("moved.gone")}</button></div>`}
+        ${errorMessage}
       <//>`}`;
 }
 
