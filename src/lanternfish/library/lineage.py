@@ -33,8 +33,11 @@ _ASK_AGAIN = "Publish again, to see the files and confirm them."
 def last_published_catalogue(database: Database) -> Catalogue | None:
     """Returns the edition from which the next one inherits its title, publisher, descriptions and covers."""
     choices = database.read_snapshot()
-    if choices.published_edition:
-        return _load(database, choices.published_edition.document)
+    while edition := choices.published_edition:
+        # Another process may sign the next edition meanwhile, which deletes this one's document.
+        found = _load(database, edition.document)
+        if found or (choices := database.read_snapshot()).published_edition == edition:
+            return found
     if not has_catalogue_key(database.home):
         return None
     # A new computer has no edition of its own, and an earlier release kept no record of it. The edition that
