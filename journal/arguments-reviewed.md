@@ -16,7 +16,7 @@ the figures below are those of the bugs' own entries.
 | `schedule_undoes_a_redaction_that_kept_its_date` | falls as a proof, stands as a choice | a limit |
 | `moved_downloads_rot_is_given_out_again` | falls as a proof, stands as a choice | a limit |
 | `download_meets_at_a_former_guard` | falls as a proof, stands as a choice | a limit |
-| `two_rekeys_in_one_minute` | stands, but the command claims too much | a limit |
+| `two_rekeys_in_one_minute` | stands, but the command claimed too much | a limit |
 | `whole_disk_snapshot_goes_unnoticed` | stands | a limit |
 | `restored_publisher_signs_with_a_revoked_key` | stands for a snapshot only | a limit |
 | `accept_records_rot_in_a_download` | stands, but for the label | a limit |
@@ -94,7 +94,7 @@ After a snapshot it knows nothing. Followers do know, but they announce nothing,
 **The reason.** Nothing tells of an unused key that was made with another copy of the master key.
 
 **It stands.** A fresh list would correct a clock that is behind, but needs the network while the master key is connected, and does nothing if the other clock was ahead. A generation far in the future only moves the race, since the
-other computer would have done the same. A revocation by name needs the name. But `rekey` says that readers will reject "an earlier key", which it cannot know. What it knows is the date that it has given the new key, and its notice does not name that yet.
+other computer would have done the same. A revocation by name needs the name. But `rekey` said that readers would reject "an earlier key", which it cannot know. What it knows is the date that it has given the new key, so its notice now names that.
 
 ### [`damaged_colleague_confirms_a_restored_directory`](bugs/damaged_colleague_confirms_a_restored_directory.md)
 

@@ -1,4 +1,5 @@
 import errno
+import json
 import shutil
 from pathlib import Path
 from unittest import mock
@@ -245,6 +246,16 @@ def test_a_new_key_outranks_an_unused_one_from_the_same_minute(tmp_path, monkeyp
 def test_a_new_key_outranks_an_unused_one_from_a_faster_clock(tmp_path, monkeypatch):
     stolen, new = rekeyed_in_turn(tmp_path, monkeypatch, -3600)
     assert new.generation > stolen.generation
+
+
+def test_rekey_says_which_dates_the_new_key_outranks(tmp_path, monkeypatch):
+    load_or_create_signer(home := Home(tmp_path / "home"))
+    rekey(home, tmp_path / "safe", 600_000)
+    monkeypatch.setattr("lanternfish.cli.publishing.time", Clock(6000))
+    command = ["rekey", str(tmp_path / "safe"), "--home", str(home.path)]
+    notice = " ".join(CliRunner().invoke(catalogue, command).output.split())
+    assert "dated before 1970-01-07 22:41:00 UTC" in notice and "earlier key" not in notice
+    assert json.loads(CliRunner().invoke(catalogue, [*command, "--json"]).stdout)["time"] == 600_120
 
 
 NOTHING_CAN_TELL = pytest.mark.xfail(

@@ -315,7 +315,7 @@ def rekey(common: CommonOptions, lasting: Path) -> None:
     master key is moved there from the home. The command takes up to a minute.
     """
     from lanternfish.library.database import Database
-    from lanternfish.library.keys import rotate_working_key
+    from lanternfish.library.keys import load_or_create_signer, rotate_working_key
     from lanternfish.library.subscriptions import SubscriptionTable
 
     # Keys are ranked by the minute in which they were made, and another computer may have made one in this.
@@ -324,21 +324,23 @@ def rekey(common: CommonOptions, lasting: Path) -> None:
     def wait() -> None:
         seconds = min(60, max(0, next_minute - time.time()))
         if not common.json:
-            print_notice(f"Waiting {seconds:.0f} s, so that the new key outranks any made in this minute.")
+            print_notice(f"Waiting {seconds:.0f} s, so that the new key outranks any dated this minute.")
         time.sleep(seconds)
 
     with common.home.lock_role("catalogue"):
         subscriptions = SubscriptionTable(Database(common.home))
         link = rotate_working_key(common.home, lasting, subscriptions, next_minute, wait)
+        dated = load_or_create_signer(common.home).generation * 60
     if common.json:
-        print_json({"event": "rekeyed", "link": str(link), "signer": link.fingerprint})
+        print_json({"event": "rekeyed", "link": str(link), "signer": link.fingerprint, "time": dated})
     else:
         print_notice(
             f"This home has a new key for {link.fingerprint}. Lock {lasting} away, with a copy elsewhere."
         )
         print_notice(
-            "Now publish again. Readers who have seen the new edition will reject editions signed by an"
-            " earlier key."
+            "Now publish again. Readers who have seen the new edition will reject any key that is dated"
+            f" before {describe_time(dated)}. If one was made by a clock that showed that time or later, run"
+            " `lanternfish catalogue rekey` again once this clock has passed it."
         )
 
 
