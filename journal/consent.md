@@ -20,7 +20,7 @@ four](bugs/new_computer_on_four_relays_signs_over_the_edition.md).
 |---|---|
 | Recognise more: truncation, an old version that returns, more kinds of moved file | Each [earlier sign](asking-first.md) was evaded within minutes. A truncated file and a redacted one look the same. |
 | Remove `--all-new-files` | An archive that adds scans every night would have to name each. A collection that never had an exclusion has no secret of its own to rename. |
-| Ask about edits in every `share` | A bare link is not replaced by a new one, so nobody loses the sound copy. Every service that shares a working folder would stop. |
+| Ask about edits in every `share` | A bare link is not replaced by a new one, so nobody loses the sound copy. Every service that shares a working folder would stop. Only a listed collection is asked about, since its owner has declared those files finished. |
 | Wait longer for the ring before signing | No wait tells "there is no edition" from "its holders are away". |
 | **Compare with the last link, and let a difference out only by a code or by its name** | Chosen. Scripts that publish corrections must now name them. |
 
@@ -41,8 +41,9 @@ The table at the top of `library/review.py` is the whole rule. A guess, in `excl
 ## What was tried, and wrong guesses
 
 - *The table alone closes every leak.* It did not. An edited copy of an excluded file, and a folder that only 0.2.0 had recorded, arrive in a collection that
-  never had exclusions. Two guesses now stop those: a namesake of an excluded file that still matches its pattern, and any match of a pattern whose files were
-  never noted. Asking about every namesake would stop a script at each `0001.tif`.
+  never had exclusions. [Any match of a pattern, or a vanished file,](excluded-files.md#the-waiver-needs-no-likeness-to-stop) now stops those.
+  Asking about every namesake would stop a script at each `0001.tif`.
+- *The kind of request decides whether an edit is asked about.* A script's `share` then gave a new link to a truncated file that `publish` had just refused. The collection decides now.
 - *Look for an edition first, and ask afterwards.* That saves one question on a new computer whose edition is still announced. It was not built, since the
   page's preview has no network, and the review would need a second, later form. So the question says that none has been found so far, and one that is
   found before signing refuses the request.
@@ -59,5 +60,5 @@ The table at the top of `library/review.py` is the whole rule. A guess, in `excl
 
 ## What is left
 
-An excluded file that is edited, renamed and moved into a collection without exclusions is a new file there, and `--all-new-files` gives it out. A long list
+`--all-new-files` gives out a private file [of which the home has no sign](excluded-files.md#what-is-left). A long list
 may go unread. A restore that leaves no sign, such as [a snapshot of the whole disk](bugs/whole_disk_snapshot_goes_unnoticed.md), still signs unasked.

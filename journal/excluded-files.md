@@ -29,9 +29,29 @@ A second tester found [five more mistakes](bugs/first_notes_of_excluded_files_gu
 *later* files was still a guess, which was made in silence. Since [moves are declared](one-place.md), no folder gets another's patterns, and a
 recognised file is always a question.
 
+## The waiver needs no likeness to stop
+
+The waiver was then [narrowed](consent.md) to collections that never had exclusions. Two leaks remained: an excluded file that was edited, renamed and moved into
+one of those, and a later private file in a copy of a collection. In both, the home had evidence that it did not use. Now the waiver covers a file only if no exclusion can be
+meant for it.
+
+- **Any collection's pattern ends it for the files that it matches,** from any folder on their path. This replaces two narrower guesses, a namesake that matches its pattern
+  and a pattern whose files were never noted. Those needed the code. This is far broader, so `--add` answers it too, and a service waits instead of failing.
+- **A vanished file ends it until an answer.** A noted file has vanished if neither its place nor its bytes are among the excluded files. So editing or renaming it where
+  it lies stops nothing. Its note keeps which answers have come since: the catalogue's, or a shared path's.
+
+| rejected | why |
+|---|---|
+| No waiver in a home with exclusions | That is the only home in which it does anything. |
+| Find copies by their common files, and end the waiver there | A common licence would end it everywhere, and for all files. |
+| Let a pattern lapse where a person has let one match out | The next match in a copied collection is no less private. The price is that `*.pdf` in one collection makes a script name its PDFs in all. |
+| Ask only in the request that sees the file vanish | The file may lie on a desk for a night. |
+| Let any answer end the doubt everywhere | An answer about one share has not shown the catalogue's new files. Only a path that has no link yet takes any answer, or each new folder would be asked about for ever. |
+
 ## What is left
 
-The waiver has since been [narrowed](consent.md) to collections that never had exclusions. An excluded file that reaches one of those goes out if it was both
-edited and renamed, or if it was never noted: it is newer than the last request, beyond the limit, on another disk, or unknown to a restored home.
+A private file passes for new if no pattern matches it, its bytes are not noted, and nothing was seen to vanish since the last answer:
 
-An edited copy is asked about if it has kept its name, and still matches its pattern. Asking about every namesake would stop a script at each `index.csv` and `0001.tif`.
+- It is an edited and renamed *copy*, or arrives only after the answer. The disk then looks just as it does after a new scan has been added.
+- Its original was never noted: that is newer than the last request, beyond the limit, on another disk, or unknown to a restored home.
+- It left a folder that no request has read since, such as another share or one that is left out. A request reads only its own paths, since another's disk may hang.

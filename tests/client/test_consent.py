@@ -61,6 +61,24 @@ def test_no_script_publishes_a_changed_file_unless_it_is_named(owner, top, chang
     assert listed(owner)["voices"] != before["voices"]
 
 
+@pytest.mark.parametrize("change", CHANGES)
+@pytest.mark.parametrize("consent", ["code", "add"])
+def test_no_script_shares_a_changed_file_of_a_listed_collection(owner, top, change, consent):
+    share, file = {"path": str(top / "voices"), "public": True}, top / "voices/1.wav"
+    CHANGES[change](file)
+    text = refusal(owner, "share", **share, all_new_files=True)
+    assert f"--add {file}" in text
+    answer = {"confirm": code_in(text)} if consent == "code" else {"add": [str(file)]}
+    assert owner.do("share", **share, **answer)["link"] != listed(owner)["voices"]
+
+
+def test_a_script_shares_an_edit_of_a_folder_that_is_not_listed(owner, top):
+    share = {"path": str(folder := put(owner.folder / "desk", VOICES)), "public": True}
+    link = owner.do("share", **share)["link"]
+    put(folder, {"1.wav": b"edited"})
+    assert owner.do("share", **share)["link"] != link
+
+
 def test_one_question_names_all_that_is_concerned_and_one_code_answers_it(owner, top):
     put(top, {"songs/a": b"a", "voices/secret": b"secret"})
     owner.do("publish", **terms(top, exclude=["secret"]))

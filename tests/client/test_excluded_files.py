@@ -38,9 +38,9 @@ def by_a_person(owner, top):
     return settle(owner)
 
 
-def confirm_only(owner, top, name):
+def confirm_only(owner, top, name, rest=r" \(like [^,;]*\)"):
     """Expects a question about this file alone, and agrees."""
-    with pytest.raises(Refused, match=rf"private: in [^;]*: {name} \(like [^,;]*\)\. Nothing") as refusal:
+    with pytest.raises(Refused, match=rf"private: in [^;]*: {name}{rest}\. Nothing") as refusal:
         nightly(owner, top)
     assert name not in settle(owner) or name == "key.pdf"
     publish(owner, top, all_new_files=True, confirm=str(refusal.value).split()[-1])
@@ -64,7 +64,7 @@ def test_an_excluded_file_that_comes_alone_under_another_name_is_a_question(owne
     bring(top / "voices/ana.pdf", waiting := owner.folder / "desk")
     nightly(owner, top)
     waiting.rename(put(top / "maps", {"south.tif": b"south"}) / "form")
-    assert {"form", "south.tif"} <= confirm_only(owner, top, "form")
+    assert {"form", "south.tif"} <= confirm_only(owner, top, "form", r" \(like [^,;]*\), south.tif")
 
 
 def test_a_script_shares_no_copy_of_an_excluded_file(owner, top):
@@ -77,7 +77,7 @@ def test_a_script_shares_no_copy_of_an_excluded_file(owner, top):
 
 def test_an_edited_copy_of_an_excluded_file_beside_one_published_file_is_a_question(owner, top):
     put(top / "exhibit", {"1.wav": PUBLIC["1.wav"], "ana.pdf": b"Ana's consent, amended"})
-    confirm_only(owner, top, "ana.pdf")
+    confirm_only(owner, top, "ana.pdf", "")
 
 
 def test_an_excluded_folder_stays_excluded_for_later_files_after_a_merge(owner, top):
@@ -96,7 +96,8 @@ def test_a_licence_brings_no_exclusion_from_a_collection_whose_excluded_files_ha
     for name in *PRIVATE, "2.wav":
         (top / "voices" / name).unlink()
     put(top / "songs", {"LICENSE": b"free", "score.pdf": b"a long score"})
-    publish(owner, top, all_new_files=True, add=[str(top / "voices/2.wav")])
+    named = "voices/2.wav", "songs/LICENSE", "songs/score.pdf"
+    publish(owner, top, all_new_files=True, add=[str(top / name) for name in named])
     assert "score.pdf" in settle(owner)
 
 
@@ -107,7 +108,7 @@ def test_a_moved_recording_withdraws_no_edit_of_a_collections_own_file(owner, to
 
 def test_a_namesake_of_the_same_size_is_not_taken_for_an_excluded_file(owner, top):
     put(top / "songs", {"LICENSE": b"free", "ana.pdf": PRIVATE["ana.pdf"].upper()})
-    confirm_only(owner, top, "ana.pdf")
+    confirm_only(owner, top, "ana.pdf", "")
     assert entries(owner)["songs"].files == 2
 
 
@@ -117,7 +118,7 @@ def test_two_common_files_bring_no_exclusion_for_later_files(owner, top):
     put(top / "songs", {"LICENSE": b"free", "README": b"read", "song": b"a very long song"})
     nightly(owner, top)
     put(top / "songs", {"score.pdf": b"score"})
-    assert "score.pdf" in nightly(owner, top)
+    assert "score.pdf" in confirm_only(owner, top, "score.pdf", "")
 
 
 def test_a_draft_may_leave_the_excluded_folder_of_its_own_collection(owner, top):
@@ -143,7 +144,7 @@ def test_an_excluded_file_beyond_the_limit_is_a_question(owner, top, monkeypatch
     monkeypatch.setattr(excluded_files, "MAX_EXAMINED", 2)
     put(top / "voices", {"zita.pdf": b"Zita's consent"})
     put(top / "exhibit", {"1.wav": PUBLIC["1.wav"], "zita.pdf": b"Zita's consent"})
-    confirm_only(owner, top, "zita.pdf")
+    confirm_only(owner, top, "zita.pdf", "")
 
 
 def test_an_excluded_file_is_read_once_and_an_excluded_disk_never(owner, top, monkeypatch):
@@ -163,7 +164,7 @@ def test_an_excluded_file_is_read_once_and_an_excluded_disk_never(owner, top, mo
 
 def test_an_edited_copy_that_comes_alone_is_a_question(owner, top):
     put(top / "maps", {"ana.pdf": PRIVATE["ana.pdf"] + b", amended"})
-    confirm_only(owner, top, "ana.pdf")
+    confirm_only(owner, top, "ana.pdf", "")
 
 
 @pytest.mark.parametrize("own", [{"README": b"a"}, {"empty.pdf": b"", "song": b"a very long song"}])
@@ -171,19 +172,61 @@ def test_a_licence_brings_no_exclusion_to_a_folder_that_has_little_else(owner, t
     put(top / "voices", {"blank.pdf": b""})
     nightly(owner, top)
     put(top / "songs", {"LICENSE": b"free"} | own)
-    nightly(owner, top)
+    publish(owner, top, all_new_files=True, add=[str(top / "songs/empty.pdf")] * ("empty.pdf" in own))
     put(top / "songs", {"score.pdf": b"score"})
-    assert "score.pdf" in nightly(owner, top)
+    assert "score.pdf" in confirm_only(owner, top, "score.pdf", "")
 
 
-def test_a_copied_part_gets_no_patterns_and_its_later_files_are_a_question(owner, top):
+@pytest.mark.parametrize("name", ["eva.pdf", "1970/eva.pdf"])
+def test_a_copied_part_gets_no_patterns_and_its_later_files_are_a_question(owner, top, name):
     put(top / "tapes", {"1.wav": PUBLIC["1.wav"], "2.wav": PUBLIC["2.wav"], "3.wav": b"third" * 99})
     put(top / "voices", {f"{n}.txt": b"%d" % n for n in range(4)})
     by_a_person(owner, top)
-    put(top / "tapes", {"eva.pdf": b"Eva's consent"})
-    with pytest.raises(Refused, match=r"eva\.pdf"):
-        publish(owner, top)
-    assert "eva.pdf" not in settle(owner)
+    put(top / "tapes", {name: b"Eva's consent"})
+    for waives in False, True:
+        with pytest.raises(Refused, match=r"eva\.pdf"):
+            publish(owner, top, all_new_files=waives)
+    assert "eva.pdf" not in {name.split("/")[-1] for name in settle(owner)}
+
+
+def smuggle(top, target):
+    (top / "voices/ana.pdf").rename(target)
+    target.write_bytes(b"Ana's consent, amended")
+
+
+@pytest.mark.parametrize("folder", ["maps", "exhibit"])
+def test_new_files_are_a_question_from_when_an_excluded_file_vanishes_until_an_answer(owner, top, folder):
+    smuggle(top, desk := owner.folder / "desk")
+    nightly(owner, top)
+    owner.start()
+    desk.rename(put(top / folder, {"south.tif": b"south"}) / "form")
+    for _ in range(2):
+        with pytest.raises(Refused, match="form"):
+            nightly(owner, top)
+    assert "form" not in settle(owner)
+    (top / folder / "form").unlink()
+    by_a_person(owner, top)
+    put(top / folder, {"west.tif": b"west"})
+    assert "west.tif" in nightly(owner, top)
+
+
+def test_an_answer_about_other_folders_says_nothing_of_where_an_excluded_file_went(owner, top):
+    share = {"path": str(other := put(owner.folder / "other", {"a": b"a"})), "public": True}
+    owner.agree("share", **share)
+    smuggle(top, top / "maps/form")
+    confirm(owner, "share", path=str(put(top / "voices", {"3.wav": b"third voice"})), public=True)
+    with pytest.raises(Refused, match="form"):
+        nightly(owner, top)
+    (top / "maps/form").rename(other / "form")
+    by_a_person(owner, top)
+    with pytest.raises(Refused, match="form"):
+        owner.call("share", **share, all_new_files=True)
+
+
+def test_an_excluded_file_that_is_edited_or_renamed_where_it_lies_stops_no_script(owner, top):
+    (top / "voices/rui.pdf").rename(top / "voices/rui-1970.pdf")
+    put(top, {"voices/ana.pdf": b"Ana's consent, amended", "maps/south.tif": b"south"})
+    assert "south.tif" in nightly(owner, top)
 
 
 def test_pages_that_agree_in_their_blank_parts_are_not_one_file(owner, top):

@@ -108,7 +108,9 @@ def test_two_common_logos_bring_no_exclusion_for_later_files(owner):
     put(top / "songs", logos)
     owner.agree("publish", **terms(top))
     put(top / "songs", {"score.pdf": b"a score"})
-    publish(owner, top, all_new_files=True)
+    with pytest.raises(Refused, match=r"score\.pdf"):
+        publish(owner, top, all_new_files=True)
+    publish(owner, top, add=[str(top / "songs/score.pdf")])
     assert "score.pdf" in settle(owner)
 
 

@@ -272,13 +272,13 @@ def rules(function: CommandFunction) -> CommandFunction:
         help="Give out this new or edited file, or accept that it has gone, without asking. Repeatable.",
     )
     # `--all-new-files` saves the one confirmation that new files need in a home with exclusions. The time
-    # saved was not measured. It is off because a private file from another collection, which was edited and
-    # renamed, would go out unasked (journal/consent.md). Turn it on only for scripts, on folders that hold
-    # nothing private.
+    # saved was not measured. It is off because a private file that was copied from another collection, edited
+    # and renamed would go out unasked (journal/excluded-files.md). Turn it on only for scripts, on folders
+    # that hold nothing private.
     @click.option(
         "--all-new-files",
         is_flag=True,
-        help="Give out the new files of folders that never had exclusions, without asking. Not remembered.",
+        help="Give out the new files that no exclusion can be meant for, without asking. Not remembered.",
     )
     @functools.wraps(function)
     def command(

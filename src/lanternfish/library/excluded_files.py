@@ -7,7 +7,7 @@ covers. Everything here blocks, and only the request's own paths are read.
 import contextlib
 import hashlib
 from collections import defaultdict, deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from functools import cached_property
 from pathlib import Path
 from typing import NamedTuple
@@ -33,13 +33,14 @@ DIGEST_BYTES = 8
 
 
 class _Note(NamedTuple):
-    """An excluded file. The home keeps only hashes of its name and bytes."""
+    """An excluded file. The home keeps only hashes of its place and bytes."""
 
-    name: bytes
+    place: bytes  # Inside its collection.
     state: bytes  # Of its path, size, date and inode. While those stay the same, it is not read again.
     size: int
     sample: bytes
     modified: int = 0
+    answered: tuple[bytes, ...] | None = None  # Once it has vanished, the scopes of the answers since then.
 
 
 class ExcludedFiles:
@@ -51,7 +52,6 @@ class ExcludedFiles:
         self._database, self._choices = database, choices
         self._notes: dict[str, list[_Note]] = {}
         self._changed: set[str] = set()
-        self._beyond_limit: set[str] = set()
         self._contents: dict[str, set[ContentId]] = {}
         for root, selection in selections.items():
             if selection.excluded or self._notes_of(root):
@@ -65,12 +65,7 @@ class ExcludedFiles:
         file = join_manifest_path(Path(root), *parts)
         notes = self._origins.get(stat.size) if stat.size else None
         origins = {*notes.get(_sample_if_readable(file, stat) or b"", ())} if notes else set()
-        # An edited copy has other bytes. But it may have kept its name, and still match its exclusion.
-        for origin in self._origins_by_name.get(_name_of(file.name), set()) - {root}:
-            rules = FileSelectionRules(exclude=tuple(self._choices.own_exclusion_patterns(origin)))
-            if rules.excludes(parts or (file.name,)):
-                origins.add(origin)
-        if not (origins or self._unnoted_rules.excludes(parts or (file.name,))):
+        if not origins:
             return False
         content = read_content(file, stat)
         givers = origins - self._choices.current_settings.taken_back.keys() | {root}
@@ -78,6 +73,23 @@ class ExcludedFiles:
         return content not in self._listed_contents and not any(
             content in self._contents_of(link.document) for path in paths for link in path.links[:1]
         )
+
+    def matches_a_pattern(self, parts: PathComponents) -> bool:
+        """Whether some path would exclude this file, if any of the folders above it were a copy of that."""
+        return any(self._all_rules.excludes(parts[start:]) for start in range(len(parts)))
+
+    def has_lost_track(self, scope: str | None) -> bool:
+        """Whether an excluded file has vanished since the last answer in a scope, or in any if it is None."""
+        return any(_name_of(scope) not in one if scope else not one for one in self._answers)
+
+    def note_answer(self, scopes: Iterable[str]) -> None:
+        names = {*map(_name_of, scopes)}
+        self._changed |= {root for root, note in self._all_notes() if note.answered is not None}
+        for root in self._changed:
+            self._notes[root] = [
+                one if one.answered is None else one._replace(answered=(*sorted({*one.answered, *names}),))
+                for one in self._notes[root]
+            ]
 
     def record(self, draft: LibrarySnapshot) -> None:
         """Call this inside a transaction."""
@@ -89,18 +101,20 @@ class ExcludedFiles:
     def _examine(self, root: str, selection: FileSelection) -> None:
         known, found = self._notes_of(root), list[_Note]()
         by_state = {note.state: note for note in known}
-        for entry in _walk_excluded(Path(root), selection):
-            if not entry:
-                self._beyond_limit.add(root)
-                break
-            file, stat, inode = entry
+        for file, stat, inode in _walk_excluded(Path(root), selection):
             state = _digest(ascii((str(file), stat.size, stat.modified, inode)).encode())
             if note := by_state.get(state):
-                found.append(note)
+                found.append(note._replace(answered=None))
             elif sample := _sample_if_readable(file, stat):
-                found.append(_Note(_name_of(file.name), state, stat.size, sample, stat.modified))
-        present = {(note.name, note.sample) for note in found}
-        earlier = [note for note in known if (note.name, note.sample) not in present]
+                place = _name_of(file.relative_to(root).as_posix())
+                found.append(_Note(place, state, stat.size, sample, stat.modified))
+        present = {(note.place, note.sample) for note in found}
+        traces = {trace for one in present for trace in one}  # An edit leaves one, and a renaming the other.
+        earlier = [
+            note if traces & {note.place, note.sample} else note._replace(answered=note.answered or ())
+            for note in known
+            if (note.place, note.sample) not in present
+        ]
         self._notes[root] = (found + earlier)[:MAX_REMEMBERED]
         if self._notes[root] != known:
             self._changed.add(root)
@@ -121,19 +135,13 @@ class ExcludedFiles:
         return origins
 
     @cached_property
-    def _origins_by_name(self) -> dict[bytes, set[str]]:
-        origins = defaultdict(set)
-        for root, note in self._all_notes():
-            origins[note.name].add(root)
-        return origins
+    def _answers(self) -> set[tuple[bytes, ...]]:
+        return {note.answered for _, note in self._all_notes() if note.size and note.answered is not None}
 
     @cached_property
-    def _unnoted_rules(self) -> FileSelectionRules:
-        """The exclusions of the paths that lack notes, as after an upgrade. Only names can tell there."""
-        paths = self._choices.restricted_paths().values()
-        rules = (one.rules for one in paths if not (one.excluded_files or one.root in self._changed))
+    def _all_rules(self) -> FileSelectionRules:
+        rules = (one.rules for one in self._choices.restricted_paths().values())
         patterns = {pattern for one in rules if one for pattern in one.exclude or () if pattern}
-        patterns.update(*map(self._choices.own_exclusion_patterns, self._beyond_limit))
         return FileSelectionRules(exclude=tuple(sorted(patterns)))
 
     def _all_notes(self) -> Iterator[tuple[str, _Note]]:
@@ -153,22 +161,20 @@ class ExcludedFiles:
         return self._contents[document]
 
 
-def _walk_excluded(root: Path, selection: FileSelection) -> Iterator[tuple[Path, FileStat, int] | None]:
-    """Yields each excluded file with its inode number, and then None if there are too many."""
+def _walk_excluded(root: Path, selection: FileSelection) -> Iterator[tuple[Path, FileStat, int]]:
+    """Yields each excluded file with its inode number."""
     other_disks = {*disks_of(root)[1:]}  # One may have been excluded because it hangs.
-    waiting = deque(join_manifest_path(root, *parts) for parts in selection.excluded[: MAX_EXAMINED + 1])
+    waiting = deque(join_manifest_path(root, *parts) for parts in selection.excluded[:MAX_EXAMINED])
     for _ in range(MAX_EXAMINED):
         if not waiting:
             return
         with contextlib.suppress(OSError):  # An excluded folder may be unreadable, which is not an error.
             stat = None if str(path := waiting.popleft()) in other_disks else LOCAL_DISK.stat(path)
             if stat and stat.kind is EntryKind.FOLDER:
-                room = max(0, MAX_EXAMINED + 1 - len(waiting))
+                room = max(0, MAX_EXAMINED - len(waiting))
                 waiting += (path / name for name in LOCAL_DISK.list_folder(path)[:room])
             elif stat and stat.kind is EntryKind.FILE:
                 yield path, stat, LOCAL_DISK.inode_and_ctime(path)[0]
-    if waiting:
-        yield None
 
 
 def _sample_if_readable(file: Path, stat: FileStat) -> bytes | None:

@@ -5,9 +5,10 @@ Each path is compared with its previous link, and only a code or a name lets a d
 | difference                                                   | needs                                       |
 |--------------------------------------------------------------|---------------------------------------------|
 | A new file, in a home that never excluded anything           | nothing                                     |
-| Any other new file                                           | the code, `add`, or `all_new_files` if      |
-|                                                              | nothing in its collection was ever excluded |
-| An edited or missing file, in a catalogue or a home that has | the code, or `add`                          |
+| Any other new file                                           | the code, `add`, or `all_new_files` if no   |
+|                                                              | exclusion can be meant for it               |
+| An edited or missing file of a collection that is or will be | the code, or `add`                          |
+| listed, or of any in a home that has excluded something      |                                             |
 | A collection that would leave                                | the code, `without` or `drop_unnamed`       |
 | What was withdrawn, excluded or left out, or may have been   | the code                                    |
 
@@ -68,6 +69,7 @@ from lanternfish.store import LOCAL_DISK, StoreError
 from lanternfish.store.selection import FileSelection, select_files_to_share
 
 SharingRequest = ShareRequest | PublishCatalogueRequest
+_CATALOGUE = "catalogue"  # No real path is like this.
 
 
 class SharingReview(NamedTuple):
@@ -88,6 +90,7 @@ class SharingReview(NamedTuple):
     accepted: Mapping[str, tuple[str, ...]] = {}  # See `Transfer.accepted`.
     agreed: Mapping[str, str] = {}  # See `SharedPathRecord.agreed`.
     heirs: frozenset[str] = frozenset()  # The real paths into which one with exclusions may have been merged.
+    scopes: Collection[str] = ()  # What an answer covers: the catalogue, or the real paths to share.
     supersedes: int = 0  # The version of the newer edition that the question warns of, if any.
     succession: Succession = Succession()  # Of the publication among the requests.
 
@@ -113,6 +116,8 @@ class SharingReview(NamedTuple):
 
     def record_approval(self, database: Database, draft: LibrarySnapshot, ids: Sequence[str]) -> None:
         """Stores the approved files with the transfers. Call this in the transaction that adds them."""
+        if self.consent_question and not self.question:
+            self.excluded.note_answer(self.scopes)
         self.record_exclusions(database, draft)
         for id in ids:
             transfer = draft.transfers[id]
@@ -284,6 +289,7 @@ class _Asker:
             waiting=waiting,
             accepted=accepted,
             agreed=agreed,
+            scopes=[_CATALOGUE] if self._publication else [*self._ids],
             heirs=frozenset(
                 () if may_waive else (root for root, one in comparisons.items() if one.differences)
             ),
@@ -305,15 +311,21 @@ class _Asker:
     def _needing_code(
         self, root: str, found: Comparison, is_strict: bool, is_waived: bool
     ) -> list[Difference]:
+        excluded, is_listed = self._review.excluded, bool(self._publication) or root in self._listings
+        # An answer says nothing of the new files elsewhere. A path without a link has only just appeared.
+        scope = _CATALOGUE if self._publication else root if self._before.issued_links_of_path(root) else None
+        is_waived = is_waived and not excluded.has_lost_track(scope)
+
         def needs_code(file: Difference) -> bool:
             if root in self._doubted or file.remark:
                 return True
             if file.path in self._named:
                 return False
             if file.is_new:
-                return is_strict and not is_waived
+                parts = tuple((file.name or file.path.name).split("/"))
+                return is_strict and (not is_waived or excluded.matches_a_pattern(parts))
             # The question about damage has named a file in doubt, but has not asked whether it is private.
-            return is_strict or (self._publication is not None and file.path not in found.survey.in_doubt)
+            return is_strict or (is_listed and file.path not in found.survey.in_doubt)
 
         return [*filter(needs_code, found.differences)]
 
