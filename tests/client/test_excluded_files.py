@@ -64,7 +64,8 @@ def test_an_excluded_file_that_comes_alone_under_another_name_is_a_question(owne
     bring(top / "voices/ana.pdf", waiting := owner.folder / "desk")
     nightly(owner, top)
     waiting.rename(put(top / "maps", {"south.tif": b"south"}) / "form")
-    assert {"form", "south.tif"} <= confirm_only(owner, top, "form", r" \(like [^,;]*\), south.tif")
+    others = ", south.tif" if bring is shutil.move else ""  # What has vanished may be any new file.
+    assert {"form", "south.tif"} <= confirm_only(owner, top, "form", rf" \(like [^,;]*\){others}")
 
 
 def test_a_script_shares_no_copy_of_an_excluded_file(owner, top):

@@ -430,7 +430,8 @@ def test_a_common_licence_brings_no_exclusion_to_a_new_collection(owner, top):
     owner.call("exclude", path=str(top / "box-1"), exclude=["*.flac"])
     person(owner, top, all_new_files=True)
     put(top / "songs", {"LICENSE": b"free", "a.flac": b"a", "b.flac": b"b"})
-    script(owner, top)
+    stopped(owner, top, "songs: a.flac, b.flac.")
+    script(owner, top, add=[*map(str, top.glob("songs/*.flac"))])
     assert {name for name in settle(owner) if name.endswith(".flac")} == {"a.flac", "b.flac"}
 
 
@@ -566,7 +567,7 @@ def test_a_listed_collection_that_gets_the_common_licence_keeps_its_own_files(ow
     put(top, {"box-1/LICENSE": b"free", "box-1/01.flac": b"private", "box-2/02.flac": b"song"})
     person(owner, top, exclude=[str(top / "box-1/*.flac")], all_new_files=True)
     put(top / "box-2", {"LICENSE": b"free", "01.flac": b"a song", "02.flac": b"song, cleaned"})
-    stopped(owner, top, "01.flac (like")
+    stopped(owner, top, "box-2: 01.flac")
     person(owner, top)
     assert entries(owner)["box-2"].files == len(MAPS) + 3
 
@@ -585,7 +586,8 @@ def test_two_common_files_bring_no_exclusion_either(owner, top):
     owner.call("exclude", path=str(put(top / "box-1", common | {"w.flac": b"private"})), exclude=["*.flac"])
     person(owner, top, all_new_files=True)
     put(top / "songs", common | {"a.flac": b"a", "b.flac": b"b"})
-    script(owner, top)
+    stopped(owner, top, "songs: a.flac, b.flac.")
+    script(owner, top, add=[*map(str, top.glob("songs/*.flac"))])
     assert entries(owner)["songs"].files == 4
 
 
@@ -620,7 +622,8 @@ def test_a_script_changes_no_inventory_after_a_symbolic_link_has_moved(owner, to
         if disk == "first":
             person(owner, top)
         elif disk == "second":
-            owner.do("share", path=str(top / "box-1"), public=True)
+            gone = [str(top / "box-1/3.wav")] if accepted_on == "first" else []
+            owner.do("share", path=str(top / "box-1"), public=True, add=gone)
         if disk == accepted_on:
             (put(box := (real if disk == "first" else top) / "box-1", {"film": b"a film"}) / "3.wav").unlink()
             unsound(owner, box, accept=True)
