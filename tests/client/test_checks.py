@@ -47,7 +47,8 @@ def test_a_script_that_publishes_a_truncated_file_through_a_daemon_does_not_hide
     put(Path(voices), {"tape": b"pub"})
     with pytest.raises(Refused, match="--confirm"):
         owner.do("publish", keep=True)
-    owner.do("share", path=voices)
+    with pytest.raises(Refused, match="--confirm"):
+        owner.do("share", path=voices)
     assert checked(owner, voices)["damaged"] == ["tape"]
 
 
