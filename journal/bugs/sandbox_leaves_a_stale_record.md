@@ -23,9 +23,29 @@ A home from before format 3 is the same as its backup. Its confirmation now hold
 
 **Cost.** One more file beside the home. An upgrade from before format 3 needs the flag.
 
-**Limit.** The link cannot be made on FAT, from a subvolume, or by a service whose home was restored straight into its sandbox. Such
-a service can leave no trace that outlasts its home, so only the first rule protects it.
-
 **Failed attempts.** Holding every restored home breaks `links_stay_served`. Refusing changes inside the sandbox would block
 withdrawals. Letting no record vouch without the link held every restore of a btrfs snapshot, and every one on exFAT. Linking the
 record itself was not tried, because a backup that is copied over the home would write the old record back through the link.
+
+## A home that has no link to its witness
+
+**How it showed.** The link cannot be made on FAT, from a subvolume, or by a service whose home was restored straight into its sandbox.
+Its exclusions left no trace outside the home, so the record vouched for a backup that lacked them.
+
+**Fix.** The later restore cannot know, but the service can, since it sees the record. No change is now committed while a record that
+misses it could still vouch. A home that finds such a record beyond its reach waits like a copy, so it serves nothing and no withdrawal is
+held up. It names the witness, for its owner to delete. If the sandbox shows only when a write fails, the change is refused with the same words.
+
+**Test.** In `tests/library/test_rollback.py`: `test_a_sandboxed_home_stops_while_it_cannot_reach_its_witness`, and the two that follow it.
+
+**Cost.** Such a service stops until one file is deleted. The home remembers that, so that a command outside the sandbox makes no new witness
+that it cannot link to. Its backups are then held.
+
+**Failed attempts.** We wrote "no link, no witness" again, and dropped it. It holds every restore on exFAT or from a btrfs snapshot, which
+`test_restores_on_disks.py` forbids, and does nothing for a home that is restored into its sandbox.
+
+## What cannot be known
+
+A container may hide the folder above the home. Without the link, the home there is the same as one that has moved to another computer,
+and the record is the same as one whose home has not run since. The first cannot name a file to delete, or see that it has gone. To ask at the
+second would hold every restore. This is the case of any copy that is used elsewhere: its changes never reach the original's record.

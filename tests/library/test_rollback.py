@@ -245,6 +245,59 @@ def test_a_backup_from_before_a_sandbox_is_held_even_if_it_never_runs_in_one_aga
     assert after_confirming(come_back(backup, home)) == (True, [])
 
 
+def without_hard_links(error=errno.EXDEV):
+    """A subvolume refuses only the links that leave it."""
+
+    def link(old, new, real=os.link):
+        if error != errno.EXDEV or Path(old).parent != Path(new).parent:
+            raise OSError(error, os.strerror(error))
+        real(old, new)
+
+    return mock.patch.object(os, "link", link)
+
+
+def see_it_stop_and_delete_the_witness(home, folder):
+    [witness] = home.parent.glob(".lanternfish.witness-*")
+    assert Library(Home(home), for_daemon=True).database.is_unconfirmed
+    for step in lambda: confirm_home(Library(Home(home))), lambda: exclude(home, folder, "a"):
+        with pytest.raises(Refused, match=rf"Delete .*{witness.name}"):
+            step()
+    assert not is_confirmed(home)
+    witness.unlink()
+
+
+@pytest.mark.parametrize("come_back", [put_back, copy_of])
+@pytest.mark.parametrize("error", [errno.EXDEV, errno.EPERM], ids=["subvolume", "no hard links"])
+def test_a_sandboxed_home_stops_while_it_cannot_reach_its_witness(tmp_path, folder, error, come_back):
+    with without_hard_links(error):
+        offer(folder, home := tmp_path / "home")
+        backup = copy_of(home, tmp_path / "backups/home")
+        with in_a_sandbox(home):
+            see_it_stop_and_delete_the_witness(home, folder)
+            assert is_confirmed(home) and after_confirming(home) == (False, [])
+            exclude(home, folder, "a")
+        exclude(home, folder, "b")
+        with in_a_sandbox(home):
+            exclude(home, folder, "c")  # The command outside has left no witness that stops it again.
+        assert after_confirming(come_back(backup, home)) == (True, ["a", "b"])
+
+
+def test_so_does_one_that_is_restored_into_its_sandbox(home, folder, backup):
+    with in_a_sandbox(put_back(backup, home)):
+        see_it_stop_and_delete_the_witness(home, folder)
+        assert after_confirming(home) == (True, [])
+        exclude(home, folder, "a")
+    assert after_confirming(put_back(backup, home)) == (True, [])
+
+
+def test_a_sandbox_that_shows_only_when_writing_lets_no_change_pass_the_record(tmp_path, folder):
+    writes = "create_owner_only_file", "write_file_at_offset", "rename_replacing"
+    with without_hard_links():
+        offer(folder, home := tmp_path / "home")
+        with failing_beside(home, errno.EACCES, *writes), pytest.raises(Refused, match=r"Delete .*witness"):
+            exclude(home, folder, "a")
+
+
 def test_a_record_vouches_again_once_the_home_has_left_its_sandbox(tmp_path, home, folder):
     with in_a_sandbox(home):
         exclude(home, folder, "a")

@@ -68,6 +68,8 @@ class CopyGuard:
         was_misled = self._has_trusted_a_record(stamp) and not files.can_be_written()
         was_misled &= not (files.folder and files.has_moved())  # A move says nothing of the earlier place.
         self.stamp, self.is_copy = stamp, not is_original or serial > stamp.serial or was_misled
+        # Such a home could record no withdrawal, so it waits like a copy, and serves nothing.
+        self.is_copy |= files.is_out_of_reach()
         # Merely looking at a home that has been set aside must not take the record from its place.
         self.is_record_behind = (
             serial < stamp.serial
@@ -152,7 +154,8 @@ class CopyGuard:
     def renew_record(self, choices: LibrarySnapshot) -> None:
         """Tries again to record the committed choices, which include the daemon's transfers."""
         if self.is_record_behind and not self.is_copy:
-            self._save_record(choices, self.stamp)
+            with contextlib.suppress(Refused):  # There is no change to refuse.
+                self._save_record(choices, self.stamp)
             self._mark_record()
 
     def _delete_unused_stamps(self) -> None:
@@ -182,7 +185,10 @@ class CopyGuard:
         if not self.is_record_behind:
             return True
         self._is_record_saved = files.save(replace(record, epoch=stamp.epoch), is_copy=self.is_copy)
-        return self._is_record_saved or files.retire()
+        if self._is_record_saved or files.retire():
+            return True
+        files.refuse_if_still_vouching(is_copy=self.is_copy)
+        return False
 
     def _mark_record(self) -> None:
         if self.is_record_behind:

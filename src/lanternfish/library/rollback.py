@@ -15,7 +15,8 @@ The file has room to spare, so that it can be overwritten on a full disk. A reco
 same is retired, by dropping PLACE from its name, until it can be written. If it cannot even be retired, the
 home begins a new epoch, and spoils the record's witness. That is an empty file beside the record, with a
 second name inside the home, so that even a service which may write only to its home can reach it. A record
-vouches only while its witness is empty. Every function here blocks.
+vouches only while its witness is empty. A home that can reach neither file commits no change until its
+owner has deleted the witness. Every function here blocks.
 """
 
 import contextlib
@@ -70,6 +71,7 @@ KEY_NAME = "exclusions"
 KEY_FILE = f"{KEY_NAME}.key"
 PLACE_FILE = "exclusions.place"  # Has the path at which the home last kept its record.
 WITNESS_FILE = "witness-of-record"
+SANDBOX_FILE = "exclusions.sandboxed"  # Marks a home that a witness beyond its reach has stopped.
 RECORD_NAME = re.compile(r"\.lanternfish(-[0-9a-f]{16}){1,2}(\.[0-9]{1,20}|(?P<draft>-[0-9a-f]{16}))?")
 SPARE_RECORD_BYTES = 16_384  # The file has room for a record of twice its size, and this much more.
 NONCE_BYTES = 12
@@ -303,7 +305,7 @@ class RecordFiles:
         return None
 
     def save(self, record: Record, *, is_copy: bool) -> bool:
-        """Replaces the home's record, or returns False, since nothing may block a withdrawal."""
+        """Replaces the home's record, or returns False, since a full disk must not block a withdrawal."""
         # A copy's earlier place may be on a disk that hangs, and its original may still be in use there.
         earlier = None if is_copy else self._earlier()
         with contextlib.suppress(OSError, Refused):
@@ -355,8 +357,33 @@ class RecordFiles:
             os.link(witness, inside)
             system.fsync_path(witness.parent)
         except OSError as error:
-            if error.errno not in _NO_HARD_LINKS:
+            if error.errno not in _NO_HARD_LINKS or (self._home.path / SANDBOX_FILE).exists():
                 witness.unlink(missing_ok=True)
+
+    def is_out_of_reach(self) -> bool:
+        """Whether the home could change, but could neither update a record that vouches nor spoil it."""
+        closed = [path for path in self._own_files() if not os.access(path, os.W_OK)]
+        return bool(self._unlinked_witness(closed)) and os.access(self._home.path, os.W_OK)
+
+    def refuse_if_still_vouching(self, *, is_copy: bool) -> None:
+        """Call this once the record could be neither saved nor retired."""
+        earlier = None if is_copy else self._earlier()
+        left = _records_in(earlier.parent, earlier.name) if earlier else []
+        if witness := self._unlinked_witness(self._own_files() + left):
+            with contextlib.suppress(OSError):
+                self._home.write_file_atomically(SANDBOX_FILE, "")
+            raise Refused(
+                "This home cannot update the record of its exclusions that is kept beside it, so a restored"
+                f" backup could share what you exclude from now on. Delete the empty file {witness}, which"
+                " marks that record as current. Then start Lanternfish again, and repeat this."
+            )
+
+    def _unlinked_witness(self, records: list[Path]) -> Path | None:
+        for path in records:
+            witness, inside = _witness_of(path), self._home.path / WITNESS_FILE
+            if _is_unspoilt(witness) and not LOCAL_DISK.is_same_file(witness, inside) and self.decrypt(path):
+                return witness
+        return None
 
     def mark_as_committed(self, serial: int) -> None:
         """Names the record after a change that the database now has."""
