@@ -85,12 +85,25 @@ seeder that notices a lost file also stops announcing a whole copy.
 **Cost.** One circuit and 2 s for each set of introduction circuits in a count, and 12 s for a dead one. A seeder has at most
 eight sets.
 
-**A gap in that fix.** A seeder that removes one collection keeps the circuits that it shares with others. It now replaces that collection's
-descriptor, ten seconds later, with one that claims no whole copy (`rendezvous/service/farewells.py`,
-`test_a_seeder_of_many_collections_does_not_count_for_one_that_it_has_removed`). That costs four circuits, and only where a descriptor would last
-ten minutes or more.
+**Gaps in that fix.** A seeder that removes one collection keeps the circuits that it shares with others, so the probe vouched for it.
+We first had it replace that descriptor with one that claimed no whole copy, for four circuits. That missed a collection which had gone
+while its seeder was stopped, since the home keeps only a hash of what it announced.
 
-**Open.** A collection that has gone while its seeder was stopped gets no such descriptor, since the home keeps only a hash of what it
-announced (`test_nor_does_it_count_for_one_that_has_gone_while_it_was_stopped`). Two fixes were rejected unbuilt. A connection would let a
-stranger's descriptor make a hidden seeder dial. A probe that makes the seeder announce again would cost every large archive four circuits
-for each collection, for each count.
+## A copy counts only if its seeder answers for it
+
+**Cause.** Each fix above took something else as proof of a copy: a slot, a descriptor, and then an open circuit.
+
+**Fix.** The probe is now a roll call that names the collection (`rendezvous/roll_call.py`). The seeder answers through the introduction
+point, and only while it offers every piece. The last descriptors were deleted, since silence does their work.
+
+**Test.** In `tests/client/test_counting_copies.py`: `test_nor_does_it_count_for_one_that_has_gone_while_it_was_stopped`, and for the
+other direction `test_it_counts_for_those_that_it_still_has_after_a_restart`.
+
+**Cost.** One circuit for each other seeder of each collection, where a set of introduction circuits used to cost one, and one cell from
+the seeder. The count goes on as soon as all have answered. A seeder that listens but lacks the collection costs 12 s, and a dead set is
+asked about once. A seeder of an earlier release, or one whose introduction points are all that old, does not count. These costs are
+worked out from the code, and were not measured on a large archive.
+
+**Rejected unbuilt.** A connection would let a stranger's descriptor make a hidden seeder dial. A probe that makes the seeder announce again
+would cost every large archive four circuits for each collection, for each count. Saving the links, to withdraw them after a restart, would
+leave a list of removed collections in the home, and would have to guess when a slow disk's collection has gone.

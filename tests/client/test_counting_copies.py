@@ -8,7 +8,6 @@ import pytest
 from lanternfish.store import LOCAL_DISK
 from tests.client.test_hung_disks import hang  # noqa: F401
 from tests.client.test_risk import counted
-from tests.open_bugs import open_bug
 from tests.store.rig import put
 
 FILES = {"tape": b"Sound", "notes": b"Words"}
@@ -90,7 +89,6 @@ def test_it_counts_again_for_one_that_it_has_resumed(world, owner, reader, pause
 
 
 @pytest.mark.usefixtures("lasting_descriptors")
-@open_bug("partial_seeder_counts_as_a_copy")
 def test_nor_does_it_count_for_one_that_has_gone_while_it_was_stopped(world, owner, reader):
     shared = owner.do("share", path=str(put(owner.folder / "box4", FILES)))
     for n in range(5):
@@ -101,6 +99,18 @@ def test_nor_does_it_count_for_one_that_has_gone_while_it_was_stopped(world, own
     reader.start()
     world.sim.run(100)
     assert counted(world, owner, shared["id"]) == (1, True)
+
+
+@pytest.mark.usefixtures("lasting_descriptors")
+def test_it_counts_for_those_that_it_still_has_after_a_restart(world, owner, reader):
+    ids = [owner.do("share", path=str(put(owner.folder / f"box{n}", FILES)))["id"] for n in range(6)]
+    for n in range(6):
+        reader.do("share", path=str(put(reader.folder / f"box{n}", FILES)))
+    world.sim.run(20)
+    reader.kill()
+    reader.start()
+    world.sim.run(30)
+    assert [counted(world, owner, id) for id in ids] == [(2, False)] * 6
 
 
 def test_a_mirror_that_has_lost_a_file_is_no_copy(world, owner, reader):

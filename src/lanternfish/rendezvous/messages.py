@@ -25,6 +25,8 @@ DEFER_UNTIL_CONFIRMED = b"\1"
 # After that byte, a LISTEN with a claim from before a restart has this one. The circuit then displaces no
 # other, because the seeder may be a copy of a home whose original is still listening.
 LISTEN_ALONGSIDE = b"\1"
+# An INTRODUCE that carries a roll call ends with this byte, and its circuit stays open for the answer.
+AWAITS_ANSWER = b"\1"
 
 # Ring relays refuse any announcement whose proof of work scores less than this.
 MIN_ANNOUNCEMENT_POW_SCORE = 16
@@ -59,6 +61,7 @@ class ServiceCommand(IntEnum):
     PAGE = 17
     INTRODUCTIONS = 18
     GREETING = 19
+    PRESENT = 20
 
 
 class IntroduceStatus(IntEnum):

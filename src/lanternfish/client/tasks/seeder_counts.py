@@ -1,58 +1,78 @@
 """Counts the seeders of collections, and of those that this node seeds, the whole copies that are online."""
 
 from collections.abc import Sequence
+from functools import partial
 from statistics import median_high
 
 from lanternfish.client.task import OneShotTask, close_on_exit
 from lanternfish.client.tasks.one_shots import query_tallies
 from lanternfish.directory import Side
-from lanternfish.host import ConditionVariable, evict_oldest_entries, no_op_callback
+from lanternfish.host import ConditionVariable, evict_oldest_entries
 from lanternfish.manifest import ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.rendezvous.client import SeederLookup
 from lanternfish.rendezvous.client.introducer import Introducer
 from lanternfish.rendezvous.descriptors import IntroCircuitAddress, SeederDescriptor
-from lanternfish.rendezvous.introduction import MIN_INTRODUCTION_BYTES
+from lanternfish.rendezvous.introduction import collection_label
+from lanternfish.rendezvous.messages import ServiceCommand
+from lanternfish.rendezvous.roll_call import TICKET_SIZE, answer_to, make_roll_call
 
 # A count of complete seeders reads descriptors for at most this long. Any that it has not seen do not count.
 DESCRIPTOR_COUNT_PATIENCE_S = 10.0
-# A seeder's introduction points are asked in turn, this many times and this far apart.
-PROBE_ATTEMPTS, PROBE_INTERVAL_S = 6, 2.0
-MAX_SEEDERS_PROBED = 32  # For one collection. Any others do not count.
-MAX_REMEMBERED_PROBES = 1024  # Beyond this many, the oldest result is forgotten.
+# A seeder's introduction points are given a roll call in turn, this many times and this far apart.
+ROLL_CALL_ATTEMPTS, ROLL_CALL_INTERVAL_S = 6, 2.0
+MAX_SEEDERS_CALLED = 32  # For one collection. Any others do not count.
+MAX_REMEMBERED_ABSENCES = 1024  # Beyond this many, the oldest is forgotten.
 
 
-class _Listeners:
-    """Finds out which seeders still listen, since a descriptor outlasts its seeder by hours.
-
-    A seeder's collections share a few sets of introduction circuits, and each set is asked about once.
-    """
+class _RollCalls:
+    """Asks seeders whether they still have a collection, since a descriptor outlasts its offer by hours."""
 
     def __init__(self, user: UserNode, side: Side) -> None:
         self._host = user.host
         self._circuits = user.circuit_manager(side)
-        self._known: dict[tuple[IntroCircuitAddress, ...], bool] = {}
+        # The sets of introduction circuits at which nobody listens. Thousands of collections may share one.
+        self._absent: dict[tuple[IntroCircuitAddress, ...], None] = {}
 
-    async def still_listening(self, seeders: list[SeederDescriptor]) -> list[SeederDescriptor]:
-        host, known = self._host, self._known
-        evict_oldest_entries(known, MAX_REMEMBERED_PROBES)
-        unknown = [one for one in seeders if one.intro_circuits not in known][-MAX_SEEDERS_PROBED:]
-        probes = {one.intro_circuits: Introducer(host, self._circuits, one) for one in unknown}
-        # A real introduction would lead to a connection that has both its ends on the seeding side.
-        blank = host.random.randbytes(MIN_INTRODUCTION_BYTES)
+    async def count_owners(self, uri: ShareUri, seeders: list[SeederDescriptor]) -> int:
+        """Returns how many homes answer that they offer the whole collection."""
+        host, news = self._host, ConditionVariable(self._host)
+        owners: set[bytes] = set()
+        calls: dict[bytes, tuple[SeederDescriptor, Introducer]] = {}
+
+        def on_answer(call: bytes, command: int, payload: bytes, now: float) -> None:
+            if command == ServiceCommand.PRESENT and payload.startswith(answer_to(uri, call)):
+                owners.add(calls[call][0].owner_tag)
+                news.notify()
+
+        def note_absence(seeder: SeederDescriptor, now: float) -> None:
+            self._absent[seeder.intro_circuits] = None
+            news.notify()
+
+        def is_awaited(seeder: SeederDescriptor) -> bool:
+            return seeder.owner_tag not in owners and seeder.intro_circuits not in self._absent
+
+        def unanswered() -> list[tuple[SeederDescriptor, Introducer]]:
+            return [one for one in calls.values() if is_awaited(one[0])]
+
+        evict_oldest_entries(self._absent, MAX_REMEMBERED_ABSENCES)
+        for seeder in [*filter(is_awaited, seeders)][-MAX_SEEDERS_CALLED:]:
+            call = make_roll_call(uri, collection_label(uri, seeder.key), host.random.randbytes(TICKET_SIZE))
+            introducer = Introducer(host, self._circuits, seeder, on_answer=partial(on_answer, call))
+            introducer.add(call, partial(note_absence, seeder))
+            calls[call] = seeder, introducer
         try:
-            for _ in range(PROBE_ATTEMPTS):
-                if not (unanswered := [probe for probe in probes.values() if not probe.is_seeder_listening]):
-                    break
-                for probe in unanswered:
-                    probe.add(blank, no_op_callback)
-                    probe.send(host.now, copies=1)
-                await host.sleep(PROBE_INTERVAL_S)
+            for _ in range(ROLL_CALL_ATTEMPTS):
+                for _seeder, introducer in unanswered():
+                    introducer.send(host.now, copies=1)
+                await news.wait_until(lambda: not unanswered(), ROLL_CALL_INTERVAL_S)
+            for seeder, introducer in unanswered():
+                if not introducer.is_seeder_listening:
+                    note_absence(seeder, host.now)
         finally:
-            for circuits, probe in probes.items():
-                probe.withdraw(blank, host.now)
-                known[circuits] = probe.is_seeder_listening
-        return [one for one in seeders if known.get(one.intro_circuits)]
+            for call, (_seeder, introducer) in calls.items():
+                introducer.withdraw(call, host.now)
+        return len(owners)
 
 
 async def count_seeders(
@@ -64,23 +84,23 @@ async def count_seeders(
     """
     assert one_shot.side
     user, side = one_shot.client.user_node, one_shot.side
-    listeners = _Listeners(user, side)
+    roll_calls = _RollCalls(user, side)
     for uri, tallies in (await query_tallies(user, side, [*map(ShareUri.parse, links)])).items():
         if tallies:
             counts[str(uri)] = seeders = median_high(tally.seeders for tally in tallies)
             if (
                 complete is not None
-                and (whole := await _count_complete(user, side, uri, seeders, listeners)) is not None
+                and (whole := await _count_complete(user, side, uri, seeders, roll_calls)) is not None
             ):
                 complete[str(uri)] = whole
 
 
 async def _count_complete(
-    user: UserNode, side: Side, uri: ShareUri, seeders: int, listeners: _Listeners
+    user: UserNode, side: Side, uri: ShareUri, seeders: int, roll_calls: _RollCalls
 ) -> int | None:
     """Returns how many running seeders say that they have every piece, or None if no ring relay answers.
 
-    Only their descriptors say so, and the ring relays cannot read those. This home's descriptors are left
+    A descriptor only says whom to ask, and the ring relays cannot read it. This home's descriptors are left
     out, since one may be from before a restart, and its copies are counted directly. Another home
     counts once, however many descriptors its restarts have left.
     """
@@ -101,5 +121,5 @@ async def _count_complete(
     with close_on_exit(host, lookup):
         await news.wait_until(has_read_everybody, DESCRIPTOR_COUNT_PATIENCE_S)
     others = [*filter(user.is_whole_copy_of_another_home, latest.values())]
-    owners = {one.owner_tag for one in await listeners.still_listening(others)}
-    return user.count_whole_copies(uri) + len(owners) if lookup.answered else None
+    owners = await roll_calls.count_owners(uri, others)
+    return user.count_whole_copies(uri) + owners if lookup.answered else None

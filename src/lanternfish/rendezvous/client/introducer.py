@@ -2,6 +2,7 @@
 
 An introduction travels in the CREATE cell of a new circuit, which is closed as soon as the reply arrives. A
 download starts by sending several introductions to one seeder, and those are sent together as one bundle.
+The circuit of a roll call stays open, since the seeder answers along it.
 """
 
 import math
@@ -18,7 +19,7 @@ from lanternfish.rendezvous.introduction import (
     bundle_introductions,
     pow_bid_size_divisor,
 )
-from lanternfish.rendezvous.messages import IntroduceStatus, ServiceRequest, last_hop_failed
+from lanternfish.rendezvous.messages import AWAITS_ANSWER, IntroduceStatus, ServiceRequest, last_hop_failed
 from lanternfish.rendezvous.proof_of_work import NO_POW_SALT, ProofOfWork, ProofOfWorkQuote, ProofOfWorkSearch
 from lanternfish.wire import Malformed, Reader
 from lanternfish.wire.reader import length_prefixed
@@ -45,8 +46,12 @@ class Introducer:
         circuits: CircuitManager,
         descriptor: SeederDescriptor,
         collection: ShareUri | None = None,
+        on_answer: Callable[[int, bytes, float], None] | None = None,
     ) -> None:
+        """`on_answer` is given only for a roll call, and gets the cells that come back."""
         self._collection = collection
+        self._on_answer = on_answer
+        self._awaiting_answer: list[Circuit] = []
         self.reached_intro_point = False
         self.is_seeder_listening = False  # Whether an introduction point still has a circuit to the seeder.
         self._host = host
@@ -124,6 +129,8 @@ class Introducer:
             else:
                 attempt.close(now)
         self._attempts.clear()
+        while self._awaiting_answer:
+            self._awaiting_answer.pop().close(now)
 
     def _send_first(self, now: float) -> None:
         self.send(now, INTRODUCTION_COPIES + (len(self._on_undeliverable) > INTRODUCTION_COPIES))
@@ -140,10 +147,11 @@ class Introducer:
             bytes([ServiceRequest.INTRODUCE])
             + intro_circuit.id
             + proof.encode()
-            + length_prefixed(self._introduction),
+            + length_prefixed(self._introduction)
+            + (AWAITS_ANSWER if self._on_answer else b""),
             now,
             on_open=partial(self._on_reply, intro_circuit, 0 if proof.salt == NO_POW_SALT else self._bid),
-            on_cell=no_op_callback,
+            on_cell=self._on_answer or no_op_callback,
             on_close=partial(self._on_circuit_failed, intro_circuit),
             padded=True,
         )
@@ -165,7 +173,12 @@ class Introducer:
         return path
 
     def _on_reply(self, intro_circuit: IntroCircuitAddress, bid: int, reply: bytes, now: float) -> None:
-        self._close_attempt(intro_circuit, now)
+        circuit = self._take_attempt(intro_circuit)
+        if self._on_answer and reply.startswith(bytes([IntroduceStatus.ACCEPTED])):
+            circuit.on_close = no_op_callback
+            self._awaiting_answer.append(circuit)
+        else:
+            circuit.close(now)
         self.reached_intro_point = True
         reader = Reader(reply)
         try:
@@ -206,14 +219,13 @@ class Introducer:
             self.send(now, copies=1)
 
     def _on_circuit_failed(self, intro_circuit: IntroCircuitAddress, why: CloseReason, now: float) -> None:
-        circuit = self._close_attempt(intro_circuit, now)
+        (circuit := self._take_attempt(intro_circuit)).close(now)
         if last_hop_failed(circuit, why):
             self._give_up_on(intro_circuit, now)
 
-    def _close_attempt(self, intro_circuit: IntroCircuitAddress, now: float) -> Circuit:
+    def _take_attempt(self, intro_circuit: IntroCircuitAddress) -> Circuit:
         circuit = self._attempts.pop(intro_circuit)
         assert isinstance(circuit, Circuit)
-        circuit.close(now)
         return circuit
 
     def _give_up_on(self, intro_circuit: IntroCircuitAddress, now: float) -> None:

@@ -3,7 +3,7 @@
 The relay cannot decrypt the introductions. On a busy relay an introduction circuit may get only two cells a
 second, so introductions are queued here and packed several to a cell. The cell rate also limits the work that
 a flood can cause a seeder. The number of introduction circuits is bounded by the relay's overall limit on
-circuits.
+circuits, and so is the number of roll calls that await an answer.
 """
 
 from bisect import insort
@@ -19,6 +19,7 @@ from lanternfish.rendezvous.introduction import (
     pow_bid_size_divisor,
 )
 from lanternfish.rendezvous.messages import (
+    AWAITS_ANSWER,
     CLAIM_SECRET_SIZE,
     DEFER_UNTIL_CONFIRMED,
     LISTEN_ALONGSIDE,
@@ -26,6 +27,7 @@ from lanternfish.rendezvous.messages import (
     ServiceCommand,
     act_when_confirmed,
 )
+from lanternfish.rendezvous.roll_call import ANSWER_SIZE, TICKET_SIZE
 from lanternfish.wire import Malformed, Reader, sizes
 from lanternfish.wire.reader import length_prefixed
 
@@ -67,6 +69,7 @@ class IntroductionPoint:
         self._salts = proof_of_work.SaltIssuer(host)
         self._intro_circuits: dict[bytes, _IntroCircuit] = {}
         self._spent: dict[proof_of_work.ProofOfWork, None] = {}
+        self._roll_calls: dict[bytes, CircuitEnd] = {}  # By the introduction circuit's id and the ticket.
         self.waiting_count = 0
 
     def register_intro_circuit(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes:
@@ -91,6 +94,7 @@ class IntroductionPoint:
             del listeners[oldest := next(iter(listeners))]
             oldest.close(now)
         circuit_end.on_close = partial(self._circuit_closed, id, circuit_end)
+        circuit_end.on_cell = partial(self._forward_answers, id)
         return b""
 
     def forward_introduction(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes:
@@ -117,7 +121,21 @@ class IntroductionPoint:
         insort(waiting, (bid, introduction), key=lambda entry: -entry[0])
         self.waiting_count += 1
         intro_circuit.timer.set_no_later_than(now)
+        if request.read_remaining().startswith(AWAITS_ANSWER):
+            self._roll_calls[key := id + introduction[-TICKET_SIZE:]] = circuit_end
+            circuit_end.on_close = partial(self._caller_left, key, circuit_end)
         return bytes([IntroduceStatus.ACCEPTED]) + price
+
+    def _forward_answers(self, id: bytes, command: int, payload: bytes, now: float) -> None:
+        if command == ServiceCommand.PRESENT:
+            for start in range(0, len(payload), ANSWER_SIZE):
+                answer = payload[start : start + ANSWER_SIZE]
+                if caller := self._roll_calls.pop(id + answer[:TICKET_SIZE], None):
+                    caller.send(ServiceCommand.PRESENT, answer, now)
+
+    def _caller_left(self, key: bytes, circuit_end: CircuitEnd, now: float) -> None:
+        if self._roll_calls.get(key) is circuit_end:
+            del self._roll_calls[key]
 
     def _bid(self, id: bytes, proof: proof_of_work.ProofOfWork, introduction: bytes, now: float) -> int:
         if (

@@ -67,11 +67,14 @@ class IntroCircuitSet:
         public: bool,
         now: float,
         *,
-        on_introduction: Callable[[bytes, float], None],
+        on_introduction: Callable[[bytes, float], bytes],
         on_change: Callable[["IntroCircuitSet", float], None],
         inherited: Sequence[IntroPointClaim] = (),
     ) -> None:
-        """`inherited` are the points at which the seeder listened before it restarted."""
+        """`inherited` are the points at which the seeder listened before it restarted.
+
+        `on_introduction` returns the answer to a roll call, which is otherwise empty.
+        """
         self.is_inherited = bool(inherited)
         self._host = host
         self._circuits = circuits
@@ -286,7 +289,7 @@ class _OwnIntroCircuit:
             self.rebuild(now)
 
     def _receive(self, command: int, payload: bytes, now: float) -> None:
-        reader = Reader(payload)
+        reader, answers = Reader(payload), b""
         try:
             while (
                 command == ServiceCommand.INTRODUCTIONS
@@ -294,9 +297,12 @@ class _OwnIntroCircuit:
                 and (each := reader.read_length_prefixed())
             ):
                 for introduction in unbundle_introductions(each):
-                    self._owner._on_introduction(introduction, now)
+                    if answer := self._owner._on_introduction(introduction, now):
+                        answers += answer
         except Malformed:
             self._owner._host.drops["malformed introductions"] += 1
+        if answers and self.circuit:
+            self.circuit.send(ServiceCommand.PRESENT, answers, now)
 
     def _on_circuit_failed(self, why: CloseReason, now: float) -> None:
         assert self.circuit is not None

@@ -25,10 +25,10 @@ from lanternfish.rendezvous.introduction import (
     collection_label,
     respond_to_handshake,
 )
+from lanternfish.rendezvous.roll_call import answer_to, is_roll_call
 from lanternfish.rendezvous.service.announcer import Announcer, PublishedDescriptor
 from lanternfish.rendezvous.service.copy_turns import CopyTurns
 from lanternfish.rendezvous.service.expected import ExpectedCollections
-from lanternfish.rendezvous.service.farewells import Farewells, say_farewell
 from lanternfish.rendezvous.service.intro_circuits import IntroCircuitSet, IntroPointClaim
 from lanternfish.rendezvous.service.join import RendezvousJoin
 from lanternfish.rendezvous.service.lane_tester import LaneTester
@@ -117,7 +117,6 @@ class SeederListener:
         self._public = public
         self._announcer = Announcer(host, circuits, directory_client, public, self._review_standing_offers)
         self._lane_tester = LaneTester(host, circuits)
-        self._farewells = Farewells(host)
         # Large catalogues and their editions have an announcer of their own, so that they never queue behind
         # their collections, and are renewed as often as a small seeder's descriptors.
         self._catalogue_announcer = Announcer(host, circuits, directory_client, public)
@@ -159,7 +158,6 @@ class SeederListener:
         distinguishes this stored copy from others that are seeded with the same secret. Each offer has new
         keys, but takes over the ring slots of the last offer of the same copy.
         """
-        self._farewells.cancel(uri, now)
         standing = self._standing.get(uri, now) if complete and not listing.is_edition else None
         if standing and sum(map(len, self._sets.values())) < ALWAYS_ANNOUNCED_OFFERS:
             standing = standing._replace(renew_at_unix=0)
@@ -223,16 +221,20 @@ class SeederListener:
             successor._timer.set(now)
 
     def _open_intro_circuits(self, now: float, inherited: Sequence[IntroPointClaim] = ()) -> IntroCircuitSet:
-        def deliver(introduction: bytes, now: float) -> None:
+        def deliver(introduction: bytes, now: float) -> bytes:
             # An introduction is answered only if it arrived on a circuit listed in that collection's
             # descriptor. Otherwise an attacker could test whether two collections have the same seeder.
             route = self._routes.get(introduction[:COLLECTION_LABEL_SIZE])
             if route and (route.signer or route.offer)._intro_circuits is intro_circuits:
-                route.offer.answer_introduction(introduction, now)
+                if not is_roll_call(route.offer._uri, introduction):
+                    route.offer.answer_introduction(introduction, now)
+                elif route.offer._complete:
+                    return answer_to(route.offer._uri, introduction)
             else:
                 self._host.drops["introduction for an unknown collection"] += 1
                 if uri := self._find_expected(introduction[:COLLECTION_LABEL_SIZE], now):
                     self._expected.hold(uri, partial(deliver, introduction), now)
+            return b""
 
         intro_circuits = IntroCircuitSet(
             self._host,
@@ -339,8 +341,6 @@ class SeederListener:
             if label in self._routes and self._routes[label].offer is offer:
                 del self._routes[label]
         self._end_turn(offer, now)
-        if self._standing.get(offer._uri, now):
-            self._farewells.add(offer._uri, partial(say_farewell, offer), now)
         for join in [join for join, owner in self._joins.items() if owner is offer]:
             del self._joins[join]
             join.abandon(now)
@@ -408,15 +408,12 @@ class OfferedCollection:
 
     @cached_property
     def _published(self) -> PublishedDescriptor:
-        return self._take_slots(self._is_origin, self._on_announcement_result)
-
-    def _take_slots(self, is_origin: bool, on_result: Callable[[float], None]) -> PublishedDescriptor:
         return PublishedDescriptor(
             self._announcer,
             self._uri,
             derive_key(self._listener._secret, b"lanternfish slots" + self._uri.info_hash + self._copy),
-            is_origin,
-            on_result,
+            self._is_origin,
+            self._on_announcement_result,
             owner_secret=self._seeder_keys.lasting_secret,
         )
 
@@ -484,7 +481,7 @@ class OfferedCollection:
             self._timer.set(now)
 
     def close(self, now: float) -> None:
-        """Stops offering the collection. Open connections continue, and brief announcements just expire."""
+        """Stops offering the collection. Open connections continue, and its announcements just expire."""
         if not self._closed:
             self.set_catalogue(None, now)
             self._closed = True
