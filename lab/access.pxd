@@ -6,7 +6,7 @@ cdef class DelayLine:
     cdef public dict waiting
     cdef public long long released, late
     cdef list _ticks
-    cdef object _release, _timer
+    cdef object _host, _release, _timer
 
     cpdef hold(self, addressed, due)
 

@@ -45,7 +45,7 @@ class DelayLine:
         self.waiting: dict[float, Datagrams] = {}  # Keyed by the tick in which the datagrams are due.
         self.released = self.late = 0
         self._ticks: list[float] = []  # The keys of `waiting`, as a heap.
-        self._release = release
+        self._host, self._release = host, release
         self._timer = host.timer(lambda now: self.release(now, now))
 
     def hold(self, addressed: tuple[bytes, Address], due: float) -> None:
@@ -59,7 +59,10 @@ class DelayLine:
                 self._timer.set((tick + 1) * TICK)
 
     def release(self, until: float, now: float) -> None:
-        ticks, batch = self._ticks, []
+        ticks, batch, host = self._ticks, [], self._host
+        before_s = host.unknown_wait_s
+        if ticks:  # The kernel's stamps say nothing of these datagrams, which may be released late.
+            host.unknown_wait_s = max(before_s, now - (ticks[0] + 1) * TICK)
         while ticks and (ends := (ticks[0] + 1) * TICK) <= until:
             batch += (together := self.waiting.pop(heappop(ticks)))
             if now - ends > LATE:
@@ -68,6 +71,7 @@ class DelayLine:
         if ticks:
             self._timer.set(ends)
         self._release(batch, now)
+        host.unknown_wait_s = before_s
 
 
 class EmulatedUdp(UdpSockets):

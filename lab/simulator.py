@@ -319,10 +319,17 @@ class Machine:
     def _deliver(self, packet: tuple[bytes, Address, Address]) -> None:
         if self.paused:
             if len(self._held) < SOCKET_BUFFER:
-                self._held.append((self._deliver, packet))
+                self._held.append((self._deliver_late, (packet, self._simulator.now)))
         elif self.node is not None:
             self.node.receive(packet[0], packet[1], self._simulator.now)
             self._end_turn()
+
+    def _deliver_late(self, waiting: tuple[tuple[bytes, Address, Address], float]) -> None:
+        """Delivers a datagram that has waited in the socket, with the kernel's stamp of its arrival."""
+        host = self.host
+        packet, host.arrived_at = waiting
+        self._deliver(packet)
+        host.arrived_at = math.inf
 
     def _wake(self, due: float) -> None:
         if due == self._wake_at and not self.paused:

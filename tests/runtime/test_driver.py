@@ -2,6 +2,7 @@
 
 import contextlib
 import gc
+import math
 import select
 import socket
 import sys
@@ -13,7 +14,7 @@ import pytest
 
 from lanternfish import system
 from lanternfish.host import UNSYNCED_VALUE_KEY
-from lanternfish.runtime import EventLoopDriver, Refused, SavedState, UdpSockets
+from lanternfish.runtime import EventLoopDriver, Refused, SavedState, UdpSockets, udp
 from lanternfish.wire import sizes
 
 TIMEOUT = 20
@@ -150,6 +151,31 @@ def test_a_datagram_is_never_stamped_before_it_was_read(driver, monkeypatch):
         other.sendto(b"cell", ("127.0.0.1", port(driver, socket.AF_INET)))
     driver.run(node)
     assert stamps[0] >= read_at[0]
+
+
+@pytest.mark.parametrize("reader", ["the best", "Python"])
+def test_a_node_learns_how_long_its_datagrams_can_have_waited_in_the_socket(driver, monkeypatch, reader):
+    if reader == "Python":
+        monkeypatch.setattr(udp, "_batches", None)
+    host, node, heard = driver.host, Echo(driver.host), []
+
+    def note(datagram, source, now):
+        heard.append((min(now, host.arrived_at), host.unknown_wait_s, now))
+        driver.stop(now)
+
+    monkeypatch.setattr(node, "receive", note)
+    time.sleep(0.05)  # The first socket that asks for stamps makes the kernel switch them on.
+    began = driver.now()
+    with socket.socket(type=socket.SOCK_DGRAM) as other:
+        for datagram in b"one", b"other":
+            other.sendto(datagram, ("127.0.0.1", port(driver, socket.AF_INET)))
+    time.sleep(0.2)
+    driver.run(node)
+    assert len(heard) == 2
+    for at, unknown_wait_s, now in heard:
+        assert began - 0.001 < at <= now and at - unknown_wait_s < now - 0.1
+        assert not (udp._batches and unknown_wait_s)
+    assert (host.arrived_at, host.unknown_wait_s) == (math.inf, 0)
 
 
 def test_a_stuck_queue_holds_up_only_itself_and_keeps_its_order(driver):

@@ -56,7 +56,7 @@ def test_a_busy_relay_reads_every_report_within_the_batch_time_and_holds_only_so
     host.timers.fire_due_timers(1.0 + REPORT_BATCH_S)
     reader.on_echo.assert_called_once_with("link", 0.9, 7, 12, 1.0, 1.0 + REPORT_BATCH_S)
     for number in range(1000):
-        batch.add_timestamp(("link", 12, 0, number, number, 2.0), 2.0)
+        batch.add_timestamp(("link", 12, 0.0, 0, number, number, 2.0), 2.0)
     assert 1000 - MAX_BATCHED_REPORTS < reader.on_timestamp.call_count < 1000
     host.timers.fire_due_timers(2.0 + REPORT_BATCH_S)
-    assert [call.args[3] for call in reader.on_timestamp.call_args_list] == list(range(1000))
+    assert [call.args[4] for call in reader.on_timestamp.call_args_list] == list(range(1000))

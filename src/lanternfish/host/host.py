@@ -93,6 +93,10 @@ class Host:
         # The seconds by which iterations of the event loop run later than on an idle machine. The driver sets
         # this value.
         self.lag = 0.0
+        # When the datagram that is being delivered reached its socket, where it may have waited for this
+        # process. A driver that cannot tell leaves this infinite, and says how long the wait can have been.
+        self.arrived_at = math.inf
+        self.unknown_wait_s = 0.0
         # Returns the seconds for which arriving cells and due timers may wait, so that the driver wakes less
         # often. The driver asks a few times a second.
         self.tolerable_wait_s: Callable[[float], float] = lambda now: 0.0

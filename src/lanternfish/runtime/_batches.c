@@ -10,6 +10,7 @@
 #include <arpa/inet.h>
 #include <netinet/udp.h>
 #include <sys/socket.h>
+#include <time.h>
 
 #ifndef UDP_GRO /* which glibc has named since 2.30 */
 #define UDP_GRO 104
@@ -23,6 +24,7 @@ enum {
     MOST_SEGMENTS = 44,    /* as in udp.py */
     SOURCE_BITS = 10,
     OPTIONS_ROOM = CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(struct in_pktinfo)),
+    RECEIVED_OPTIONS_ROOM = OPTIONS_ROOM + CMSG_SPACE(sizeof(struct timespec)),
 };
 
 /* Spelling an address costs more than reading a datagram, so each is kept until another takes its slot. */
@@ -101,19 +103,47 @@ static int append_datagrams(PyObject *batch, struct mmsghdr *message, int longes
     return -failed;
 }
 
-/* receive_and_measure(descriptor, enough, longest, asked): the waiting datagrams, each cut to `longest`, with
- * their sources; and the sum of their sizes before they were cut. Reading stops once there are `enough`. */
+/* One moment on both clocks. A pause between the two readings can only make an arrival seem later than it was. */
+struct moment {
+    struct timespec wall, monotonic;
+};
+
+static struct moment read_clocks(void) {
+    struct moment now;
+    clock_gettime(CLOCK_REALTIME, &now.wall);
+    clock_gettime(CLOCK_MONOTONIC, &now.monotonic);
+    return now;
+}
+
+/* Appends to `times`, until it holds `count`, the monotonic time at which the kernel received a message. */
+static int append_arrival(PyObject *times, Py_ssize_t count, struct msghdr *message, const struct moment *now) {
+    const void *option = find_option(message, SOL_SOCKET, SO_TIMESTAMPNS);
+    struct timespec stamp = now->wall;
+    if (option)
+        memcpy(&stamp, option, sizeof stamp);
+    double waited = (double)(now->wall.tv_sec - stamp.tv_sec) + 1e-9 * (double)(now->wall.tv_nsec - stamp.tv_nsec);
+    PyObject *at = PyFloat_FromDouble((double)now->monotonic.tv_sec + 1e-9 * (double)now->monotonic.tv_nsec - waited);
+    int failed = !at;
+    while (!failed && PyList_GET_SIZE(times) < count)
+        failed = PyList_Append(times, at) < 0;
+    Py_XDECREF(at);
+    return -failed;
+}
+
+/* receive_and_measure(descriptor, enough, longest, asked, times): the waiting datagrams, each cut to `longest`, with
+ * their sources; and the sum of their sizes before they were cut. Reading stops once there are `enough`. The empty
+ * list `times` gets each one's time of arrival. */
 static PyObject *receive(PyObject *Py_UNUSED(module), PyObject *args) {
     static char buffers[READ_AT_ONCE][ROOM];
-    static _Alignas(struct cmsghdr) char controls[READ_AT_ONCE][OPTIONS_ROOM];
+    static _Alignas(struct cmsghdr) char controls[READ_AT_ONCE][RECEIVED_OPTIONS_ROOM];
     static struct sockaddr_in names[READ_AT_ONCE];
     static struct iovec parts[READ_AT_ONCE];
     static struct mmsghdr messages[READ_AT_ONCE];
     static int used = READ_AT_ONCE; /* messages that the kernel may have changed */
     static int joined = 1;          /* datagrams in each of those messages, on average */
     int descriptor, enough, longest;
-    PyObject *asked;
-    if (!PyArg_ParseTuple(args, "iiiO!", &descriptor, &enough, &longest, &PyDict_Type, &asked))
+    PyObject *asked, *times;
+    if (!PyArg_ParseTuple(args, "iiiO!O!", &descriptor, &enough, &longest, &PyDict_Type, &asked, &PyList_Type, &times))
         return NULL;
 
     /* A collection could run Python code, and so let another thread use the buffers. */
@@ -136,9 +166,12 @@ static PyObject *receive(PyObject *Py_UNUSED(module), PyObject *args) {
         int before = (int)PyList_GET_SIZE(batch), wanted = Py_MIN((enough - before - 1) / joined + 1, READ_AT_ONCE);
         /* An error means nothing more to read, or word of an earlier datagram that did not arrive. */
         used = recvmmsg(descriptor, messages, wanted, MSG_DONTWAIT, NULL);
+        struct moment now = read_clocks();
         for (int i = 0; batch && i < used; i++) {
+            struct msghdr *message = &messages[i].msg_hdr;
             total += messages[i].msg_len;
-            if (append_datagrams(batch, &messages[i], longest) < 0 || note_asked_address(asked, &messages[i].msg_hdr) < 0)
+            if (append_datagrams(batch, &messages[i], longest) < 0 || note_asked_address(asked, message) < 0 ||
+                append_arrival(times, PyList_GET_SIZE(batch), message, &now) < 0)
                 Py_CLEAR(batch);
         }
         if (batch && used > 0)

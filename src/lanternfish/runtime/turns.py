@@ -7,7 +7,7 @@ would start with cold caches after every rest.
 import socket
 from collections import deque
 from collections.abc import Callable
-from math import ceil
+from math import ceil, inf
 from time import time
 from typing import TYPE_CHECKING
 
@@ -43,6 +43,7 @@ class Turns:
         self._host, self._udp, self._pauses, self._posted = host, udp, pauses, posted
         self._flush_host, self._clock, self._sleep = flush_host, clock, sleep
         self._end_step, self._halted = pauses.end_step, False
+        self._emptied_at = clock()  # When a socket was last read to its end.
         self.streams: StreamCarrier | None = None
 
     def halt(self, now: float) -> None:
@@ -109,11 +110,19 @@ class Turns:
         # The clock is read after the socket. In the other order, a pause between the two reads would make
         # cells seem to arrive before they were sent, which would corrupt the delay estimates.
         now = self._clock()
-        count = len(batch)
+        host, count, times = self._host, len(batch), self._udp.arrival_times
+        if count > 1 and not times:
+            host.unknown_wait_s = now - self._emptied_at
+        if count < MAX_RECEIVE_BATCH:
+            self._emptied_at = now
         batch.reverse()
+        times.reverse()
         while batch:  # Each datagram is freed at once, so that an outgoing one reuses its cached memory.
             datagram, source = batch.pop()
+            if times:
+                host.arrived_at = times.pop()
             receive(datagram, source, now)
+        host.arrived_at, host.unknown_wait_s = inf, 0.0
         self._pauses.end_step(LOOP_STEP_RECEIVING)
         return count
 

@@ -4,7 +4,7 @@ There is one socket for each IP version. A single dual-stack socket would write 
 `::ffff:a.b.c.d`, and translating them would slow down every cell.
 
 Where `_batches.c` could be compiled, all the IPv4 datagrams of one loop iteration are sent in one system
-call, and received in another.
+call, and received in another, with the times at which the kernel received them.
 
 A socket that listens on all of a machine's addresses answers each peer from the one that the peer last asked,
 since a firewall or a home router drops an answer from any other.
@@ -28,6 +28,7 @@ from lanternfish.system.sockets import (
     enlarge_socket_buffers,
     option_to_send_from,
     receive_noting_asked_address,
+    report_arrival_times,
     report_asked_addresses,
 )
 from lanternfish.wire import Address, sizes
@@ -91,6 +92,8 @@ class UdpSockets:
         self.received = 0
         self.sent_bytes = 0  # The sizes of those datagrams, with their headers.
         self.received_bytes = 0
+        # When each datagram of the latest batch arrived, on the monotonic clock, if that is known.
+        self.arrival_times: list[float] = []
         # While this is set, nothing is sent, and whatever arrives is counted and discarded.
         self.is_muted = False
         self._v4 = _open(socket.AF_INET, listen)
@@ -125,8 +128,10 @@ class UdpSockets:
         read_bytes = self.datagram_bytes + 1  # The extra byte shows that a datagram is longer than a cell.
         if len(self._asked) > MAX_ASKING_PEERS:
             self._asked.clear()
+        self.arrival_times = []
         if _batches and sock is self._v4:
-            return receive_and_measure(sock.fileno(), MAX_RECEIVE_BATCH, read_bytes, self._asked)
+            times = self.arrival_times if self._is_stamped else []
+            return receive_and_measure(sock.fileno(), MAX_RECEIVE_BATCH, read_bytes, self._asked, times)
         noting = partial(receive_noting_asked_address, sock, self._asked)
         read, buffer = noting if sock in self._on_all_addresses else sock.recvfrom_into, self._buffer
         batch, total = [], 0
@@ -236,6 +241,7 @@ class UdpSockets:
     def _index_sockets(self) -> None:
         if _batches and self._v4:
             allow_joined_datagrams(self._v4)  # Only the C module can separate them again.
+        self._is_stamped = bool(_batches and self._v4 and report_arrival_times(self._v4))
         self._on_all_addresses = [
             sock
             for sock in (self._v4, self._v6)

@@ -16,7 +16,8 @@ MAX_UNIX_SOCKET_PATH_BYTES = 100
 UDP_SEGMENT = 103
 UDP_GRO = 104  # Its counterpart for receiving.
 _IP_PKTINFO, _IPV6_RECVPKTINFO, _IPV6_PKTINFO = 8, 49, 50  # Linux's options that carry a local address.
-_OPTIONS_BYTES = 64
+_SO_TIMESTAMPNS = 35  # Linux's option that says when a datagram arrived.
+_OPTIONS_BYTES = 96
 
 SocketOption = tuple[int, int, bytes]
 
@@ -48,6 +49,15 @@ def allow_joined_datagrams(sock: socket.socket) -> None:
     """Lets Linux 5.0 and later deliver a sender's consecutive datagrams as one, which saves work for each."""
     with contextlib.suppress(OSError):
         sock.setsockopt(socket.IPPROTO_UDP, UDP_GRO, True)
+
+
+def report_arrival_times(sock: socket.socket) -> bool:
+    """Has a socket say when the kernel received each datagram. Returns False except on Linux."""
+    with contextlib.suppress(OSError):
+        if sys.platform == "linux":
+            sock.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, True)
+            return True
+    return False
 
 
 def report_asked_addresses(sock: socket.socket) -> bool:

@@ -13,7 +13,7 @@ MAX_BATCHED_REPORTS = 256  # So many are read without waiting any longer.
 _MAX_BATCHED_REPORTS = MAX_BATCHED_REPORTS
 
 # These are the arguments of the `ReportReader`'s two methods, except for `now`.
-RawTimestamp = tuple[MeasuredLink, int, int, int, int, float]
+RawTimestamp = tuple[MeasuredLink, int, float, int, int, int, float]
 RawEcho = tuple[MeasuredLink, float, int, int, float]
 
 
@@ -45,7 +45,7 @@ class ReportBatch:
 
     def _read_all(self, now: float) -> None:
         timestamps, echoes, self._timestamps, self._echoes = self._timestamps, self._echoes, [], []
-        for link, ticks, loss_level, number, heard, at in timestamps:
-            self._reader.on_timestamp(link, ticks, loss_level, number, heard, at, now)
+        for link, ticks, doubt_s, loss_level, number, heard, at in timestamps:
+            self._reader.on_timestamp(link, ticks, doubt_s, loss_level, number, heard, at, now)
         for link, sent_at, sent_cells, ticks, at in echoes:
             self._reader.on_echo(link, sent_at, sent_cells, ticks, at, now)

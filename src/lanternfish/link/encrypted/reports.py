@@ -47,16 +47,32 @@ class ReportReader:
         self._host, self._uplink, self._downlink = host, uplink, downlink
 
     def on_timestamp(
-        self, link: MeasuredLink, ticks: int, loss_level: int, number: int, heard: int, at: float, now: float
+        self,
+        link: MeasuredLink,
+        ticks: int,
+        doubt_s: float,
+        loss_level: int,
+        number: int,
+        heard: int,
+        at: float,
+        now: float,
     ) -> None:
-        """Handles a timestamped cell. It had this `number`, and brought the cells received to `heard`."""
+        """Handles a timestamped cell. It had this `number`, and brought the cells received to `heard`.
+
+        Up to `doubt_s` of its delay may have passed in this node's own socket.
+        """
         link._losses.outward = loss_level
         link._losses.update_inbound_loss(number, heard, at)
         if link.meter.measure_inward(ticks, heard, at):
             link.ping(now)
+        own_delay_s = doubt_s + LOOP_LAG_CORRECTION_FACTOR * self._host.lag
+        self._witness_downlink(link, heard, max(0.0, link.meter.inward_s - own_delay_s), at, now)
+
+    def _witness_downlink(
+        self, link: MeasuredLink, heard: int, queued_s: float, at: float, now: float
+    ) -> None:
         if self._downlink:
-            inward_s = link.meter.inward_s - LOOP_LAG_CORRECTION_FACTOR * self._host.lag
-            self._downlink.on_timestamp(link, heard, inward_s, at, now)
+            self._downlink.on_timestamp(link, heard, queued_s, at, now)
 
     def on_echo(
         self, link: MeasuredLink, sent_at: float, sent_cells: int, ticks: int, at: float, now: float
@@ -89,12 +105,8 @@ class UserReportReader(ReportReader):
         # Unlike echoes, arrivals are equally fresh on every link, so their delays can be compared.
         downlink.max_private_queue_s = 2 * MIN_QUEUE_DELAY_S
 
-    def on_timestamp(
-        self, link: MeasuredLink, ticks: int, loss_level: int, number: int, heard: int, at: float, now: float
+    def _witness_downlink(
+        self, link: MeasuredLink, heard: int, queued_s: float, at: float, now: float
     ) -> None:
-        super().on_timestamp(link, ticks, loss_level, number, heard, at, now)
-        queued_s = max(
-            0.0, link.meter.inward_s - LOOP_LAG_CORRECTION_FACTOR * self._host.lag - self._host.turn
-        )
         arriving = 1 - LOSS_LEVELS[link._losses.inward]
         self._witnesses.add(DelaySample(at - queued_s, 0, queued_s, link.reporter[0], arriving), now)

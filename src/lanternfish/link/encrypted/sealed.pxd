@@ -34,5 +34,5 @@ cdef class SealedLink(Link):
     cpdef bytes _seal(self, long long head, bytes body)
     @cython.locals(age=double)
     cdef long long _do_housekeeping(self, long long head, double now) except -1
-    @cython.locals(stamped=bint, lag_s=double)
+    @cython.locals(stamped=bint, lag_s=double, at=double)
     cdef _read_report(self, long long report, long long head, double now)

@@ -298,13 +298,15 @@ class SealedLink(Link):
         self._their_report = report
         stamped = head >= TIMESTAMP_FLAG
         lag_s = self._host.streams.lag_s if self._streams or self.outgoing else 0.0
-        echo = self.meter.read(report, stamped, now - lag_s)
+        at = min(now, self._host.arrived_at)
+        echo = self.meter.read(report, stamped, at - lag_s)
         if lag_s and not self.outgoing:
             return  # TCP hides both queues and losses, so such a reader is no witness of this node's line.
         if stamped:
             assert self._session is not None
             level, number = head >> LOSS_SHIFT & LOSS_MASK, self._session.opener.number
-            self._reports.add_timestamp((self, self.meter.inward_ticks, level, number, self._heard, now), now)
+            ticks, doubt_s = self.meter.inward_ticks, self._host.unknown_wait_s
+            self._reports.add_timestamp((self, ticks, doubt_s, level, number, self._heard, at), now)
         if echo is not None:
             self._reports.add_echo((self, echo[0], echo[1], echo[2], now), now)
 
