@@ -13,7 +13,7 @@ A tester then found commands that hung in their own process, while they checked 
 each disk that it names, on a thread of its own, and names one that does not answer in 10 s more (`cli/named_paths.py`, `tests/cli/test_named_paths.py`).
 
 A Python call with patience asks the disks of its folders before it makes its request, so giving up leaves nothing that could go ahead
-(`api/hung_disks.py`, `test_a_call_whose_own_folder_hangs_gives_up_and_asks_for_nothing`).
+(`client/hung_disks.py`, `test_a_call_whose_own_folder_hangs_gives_up_and_asks_for_nothing`).
 
 **Open.** It still waits if the disk hangs only after that answer, or if the request withdraws something, which must happen in any case.
 Unverified chunks renew the patience without limit: until a piece is whole, they look like a slow line's.

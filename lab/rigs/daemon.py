@@ -6,9 +6,10 @@ from pathlib import Path
 
 from lab import MBIT
 from lanternfish import system
-from lanternfish.client.client import Client, Limits
+from lanternfish.client.client import Client
 from lanternfish.client.events import event_to_json
-from lanternfish.daemon.api import Api
+from lanternfish.client.limits import Limits
+from lanternfish.daemon.daemon_api import DaemonApi
 from lanternfish.library import database
 from lanternfish.library.library import Library
 from lanternfish.runtime import Home, Refused
@@ -73,7 +74,7 @@ class SimulatedDaemon:
             network = self._network or load_network_file(library.home)
             self.client = Client(host, network, library, Limits(), now, keep_circuits_ready_s=self._stand_by)
             self.client.listeners.append(lambda event, tasks: self.events.append(event_to_json(event)))
-            self.api = Api(self.client, self.folder, now)
+            self.api = DaemonApi(self.client, self.folder, now)
             return self.client
 
         self.kill()
@@ -118,7 +119,7 @@ class SimulatedDaemon:
 
         *events, last = self.run(read(), timeout)
         if "error" in last:
-            raise Refused(last["error"])
+            raise Refused.from_json(last)
         return events
 
     def follow(self, id: str, timeout: float = 120) -> list[dict]:

@@ -176,7 +176,7 @@ def test_the_shell_completes_commands_and_flags(newcomer):
 
 def test_a_download_and_a_relay_load_nothing_that_only_people_or_the_page_need(newcomer):
     modules = (
-        "lanternfish.cli, lanternfish.api.runner, lanternfish.operator.volunteer, lanternfish.node.relay"
+        "lanternfish.cli, lanternfish.daemon.local, lanternfish.operator.volunteer, lanternfish.node.relay"
     )
     program = f"import sys, {modules}; print(*sys.modules)"
     loaded = subprocess.check_output([sys.executable, "-c", program], env=newcomer.environment, text=True)
@@ -190,22 +190,23 @@ def test_a_relay_loads_none_of_the_code_that_stores_files(newcomer):
     assert "lanternfish.store" not in loaded.split()
 
 
-# Runs the command, and delivers a stop signal in the very call that prints the event named by STOP_AT.
+# Runs the command, and delivers a stop signal in the very call that reports the event named by STOP_AT.
 STOPPED_AT_AN_EVENT = """
 import os, runpy
-from lanternfish.cli import transfers
 from lanternfish.cli.process import NodeProcess
+from lanternfish.client.client import Client
+from lanternfish.client.events import event_to_json
 
-def run(self, node, *, on_signal, real=NodeProcess.run):
+def heed_signals(self, on_signal, real=NodeProcess.heed_signals):
     handlers.append(on_signal)
-    real(self, node, on_signal=on_signal)
+    real(self, on_signal)
 
-def print_and_stop(event, now, real=transfers.print_event_json):
-    real(event, now)
-    if event["event"] == os.environ["STOP_AT"] and handlers:
-        handlers.pop()(now)
+def report_and_stop(self, event, tasks, real=Client.dispatch_event):
+    real(self, event, tasks)
+    if event_to_json(event)["event"] == os.environ["STOP_AT"] and handlers:
+        handlers.pop()(self.host.now)
 
-handlers, NodeProcess.run, transfers.print_event_json = [], run, print_and_stop
+handlers, NodeProcess.heed_signals, Client.dispatch_event = [], heed_signals, report_and_stop
 runpy.run_module("lanternfish", run_name="__main__")
 """
 
@@ -216,6 +217,7 @@ def test_a_stopped_download_exits_with_zero_only_once_it_has_said_saved(reader, 
     done = reader.run("get", link, "--to", reader.folder, "--json", STOP_AT=event)
     assert done.returncode == status, done.stderr
     assert ("Stopped before" in done.stderr) == bool(status)
+    assert ('"event": "saved"' in done.stdout) != bool(status)
 
 
 @pytest.mark.parametrize("has_daemon", [False, True])

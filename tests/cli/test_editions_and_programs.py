@@ -18,7 +18,7 @@ from unittest.mock import Mock
 import pytest
 
 from lanternfish.api import Lanternfish, Refused
-from lanternfish.client.client import Limits
+from lanternfish.client.limits import Limits
 from lanternfish.host import watchdog
 from lanternfish.library import links
 from lanternfish.manifest import PIECE_SIZE, ShareUri

@@ -1,7 +1,7 @@
 """`verify --every` without a daemon, under a clock that moves only while the command sleeps."""
 
 import contextlib
-import gc
+import signal
 import time
 import weakref
 from types import SimpleNamespace
@@ -11,6 +11,7 @@ import pytest
 
 from lanternfish.archive.fixity_log import FixityLog
 from lanternfish.cli import preservation
+from lanternfish.client.tasks import verify
 from lanternfish.daemon import remote
 from lanternfish.runtime import Home, Refused
 from tests.archive.test_every_disk_operation import ONE, get
@@ -25,7 +26,7 @@ class StopWatchingError(Exception):
 def watch(tmp_path, monkeypatch):
     """Runs the command for some seconds, calling back at each sleep, and returns the events in the log."""
 
-    def run(seconds, at_sleep=lambda slept: None):
+    def run(seconds, at_sleep=lambda slept: None, ending=StopWatchingError):
         slept = 0
 
         def sleep(more):
@@ -37,7 +38,7 @@ def watch(tmp_path, monkeypatch):
         clock = SimpleNamespace(time=lambda: time.time() + slept, monotonic=lambda: slept, sleep=sleep)
         monkeypatch.setattr(preservation, "time", clock)
         argv = [str(tmp_path / "maps"), "--every", "30d", "--home", str(home.path), "--json"]
-        with contextlib.suppress(StopWatchingError):
+        with contextlib.suppress(ending):
             click.testing.CliRunner().invoke(preservation.verify, argv, catch_exceptions=False)
         return [entry["event"] for entry in FixityLog(home.path / "fixity.log").read_entries()]
 
@@ -55,47 +56,37 @@ def test_a_check_that_met_an_absent_disk_is_repeated_once_it_is_back(tmp_path, w
 
 
 def test_a_repair_that_was_killed_is_resumed_at_the_next_start(tmp_path, watch, monkeypatch):
-    def die(*_, **__):
-        raise StopWatchingError
+    async def die(_, one_shot):
+        one_shot.host.timer(lambda _: signal.raise_signal(signal.SIGTERM), 0)
+        await one_shot.host.wait_until_cancelled()
 
     get(tmp_path, ONE)
     rot(tmp_path / "maps/kept")
-    monkeypatch.setattr(preservation, "run_on_in_process_node", die)
-    assert watch(0) == ["checked"]
-    assert watch(0) == ["checked", "checked"]
+    monkeypatch.setattr(verify, "repair", die)
+    assert watch(0, ending=Refused) == ["checked"]
+    assert watch(0, ending=Refused) == ["checked", "checked"]
 
 
 def test_the_node_of_a_repair_is_not_kept_for_ever(tmp_path, watch, monkeypatch):
-    class Node:
-        """Like a real node, it is part of a reference cycle, and is frozen when its driver starts."""
-
-    def run_node(*_, **__):
-        node = Node()
-        node.host = node
-        nodes.append(weakref.ref(node))
-        gc.freeze()
-        return True
+    async def repair(_, one_shot):
+        nodes.append(weakref.ref(one_shot.client))
 
     nodes = []
     get(tmp_path, ONE)
     rot(tmp_path / "maps/kept")
-    monkeypatch.setattr(preservation, "run_on_in_process_node", run_node)
-    try:
-        watch(0)
-        assert [node() for node in nodes] == [None]
-    finally:
-        gc.unfreeze()
+    monkeypatch.setattr(verify, "repair", repair)
+    watch(0)
+    assert [node() for node in nodes] == [None]
 
 
 def test_a_repair_that_met_a_full_disk_is_repeated_soon(tmp_path, watch, monkeypatch):
-    def run_node(*_, one_shot):
-        [check] = one_shot.args
+    async def repair(check, _):
         check.prepare_repair(next(check.repair_attempts())[0])
         raise Refused("No space left on device")  # The node reports each of its errors as a refusal.
 
     get(tmp_path, ONE)
     rot(tmp_path / "maps/kept")
-    monkeypatch.setattr(preservation, "run_on_in_process_node", run_node)
+    monkeypatch.setattr(verify, "repair", repair)
     assert watch(100) == ["checked", "failed"] * 2
 
 

@@ -4,7 +4,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from lanternfish.client.client import Client, Limits
+from lanternfish.client.client import Client
+from lanternfish.client.limits import Limits
 from lanternfish.library.library import Library
 from lanternfish.library.requests import ShareRequest
 from lanternfish.runtime import Home

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from lab.rigs.daemon import answering
-from lanternfish.client.client import WAITING_FOR_NETWORK
+from lanternfish.client.waits import WAITING_FOR_NETWORK
 from lanternfish.runtime import Refused
 from tests.client.test_reconciling import served, voices  # noqa: F401
 from tests.store.rig import put

@@ -317,6 +317,9 @@ def test_pausing_a_share_stops_the_links_that_the_catalogue_never_listed(owner, 
 def test_a_transfer_gets_its_task_although_the_first_attempt_to_make_one_failed(owner, voices):
     client = owner.client
     client.library.add_transfers(ShareRequest(voices))
-    with patch.object(client, "_new_task", side_effect=OSError("no descriptors")), pytest.raises(OSError):
+    with (
+        patch.object(client._table, "_new_task", side_effect=OSError("no descriptors")),
+        pytest.raises(OSError),
+    ):
         client.reconcile_tasks(owner.sim.now)
     assert settle(owner) == {"tape", "names.csv", "notes"}

@@ -5,12 +5,14 @@ These names are kept stable. The rest of the package is not.
 
 from lanternfish.api.lanternfish import Lanternfish
 from lanternfish.api.remote_file import RemoteFile
-from lanternfish.api.results import CollectionInfo, FileInfo
-from lanternfish.client.client import Limits
+from lanternfish.api.results import CatalogueInfo, CheckResult, CollectionInfo, FileInfo
 from lanternfish.client.events import Progress, WaitingEvent
+from lanternfish.client.limits import Limits
 from lanternfish.runtime.errors import Refused
 
 __all__ = [
+    "CatalogueInfo",
+    "CheckResult",
     "CollectionInfo",
     "FileInfo",
     "Lanternfish",

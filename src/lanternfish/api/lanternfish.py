@@ -4,57 +4,86 @@ import contextlib
 import math
 import os
 import sys
-import threading
 import warnings
-from collections import Counter, deque
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections import deque
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from pathlib import Path
-from typing import Any, Literal, Self
+from typing import Any, Literal, Self, Unpack
 
 import msgspec
 
-from lanternfish.api.hung_disks import await_disks_of
+from lanternfish.api.arguments import (
+    EditionTerms,
+    SharingTerms,
+    StrPath,
+    absolute,
+    checked,
+    description_fields,
+    edition_fields,
+    listed,
+    moves,
+    require_known,
+    sharing_fields,
+)
 from lanternfish.api.remote_file import RemoteFile
-from lanternfish.api.results import CollectionInfo, FileInfo
-from lanternfish.api.runner import ClientRunner
-from lanternfish.client.client import Limits
+from lanternfish.api.results import CatalogueInfo, CheckResult, CollectionInfo, FileInfo
 from lanternfish.client.events import (
     DownloadSaved,
     EditionPublished,
     Event,
+    FixityCheckLogged,
     LinkResolved,
+    MirrorUpToDate,
     Progress,
     SeedingTakenDown,
     ShareAnnounced,
+    TaskFailed,
     WaitingEvent,
 )
-from lanternfish.client.one_shot_requests import coroutine_for_request
-from lanternfish.client.task import TransferTask, close_on_exit
-from lanternfish.client.tasks.download import DownloadTask
-from lanternfish.client.tasks.one_shots import OnDemandPieceFetcher, run_to_end
-from lanternfish.client.tasks.stored_download import absent_name_message
+from lanternfish.client.limits import Limits
+from lanternfish.client.submissions import withdraw_first
+from lanternfish.client.task import close_on_exit
+from lanternfish.client.tasks.one_shots import OnDemandPieceFetcher
+from lanternfish.daemon.api import (
+    AwaitTakedown,
+    ConfirmHome,
+    DescribeHome,
+    ExportDescriptions,
+    PreviewEdition,
+    ResolveLink,
+    decode_request,
+)
+from lanternfish.daemon.calls import AwaitTransfer, Calls
+from lanternfish.daemon.local import LocalNode
 from lanternfish.library.library import Library
 from lanternfish.library.own_links import load_anonymous_manifest
 from lanternfish.library.requests import (
-    CollectionDescription,
+    BackUpCatalogueKey,
+    CheckFixityNow,
     DownloadRequest,
-    Moves,
+    MirrorCatalogueRequest,
     PrioritiseDownload,
     PublishCatalogueRequest,
-    RemoveTransfer,
+    ServeHeldEdition,
     ShareRequest,
+    TransferRequest,
+    UnsubscribeFromCatalogue,
     UpdateCatalogues,
-    seeder_visibility_of,
     takes_something_back,
 )
-from lanternfish.library.restores import HomeSummary, confirm_home, describe_home
+from lanternfish.library.restores import HomeSummary
 from lanternfish.library.subscriptions import describe_replacement
-from lanternfish.library.validation import normalise_catalogue_link, parse_citation, with_exact_link
+from lanternfish.library.validation import (
+    errors_as_refusals,
+    normalise_catalogue_link,
+    refusal_after_withdrawal,
+    with_exact_link,
+)
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.manifest.citation import Citation
 from lanternfish.manifest.names import is_within
 from lanternfish.runtime import EventLoopDriver, Home, Refused, UdpSockets
-from lanternfish.runtime.bridge import ThreadBridge
 from lanternfish.runtime.network_file import (
     load_network_file,
     network_for_user,
@@ -62,40 +91,16 @@ from lanternfish.runtime.network_file import (
     remember_network,
     require_network,
 )
+from lanternfish.runtime.units import MAX_PARSED_DURATION_S
 
-# Seconds to keep running after `close`, so that the cells that close circuits are sent.
-SHUTDOWN_DELAY_S = 0.05
-# With `patience`, a call checks this often whether it is reading or writing files. That time is not counted.
-LOCAL_WORK_CHECK_INTERVAL_S = 0.25
 # The most lists of files that are kept in memory. The least recently used is forgotten.
 MAX_REMEMBERED_MANIFESTS = 4
 
-StrPath = str | os.PathLike[str]
-_Request = DownloadRequest | ShareRequest | PublishCatalogueRequest
 ABSENT_CATALOGUE_PATIENCE_S = 30.0  # After this long, a search makes do with the catalogues that it has.
 
 
 class _AbsentFileError(Refused, FileNotFoundError):
     """A link names a file that its collection lacks."""
-
-
-class _Callers:
-    """The calls that have asked for one transfer, from whichever threads."""
-
-    def __init__(self) -> None:
-        self.lock = threading.Lock()
-        self.count = 0  # How many have not returned.
-        self.rounds = Counter[int]()  # How many of those follow each request. Identical calls share one.
-        self.task: TransferTask | None = None
-        self.seeded_task: TransferTask | None = None
-
-
-class _Call:
-    """What one call has been told, and for how long it has seen no progress."""
-
-    def __init__(self) -> None:
-        self.reported: dict[type, Event] = {}
-        self.idle_s = 0.0
 
 
 def _require_utf8_names() -> None:
@@ -141,24 +146,22 @@ class Lanternfish:
             remember_network(library.home, joined)
         with contextlib.ExitStack() as undo:
             udp = undo.enter_context(contextlib.closing(UdpSockets(None, None)))
-            self._driver = driver = undo.enter_context(
+            driver = undo.enter_context(
                 contextlib.closing(EventLoopDriver(udp, library.home.open_saved_state("user")))
             )
             driver.host.has_ipv4 = reaches_by_ipv4(joined)
-            self._bridge = undo.enter_context(
-                contextlib.closing(ThreadBridge(driver, "This Lanternfish has been closed."))
-            )
-            runner = ClientRunner(driver, library, joined, limits or Limits(), metered=False)
-            self._client = undo.enter_context(contextlib.closing(runner)).client
-            self._resources = undo.pop_all()
+            self._node = node = LocalNode(driver, library, limits or Limits(), lambda: joined)
+            self._client, self._bridge = node.client, node.bridge
+            node.api.register_stream(Calls(node.client).start, AwaitTransfer)
+            node.client.go_online()  # The first call then finds the list of relays already there.
+            resources = undo.pop_all()
+        self._patience = patience
         self._timeout_s = math.inf if patience is None else patience
-        self._callers: dict[str, _Callers] = {}  # By the link of a download, or the path of a share.
         self._sought: set[str] = set()  # The absent catalogues for which a search has waited already.
         self._manifests: dict[str, Manifest] = {}  # By link.
         self._untold = deque[str]()
         self._client.listeners.append(self._note_takedown)
-        self._thread = threading.Thread(target=self._run, name="lanternfish", daemon=True)
-        self._thread.start()
+        node.start(partial(driver.run, node.client, embedded=True), resources.close)
 
     def __enter__(self) -> Self:
         return self
@@ -168,40 +171,18 @@ class Lanternfish:
 
     def close(self) -> None:
         """Stops the node and all seeding. An unfinished download resumes when it is next requested."""
+        self._node.close()
 
-        def stop(now: float) -> None:
-            self._client.stop(now)
-            self._driver.stop(now + SHUTDOWN_DELAY_S)
-
-        self._driver.call_soon_threadsafe(stop)
-        self._thread.join()
-
-    def share(
-        self,
-        path: StrPath,
-        *,
-        public: bool = False,
-        confirm: str | None = None,
-        add: Sequence[StrPath] = (),
-        all_new_files: bool = False,
-        moved: Mapping[Any, StrPath] | None = None,
-    ) -> str:
+    def share(self, path: StrPath, **terms: Unpack[SharingTerms]) -> str:
         """Seeds a file or folder in place until `close`. Returns its link, once others can find it.
 
-        `confirm` is the code from a refusal that listed files. Without it, `add` lets out the new, edited or
+        `confirm` is the `code` of a refusal that listed files. Without it, `add` lets out the new, edited or
         missing files that it names, and `all_new_files` the new files of a path that never had exclusions.
         `moved` has the new path of each folder that has been moved or renamed, by its old one.
         What the command would remark on, such as damaged or omitted files, is issued as a `UserWarning`.
         """
-        request = ShareRequest(
-            _absolute(path),
-            bool(public),
-            confirm=confirm,
-            add=tuple(map(_absolute, _listed(add))),
-            all_new_files=bool(all_new_files),
-            moved=_moves(moved),
-        )
-        sharing = self._perform(request, None)
+        require_known(terms, SharingTerms)
+        sharing = self._perform(ShareRequest(absolute(path), **sharing_fields(terms)))
         assert isinstance(sharing, ShareAnnounced)
         return sharing.link
 
@@ -215,17 +196,20 @@ class Lanternfish:
         seed: bool = False,
         public: bool = False,
         replace: str | None = None,
+        update: bool = False,
+        circuits: int | None = None,
         background: bool = False,
         waiting: Callable[[WaitingEvent], object] | None = None,
     ) -> Path:
         """Downloads a collection into the folder `to`, and returns the path that was saved.
 
         `progress` is called in the caller's thread, and so is `waiting`, with each new reason for a delay.
-        `replace` names an earlier download in that folder, which this collection replaces as a new edition. A
-        `UserWarning` says where any replaced files were kept. A `background` download gives way to others
-        while the network is full. With `public`, seeding does not hide this machine's address.
+        `replace` names an earlier download in that folder, which this collection replaces as a new edition,
+        and `update` finds that name by itself. A `UserWarning` says where any replaced files were kept. A
+        `background` download gives way to others while the network is full. With `public`, seeding does not
+        hide this machine's address.
         """
-        found, patterns = self._resolve(link), _listed(only or ())
+        found, patterns = self._resolve(link), listed(only or ())
         if only is not None and (found.path or not patterns):
             raise Refused("`only` must name some files, and is for a link that names none itself.")
         request = DownloadRequest(
@@ -235,14 +219,11 @@ class Lanternfish:
             seed=bool(seed),
             public=bool(public),
             replace=replace,
+            update=bool(update),
+            circuits=circuits,
             background=bool(background),
         )
-        try:
-            saved = self._perform(with_exact_link(request), progress, waiting)
-        except Refused as refusal:
-            if found.path and absent_name_message(found.path) in str(refusal):
-                raise _AbsentFileError(str(refusal)) from None
-            raise
+        saved = self._perform(with_exact_link(checked(request)), progress, waiting)
         assert isinstance(saved, DownloadSaved)
         return Path(saved.path)
 
@@ -250,10 +231,18 @@ class Lanternfish:
         self, link: str, place: Literal["first", "last"] | None = None, *, background: bool | None = None
     ) -> None:
         """Reorders a download that another thread is running, or moves it into or out of the background."""
-        callers = self._callers.get(self._resolve(link).link)
-        if not (task := callers.task if callers else None):
-            raise Refused("That link is not being downloaded. Call `get` first, in another thread.")
-        self._bridge.run(self._client.change_transfer(PrioritiseDownload(task.id, place, background)))
+        exact = self._resolve(link).link
+        transfers = self._client.choices.transfers.items()
+        ids = (
+            id
+            for id, one in transfers
+            if isinstance(one.request, DownloadRequest) and one.request.link == exact
+        )
+        if not (found := [*ids]):
+            raise Refused(
+                "That link is not being downloaded. Call `get` first, in another thread.", "no_such_transfer"
+            )
+        self._node.send_request(PrioritiseDownload(found[-1], place, background))
 
     def open(self, link: str, path: str | None = None) -> RemoteFile:
         """Opens one file of a collection by its path, without downloading the whole collection.
@@ -320,53 +309,129 @@ class Lanternfish:
         stated = {name: str(value) for name, value in filters.items() if value is not None}
         return search_catalogues(database, words or "", stated)
 
-    def publish(
+    def catalogues(self) -> list[CatalogueInfo]:
+        """Lists the followed catalogues that have been found."""
+        from lanternfish.api.searching import list_catalogues
+
+        return list_catalogues(self._client.library.database)
+
+    def unsubscribe(self, link: str) -> None:
+        """Forgets a catalogue, and which of its editions have been seen."""
+        self._node.send_request(UnsubscribeFromCatalogue(link))
+
+    def mirror(
         self,
-        *paths: StrPath,
-        title: str | None = None,
-        publisher: str | None = None,
-        descriptions: Mapping[Any, Mapping[str, Any]] | None = None,
-        without: Sequence[StrPath] = (),
-        allow_editions: Sequence[str] = (),
-        end_editions: Sequence[str] = (),
-        lasting_names: Mapping[Any, str] | None = None,
+        link: str,
+        to: StrPath = "mirror",
+        *,
+        disk: int | None = None,
         public: bool = False,
-        confirm: str | None = None,
-        add: Sequence[StrPath] = (),
-        all_new_files: bool = False,
+        progress: Callable[[Progress], object] | None = None,
+        waiting: Callable[[WaitingEvent], object] | None = None,
+    ) -> int:
+        """Downloads what a catalogue lists, within `disk` bytes, and returns the edition that it then has.
+
+        Until `close`, the mirror goes on seeding, and follows new editions. `progress` is called with the
+        figures of each collection in turn.
+        """
+        request = MirrorCatalogueRequest(normalise_catalogue_link(link), absolute(to), bool(public), disk)
+        mirrored = self._perform(checked(request), progress, waiting)
+        assert isinstance(mirrored, MirrorUpToDate)
+        return mirrored.edition
+
+    def serve_edition(self, link: str, edition: int) -> None:
+        """Lets mirrors serve the edition that the home has, although a newer one may have withdrawn files."""
+        self._node.send_request(checked(ServeHeldEdition(link, edition)))
+
+    def verify(
+        self,
+        path: StrPath,
+        *,
+        repair: bool = True,
+        only: Sequence[str] = (),
+        confirm: Sequence[str] = (),
+        accept: bool = False,
+        log: StrPath | None = None,
         moved: Mapping[Any, StrPath] | None = None,
-    ) -> str:
+        waiting: Callable[[WaitingEvent], object] | None = None,
+    ) -> CheckResult:
+        """Reads every byte of a download or a shared path, logs the result, and repairs what it may.
+
+        Damage raises nothing, so look at the result's `passed`. Corruption in a download is repaired at once.
+        Any other repair is left as a `plan`, whose code goes into `confirm`.
+        """
+        fields = {
+            "path": absolute(path),
+            "repair": bool(repair),
+            "only": listed(only),
+            "confirm": listed(confirm),
+            "accept": bool(accept),
+            "log": None if log is None else absolute(log),
+            "moved": moves(moved),
+        } | ({} if self._patience is None else {"patience": min(self._patience, MAX_PARSED_DURATION_S)})
+        entries = []
+        with self._node.opened(decode_request(CheckFixityNow, fields)) as events:
+            for event in events:
+                if isinstance(event, FixityCheckLogged):
+                    entries.append(event.entry)
+                elif waiting and isinstance(event, WaitingEvent):
+                    waiting(event)
+        return CheckResult.of(entries)
+
+    def bag(self, path: StrPath, to: StrPath | None = None) -> Path:
+        """Copies a finished download into a BagIt bag, which is by default `PATH.bag`, and returns that."""
+        from lanternfish.archive.bag_export import bag_download
+
+        with errors_as_refusals():
+            made = bag_download(Path(absolute(path)), None if to is None else Path(absolute(to)))
+        if part := made.part:
+            warnings.warn(
+                f"Only {part['files']:,} of {part['total_files']:,} files were fetched.", stacklevel=2
+            )
+        if made.left_out:
+            warnings.warn(f"Not part of the link, and so left out: {', '.join(made.left_out)}.", stacklevel=2)
+        return made.path
+
+    def publish(self, *paths: StrPath, **terms: Unpack[EditionTerms]) -> str:
         """Adds collections to the home's catalogue, and seeds all that it lists until `close`.
 
         Returns the catalogue's link, once the new edition can be found. Earlier collections stay listed,
         except those in `without`. `descriptions` has Dublin Core fields, or a `cover`, by path.
         """
+        request = PublishCatalogueRequest(keep=self._has_published(), **edition_fields(paths, terms))
         try:
-            stated: dict[str, str | CollectionDescription] = {
-                _absolute(path): msgspec.convert(fields, CollectionDescription)
-                for path, fields in (descriptions or {}).items()
-            }
-        except msgspec.ValidationError as error:
-            raise Refused(f"A description is not valid: {error}.") from None
-        request = PublishCatalogueRequest(
-            paths=[*map(_absolute, paths)],
-            title=title,
-            publisher=publisher,
-            descriptions=stated,
-            keep=self._client.library.database.read_snapshot().published_edition is not None,
-            without=[*map(_absolute, _listed(without))],
-            allow_editions=_listed(allow_editions),
-            end_editions=_listed(end_editions),
-            lasting_names={_absolute(path): str(name) for path, name in (lasting_names or {}).items()},
-            public=bool(public),
-            confirm=confirm,
-            add=tuple(map(_absolute, _listed(add))),
-            all_new_files=bool(all_new_files),
-            moved=_moves(moved),
-        )
-        published = self._perform(request, None)
+            try:
+                request = msgspec.structs.replace(request, **description_fields(terms))
+            except Refused as refusal:  # A faulty description never holds up an exclusion.
+                self._require_confirmed_home()
+                raise refusal_after_withdrawal(refusal, self._withdraw(request)) from None
+            published = self._perform(request)
+        except Refused as refusal:
+            is_restricting = takes_something_back(request) and refusal.reason != "stopped"
+            if is_restricting and (found := self._node.send_request(AwaitTakedown(self._timeout_s))):
+                warnings.warn(found["message"], stacklevel=2)
+            raise
         assert isinstance(published, EditionPublished)
         return published.link
+
+    def preview_edition(self, *paths: StrPath, **terms: Unpack[EditionTerms]) -> dict[str, Any]:
+        """Returns how the edition that `publish` would sign differs from the last. It changes nothing."""
+        fields = edition_fields(paths, terms) | description_fields(terms)
+        return dict(self._node.send_request(PreviewEdition(keep=self._has_published(), **fields)))
+
+    def export(self) -> str:
+        """Returns the home's last edition as CSV, with how much of each collection has been served."""
+        return str(self._node.send_request(ExportDescriptions()))
+
+    def back_up_key(self, folder: StrPath) -> Path:
+        """Copies the catalogue's secret key into a folder, and returns the copy's path."""
+        return Path(self._node.send_request(BackUpCatalogueKey(absolute(folder)))["backup"])
+
+    def _has_published(self) -> bool:
+        return self._client.library.database.read_snapshot().published_edition is not None
+
+    def _withdraw(self, request: PublishCatalogueRequest) -> list[str]:
+        return self._bridge.run(withdraw_first(self._client, [request]))
 
     def _update(
         self, links: list[str], *, only_followed: bool = False, max_patience_s: float | None = None
@@ -374,26 +439,18 @@ class Lanternfish:
         if links:
             self._require_confirmed_home()
             patience = min((s for s in (self._timeout_s, max_patience_s) if s is not None), default=None)
-            update = coroutine_for_request(UpdateCatalogues(links, patience, only_followed))
-            self._bridge.run(run_to_end(self._client, update))
-            self._warn_of_takedowns()
+            deque(self._node.run_one_shot(UpdateCatalogues(links, patience, only_followed)), 0)
+            with contextlib.suppress(IndexError):  # Says why downloads are no longer seeded.
+                while True:
+                    warnings.warn(self._untold.popleft(), stacklevel=3)
 
     def _note_takedown(self, event: Event, _: object) -> None:
         if isinstance(event, SeedingTakenDown):
             self._untold.append(f"{event.link}: {event.message}")
 
-    def _warn_of_takedowns(self) -> None:
-        """Says, in the caller's thread, why downloads are no longer seeded."""
-        self._bridge.run(self._client.newer_editions.obey_takedowns())
-        with contextlib.suppress(IndexError):
-            while True:
-                warnings.warn(self._untold.popleft(), stacklevel=4)
-
     def _resolve(self, link: str) -> LinkResolved:
-        from lanternfish.client.tasks.citations import resolve_link
-
         self._require_confirmed_home()
-        found = self._bridge.run(resolve_link(self._client, parse_citation(link), self._timeout_s))
+        found = LinkResolved(**self._node.send_request(ResolveLink(link, self._timeout_s)))
         if notice := describe_replacement(found.newer_link) if found.newer_link else found.notice:
             warnings.warn(notice, stacklevel=3)
         return found
@@ -409,15 +466,11 @@ class Lanternfish:
 
     def describe_home(self) -> HomeSummary:
         """Returns what the home holds, and whether it is a copy that has yet to be confirmed."""
-        return describe_home(self._client.library)
+        return HomeSummary.from_json(self._node.send_request(DescribeHome()))
 
     def confirm_home(self, *, up_to_date: bool = False) -> HomeSummary:
         """Lets a copied or restored home go on. Until then, it contacts nobody, and refuses to work."""
-        return self._bridge.run(
-            self._client.run_library_transaction(
-                lambda: confirm_home(self._client.library, up_to_date=up_to_date)
-            )
-        )
+        return HomeSummary.from_json(self._node.send_request(ConfirmHome(bool(up_to_date))))
 
     def _require_confirmed_home(self) -> None:
         if self._client.library.database.is_unconfirmed and not self.describe_home().confirmed:
@@ -426,144 +479,35 @@ class Lanternfish:
                 " or run `lanternfish home confirm`."
             )
 
-    def _run(self) -> None:
-        with self._resources:
-            self._driver.run(self._client, embedded=True)
-
     def _perform(
         self,
-        request: _Request,
-        progress: Callable[[Progress], object] | None,
+        request: TransferRequest,
+        progress: Callable[[Progress], object] | None = None,
         waiting: Callable[[WaitingEvent], object] | None = None,
     ) -> Event:
-        """Adds a transfer, blocks until it is saved or shared, and returns the event that says so."""
+        """Runs a transfer, blocks until it has done what was asked, and returns the event that says so."""
         self._require_confirmed_home()
-        if self._timeout_s < math.inf:
-            self._bridge.run(await_disks_of(self._client.host, request, self._timeout_s))
-        with (
-            self._telling_of_takedown(request),
-            self._as_caller_of(request) as callers,
-            self._submitted(request, callers) as (task, round),
-        ):
-            callers.task, call = task, _Call()
-            try:
-                while isinstance(
-                    found := self._bridge.run(self._next_event(task, round, call)), Progress | WaitingEvent
-                ):
-                    if progress and isinstance(found, Progress):
-                        progress(found)
-                    elif waiting and isinstance(found, WaitingEvent):
-                        waiting(found)
-                if seeder_visibility_of(request):
-                    callers.seeded_task = task
-            finally:  # Files may have been set aside although the call is interrupted.
-                with contextlib.suppress(Refused):  # The node may have been closed.
-                    if notice := self._bridge.run(_notice_of(task)):
-                        warnings.warn(notice, stacklevel=3)
-            return found
-
-    @contextlib.contextmanager
-    def _telling_of_takedown(self, request: _Request) -> Iterator[None]:
-        """Warns of what a refused publication has taken down all the same, once the mirrors can know."""
+        notices: list[str] = []
+        told: Event | None = None
+        mirrored = request.link if isinstance(request, MirrorCatalogueRequest) else None
         try:
-            yield
-        except Refused:
-            if isinstance(request, PublishCatalogueRequest) and takes_something_back(request):
-                from lanternfish.client.tasks.publish import wait_for_takedown
-
-                if found := self._bridge.run(wait_for_takedown(self._client, self._timeout_s)):
-                    warnings.warn(found["message"], stacklevel=5)
+            with self._node.opened(
+                AwaitTransfer(request, self._patience), on_notice=notices.append
+            ) as events:
+                for event in events:
+                    if isinstance(event, Progress | WaitingEvent) and event != told:
+                        told = event
+                        if callback := progress if isinstance(event, Progress) else waiting:
+                            callback(event)  # type: ignore[arg-type]
+                    elif isinstance(event, TaskFailed) and mirrored and event.link != mirrored:
+                        warnings.warn(f"{event.message} (to be tried again)", stacklevel=3)
+            return event
+        except Refused as refusal:
+            if refusal.reason == "timeout":
+                raise TimeoutError(str(refusal)) from None
+            if refusal.reason == "absent_file":
+                raise _AbsentFileError(str(refusal), refusal.reason) from None
             raise
-
-    @contextlib.contextmanager
-    def _submitted(self, request: _Request, callers: _Callers) -> Iterator[tuple[TransferTask, int]]:
-        """Adds a request. A download's ends with the last call that awaits it, and holds up no other."""
-        if not isinstance(request, DownloadRequest):
-            yield self._bridge.run(self._client.add_transfer(request))
-            return
-        with callers.lock:
-            task, round = self._bridge.run(self._client.add_transfer(request))
-            callers.rounds[round] += 1
-        try:
-            yield task, round
         finally:
-            assert isinstance(task, DownloadTask)
-            with callers.lock, contextlib.suppress(Refused):  # The node may have been closed.
-                callers.rounds -= Counter([round])
-                self._bridge.run(task.abandon_requests_except({*callers.rounds}))
-
-    @contextlib.contextmanager
-    def _as_caller_of(self, request: _Request) -> Iterator[_Callers]:
-        """Counts a call. The last to end removes the transfer, unless some call has begun to seed it.
-
-        A download that has been removed can be made again to another folder.
-        """
-        key = ""  # A home has only one catalogue.
-        if not isinstance(request, PublishCatalogueRequest):
-            key = request.path if isinstance(request, ShareRequest) else request.link
-        callers = self._callers.setdefault(key, _Callers())
-        with callers.lock:
-            callers.count += 1
-        try:
-            yield callers
-        finally:
-            with callers.lock:
-                callers.count -= 1
-                if callers.task and callers.task is not callers.seeded_task and not callers.count:
-                    task, callers.task = callers.task, None
-                    with contextlib.suppress(Refused):  # The node may have been closed.
-                        self._bridge.run(self._client.change_transfer(RemoveTransfer(task.id)))
-
-    async def _next_event(self, task: TransferTask, round: int, call: _Call) -> Event:
-        """Waits for progress or a delay other than those last reported, or for the transfer's outcome."""
-
-        def news() -> Event | None:
-            outcome = task.outcome_of(round)
-            latest = {type(event): event for event in client.latest_events(task, client.host.now)}
-            kinds = (Progress,) if outcome else (Progress, WaitingEvent)
-            unreported = (
-                latest[kind] for kind in kinds if latest.get(kind) not in (None, call.reported.get(kind))
-            )
-            return next(unreported, outcome)
-
-        client = self._client
-        step_s = min(LOCAL_WORK_CHECK_INTERVAL_S, self._timeout_s / 4)
-        while True:
-            received = task.received_chunks
-            if found := await client.news.wait_until(news, step_s):
-                call.reported[type(found)] = found
-                if isinstance(found, Progress):
-                    call.idle_s = 0.0
-                    call.reported.pop(WaitingEvent, None)
-                return found
-            if task.received_chunks > received:  # On a slow line, a whole piece can take minutes.
-                call.idle_s = 0.0
-            elif not task.is_working_locally:
-                call.idle_s += step_s
-                if call.idle_s >= self._timeout_s:
-                    break
-        waits = (
-            event.cause
-            for event in client.latest_events(task, client.host.now)
-            if isinstance(event, WaitingEvent)
-        )
-        raise TimeoutError(next(waits, "nothing has arrived"))
-
-
-def _moves(moved: Mapping[Any, StrPath] | None) -> Moves:
-    return tuple((_absolute(old), _absolute(new)) for old, new in dict(moved or {}).items())
-
-
-def _absolute(path: StrPath) -> str:
-    if not os.fspath(path):
-        raise Refused("The path to share is empty. To share the working folder, give '.'.")
-    return os.path.abspath(path)
-
-
-def _listed(names: StrPath | Sequence[StrPath]) -> list[str]:
-    """Takes a single name for a list of one, and not for its letters."""
-    return [os.fspath(name) for name in ([names] if isinstance(names, str | os.PathLike) else names)]
-
-
-async def _notice_of(task: TransferTask) -> str | None:
-    return task.resume_data.notice
+            for notice in notices:
+                warnings.warn(notice, stacklevel=3)

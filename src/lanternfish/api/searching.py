@@ -1,15 +1,30 @@
-"""Searches a home's followed catalogues for the Python interface."""
+"""Lists and searches a home's followed catalogues for the Python interface."""
 
 from collections.abc import Mapping
 from contextlib import closing
 
-from lanternfish.api.results import CollectionInfo
+from lanternfish.api.results import CatalogueInfo, CollectionInfo
 from lanternfish.archive.dublin_core import SEARCH_FILTERS
+from lanternfish.archive.pointer import unix_time_of_version
 from lanternfish.archive.search import SearchIndex
 from lanternfish.library.database import Database
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.manifest.citation import ListedCollection
 from lanternfish.runtime.errors import Refused
+
+
+def list_catalogues(database: Database) -> list[CatalogueInfo]:
+    return [
+        CatalogueInfo(
+            str(one.uri),
+            one.uri.fingerprint,
+            one.catalogue.title if one.catalogue else None,
+            one.catalogue.publisher if one.catalogue else None,
+            one.version and unix_time_of_version(one.version),
+            unix_time_of_version(one.newest.version),
+        )
+        for one in SubscriptionTable(database).list_all()
+    ]
 
 
 def search_catalogues(database: Database, words: str, filters: Mapping[str, str]) -> list[CollectionInfo]:

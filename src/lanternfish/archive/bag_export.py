@@ -2,11 +2,13 @@
 
 import contextlib
 import hashlib
+import os
 import shutil
 from collections.abc import Iterator
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 from lanternfish import system
 from lanternfish.archive.bag_format import (
@@ -14,6 +16,7 @@ from lanternfish.archive.bag_format import (
     write_tag_files,
 )
 from lanternfish.archive.bags import validate_bag
+from lanternfish.archive.downloads import as_spelled_on_disk, download_reached_by, find_download_at_path
 from lanternfish.archive.fixity import check_fixity
 from lanternfish.manifest import shown
 from lanternfish.store import (
@@ -21,12 +24,42 @@ from lanternfish.store import (
     STAGING_FOLDER,
     EntryKind,
     LocalCollection,
+    PartialCopySize,
     StoreError,
     join_manifest_path,
+    partial_copy_size,
     to_manifest_names,
     walk_folder_tree,
 )
+from lanternfish.store.place import settle_places_in
 from lanternfish.store.selection import join_truncated
+
+
+class Bag(NamedTuple):
+    """A bag that has been made of a download."""
+
+    path: Path
+    part: PartialCopySize | None  # Set if only some of the collection's files had been fetched.
+    left_out: list[str]  # The files in the download's folder that are not part of its link.
+
+
+def bag_download(path: Path, to: Path | None) -> Bag:
+    """Copies the download that is saved at `path` into a new bag, which is by default beside it."""
+    # A moved download's record stays beside the symbolic link that has taken its place.
+    moved = download_reached_by(Path(os.path.abspath(path))) if path.is_symlink() else None
+    path = moved.path if moved else as_spelled_on_disk(path.resolve())
+    target = to.resolve() if to else Path(f"{path}.bag")
+    settle_places_in(path.parent)
+    try:
+        holding = find_download_at_path(path)
+    except StoreError as error:
+        raise StoreError(f"{path}: {error}") from None
+    if not holding:
+        raise StoreError(f"{path} was not saved there by `lanternfish get`. Give the path that it printed.")
+    if not target.parent.is_dir():
+        raise StoreError(f"{target.parent} is not a folder. Name another place with --to.")
+    export_as_bag(holding, target)
+    return Bag(target, partial_copy_size(holding.manifest, holding.files), files_left_out(holding))
 
 
 def export_as_bag(collection: LocalCollection, target: Path) -> None:

@@ -29,7 +29,7 @@ from lanternfish.cli.output import (
 )
 from lanternfish.cli.process import error_for_early_stop
 from lanternfish.cli.work import (
-    connect_to_running_daemon,
+    connect,
     perform_transfers,
     run_one_shot_request,
 )
@@ -38,7 +38,7 @@ from lanternfish.runtime import Refused
 
 if TYPE_CHECKING:
     from lanternfish.archive.pointer import CatalogueUri
-    from lanternfish.client.client import Limits
+    from lanternfish.client.limits import Limits
     from lanternfish.library.subscriptions import Subscription, SubscriptionTable
 
 NO_SUBSCRIPTIONS_MESSAGE = "You follow no catalogue yet. Begin with `lanternfish catalogue subscribe LINK`."
@@ -146,17 +146,14 @@ def search(common: CommonOptions, words: tuple[str, ...], **options: str | None)
 @common
 def unsubscribe(common: CommonOptions, which: str) -> None:
     """Forget a catalogue, and which editions of it you have seen."""
-    from lanternfish.library.library import Library
     from lanternfish.library.requests import UnsubscribeFromCatalogue
 
     unfound = [uri for uri in _never_found(common) if which.lower() in (str(uri), uri.fingerprint)]
     chosen = unfound or [one.uri for one in _chosen(common, which)]
     if len(chosen) > 1:
         raise Refused(f"{len(chosen)} catalogues match {which!r}. Name one by its fingerprint or its link.")
-    request = UnsubscribeFromCatalogue(str(chosen[0]))
-    daemon.send_request(request) if (daemon := connect_to_running_daemon(common)) else Library(
-        common.home
-    ).change_subscription(request)
+    with connect(common, "catalogue", needs_network=False) as node:
+        node.send_request(UnsubscribeFromCatalogue(str(chosen[0])))
 
 
 @catalogue.command()
@@ -173,10 +170,8 @@ def serve(common: CommonOptions, which: str, edition: int) -> None:
 
     if len(chosen := _chosen(common, which)) > 1:
         raise Refused(f"{len(chosen)} catalogues match {which!r}. Name one by its fingerprint or its link.")
-    if daemon := connect_to_running_daemon(common):
-        daemon.send_request(ServeHeldEdition(str(chosen[0].uri), edition))
-    else:
-        _subscriptions(common).serve_held_edition(chosen[0].uri, edition)
+    with connect(common, "catalogue", needs_network=False) as node:
+        node.send_request(ServeHeldEdition(str(chosen[0].uri), edition))
     if not common.json:
         print_notice("That edition may be served, until a further one may have withdrawn something.")
 

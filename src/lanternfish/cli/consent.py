@@ -11,7 +11,7 @@ from lanternfish.cli.work import EventHandler, is_attended, perform_transfers
 from lanternfish.runtime import Refused
 
 if TYPE_CHECKING:
-    from lanternfish.client.client import Limits
+    from lanternfish.client.limits import Limits
     from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest
 
 
@@ -26,13 +26,12 @@ def perform_with_consent(
     from msgspec.structs import replace
 
     from lanternfish.library.library import Library
-    from lanternfish.library.questions import is_question
     from lanternfish.library.validation import errors_as_refusals
 
     try:
         perform_transfers(common, command, requests, limits, show)
     except Refused as refusal:
-        if not (is_attended(common) and is_question(refusal)):
+        if not (is_attended(common) and refusal.code):
             raise
         with errors_as_refusals():
             review = Library(common.home, at_terminal=True).review_files_to_share(*requests)

@@ -27,7 +27,8 @@ from lanternfish.runtime.control_socket import daemon_socket_path
 from lanternfish.runtime.units import format_duration, format_size
 
 if TYPE_CHECKING:
-    from lanternfish.client.client import Client, Limits
+    from lanternfish.client.client import Client
+    from lanternfish.client.limits import Limits
     from lanternfish.daemon.server import ApiServer
 
 log = logging.getLogger(__name__)
@@ -79,9 +80,9 @@ def run_daemon(
     """Runs the home's daemon. `serve` starts any web server, and returns the fields of the `ready` event."""
     import platformdirs
 
-    from lanternfish.api.runner import ClientRunner
     from lanternfish.client.events import event_to_json
-    from lanternfish.daemon.api import Api
+    from lanternfish.daemon.daemon_api import DaemonApi
+    from lanternfish.daemon.runner import ClientRunner
     from lanternfish.daemon.server import ApiServer
     from lanternfish.library.library import Library
 
@@ -94,13 +95,12 @@ def run_daemon(
         process.enter_context(common.home.lock_role("daemon"))
         driver, network = process.driver, common.network_if_configured
         library = Library(common.home, for_daemon=True)
-        runner = ClientRunner(
-            driver, library, network, limits, metered=True, keep_circuits_ready_s=KEEP_CIRCUITS_READY_S
-        )
+        runner = ClientRunner(driver, library, network, limits, keep_circuits_ready_s=KEEP_CIRCUITS_READY_S)
         process.callback(runner.close)
+        runner.count_traffic(always=True)
         client = runner.client
         folder = (downloads or platformdirs.user_downloads_path()).expanduser().absolute()
-        api = Api(client, folder, driver.now(), runner.meter, folder_is_fixed=downloads is not None)
+        api = DaemonApi(client, folder, driver.now(), runner.meter, folder_is_fixed=downloads is not None)
         server = ApiServer(api, driver, common.home, client, page_port)
         process.enter_context(server.maintain_bookmark_file())
         process.host.report("ready", **serve(server, client))

@@ -23,7 +23,6 @@ from lanternfish.runtime import Home, Refused
 from lanternfish.runtime.errors import HOME_DISK_FULL_CAUSE, is_due_to_full_disk
 
 RETRY_S = 5
-OUTPUT_RETRY_S = 5
 # The most events that wait for room under stdout. Beyond this, the oldest are dropped.
 MAX_HELD_EVENTS = 10_000
 WAITING = {

@@ -24,7 +24,8 @@ from lanternfish.runtime.units import format_size
 from lanternfish.wire import Address
 
 if TYPE_CHECKING:
-    from lanternfish.client.client import Client, Limits
+    from lanternfish.client.client import Client
+    from lanternfish.client.limits import Limits
     from lanternfish.daemon.server import ApiServer
 
 MIN_CACHE_BYTES = 32_000_000  # In less, visitors would push out each other's pieces before they were sent.

@@ -8,6 +8,7 @@ import click
 
 from lanternfish.cli.options import CommonOptions, common
 from lanternfish.cli.output import print_json, print_notice, print_result
+from lanternfish.cli.work import own_node
 from lanternfish.daemon.remote import DaemonClient
 from lanternfish.runtime import Refused
 from lanternfish.runtime.units import format_size
@@ -74,15 +75,16 @@ def redraw(common: CommonOptions, side: str, yes: bool) -> None:
 
 
 def _ask(common: CommonOptions, *, confirm: bool, up_to_date: bool = False) -> dict[str, Any]:
-    from lanternfish.library.library import Library
-    from lanternfish.library.restores import confirm_home, describe_home
+    from lanternfish.daemon.api import ConfirmHome, DescribeHome
 
+    request = ConfirmHome(up_to_date) if confirm else DescribeHome()
+    # Whatever network is named, its owner must be able to look at a home.
     if (daemon := DaemonClient(common.home)).get_network_file_text() is not None:
-        return dict(daemon.change("confirm_home", up_to_date=up_to_date) if confirm else daemon.call("home"))
+        return dict(daemon.send_request(request) if confirm else daemon.call("home"))
     if not common.home.path.is_dir():
         raise Refused(f"There is no home at {common.home.path}. Name it with --home.")
-    library = Library(common.home)
-    return (confirm_home(library, up_to_date=up_to_date) if confirm else describe_home(library)).to_json()
+    with own_node(common, "home", needs_network=False) as node:
+        return dict(node.send_request(request))
 
 
 def _present(summary: dict[str, Any]) -> None:

@@ -22,7 +22,7 @@ from lanternfish.runtime.network_file import is_network_of_home, load_network_fi
 
 if TYPE_CHECKING:
     from lanternfish.archive.invitation import Invitation
-    from lanternfish.client.client import Limits
+    from lanternfish.client.limits import Limits
 
 
 @click.command()

@@ -218,7 +218,7 @@ def limits(function: CommandFunction) -> CommandFunction:
         monthly_limit: int | None,
         **rest: Any,
     ) -> Any:
-        from lanternfish.client.client import Limits
+        from lanternfish.client.limits import Limits
 
         _check_upload_limit(upload_limit)
         return function(*first, limits=Limits(upload_limit, download_limit, monthly_limit), **rest)

@@ -6,7 +6,6 @@ import os
 import time
 from collections import deque
 from collections.abc import Iterator, Sequence
-from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -26,7 +25,7 @@ from lanternfish.cli.output import (
     print_result,
 )
 from lanternfish.cli.process import error_for_early_stop
-from lanternfish.cli.work import connect_to_running_daemon, run_on_in_process_node
+from lanternfish.cli.work import connect_to_running_daemon, own_node
 from lanternfish.daemon.remote import DaemonClient, DaemonSilentError
 from lanternfish.host import Event
 from lanternfish.runtime import Refused
@@ -35,8 +34,8 @@ from lanternfish.runtime.units import format_duration
 
 if TYPE_CHECKING:
     from lanternfish.archive.fixity_log import FixityLog
-    from lanternfish.client.client import Limits
-    from lanternfish.library.library import Library
+    from lanternfish.client.limits import Limits
+    from lanternfish.daemon.local import LocalNode
     from lanternfish.library.requests import FixityCheckOptions, Moves
 
 MAX_NAMES_SHOWN = 10  # The most file names printed for each kind of problem. The fixity log lists them all.
@@ -141,7 +140,6 @@ def verify(
         return
     _refuse_first_check_inside_moved_download(common, paths)
     record = (full_disk.waits_for_room(_open_log) if every else _open_log)(common, options)
-    gc.enable()  # The collector is off until a node runs, and a check that repairs nothing runs none.
     checker = _FixityCheckRunner(common, options, limits, is_periodic=bool(every))
     if every and checker.daemon:
         checker.daemon.send_request(ScheduleFixityChecks(paths=places, every=every, **asdict(options)))
@@ -202,9 +200,6 @@ class _FixityCheckRunner:
         self._print_event = self._output if is_periodic else self._print
         self._passed = self._is_unfinished = False
         self._plan: dict[str, Any] | None = None
-        # Loading the home's records takes as long as there are collections, so all the paths share them.
-        self._library: Library | None = None
-        self._other_logs: list[Path] = []
 
     def check_periodically(self, paths: Sequence[str], every: float, checked: dict[str, str]) -> None:
         from lanternfish.client.check_logs import next_check_due_time, pause_before_retry
@@ -223,40 +218,57 @@ class _FixityCheckRunner:
             began, pause, last_pause = time.monotonic(), every, pauses.pop(path, 0)
             try:
                 self._look_for_daemon()
-                self.check_and_repair(path)
+                self.count_unsound([path])
                 if self._is_unfinished:
                     pauses[path] = pause = pause_before_retry(last_pause, time.monotonic() - began, every)
             except (OSError, Refused) as error:
                 took, waiting = time.monotonic() - began, full_disk.WAITING
+                cause = str(error).removesuffix(".")
                 if is_due_to_full_disk(error):
                     pause = min(every, max(full_disk.RETRY_S, FULL_DISK_PAUSE_FACTOR * took))
-                # The daemon's errors come only as text, so none of them is taken to be final.
+                    waiting = waiting | {"cause": cause} if self.daemon else waiting
+                # The schedule can go on without the daemon, so none of its errors is final.
                 elif isinstance(error, Refused if self.daemon else DaemonSilentError):
                     pauses[path] = pause = pause_before_retry(last_pause, took, every)
-                    waiting = waiting | {"stage": "daemon", "cause": str(error).removesuffix(".")}
+                    waiting = waiting | {"stage": "daemon", "cause": cause}
                 else:
                     raise
                 self._print_event(waiting | {"retry_s": round(pause)}, 0)
             due[path] = time.time() + pause
+            gc.collect()
 
     def _look_for_daemon(self) -> None:
-        self.daemon = self._library = None
+        self.daemon = None
         try:
             self.daemon = connect_to_running_daemon(self._common, needs_network=False)
         except TimeoutError:
             raise DaemonSilentError from None
 
-    def check_and_repair(self, path: str) -> None:
-        deque(self._check(path), 0)
-
     def count_unsound(self, paths: Sequence[str]) -> int:
         """Checks some paths, repairing them if allowed, and returns how many are not intact afterwards.
 
-        A repair may wait long for a seeder, so the other paths are checked first.
+        Without a daemon, the command's own node turns to the network only for a repair.
         """
+        if self.daemon:
+            return self._count_unsound(self.daemon, paths)
+        try:
+            with own_node(self._common, "verify", self._limits, needs_network=False) as node:
+                return self._count_unsound(node, paths)
+        except Refused as refusal:
+            if refusal.reason != "stopped":
+                raise
+            raise error_for_early_stop(
+                "Stopped before the files were checked and repaired. Verify again."
+            ) from None
+        finally:
+            # The driver has exempted every object from collection, including its own node.
+            gc.unfreeze()
+
+    def _count_unsound(self, node: "DaemonClient | LocalNode", paths: Sequence[str]) -> int:
+        """A repair may wait long for a seeder, so the other paths are checked meanwhile."""
         unsound, put_off = 0, deque[Iterator[None]]()
         for left, path in zip(reversed(range(len(paths))), paths, strict=True):
-            steps = self._check(path)
+            steps = self._check(node, path)
             if any(True for _ in steps):
                 put_off.append(steps)
             else:
@@ -266,17 +278,17 @@ class _FixityCheckRunner:
                 unsound += not self._passed
         return unsound
 
-    def _check(self, path: str) -> Iterator[None]:
+    def _check(self, node: "DaemonClient | LocalNode", path: str) -> Iterator[None]:
         """Checks and repairs one path, and yields whenever it is about to wait for the repair."""
         self._passed, self._plan = False, None
-        for _ in self._inspect_in(self.daemon, path) if self.daemon else self._inspect_here(Path(path)):
+        for _ in self._inspect(node, path):
             so_far = self._passed, self._plan
             yield
             self._passed, self._plan = so_far
         if self._plan and self._options.repair and not (self._options.accept or self._common.json):
             self._print_lines(_plan_lines(self._plan, path, self._options.only, self._common.home.path))
 
-    def _inspect_in(self, daemon: DaemonClient, path: str) -> Iterator[None]:
+    def _inspect(self, node: "DaemonClient | LocalNode", path: str) -> Iterator[None]:
         from msgspec.structs import asdict
 
         from lanternfish.client.events import event_to_json
@@ -284,42 +296,10 @@ class _FixityCheckRunner:
 
         request, is_checked = CheckFixityNow(path, **asdict(self._options)), False
         # A daemon may never return, and a schedule can go on without it.
-        for event in map(event_to_json, daemon.run_one_shot(request, waits=not self._is_periodic)):
+        for event in map(event_to_json, node.run_one_shot(request, waits=not self._is_periodic)):
             self._show(event, 0)
             if (is_checked := is_checked or event["event"] == "fixity") and event["event"] == "waiting":
                 yield
-
-    def _inspect_here(self, path: Path) -> Iterator[None]:
-        """Checks a path in this process. A node is started only for a repair, so checking works offline."""
-        from lanternfish.client.check_logs import logs_of_home
-        from lanternfish.client.tasks.fixity_check import FixityCheck
-        from lanternfish.client.tasks.verify import FIXITY_CHECK_EXCEPTIONS, repair
-        from lanternfish.library.library import Library
-
-        if not self._library:
-            self._library = Library(self._common.home)
-            self._other_logs = logs_of_home(self._library)
-        inspection = FixityCheck(self._library, path, self._options, self._other_logs)
-        is_stopped = False
-        try:
-            self._print_entry(inspection.verify_and_log())
-            if inspection.to_repair:
-                yield
-            one_shot = partial(repair, inspection)
-            is_stopped = bool(inspection.to_repair) and not run_on_in_process_node(
-                self._common, "verify", self._limits, self._show, one_shot=one_shot
-            )
-            entry = None if is_stopped else inspection.log_unrepaired_files()
-        except FIXITY_CHECK_EXCEPTIONS as error:
-            entry = inspection.log_failure(error)
-        if inspection.to_repair:
-            # The driver of a repair's node has exempted every object from collection, including that node.
-            gc.unfreeze()
-            gc.collect()
-        if is_stopped:
-            raise error_for_early_stop("Stopped before the files were repaired. Verify again.")
-        if entry:
-            self._print_entry(entry)
 
     def _show(self, event: Event, now: float) -> None:
         if event["event"] == "fixity":
@@ -423,34 +403,16 @@ def _listing(lists: dict[str, list[str]]) -> list[str]:
 @common
 def bag(common: CommonOptions, path: Path, to: Path | None) -> None:
     """Copy a finished download into a BagIt bag."""
-    from lanternfish.archive.bag_export import export_as_bag, files_left_out
-    from lanternfish.archive.downloads import as_spelled_on_disk, download_reached_by, find_download_at_path
+    from lanternfish.archive.bag_export import bag_download
     from lanternfish.store import StoreError
-    from lanternfish.store.place import settle_places_in
-    from lanternfish.store.saved import partial_copy_size
 
-    # A moved download's record stays beside the symbolic link that has taken its place.
-    moved = download_reached_by(Path(os.path.abspath(path))) if path.is_symlink() else None
-    path = moved.path if moved else as_spelled_on_disk(path.resolve())
-    target = to.resolve() if to else Path(f"{path}.bag")
-    settle_places_in(path.parent)
     try:
-        holding = find_download_at_path(path)
-    except StoreError as error:
-        raise Refused(f"{path}: {error}") from None
-    if not holding:
-        raise Refused(f"{path} was not saved there by `lanternfish get`. Give the path that it printed.")
-    if not target.parent.is_dir():
-        raise Refused(f"{target.parent} is not a folder. Name another place with --to.")
-    if part := partial_copy_size(holding.manifest, holding.files):
-        print_notice(
-            f"Only {len(holding.files):,} of its {len(holding.manifest.files):,} files were fetched."
-        )
-    try:
-        export_as_bag(holding, target)
+        target, part, left_out = bag_download(path, to)
     except StoreError as error:
         raise Refused(str(error)) from None
-    if left_out := files_left_out(holding):
+    if part:
+        print_notice(f"Only {part['files']:,} of its {part['total_files']:,} files were fetched.")
+    if left_out:
         print_notice(f"These files are not part of the link, so the bag lacks them: {', '.join(left_out)}.")
     if common.json:
         extras = {name: value for name, value in {"part": part, "left_out": left_out}.items() if value}

@@ -18,15 +18,13 @@ from lanternfish.directory import Network
 from lanternfish.host import Event, Node, no_op_callback
 from lanternfish.runtime import ControlServer, EventLoopDriver, Refused, UdpSockets
 from lanternfish.runtime.control_socket import RequestHandler
+from lanternfish.runtime.driver import SHUTDOWN_DELAY_S
 from lanternfish.runtime.errors import Interrupted
 from lanternfish.runtime.network_file import reaches_by_ipv4, remember_network, require_network
 from lanternfish.wire import Address
 
 log = logging.getLogger(__name__)
 
-# Seconds to keep running before exit, so that the cells that close circuits are sent. If they are lost,
-# relays expire the circuits anyway.
-SHUTDOWN_DELAY_S = 0.05
 _LAST_SIGNAL = "lanternfish.last_signal"
 
 
@@ -48,7 +46,8 @@ def error_for_early_stop(message: str) -> Refused:
 class NodeProcess(contextlib.ExitStack):
     """The socket, event loop and control socket of a command that runs a node.
 
-    Construction performs every check that can fail, before the node sends any packet.
+    Construction performs every check that can fail, before the node sends any packet. If the node
+    `may_stay_offline`, those that concern the network are left to `go_online`.
     """
 
     def __init__(
@@ -58,31 +57,38 @@ class NodeProcess(contextlib.ExitStack):
         role: str = "user",
         listen: Address | None = None,
         listen6: Address | None = None,
+        *,
+        may_stay_offline: bool = False,
     ) -> None:
         super().__init__()
         self._common = common
         self._command = command
-        self._network = network = common.network_if_configured if role == "user" else common.named_network
-        if command != "daemon":  # A daemon may start without a network, and join one through an invitation.
-            require_network(network)
+        self._network: Network | None = None
+        if not may_stay_offline:
+            self._network = common.network_if_configured if role == "user" else common.named_network
+            if command != "daemon":  # A daemon may start without a network, and join one by invitation.
+                require_network(self._network)
         with contextlib.ExitStack() as undo:
             # A user's output is the command's result, whereas a relay's or a directory's is only a log.
             if role != "user":
                 undo.enter_context(logging_in_background())
             udp = UdpSockets(listen, listen6)
             undo.callback(udp.close)
-            common.home.ensure_folder("run")
+            common.home.ensure_folder("" if may_stay_offline else "run")
             if role != "user":
                 undo.enter_context(common.home.lock_role(role))
-            self.driver = EventLoopDriver(udp, common.home.open_saved_state(role))
+            self.driver = EventLoopDriver(
+                udp, common.home.open_saved_state(role), may_stay_offline=may_stay_offline
+            )
             undo.callback(self.driver.close)
             self.enter_context(undo.pop_all())
         self.host = self.driver.host
         # Only a user can turn to IPv6, and back. Others may merely have started before their IPv4 route.
-        self.host.has_ipv4 = role != "user" or network is None or reaches_by_ipv4(network)
+        self.host.has_ipv4 = role != "user" or self._network is None or reaches_by_ipv4(self._network)
         self.show: Callable[[Event, float], object] = print_event_json if common.json else EventPrinter()
         self.driver.listeners.append(lambda event, now: self.show(event, now))
         self.signalled = False
+        self._on_signal: Callable[[float], object] | None = None
         self._started = self.driver.now()
 
     @property
@@ -96,27 +102,44 @@ class NodeProcess(contextlib.ExitStack):
         on_signal: Callable[[float], object] | None = None,
         answer: RequestHandler | None = None,
     ) -> None:
-        """Runs the node until `schedule_shutdown` is called.
+        """Runs the node until `schedule_shutdown` is called. See `heed_signals` and `_listen`."""
+        self.heed_signals(on_signal)
+        self._listen(node, answer)
+        note_that_node_has_started()
+        self.driver.run(node)
 
-        The first SIGINT or SIGTERM calls `on_signal`, and a second one stops the event loop immediately.
-        `answer` handles control-socket methods other than `status` and `stop`, and is called outside the
-        event loop's thread.
-        """
-
-        def interrupt(now: float) -> None:
-            first, self.signalled = not self.signalled, True
-            (on_signal if first and on_signal else self.driver.stop)(now)
+    def heed_signals(self, on_signal: Callable[[float], object] | None) -> None:
+        """The first SIGINT or SIGTERM calls `on_signal`, and a second one stops the event loop at once."""
 
         def handle_signal(number: int, _: object) -> None:
             note_signal(number)
-            self.driver.call_soon_threadsafe(interrupt)
+            self.driver.call_soon_threadsafe(self._interrupt)
+
+        self._on_signal = on_signal
+        for number in system.STOP_SIGNALS:
+            self.callback(signal.signal, number, signal.signal(number, handle_signal))
+
+    def _interrupt(self, now: float) -> None:
+        first, self.signalled = not self.signalled, True
+        (self._on_signal if first and self._on_signal else self.driver.stop)(now)
+
+    def go_online(self, node: Node) -> Network:
+        """Prepares a node that might have stayed offline to use the network, which it returns."""
+        self._network = network = self._common.require_network()
+        self.host.has_ipv4 = reaches_by_ipv4(network)
+        self.driver.go_online()
+        self._listen(node, None)
+        return network
+
+    def _listen(self, node: Node, answer: RequestHandler | None) -> None:
+        """Opens the control socket. `answer` gets all methods but `status` and `stop`, outside the loop."""
 
         def respond(method: str, params: dict[str, Any]) -> Any:
             if method == "status":
                 return self.driver.call_and_wait(lambda now: self.status(node, now))
             # The `stop` method exists for Windows, where another process cannot send a signal.
             if method == "stop":
-                return self.driver.call_soon_threadsafe(interrupt)
+                return self.driver.call_soon_threadsafe(self._interrupt)
             if answer is None:
                 raise Refused(
                     f"`{self._command}` answers only 'status' and 'stop'. Run `lanternfish daemon` for more."
@@ -124,8 +147,6 @@ class NodeProcess(contextlib.ExitStack):
             return answer(method, params)
 
         self._common.home.write_format_version()
-        for number in system.STOP_SIGNALS:
-            self.callback(signal.signal, number, signal.signal(number, handle_signal))
         name = self._command if answer else f"{self._command}-{os.urandom(4).hex()}"
         self.callback(ControlServer(self._common.home, name, respond).close)
         self.host.run(
@@ -134,8 +155,6 @@ class NodeProcess(contextlib.ExitStack):
             no_op_callback,
             lambda error, _: log.warning("Cannot remember the network file: %s", error),
         )
-        note_that_node_has_started()
-        self.driver.run(node)
 
     def _remember_network(self) -> None:
         is_daemon = self._command == "daemon"

@@ -37,7 +37,7 @@ from lanternfish.host import Event
 from lanternfish.manifest import shown
 
 if TYPE_CHECKING:
-    from lanternfish.client.client import Limits
+    from lanternfish.client.limits import Limits
     from lanternfish.library.requests import (
         CollectionDescription,
         Moves,

@@ -3,7 +3,6 @@
 import contextlib
 import os
 from collections.abc import Iterator
-from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -27,9 +26,10 @@ from lanternfish.cli.work import (
     EventHandler,
     connect_to_running_daemon,
     is_attended,
+    own_node,
     perform_transfers,
-    run_on_in_process_node,
     run_one_shot_request,
+    show_events,
     withdrawing_first,
 )
 from lanternfish.daemon.remote import DaemonClient
@@ -39,7 +39,7 @@ from lanternfish.runtime.control_socket import MAX_FIXED_CIRCUITS
 from lanternfish.runtime.units import format_size
 
 if TYPE_CHECKING:
-    from lanternfish.client.client import Limits
+    from lanternfish.client.limits import Limits
     from lanternfish.library.requests import Moves, RequestWithExclusionRules
     from lanternfish.manifest import ShareUri
     from lanternfish.manifest.citation import Citation
@@ -261,8 +261,8 @@ def files(common: CommonOptions, link: "Citation", limits: "Limits") -> None:
 @common
 def ping(common: CommonOptions, link: "Citation", interval: float) -> None:
     """Measure the round-trip time to a seeder."""
-    from lanternfish.client.client import Limits
-    from lanternfish.client.tasks import one_shots
+    from lanternfish.client.limits import Limits
+    from lanternfish.daemon.commands import Ping
 
     print_event, has_answered = print_event_json if common.json else EventPrinter(), False
 
@@ -274,7 +274,8 @@ def ping(common: CommonOptions, link: "Citation", interval: float) -> None:
     uri, _ = _resolve(common, link, Limits())
     # Always ping from this process. In the daemon, the probes would queue behind its transfers, which would
     # distort the measurement.
-    run_on_in_process_node(common, "ping", Limits(), show, one_shot=partial(one_shots.ping, uri, interval))
+    with own_node(common, "ping") as node:
+        show_events(node.run_one_shot(Ping(str(uri), interval)), show)
     if not has_answered:
         raise error_for_early_stop("Stopped before any seeder answered.")
 

@@ -1,4 +1,4 @@
-"""Runs a command's request in the daemon if one is running, and otherwise in the command's own process."""
+"""Sends a command's requests to the API: the daemon's if one is running, or else its own node's."""
 
 import contextlib
 import itertools
@@ -7,6 +7,7 @@ import signal
 import sys
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -25,10 +26,9 @@ from lanternfish.runtime import Refused
 from lanternfish.system.sockets import monotonic
 
 if TYPE_CHECKING:
-    from lanternfish.client.client import Limits
     from lanternfish.client.events import Event
-    from lanternfish.client.task import Task
-    from lanternfish.client.tasks.one_shots import OneShotCoroutineFunction
+    from lanternfish.client.limits import Limits
+    from lanternfish.daemon.local import LocalNode
     from lanternfish.library.library import Library
     from lanternfish.library.requests import (
         OneShotRequest,
@@ -42,8 +42,7 @@ EventHandler = Callable[[Report, float], object]
 # These commands count their traffic only if there is a monthly limit, because counting costs a disk write at
 # start-up.
 COMMANDS_WITHOUT_TRAFFIC_METER = ("get", "share", "files", "ping")
-# Whether a command is over depends on all its tasks, so news is batched for this long for each hundred.
-CHECK_DELAY_PER_100_TASKS_S = 0.05
+STOPPED_MESSAGE = "Stopped before the end. Run the same command again to resume."
 
 
 def connect_to_running_daemon(common: CommonOptions, *, needs_network: bool = True) -> DaemonClient | None:
@@ -61,6 +60,48 @@ def connect_to_running_daemon(common: CommonOptions, *, needs_network: bool = Tr
             raise Refused(f"A daemon is running here. Give --{name.replace('_', '-')} to the daemon instead.")
     daemon.pass_on_proxy()
     return daemon
+
+
+@contextlib.contextmanager
+def connect(
+    common: CommonOptions, command: str, limits: "Limits | None" = None, *, needs_network: bool = True
+) -> "Iterator[DaemonClient | LocalNode]":
+    """Yields whoever answers this command's requests."""
+    if daemon := connect_to_running_daemon(common, needs_network=needs_network):
+        yield daemon
+    else:
+        with own_node(common, command, limits, needs_network=needs_network) as node:
+            yield node
+
+
+@contextlib.contextmanager
+def own_node(
+    common: CommonOptions, command: str, limits: "Limits | None" = None, *, needs_network: bool = True
+) -> "Iterator[LocalNode]":
+    """Runs a node in this process, until the context exits or a signal stops it."""
+    from lanternfish.client.limits import Limits
+    from lanternfish.daemon import commands
+    from lanternfish.daemon.local import LocalNode
+    from lanternfish.library.library import Library
+
+    if needs_network:
+        common.require_network()
+    library = Library(common.home, at_terminal=is_attended(common))
+    with NodeProcess(common, command, may_stay_offline=True) as process:
+        process.show = no_op_callback
+        node: LocalNode = LocalNode(
+            process.driver,
+            library,
+            limits or Limits(),
+            lambda: process.go_online(node.client),
+            is_metered=command not in COMMANDS_WITHOUT_TRAFFIC_METER,
+        )
+        node.api.register_stream(partial(commands.run_transfers, node.client), commands.RunTransfers)
+        node.api.register_stream(partial(commands.ping, node.client), commands.Ping)
+        process.heed_signals(node.stop)
+        node.start(partial(process.driver.run, node.client))
+        with contextlib.closing(node):
+            yield node
 
 
 def is_attended(common: CommonOptions) -> bool:
@@ -137,30 +178,29 @@ def perform_transfers(
     If there is no daemon to continue seeding, this process seeds until it is stopped.
     """
     output = full_disk.PatientOutput(show)
-    _perform_transfers(common, command, requests, limits, output)
+    # Scripts have been promised the status 1 for a `get` that is interrupted.
+    stopped = Refused if command == "get" else error_for_early_stop
+    if command == "get" and not show_events(_waits_for_disks(requests), output):
+        raise stopped(STOPPED_MESSAGE)
+    if daemon := connect_to_running_daemon(common):
+        if not show_events(_store_and_follow(common, daemon, requests, output), output):
+            raise stopped(
+                "Stopped waiting, while the daemon carries on. Run the same command again to resume."
+            )
+    else:
+        # An exclusion that cannot be recorded is refused. Its owner might take a wait for acceptance.
+        excludes = any(map(_keeps_something_back, requests))
+        run = _run_until_stopped if excludes else full_disk.waits_for_room(_run_until_stopped)
+        if not run(common, command, requests, limits, output):
+            raise stopped(STOPPED_MESSAGE)
     output.flush()  # A command whose result cannot be written has failed.
 
 
-def _perform_transfers(
-    common: CommonOptions,
-    command: str,
-    requests: "Sequence[TransferRequest]",
-    limits: "Limits",
-    show: EventHandler,
-) -> None:
+def _store_and_follow(
+    common: CommonOptions, daemon: DaemonClient, requests: "Sequence[TransferRequest]", show: EventHandler
+) -> "Iterator[Event]":
     from lanternfish.library.requests import SharePathsRequest, ShareRequest
 
-    # Scripts have been promised the status 1 for a `get` that is interrupted.
-    stopped = Refused if command == "get" else error_for_early_stop
-    if command == "get" and not _show_all(_waits_for_disks(requests), show):
-        raise stopped("Stopped before the end. Run the same command again to resume.")
-    if (daemon := connect_to_running_daemon(common)) is None:
-        # An exclusion that cannot be recorded is refused. Its owner might take a wait for acceptance.
-        excludes = any(map(_keeps_something_back, requests))
-        run = run_on_in_process_node if excludes else full_disk.waits_for_room(run_on_in_process_node)
-        if not run(common, command, limits, show, requests=requests):
-            raise stopped("Stopped before the end. Run the same command again to resume.")
-        return
     shares = [request for request in requests if isinstance(request, ShareRequest)]
     added = (
         daemon.send_request(SharePathsRequest(shares))
@@ -170,8 +210,25 @@ def _perform_transfers(
     ids, rounds = [summary["id"] for summary in added], [summary.get("round") for summary in added]
     for id in [] if common.json else ids:
         print_notice(f"Lanternfish does this in the background. To end it, run: lanternfish remove {id}")
-    if not _show_all(itertools.chain.from_iterable(map(daemon.stream_transfer_events, ids, rounds)), show):
-        raise stopped("Stopped waiting, while the daemon carries on. Run the same command again to resume.")
+    return itertools.chain.from_iterable(map(daemon.stream_transfer_events, ids, rounds))
+
+
+def _run_until_stopped(
+    common: CommonOptions,
+    command: str,
+    requests: "Sequence[TransferRequest]",
+    limits: "Limits",
+    output: full_disk.PatientOutput,
+) -> bool:
+    from lanternfish.daemon.commands import RunTransfers
+
+    def events(node: "LocalNode") -> "Iterator[Event]":
+        with node.opened(RunTransfers(requests), on_idle=output.flush_if_there_is_room) as opened:
+            full_disk.note_that_node_has_started()
+            yield from opened
+
+    with own_node(common, command, limits) as node:
+        return show_events(events(node), output)
 
 
 def _waits_for_disks(requests: "Sequence[TransferRequest]") -> "Iterator[Event]":
@@ -223,93 +280,29 @@ def run_one_shot_request(
     common: CommonOptions, command: str, request: "OneShotRequest", limits: "Limits", show: EventHandler
 ) -> bool:
     """Runs a request that is not stored for later. Returns False if a signal interrupted it."""
-    from lanternfish.client.one_shot_requests import coroutine_for_request
-
-    if daemon := connect_to_running_daemon(common):
-        return _show_all(daemon.run_one_shot(request), show)
-    return run_on_in_process_node(common, command, limits, show, one_shot=coroutine_for_request(request))
+    with connect(common, command, limits) as node:
+        return show_events(node.run_one_shot(request), show)
 
 
-def run_on_in_process_node(
-    common: CommonOptions,
-    command: str,
-    limits: "Limits",
-    show: EventHandler,
-    *,
-    requests: "Sequence[TransferRequest]" = (),
-    one_shot: "OneShotCoroutineFunction | None" = None,
-) -> bool:
-    """Starts a node in this process and runs transfers or a one-shot task. Returns whether they finished."""
-    from lanternfish.api.runner import ClientRunner
-    from lanternfish.client.events import DownloadSaved, event_to_json
-    from lanternfish.library.library import Library
-
-    done = is_unsaved = False
-    errors: list[str] = []
-
-    def has_succeeded(task: "Task") -> bool:
-        """A download reports being saved one turn of the event loop before it has reached its goal."""
-        return task.goal_reached or any(isinstance(event, DownloadSaved) for event in task.latest_events())
-
-    def stop(now: float) -> None:
-        nonlocal done, is_unsaved
-        done = done or all(map(has_succeeded, tasks))
-        is_unsaved = is_unsaved or any(task.is_seeding_unsaved_files for task in tasks)
-        errors.extend(filter(None, (task.refusal_reason for task in tasks)))
-        client.stop(now)
-        process.schedule_shutdown(now)
-
-    async def note_success() -> None:
-        nonlocal done
-        done = bool(await client.news.wait_until(lambda: all(task.goal_reached for task in tasks)))
-
-    async def stop_when_over() -> None:
-        while not (any(task.refusal_reason for task in tasks) or all(task.is_finished for task in tasks)):
-            await client.news.wait()
-            if hundreds := len(tasks) // 100:
-                await client.host.sleep(hundreds * CHECK_DELAY_PER_100_TASKS_S)
-        stop(client.host.now)
-
-    async def retry_output(output: full_disk.PatientOutput) -> None:
-        while True:
-            await client.host.sleep(full_disk.OUTPUT_RETRY_S)
-            output.flush_if_there_is_room()
-
-    network, library = common.require_network(), Library(common.home, at_terminal=is_attended(common))
-    # Store the requests first, so that an invalid one is refused before the node sends any packet.
-    ids = library.add_transfers(*requests)
-    with NodeProcess(common, command) as process:
-        process.show = no_op_callback
-        runner = ClientRunner(
-            process.driver, library, network, limits, metered=command not in COMMANDS_WITHOUT_TRAFFIC_METER
-        )
-        client = process.enter_context(contextlib.closing(runner)).client
-        tasks: list[Task] = (
-            [client.start_one_shot(one_shot, None)] if one_shot else [client.transfers[id] for id in ids]
-        )
-        client.listeners.append(lambda event, _: show(event_to_json(event), monotonic()))
-        client.host.spawn(note_success())
-        client.host.spawn(stop_when_over())
-        if isinstance(show, full_disk.PatientOutput):
-            client.host.spawn(retry_output(show))
-        process.run(client, on_signal=stop)
-    if errors:
-        raise Refused(errors[0])
-    return done and not is_unsaved
-
-
-def _show_all(events: "Iterable[Event]", show: EventHandler) -> bool:
+def show_events(events: "Iterable[Event]", show: EventHandler) -> bool:
+    """Shows a request's events. Returns False if the command was stopped before the request was over."""
     from lanternfish.client.events import event_to_json
 
     def terminate(number: int, _: object) -> None:
         raise KeyboardInterrupt(number)
 
-    before = signal.signal(signal.SIGTERM, terminate)
+    # A command's own node has taken the signals, and ends the request itself.
+    if not callable(before := signal.getsignal(signal.SIGTERM)):
+        signal.signal(signal.SIGTERM, terminate)
     try:
         for event in events:
             show(event_to_json(event), monotonic())
     except KeyboardInterrupt as stop:
         note_signal(stop.args[0] if stop.args else signal.SIGINT)
+        return False
+    except Refused as refusal:
+        if refusal.reason != "stopped":
+            raise
         return False
     finally:
         signal.signal(signal.SIGTERM, before)

@@ -10,7 +10,6 @@ from lanternfish import system
 from lanternfish.archive.fixity_log import MAX_ORDER_DIGITS, FixityLog
 from lanternfish.host import Host, PathQueue, SilentDiskError
 from lanternfish.library.choices import LibrarySnapshot
-from lanternfish.library.database import Database
 from lanternfish.library.library import Library
 from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.manifest import shown
@@ -53,11 +52,16 @@ def logs_read_by_daemon(home: Home, choices: LibrarySnapshot) -> list[Path]:
 
 def logs_of_home(library: Library) -> list[Path]:
     """Returns the logs that the daemon reads. Some are named in its schedules, which only it has loaded."""
-    choices = library.database.choices
-    with contextlib.suppress(OSError, Refused):
-        if not library.database.for_daemon and library.database.path.exists():
-            choices = Database(library.home, for_daemon=True, is_onlooker=True).read_snapshot()
-    return logs_read_by_daemon(library.home, choices)
+    if library.database.for_daemon:
+        return logs_read_by_daemon(library.home, library.database.choices)
+    # Loading the schedules takes as long as there are collections, so a command's checks share the answer.
+    if library.logs_of_daemon is None:
+        choices = library.database.choices
+        with contextlib.suppress(OSError, Refused):
+            if library.database.path.exists():
+                choices = library.database.with_daemon_tables().read_snapshot()
+        library.logs_of_daemon = logs_read_by_daemon(library.home, choices)
+    return library.logs_of_daemon
 
 
 async def answering_logs(host: Host, logs: Iterable[Path]) -> list[Path]:

@@ -12,7 +12,6 @@ import contextlib
 import math
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator, Sequence
-from dataclasses import dataclass
 from functools import partial
 from operator import attrgetter
 from typing import Any, TypeVar
@@ -20,8 +19,8 @@ from typing import Any, TypeVar
 from lanternfish.client.agenda import Agenda
 from lanternfish.client.catalogue_finder import find_catalogue
 from lanternfish.client.download_order import DownloadOrder
-from lanternfish.client.download_queue import MAX_ACTIVE_DOWNLOADS
-from lanternfish.client.events import Event, SeedingTakenDown, TaskFailed, WaitingEvent, event_from_json
+from lanternfish.client.events import Event, TaskFailed, WaitingEvent, event_from_json
+from lanternfish.client.limits import Limits
 from lanternfish.client.newer_editions import NewerEditionWatcher
 from lanternfish.client.publication_line import PublicationLine
 from lanternfish.client.seeds import SeedManager
@@ -29,16 +28,17 @@ from lanternfish.client.sides import SideChooser
 from lanternfish.client.silent_disks import report_silent_disks
 from lanternfish.client.submissions import store_change, store_requests
 from lanternfish.client.task import DISK_RETRY_S, OneShotTask, Task, TransferTask
+from lanternfish.client.task_table import TaskTable
 from lanternfish.client.tasks.download import DownloadTask
+from lanternfish.client.waits import WAITING_FOR_CONFIRMATION, WAITING_FOR_NETWORK, Waits
 from lanternfish.directory import Network, Side
 from lanternfish.host import ConditionVariable, Host, Semaphore, no_op_callback
 from lanternfish.host import Event as Report
 from lanternfish.library import requests
-from lanternfish.library.changes import DerivedValues, changed_keys, keys_with
+from lanternfish.library.changes import DerivedValues, keys_with
 from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.gate import Gate
 from lanternfish.library.library import NO_SUCH_TRANSFER_MESSAGE, Library, new_transfer_id
-from lanternfish.library.records import Transfer
 from lanternfish.library.roles import SeedingRole
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.errors import HOME_DISK_FULL_CAUSE, Refused, is_due_to_full_disk
@@ -66,25 +66,8 @@ PROGRESS_DELAY_PER_100_TRANSFERS_S = 0.25
 
 _SAVED_PATH = attrgetter("saved")
 
-WAITING_FOR_NETWORK = WaitingEvent("network", "no invitation has been accepted yet", None)
-WAITING_FOR_CONFIRMATION = WaitingEvent(
-    "home",
-    "this home has been copied or restored. See what it holds with `lanternfish home show`, and let it go on"
-    " with `lanternfish home confirm`",
-    None,
-)
-
 # A listener receives each event, with the tasks that the event is about, if any.
 EventListener = Callable[[Event, Sequence[Task]], object]
-
-
-@dataclass(frozen=True, slots=True)
-class Limits:
-    """Limits on a node's network traffic. A field that is None sets no limit."""
-
-    upload: float | None = None  # Bytes a second, as is `download`.
-    download: float | None = None
-    monthly: int | None = None  # Bytes a month, counting uploads and downloads together.
 
 
 class Client:
@@ -113,19 +96,17 @@ class Client:
         self.library = library
         self.override_limits = self.limits = limits
         self.network: Network | None = None
+        # If set, it is called once a request needs the network, and calls `connect_to_network` or raises.
+        self.connect_on_demand: Callable[[], object] | None = None
         self.viewed_pieces = ViewedPieces()
         self._user: UserNode | None = None
         self.receive: Callable[[bytes, Address, float], None] = self._receive_once_connected
         # The stored choices as they were when the tasks and seeds were last reconciled.
         self.choices = LibrarySnapshot()
-        # The last choices whose transfers all got their tasks. After an error, the rest are tried again.
-        self._synced = self.choices
         self.is_unconfirmed = False  # Likewise, whether the home is a copy, and so must contact nobody.
         self.gate = Gate(self.choices)  # Says what may leave the home, under those two.
         self.has_visitors = False  # Whether it serves as a gateway.
-        self.transfers: dict[str, TransferTask] = {}  # Keyed by transfer id, with the oldest first.
         self.agenda = Agenda[TransferTask]()
-        self._by_subject: dict[str, list[TransferTask]] = {}
         self._derived = DerivedValues()
         self._reconcile_delay = 0.0
         self.one_shot_tasks: dict[str, OneShotTask] = {}
@@ -141,10 +122,10 @@ class Client:
         self._sides = SideChooser(keep_circuits_ready_s)
         self._closed = False
         self._reason_to_suspend: WaitingEvent | None = None
-        self._suspended_at = now
         self._full_disk_reported_at = self._swept_at = self._progress_due_at = -math.inf
-        # The tasks that are not allowed to run, each with the `stage` of its `WaitingEvent` event.
-        self._wait_stages: dict[Task, str] = {}
+        self._waits = Waits(self.repairing)
+        self._table = TaskTable(self, self._waits.forget)
+        self.transfers = self._table.by_id
         self._order = DownloadOrder()
         self._publications = PublicationLine(host)
         self._timer = host.timer(self._periodic_reconcile, now)
@@ -165,6 +146,11 @@ class Client:
         self.network = network
         self._start_node_if_allowed(now)
         self._timer.set_no_later_than(now)
+
+    def go_online(self) -> None:
+        """Says that an accepted request needs the network. One that is refused then sends no packet."""
+        if self.connect_on_demand and self.network is None:
+            self.connect_on_demand()
 
     def _start_node_if_allowed(self, now: float) -> None:
         if self.network and not (self._user or self.is_unconfirmed):
@@ -203,12 +189,13 @@ class Client:
         self, request: requests.TransferRequest, *more: requests.TransferRequest
     ) -> list[tuple[TransferTask, int]]:
         """Stores requests, and returns the task of each, with the round that its `outcome_of` takes."""
-        rounds = await store_requests(self, [request, *more], self._by_subject, self._publications)
+        rounds = await store_requests(self, [request, *more], self._table.by_subject, self._publications)
+        self.go_online()
         return self._retry_transfers(*rounds)
 
     async def change_transfer(self, request: requests.TransferChange) -> tuple[TransferTask, int]:
         if (task := self.transfers.get(request.id)) is None:
-            raise Refused(NO_SUCH_TRANSFER_MESSAGE)
+            raise Refused(NO_SUCH_TRANSFER_MESSAGE, "no_such_transfer")
         resume_data = task.resume_data
         round = await store_change(self, task, request)
         if not isinstance(request, requests.RemoveTransfer):
@@ -344,7 +331,7 @@ class Client:
                 self.dispatch_event(event, [task])
         elif link := report.get("link"):
             subjects = link, *self.seeds.roots_of(link), ""
-            near = (task for subject in subjects for task in self._by_subject.get(subject, ()))
+            near = (task for subject in subjects for task in self._table.by_subject.get(subject, ()))
             tasks = [task for task in near if task.is_subject_of_event(event, link)]
             # A report about a seeded link is not dispatched unless a task claims it. The task that owns the
             # link has been woken, and reports the change itself.
@@ -376,7 +363,7 @@ class Client:
         One-shot tasks that need the network fail while the client is suspended.
         """
         self._reason_to_suspend = reason
-        self._suspended_at = now
+        self._waits.suspended_at = now
         if reason:
             self.host.report("waiting", stage=reason.stage, cause=reason.cause, retry_s=reason.retry_s)
         self._timer.set_no_later_than(now)
@@ -405,7 +392,7 @@ class Client:
         due = self.agenda.due(self.transfers.values())
         transfers = [task for task in due if is_held_up or not task.is_settled()]
         ready = [task for task in transfers if not (task.failure or task.is_finished)]
-        ready = [task for task in ready if not self._reason_not_to_run(task, now)]
+        ready = [task for task in ready if not self._waits.obstacle(task, self._suspension, now)]
         downloads = [task for task in ready if isinstance(task, DownloadTask)]
         being_replaced, queued, fetching_count = self._order.arrange(downloads, now)
         self._reconcile_delay = fetching_count // 100 * RECONCILE_DELAY_PER_100_DOWNLOADS_S
@@ -418,8 +405,8 @@ class Client:
             for one_shot in self.one_shot_tasks.values()
             if not (one_shot.failure or one_shot.is_finished)
         }
-        earlier_stages: dict[Task, str | None] = {task: self._wait_stages.pop(task, None) for task in due}
-        self._wait_stages |= dict.fromkeys(being_replaced, "update") | dict.fromkeys(queued, "queue")
+        stages: dict[Task, str] = dict.fromkeys(being_replaced, "update")
+        earlier_stages = self._waits.reconsider(due, stages | dict.fromkeys(queued, "queue"))
         for task in *transfers, *self.one_shot_tasks.values():
             if task in wanted and not task.is_running:
                 task.start()
@@ -427,10 +414,7 @@ class Client:
                 task.stop(now)
             if self._suspension and isinstance(task, OneShotTask) and task.side:
                 task.interrupt(f"Stopped, since {self._suspension.cause}")
-            if (wait := self.wait_reason(task, now)) and wait.link:
-                self._wait_stages[task] = wait.stage
-                if earlier_stages.get(task) != wait.stage:
-                    task.emit_event(wait)
+            self._waits.report(task, self.wait_reason(task, now), earlier_stages.get(task))
         for one in due:
             if (
                 isinstance(one, DownloadTask)
@@ -449,20 +433,7 @@ class Client:
         self.news.notify()
 
     def wait_reason(self, task: Task, now: float) -> WaitingEvent | None:
-        """Returns why a transfer is not running, or None if it is running, has failed or has finished."""
-        if task.is_running or task.failure or task.is_finished or not isinstance(task, TransferTask):
-            return None
-        if wait := self._reason_not_to_run(task, now):
-            return wait
-        if self._wait_stages.get(task) == "update":
-            return WaitingEvent("update", "a new edition is about to replace it", None, task.link)
-        checks = "other saved downloads are being checked first"
-        return WaitingEvent(
-            "queue",
-            checks if task.goal_reached else f"{MAX_ACTIVE_DOWNLOADS} downloads are running",
-            None,
-            task.link,
-        )
+        return self._waits.reason(task, self._suspension, now)
 
     def stop(self, now: float) -> None:
         self._closed = True
@@ -484,9 +455,7 @@ class Client:
             self.gate = Gate(self.choices, is_unconfirmed=self.is_unconfirmed, earlier=self.gate)
         if before is not self.choices:
             self._apply_settings_and_exclusions(before, now)
-        for id in changed_keys(self._synced.transfers, self.choices.transfers):
-            self._sync_task(id, self.choices.transfers.get(id), now)
-        self._synced = self.choices
+        self._table.follow(self.choices, now)
 
     def _apply_settings_and_exclusions(self, before: LibrarySnapshot, now: float) -> None:
         if before.exclusions_version != self.choices.exclusions_version:
@@ -494,38 +463,9 @@ class Client:
         if before.settings != self.choices.settings:
             self._apply_limits()
         has_changed = (before.paths, before.editions) != (self.choices.paths, self.choices.editions)
-        for one in self._by_subject.get("", ()) if has_changed else ():
+        for one in self._table.by_subject.get("", ()) if has_changed else ():
             if one.is_outdated_by_exclusions():
                 one.stop(now)  # It restarts without what the gate now withholds.
-
-    def _sync_task(self, id: str, transfer: Transfer | None, now: float) -> None:
-        if task := self.transfers.get(id):
-            self.agenda.reconsider(task)
-            self._by_subject[task.subject].remove(task)
-            if not self._by_subject[task.subject]:
-                del self._by_subject[task.subject]
-        if transfer is None:
-            if task := self.transfers.pop(id, None):
-                task.stop(now)
-                self.agenda.leave_line(task)
-                self._wait_stages.pop(task, None)
-            self.library.resume_data.pop(id, None)
-            return
-        if task is None:
-            if id in self.choices.resume_data:
-                self.library.resume_data.setdefault(id, self.choices.resume_data[id])
-            self.transfers[id] = task = self._new_task(id, transfer)
-        elif task.transfer != transfer:
-            if task.transfer.round != transfer.round or (
-                task.transfer.visibility() and not transfer.visibility()
-            ):
-                task.stop(now)
-                task.failure = None
-            before, task.transfer = task.transfer, transfer
-            if isinstance(task, DownloadTask) and not before.taken_down_by and (why := task.takedown_notice):
-                task.emit_event(SeedingTakenDown(task.request.link, transfer.taken_down_by or "", why))
-            task.news.notify()
-        self._by_subject.setdefault(task.subject, []).append(task)
 
     def _apply_limits(self) -> None:
         given, stored = self.override_limits, self.choices.current_settings
@@ -539,35 +479,6 @@ class Client:
         )
         if self._user and self.limits != before:
             self._user.set_rate_limits(self.limits.upload, self.limits.download)
-
-    def _new_task(self, id: str, transfer: Transfer) -> TransferTask:
-        if isinstance(transfer.request, requests.DownloadRequest):
-            return DownloadTask(self, id, transfer)
-        # These modules are imported lazily, because loading them would slow the start of every download.
-        if isinstance(transfer.request, requests.ShareRequest):
-            from lanternfish.client.tasks.share import ShareTask
-
-            return ShareTask(self, id, transfer)
-        from lanternfish.client.tasks.mirror import MirrorTask
-        from lanternfish.client.tasks.publish import PublishTask
-
-        return (
-            PublishTask if isinstance(transfer.request, requests.PublishCatalogueRequest) else MirrorTask
-        )(self, id, transfer)
-
-    def _reason_not_to_run(self, task: TransferTask, now: float) -> WaitingEvent | None:
-        if self.is_unconfirmed:
-            return WAITING_FOR_CONFIRMATION
-        if task.transfer.paused:
-            return WaitingEvent("paused", f"continue it with `lanternfish resume {task.id}`", None, task.link)
-        if any(map(task.may_write_to_collection, self.repairing)):
-            return WaitingEvent("repair", "`verify` is repairing it", None, task.link)
-        if cause := task.why_withheld():
-            return WaitingEvent("excluded", cause, None, task.link)
-        if reason := self._suspension:
-            retry_s = reason.retry_s and round(reason.retry_s - (now - self._suspended_at))
-            return WaitingEvent(reason.stage, reason.cause, retry_s)
-        return None
 
     def _periodic_reconcile(self, now: float) -> None:
         if now >= self._swept_at + SWEEP_INTERVAL_S:

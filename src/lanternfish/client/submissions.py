@@ -43,7 +43,7 @@ async def store_requests(
     with contextlib.suppress(Refused):  # The library refuses it again, once any files have been withdrawn.
         own = (one for one in wanted if isinstance(one, requests.RequestWithExclusionRules))
         await store_moves(client, tuple(pair for one in own for pair in one.moved))
-    withdrawn = await _withdraw_before_reading(client, wanted)
+    withdrawn = await withdraw_first(client, wanted)
     try:
         accept = partial(client.library.accept_requests, *wanted)
         if queue is None:
@@ -60,9 +60,7 @@ async def store_moves(client: TaskContext, moved: requests.Moves) -> None:
         await client.run_library_transaction(declare, PathQueue("validating", moved[0][1]))
 
 
-async def _withdraw_before_reading(
-    client: TaskContext, wanted: Sequence[requests.TransferRequest]
-) -> list[str]:
+async def withdraw_first(client: TaskContext, wanted: Sequence[requests.TransferRequest]) -> list[str]:
     """Withdraws what requests exclude, even while one of their disks is missing or hangs."""
     offers = [one for one in wanted if isinstance(one, requests.RequestWithExclusionRules)]
     if not any(map(requests.takes_something_back, offers)):

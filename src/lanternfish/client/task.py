@@ -19,7 +19,12 @@ from lanternfish.library.records import ResumeData, Transfer
 from lanternfish.library.roles import SeedingRole
 from lanternfish.manifest import Manifest
 from lanternfish.node.user import UserNode
-from lanternfish.runtime.errors import Refused, describe_os_error, describe_unexpected_error
+from lanternfish.runtime.errors import (
+    Refused,
+    describe_os_error,
+    describe_unexpected_error,
+    is_due_to_full_disk,
+)
 from lanternfish.store import StoreError
 from lanternfish.swarm.wait import silent_disk_reason
 
@@ -73,6 +78,8 @@ class TaskContext(Protocol):
 
     def dispatch_event(self, event: Event, tasks: Sequence["Task"]) -> None: ...
 
+    def go_online(self) -> None: ...
+
     def schedule_reconcile(self) -> None: ...
 
     def reconcile_tasks(self, now: float) -> None: ...
@@ -113,6 +120,7 @@ class Task(ABC):
         self.failure: str | None = None
         self.failed_at = 0.0
         self.full_disk_wait: WaitingEvent | None = None  # Set while the task waits for room in the home.
+        self._last_error: dict[str, Any] = {"error": None}
         self._coroutine: host.Task | None = None
         self._latest: dict[type, Event] = {}
         self._reported_silence: WaitingEvent | None = None
@@ -227,6 +235,20 @@ class Task(ABC):
         finally:
             self.full_disk_wait = None
 
+    def note_error(self, error: Exception) -> str:
+        """Returns the message under which an error is stored and shown, and keeps its reason for callers."""
+        details = error.to_json() if isinstance(error, Refused) else {}
+        if is_due_to_full_disk(error):
+            details.setdefault("reason", "full_disk")
+        self._last_error = details | {"error": (message := user_message_for_error(error))}
+        return message
+
+    def refusal_for(self, message: str | None) -> Refused:
+        """Returns the refusal for one of the task's errors. Only the latest still has its reason."""
+        return (
+            Refused.from_json(self._last_error) if self._last_error["error"] == message else Refused(message)
+        )
+
     def fail(self, message: str) -> None:
         self.failure = message
         self.failed_at = self.host.now
@@ -258,7 +280,7 @@ class Task(ABC):
     def _on_end(self, result: object, error: Exception | None) -> None:
         self.stop(self.host.now)
         if error:
-            self.fail(user_message_for_error(error))
+            self.fail(self.note_error(error))
         self.client.schedule_reconcile()
 
 
@@ -285,6 +307,7 @@ class OneShotTask(Task):
     async def use_download_guards(self) -> None:
         """Turns to the network. Until then, a node that only seeds keeps away from the downloading side."""
         await self.host.sleep(0)  # The reconciliation that has started this task must end first.
+        self.client.go_online()
         self.side = Side.DOWNLOAD
         self.client.reconcile_tasks(self.host.now)
         await self.host.raise_if_cancelled()
@@ -317,7 +340,7 @@ class TransferTask(Task):
         """Returns the success of the request of this round, or None for now. Raises Refused if it failed."""
         if result := self.transfer.result_of(round):
             if not result.saved:
-                raise Refused(result.error)
+                raise self.refusal_for(result.error)
             return DownloadSaved(self.link or "", result.saved, result.part)
         if self.client.transfers.get(self.id) is not self:
             raise Refused("The transfer has been removed, or another has taken its place.")
@@ -329,7 +352,7 @@ class TransferTask(Task):
                 " Run the command again."
             )
         if self.refusal_reason:
-            raise Refused(self.refusal_reason)
+            raise self.refusal_for(self.refusal_reason)
         return self.success_event
 
     def is_waiting_for_turn(self, round: int) -> bool:

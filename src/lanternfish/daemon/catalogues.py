@@ -29,6 +29,7 @@ from lanternfish.client.task import OneShotTask
 from lanternfish.client.tasks.catalogue_update import update_catalogues
 from lanternfish.client.tasks.seeder_counts import count_seeders
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE
+from lanternfish.daemon.api import UPDATE_TIMEOUT_S
 from lanternfish.daemon.views import media_kind_of_file
 from lanternfish.directory import Side
 from lanternfish.host import ConditionVariable, no_op_callback
@@ -37,7 +38,6 @@ from lanternfish.library.requests import (
     NonNegativeCount,
     PublishCatalogueRequest,
     Request,
-    ServeHeldEdition,
     SubscribeToCatalogue,
     UnsubscribeFromCatalogue,
 )
@@ -46,7 +46,6 @@ from lanternfish.library.validation import normalise_catalogue_link, normalise_s
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 
-UPDATE_TIMEOUT_S = 120  # An update fails once nothing of the newest edition has arrived for this long.
 # The most catalogue updates at once. Further ones wait, and a subscription is refused while so many are
 # running or have failed.
 MAX_CONCURRENT_UPDATES = 64
@@ -221,11 +220,6 @@ class CatalogueService:
             if was_updating:
                 self._begin_update(link)
             raise
-
-    async def serve_held_edition(self, request: ServeHeldEdition) -> None:
-        uri = CatalogueUri.parse(normalise_catalogue_link(request.link))
-        table = SubscriptionTable(self._client.library.database)
-        await self._client.run_library_transaction(partial(table.serve_held_edition, uri, request.edition))
 
     async def search(self, asked: SearchCatalogues, shelves: Shelves | None = None) -> dict[str, Any]:
         """Searches every catalogue, or only the given shelves."""

@@ -17,17 +17,11 @@ from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
 from lanternfish.client.catalogue_finder import note_origin
 from lanternfish.client.client import Client
 from lanternfish.client.tasks.citations import describe_held, find_listed
-from lanternfish.daemon.api import (
-    Api,
-    CiteLink,
-    InspectLink,
-    ListTransferFiles,
-    ResolveLink,
-    cite_link,
-    decode_request,
-)
+from lanternfish.daemon.api import ResolveLink, decode_request
 from lanternfish.daemon.catalogues import SearchCatalogues, Shelves
+from lanternfish.daemon.daemon_api import DaemonApi, cite_link
 from lanternfish.daemon.edition_watch import CATCHING_UP_S, EditionWatch
+from lanternfish.daemon.queries import CiteLink, InspectLink, ListTransferFiles
 from lanternfish.daemon.views import TransferSnapshot, list_files
 from lanternfish.host import TaskGroup
 from lanternfish.host.bounds import evict_oldest_entries
@@ -68,7 +62,7 @@ class CatalogueIsDark(NotOffered):
 class ReadingRoom:
     """Answers visitors from the catalogues that the operator follows. It runs on the node's event loop."""
 
-    def __init__(self, api: Api, client: Client) -> None:
+    def __init__(self, api: DaemonApi, client: Client) -> None:
         self.player = api.player
         self._catalogues = api.catalogues
         self._client = client

@@ -2,7 +2,6 @@
 
 import contextlib
 import threading
-import time
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -10,7 +9,7 @@ import msgspec
 
 from lanternfish.client.client import Client
 from lanternfish.daemon import bookmark
-from lanternfish.daemon.api import Api, is_stream
+from lanternfish.daemon.daemon_api import DaemonApi
 from lanternfish.library.requests import Request
 from lanternfish.manifest.share_uri import MAX_LINK_TEXT_CHARACTERS
 from lanternfish.runtime import EventLoopDriver, Home, Refused
@@ -20,7 +19,7 @@ if TYPE_CHECKING:
     from lanternfish.daemon.page import WebPageServer
 
 # The shortest time between batches of streamed events. Each batch costs a disk sync, to store the progress
-# that it reports.
+# that it reports. The last batch does not wait.
 MIN_BATCH_INTERVAL_S = 0.1
 
 
@@ -48,7 +47,9 @@ class UseProxy(Request, tag="proxy", frozen=True):
 class ApiServer:
     """Passes API calls from other threads to the event loop. It must not be called on the loop's thread."""
 
-    def __init__(self, api: Api, driver: EventLoopDriver, home: Home, client: Client, page_port: int) -> None:
+    def __init__(
+        self, api: DaemonApi, driver: EventLoopDriver, home: Home, client: Client, page_port: int
+    ) -> None:
         async def network_file(_: GetNetworkFile) -> str:
             return client.network.to_toml() if client.network else ""
 
@@ -78,7 +79,7 @@ class ApiServer:
 
     def handle_call(self, method: str, params: dict[str, Any]) -> Any:
         """Returns an API method's result, or a generator of its events. Raises Refused on failure."""
-        if is_stream(method):
+        if self.api.is_stream(method):
             return self._stream(method, params)
         return self.bridge.run(self.api.handle_request(method, params))
 
@@ -128,12 +129,13 @@ class ApiServer:
             yield None
         stream = self.bridge.run(self.api.open_stream(method, params))
         try:
+            pause_s = 0.0
             while True:
-                lines = self.bridge.run(stream.wait_for_events())
+                lines = self.bridge.run(stream.wait_for_events(pause_s))
                 yield from lines
                 if lines and "event" not in lines[-1]:
                     return
                 yield None
-                time.sleep(MIN_BATCH_INTERVAL_S)
+                pause_s = MIN_BATCH_INTERVAL_S
         finally:
             self.bridge.post(stream.close)

@@ -10,7 +10,7 @@ from lanternfish.archive.invitation import Invitation
 from lanternfish.client.client import Client
 from lanternfish.daemon.catalogues import CatalogueService
 from lanternfish.directory import is_same_network
-from lanternfish.library import joining, restores, settings
+from lanternfish.library import joining, settings
 from lanternfish.library.requests import ChangeSettings, JoinByInvitation
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.network_file import reaches_by_ipv4
@@ -49,17 +49,6 @@ class SetupService:
             "public": stored.public,
             "unconfirmed": self._client.is_unconfirmed,
         }
-
-    async def describe_home(self) -> dict[str, Any]:
-        describe = partial(restores.describe_home, self._client.library)
-        return (await self._client.run_library_transaction(describe)).to_json()
-
-    async def confirm_home(self, up_to_date: bool) -> dict[str, Any]:
-        summary = await self._client.run_library_transaction(
-            partial(restores.confirm_home, self._client.library, up_to_date=up_to_date)
-        )
-        self._catalogues.start_updates([])
-        return summary.to_json()
 
     async def describe_settings(self) -> dict[str, Any]:
         # The desktop's own record decides, because the user or an earlier release may have removed the entry.

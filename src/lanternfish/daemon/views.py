@@ -15,6 +15,7 @@ from lanternfish.client.client import FAILED_TRANSFER_RETRY_S, Client
 from lanternfish.client.task import TransferTask
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.client.tasks.publish import PublishTask
+from lanternfish.client.tasks.share import SeedingTask
 from lanternfish.host import PathQueue
 from lanternfish.library.requests import DownloadRequest, MirrorCatalogueRequest
 from lanternfish.library.rounds import union_of_files
@@ -202,6 +203,7 @@ class TransferStatusViews:
             "left_s": round(((known.total_bytes or 0) - known.verified_bytes) / pace) if pace else None,
             "waiting": activity.get("waiting"),
             "error": transfer.error,
+            "question": transfer.late_question if isinstance(transfer, SeedingTask) else None,
             "newer_edition": newer and newer._asdict(),
             "notice": " ".join(filter(None, notices)) or None,
             "takedown": transfer.describe_takedown() if isinstance(transfer, PublishTask) else None,

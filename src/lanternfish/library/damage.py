@@ -17,6 +17,7 @@ from lanternfish.library.questions import CODE_SEPARATOR, damage_question
 from lanternfish.library.records import SharedPathRecord, hashed_record_key
 from lanternfish.library.wording import MAX_NAMES_SHOWN
 from lanternfish.manifest import MerkleTree, shown
+from lanternfish.runtime.errors import Refused
 from lanternfish.store import LOCAL_DISK, SharedPath, join_manifest_path
 from lanternfish.store.hashes import (
     HashedFile,
@@ -99,19 +100,30 @@ def contradicted_records(
                     yield place, top
 
 
-def describe_altered_copies(known: KnownFiles, found: SharedPath, answers: Sequence[str]) -> str | None:
+class AlteredCopiesError(Refused):
+    """A question that no preview can ask, since it arises only once the files have been read."""
+
+    def __init__(self, text: str, earlier_codes: Sequence[str], code: str) -> None:
+        codes = CODE_SEPARATOR.join([*earlier_codes, code])
+        advice = "If it is an edit, or another file, `touch` it"
+        super().__init__(
+            f"{text} {advice}, or ask again at a terminal, with --confirm {codes}", "question", codes
+        )
+        self.question = {"text": text, "code": code}
+
+
+def refuse_altered_copies(known: KnownFiles, found: SharedPath, answers: Sequence[str], outcome: str) -> None:
     """Asks about the files that the home knows with other content, unless that has been answered."""
     if not (altered := known.find_altered(found)):
-        return None
+        return
     codes = [code for answer in answers for code in answer.split(CODE_SEPARATOR) if code]
-    if (code := damage_question(altered).code) in codes:
-        return None
-    names = join_truncated(sorted(map(shown, altered)), MAX_NAMES_ASKED)
-    return (
-        f"{names} changed while the size and date did not, since this home saw it before a move or a copy."
-        " That usually means corruption, so put a sound copy there. If it is an edit, or another file,"
-        f" `touch` it, or ask again at a terminal, with --confirm {CODE_SEPARATOR.join([*codes, code])}"
-    )
+    if (code := damage_question(altered).code) not in codes:
+        names = join_truncated(sorted(map(shown, altered)), MAX_NAMES_ASKED)
+        text = (
+            f"{outcome}: {names} changed while the size and date did not, since this home saw it before a"
+            " move or a copy. That usually means corruption, so put a sound copy there."
+        )
+        raise AlteredCopiesError(text, codes, code)
 
 
 class KnownDamage:

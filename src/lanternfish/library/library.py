@@ -123,6 +123,7 @@ class Library:
         self.fixity_log_lock = threading.Lock()  # Checks of different disks share one counter of entries.
         # Each log's entries are numbered and written under its own lock, so that they stay in order.
         self.locks_by_log: defaultdict[Path, threading.RLock] = defaultdict(threading.RLock)
+        self.logs_of_daemon: list[Path] | None = None  # Kept by `logs_of_home`.
         self.paths_being_checked: set[Path] = set()  # Only the event loop uses this.
         # False for a command that may be a service starting again, which a refusal would keep from seeding.
         self.can_ask = for_daemon or at_terminal or for_program
@@ -167,7 +168,9 @@ class Library:
             if not any(withdrawals):
                 raise
             raise Refused(
-                f"What you excluded is no longer served, but there is no new link yet. {refusal}", "withdrawn"
+                f"What you excluded is no longer served, but there is no new link yet. {refusal}",
+                "withdrawn",
+                refusal.code,
             ) from None
 
     def _withdraw_despite_refusal(self, request: TransferRequest) -> bool:
@@ -289,7 +292,7 @@ class Library:
             self.database.transaction(transfers_only=True) as draft,
         ):
             if (transfer := draft.transfers.get(request.id)) is None:
-                raise Refused(NO_SUCH_TRANSFER_MESSAGE)
+                raise Refused(NO_SUCH_TRANSFER_MESSAGE, "no_such_transfer")
             progress, round = self.resume_data.get(request.id, ResumeData()), None
             match request, transfer.request:
                 case PauseTransfer(), _:

@@ -20,7 +20,7 @@ from lanternfish.library.contents import content_id, content_of_hashed, split_id
 from lanternfish.library.damage import (
     KnownDamage,
     by_place,
-    describe_altered_copies,
+    refuse_altered_copies,
 )
 from lanternfish.library.differences import (
     approval_of,
@@ -181,10 +181,8 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
         library, shared_path, earlier.values(), vouched
     ):
         raise Refused(f"{shown(root)} was not given out: {corruption} and share it again")
-    if question := describe_altered_copies(
-        library.known_files, shared_path, [transfer.request.confirm or ""]
-    ):
-        raise Refused(f"{shown(root)} was not given out: {question}")
+    answers = [transfer.request.confirm or ""]
+    refuse_altered_copies(library.known_files, shared_path, answers, f"{shown(root)} was not given out")
     # Any sooner, and the cache would vouch for corruption that was refused. A path's first cache needs no
     # sync, because the link's own record replaces it if it is lost.
     shared_path.save_hashes(
@@ -419,10 +417,12 @@ def _refuse_duplicates(before: LibrarySnapshot, draft: LibrarySnapshot, ids_by_l
                 raise Refused(f"{path} is the same collection as in {place}; keep only one")
 
 
-def record_request_refusal(library: Library, id: str, transfer: Transfer, refusal: str) -> None:
+def record_request_refusal(
+    library: Library, id: str, transfer: Transfer, refusal: str, question: dict[str, str] | None = None
+) -> None:
     """Completes a request with a refusal. The transfer keeps serving the links that it already had."""
     with library.using_reserve(), request_completion_transaction(library, id, transfer) as draft:
-        draft.transfers[id] = replace(draft.transfers[id], refusal=refusal)
+        draft.transfers[id] = replace(draft.transfers[id], refusal=refusal, late_question=question)
         draft.drop_pending_rules(id)
 
 

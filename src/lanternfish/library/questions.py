@@ -5,7 +5,6 @@ request's `confirm` has the code of each question that it answers, joined by das
 """
 
 import hashlib
-import re
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
@@ -50,16 +49,14 @@ class Question:
     def to_refusal_error(self) -> Refused:
         return Refused(
             f"{self.text} Nothing new was given out. {' '.join((*self.hints, self.advice))},"
-            f" repeat the command with --confirm {self.code}"
+            f" repeat the command with --confirm {self.code}",
+            "question",
+            self.code,
         )
 
     def to_json(self) -> dict[str, Any]:
         lines = [*self.lines] or [self.text]
         return {"text": self.text, "code": self.code, "lines": lines, "hints": [*self.hints]}
-
-
-def is_question(refusal: Refused) -> bool:
-    return bool(re.search(r" repeat the command with --confirm [\w-]+$", str(refusal)))
 
 
 def consent_question(

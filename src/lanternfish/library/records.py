@@ -88,6 +88,7 @@ class Transfer(StoredRecord, frozen=True):
     # For each real path, the edited or missing files that the pending request's answer or `add` has named.
     accepted: dict[str, tuple[str, ...]] = {}
     unanswered: str | None = None  # The question that keeps the pending request from being carried out.
+    late_question: dict[str, str] | None = None  # The `text` and `code` of any question in `refusal`.
     released: bytes = b""  # The ids of the withdrawn content that the pending request may give out again.
     # The number of the last request that finished, with new links or a refusal. It is 0 until links have been
     # issued.

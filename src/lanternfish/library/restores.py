@@ -54,6 +54,10 @@ class HomeSummary(NamedTuple):
     def to_json(self) -> dict[str, Any]:
         return self._asdict() | {"transfers": [one._asdict() for one in self.transfers]}
 
+    @staticmethod
+    def from_json(fields: dict[str, Any]) -> "HomeSummary":
+        return HomeSummary(**fields)._replace(transfers=[HomeTransfer(**one) for one in fields["transfers"]])
+
 
 def describe_home(library: Library) -> HomeSummary:
     with errors_as_refusals():

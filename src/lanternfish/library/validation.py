@@ -112,4 +112,4 @@ def refusal_after_withdrawal(refusal: Refused, names: Sequence[str]) -> Refused:
         return refusal
     listed = join_truncated([*map(shown, names)], MAX_NAMES_SHOWN)
     message = f"These files are no longer served: {listed}. As for the rest of the request: {refusal}"
-    return Refused(message, "withdrawn")
+    return Refused(message, "withdrawn", refusal.code)

@@ -40,7 +40,7 @@ class ThreadBridge:
         with self._lock:
             if self._pending is None:
                 coroutine.close()
-                raise Refused(self._closed_message)
+                raise Refused(self._closed_message, "stopped")
             self._pending.add(future)
         future.add_done_callback(self._forget)
         self.post(start)
@@ -60,7 +60,7 @@ class ThreadBridge:
         with self._lock:
             pending, self._pending = self._pending or set(), None
         for future in pending:
-            self._settle(future, None, Refused(self._closed_message))
+            self._settle(future, None, Refused(self._closed_message, "stopped"))
 
     def _forget(self, future: Future[Any]) -> None:
         with self._lock:

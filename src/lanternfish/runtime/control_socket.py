@@ -174,10 +174,11 @@ def _identity(path: Path) -> tuple[int, int] | None:
 
 def _refusal(error: Exception) -> dict[str, Any]:
     if isinstance(error, Refused):
-        code = error.reason or ("full_disk" if is_due_to_full_disk(error) else None)
-        return {"error": str(error)} | ({"reason": code} if code else {})
+        return error.to_json()
     reason = describe_os_error(error) if isinstance(error, OSError) else describe_unexpected_error(error)
-    return {"error": f"The request failed: {reason}."}
+    return Refused(
+        f"The request failed: {reason}.", "full_disk" if is_due_to_full_disk(error) else None
+    ).to_json()
 
 
 def _send_stream(stream: Generator[Any, None, None], channel: ControlChannel, may_pause: bool) -> None:
@@ -206,7 +207,7 @@ def call_streaming_api_method(
         while (line := channel.receive(sys.maxsize)).endswith(b"\n"):
             if line.strip():
                 if "error" in (item := json.loads(line)):
-                    raise Refused(item["error"])
+                    raise Refused.from_json(item)
                 yield item
 
 
@@ -224,7 +225,7 @@ def call_api_method(
         raise ConnectionResetError("the command ended before it answered")
     reply = json.loads(line)
     if "error" in reply:
-        raise Refused(reply["error"], reply.get("reason"))
+        raise Refused.from_json(reply)
     return reply["result"]
 
 

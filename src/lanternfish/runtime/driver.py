@@ -39,6 +39,9 @@ if TYPE_CHECKING:
 ResultT = TypeVar("ResultT")
 
 SAVE_RETRY_AFTER_S = 30
+# Seconds to keep running before exit, so that the cells that close circuits are sent. If they are lost,
+# relays expire the circuits anyway.
+SHUTDOWN_DELAY_S = 0.05
 
 # How long a worker thread may hold the GIL while the event loop is waiting for it. The loop would otherwise
 # wait for Python's default of 5 ms after every system call, and so for every datagram.
@@ -55,11 +58,13 @@ FULL_GC_INTERVAL_S = 60.0
 class EventLoopDriver:
     """The event loop that feeds a node datagrams and timers, and performs the I/O that the node requests."""
 
-    def __init__(self, udp: UdpSockets, saved_state: SavedState) -> None:
+    def __init__(self, udp: UdpSockets, saved_state: SavedState, *, may_stay_offline: bool = False) -> None:
+        """For a node that `may_stay_offline`, nothing is added to the home before `go_online`."""
         self.udp = udp
         self.host = Host(SystemRandom(), time() - monotonic(), saved_state.load())
         self.host.instance_id = system.folder_instance_id(saved_state.folder)
-        self.host.other_commands = self._other_commands = OtherCommandsInHome(saved_state)
+        self._other_commands = OtherCommandsInHome(saved_state, makes_file=not may_stay_offline)
+        self.host.other_commands = self._other_commands
         # Callbacks that each receive every event that the node reports.
         self.listeners: list[Callable[[Event, float], object]] = []
         self.pauses = LoopPauseLog(self.host)
@@ -96,6 +101,9 @@ class EventLoopDriver:
     @streams.setter
     def streams(self, streams: "StreamCarrier") -> None:
         self._turns.streams = streams
+
+    def go_online(self) -> None:
+        self._other_commands.make_file()
 
     def call_soon_threadsafe(self, callback: LoopCallback) -> None:
         """Schedules `callback(now)` on the event loop. This is safe from any thread or signal handler."""
@@ -148,6 +156,7 @@ class EventLoopDriver:
         # The garbage collector would warn of each coroutine that was never run, as after a failed start.
         for task in [*self.host.unstarted_tasks]:
             task.cancel(self.host.now)
+        self._workers.close()
         self.udp.close()
         if self.streams:
             self.streams.close()

@@ -1,23 +1,38 @@
 """Errors whose messages are shown to users."""
 
 import errno
-from typing import Literal
+from collections.abc import Mapping
+from typing import Any, Literal
 
 HOME_DISK_FULL_CAUSE = "the disk that holds the home is full"
+
+
+# What a program may need to tell from other refusals. docs/api.md gives the meaning of each.
+Reason = Literal[
+    "full_disk", "withdrawn", "occupied", "question", "absent_file", "no_such_transfer", "timeout", "stopped"
+]
 
 
 class Refused(Exception):
     """A request was refused, and nothing was changed.
 
     The message is one line that tells the user what to do. Code that must tell one refusal from another
-    reads `reason`, which the control socket passes on.
+    reads `reason`. If the user can answer it by repeating the request, `code` is the value for `confirm`.
     """
 
-    def __init__(
-        self, message: str | None, reason: Literal["full_disk", "withdrawn", "occupied"] | None = None
-    ) -> None:
+    def __init__(self, message: str | None, reason: Reason | None = None, code: str | None = None) -> None:
         super().__init__(message)
         self.reason = reason
+        self.code = code
+
+    def to_json(self) -> dict[str, Any]:
+        reason = self.reason or ("full_disk" if is_due_to_full_disk(self) else None)
+        details = {"reason": reason, "code": self.code}
+        return {"error": str(self)} | {name: value for name, value in details.items() if value}
+
+    @staticmethod
+    def from_json(reply: Mapping[str, Any]) -> "Refused":
+        return Refused(reply["error"], reply.get("reason"), reply.get("code"))
 
 
 class Interrupted(Refused):
@@ -40,5 +55,6 @@ def is_due_to_full_disk(error: BaseException | None) -> bool:
     return error is not None and (
         getattr(error, "errno", None) in (errno.ENOSPC, errno.EDQUOT)
         or getattr(error, "sqlite_errorname", None) == "SQLITE_FULL"
+        or (isinstance(error, Refused) and error.reason == "full_disk")
         or is_due_to_full_disk(error.__context__)
     )

@@ -26,13 +26,18 @@ class OtherCommandsInHome(OtherCommands):
 
     may_exist = True
 
-    def __init__(self, saved_state: SavedState) -> None:
+    def __init__(self, saved_state: SavedState, *, makes_file: bool = True) -> None:
         self._saved_state = saved_state
         self._path = saved_state.folder / CLAIMS_FILE_NAME
         self._former_guards = FormerGuards(saved_state.folder)
         self._file: BinaryIO | None = None
         self._secret = b""
         self._held: dict[str, Callable[[], None]] = {}  # The function that unlocks each name.
+        if makes_file:
+            self.make_file()
+
+    def make_file(self) -> None:
+        """Makes the file before it is needed, since the disk may be full by then."""
         with contextlib.suppress(OSError):
             self._ensure_file()
 

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from functools import partial
 from queue import Empty, SimpleQueue
 
-from lanternfish.host import BlockingJob
+from lanternfish.host import BlockingJob, no_op_callback
 
 WORKER_IDLE_TIMEOUT_S = 10  # A worker thread exits after it has been idle for this long.
 
@@ -25,7 +25,7 @@ class WorkerThreads:
 
     def __init__(self, post: Callable[[LoopCallback], None]) -> None:
         """`post` must schedule the callback that it is given on the event loop."""
-        self._post = post
+        self._post: Callable[[LoopCallback], object] = post
         self._queues: dict[str, SimpleQueue[BlockingJob]] = {}
         self._running: dict[str, int] = {}  # The thread of each queue whose job is running.
         self._lock = threading.Lock()
@@ -41,6 +41,10 @@ class WorkerThreads:
                 # interrupt, because it must also survive a power cut.
                 threading.Thread(target=self._serve, args=(job.queue, queue), daemon=True).start()
             queue.put(job)
+
+    def close(self) -> None:
+        """Lets go of the event loop, which an idle thread would otherwise keep in memory."""
+        self._post = no_op_callback
 
     def position_of(self, queue: str) -> object:
         """Returns a value that stays the same only while a queue's job is blocked in one call.

@@ -180,6 +180,11 @@ class CatalogueMirror:
         ] = {}  # The downloads that have a slot, and have not been saved.
 
     @property
+    def downloads(self) -> list[Download]:
+        """Those of collections and of editions that are under way."""
+        return [*self.arriving.values(), *self._subscriber.arriving]
+
+    @property
     def saved_and_wanted_bytes(self) -> tuple[int, int]:
         """The bytes that are stored of the collections that are wanted, and their total size."""
         sizes = {

@@ -19,8 +19,8 @@ from lanternfish.client.tasks.saved_copy import Deletions, SavedCopy, SavedCopyW
 from lanternfish.client.tasks.stored_download import (
     discard_stored_data,
     match_patterns,
+    refusal_for_unmatched,
     stored_progress,
-    unmatched_pattern_message,
     unrecorded_save,
 )
 from lanternfish.host import SilentDiskError, no_op_callback
@@ -124,7 +124,7 @@ class DownloadTask(TransferTask):
                 await self._download_and_seed()
             except Exception as error:
                 if not rounds.result_so_far(self.transfer, self.resume_data):
-                    self._note_result(RequestResult(error=user_message_for_error(error)))
+                    self._note_result(RequestResult(error=self.note_error(error)))
                 refusal = self.download and self.download.store_refusal
                 if isinstance(refusal, UpdateRefusedError) and self.client.library.database.for_daemon:
                     await self._pause_refused_update(refusal)
@@ -225,9 +225,9 @@ class DownloadTask(TransferTask):
             matches = await self.host.await_blocking_job(
                 self._queue, partial(match_patterns, manifest, patterns)
             )
-            if refusal := unmatched_pattern_message(manifest, matches):
-                await self._amend(partial(rounds.with_request_ended, refusal))
-                raise Refused(refusal)
+            if refusal := refusal_for_unmatched(manifest, matches):
+                await self._amend(partial(rounds.with_request_ended, self.note_error(refusal)))
+                raise refusal
             await self._amend(partial(rounds.with_matches, [*itertools.chain(*matches.values())]))
         if self.request.files == []:
             self.update_resume_data(total_bytes=manifest.total_bytes)
@@ -391,15 +391,13 @@ class DownloadTask(TransferTask):
     async def require_patterns_match_files(self, patterns: list[str]) -> None:
         """Raises `Refused` if a pattern matches no file, provided that the list of files is already known."""
 
-        def unmatched() -> str | None:
+        def unmatched() -> Refused | None:
             manifest = self.manifest or DownloadRecord(LOCAL_DISK, self.staging, None).manifest()
-            return (
-                unmatched_pattern_message(manifest, match_patterns(manifest, patterns)) if manifest else None
-            )
+            return refusal_for_unmatched(manifest, match_patterns(manifest, patterns)) if manifest else None
 
         with contextlib.suppress(SilentDiskError):  # The request may be for another disk.
             if refusal := await self.host.await_job_unless_silent(self._queue, unmatched):
-                raise Refused(refusal)
+                raise refusal
 
     async def discard_partial_data(self) -> None:
         """Deletes the download's unfinished data. Call this only after the transfer has been removed."""

@@ -54,7 +54,7 @@ from lanternfish.client.check_logs import (
 )
 from lanternfish.client.task import user_message_for_error
 from lanternfish.client.tasks.stored_download import match_patterns
-from lanternfish.library.damage import describe_altered_copies
+from lanternfish.library.damage import AlteredCopiesError, refuse_altered_copies
 from lanternfish.library.inventories import StoredInventory, load_inventory, store_inventory
 from lanternfish.library.issued_links import (
     describe_corruption_known_to_other_shares,
@@ -276,8 +276,12 @@ class FixityCheck:
     def _refuse_to_record_corruption(self, found: SharedPath) -> None:
         if corruption := describe_corruption_known_to_other_shares(self._library, found):
             raise StoreError(f"nothing was recorded: {corruption} and verify again")
-        if question := describe_altered_copies(self._library.known_files, found, self.options.confirm):
-            raise StoreError(f"nothing was recorded: {question}")
+        try:
+            refuse_altered_copies(
+                self._library.known_files, found, self.options.confirm, "nothing was recorded"
+            )
+        except AlteredCopiesError as question:
+            raise StoreError(str(question)) from None
 
     def _before_accepting(self, found: SharedPath, changed: list[str]) -> None:
         self._refuse_unseen_changes(changed)

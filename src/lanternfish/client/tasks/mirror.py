@@ -301,6 +301,16 @@ class MirrorTask(TransferTask):
     def job_queue_of_copy(self, uri: ShareUri) -> str:
         return disk_job_queue_name(uri, mirrored_copy_folder(uri, Path(self.path)))
 
+    @property
+    def received_chunks(self) -> int:
+        fetches = (one.fetch for one in self._mirror.downloads) if self._mirror else ()
+        return sum(fetch.table.received_chunks for fetch in fetches if fetch)
+
+    @property
+    def is_working_locally(self) -> bool:
+        is_using_disk = self._mirror and any(one.is_using_disk for one in self._mirror.downloads)
+        return super().is_working_locally or bool(is_using_disk and not self.silent_disk_wait)
+
     def watched_queues(self) -> Iterable[str | None]:
         return *self.awaited_queues(), self.job_queue, self._editions_queue
 

@@ -32,7 +32,7 @@ async def run_to_end(client: TaskContext, work: OneShotCoroutineFunction) -> One
     try:
         await client.news.wait_until(lambda: task.is_finished or task.error)
         if task.error:
-            raise Refused(task.error)
+            raise task.refusal_for(task.error)
         return task
     finally:
         client.release_one_shot(task, client.host.now)

@@ -25,7 +25,7 @@ from lanternfish.client.task import DISK_RETRY_S, TransferTask, user_message_for
 from lanternfish.host import PathQueue, TaskGroup
 from lanternfish.library import links, served_links
 from lanternfish.library.choices import LibrarySnapshot
-from lanternfish.library.damage import KnownDamage
+from lanternfish.library.damage import AlteredCopiesError, KnownDamage
 from lanternfish.library.records import ResumeData, Transfer
 from lanternfish.library.roles import seeding_roles_of
 from lanternfish.library.wording import MAX_NAMES_SHOWN
@@ -61,6 +61,7 @@ class SeedingTask(TransferTask):
         self._damage: dict[str, KnownDamage] = {}  # By the real path, for those that have corrupted files.
         self._outcome: Event | None = None
         self._links = _OwnLinks(None, transfer, [], frozenset())
+        self._question: dict[str, str] | None = None  # The one that the latest error has asked.
 
     @abstractmethod
     async def _issue(self, transfer: Transfer, readings: dict[str, links.ScannedPath]) -> str | None:
@@ -88,7 +89,7 @@ class SeedingTask(TransferTask):
             except Exception as error:
                 if not self.transfer.answered:
                     raise
-                await self._record_refusal(user_message_for_error(error))
+                await self._record_refusal(self.note_error(error))
         return False
 
     async def _collect_warnings(self) -> None:
@@ -140,13 +141,26 @@ class SeedingTask(TransferTask):
             if damage.notice != notice:
                 self.news.notify()
 
+    def note_error(self, error: Exception) -> str:
+        self._question = error.question if isinstance(error, AlteredCopiesError) else None
+        return super().note_error(error)
+
+    @property
+    def late_question(self) -> dict[str, str] | None:
+        """The question with which the latest request has failed, once its files had been read."""
+        if self.failure:
+            return self._question
+        return self.transfer.late_question if self.transfer.refusal else None
+
     async def _record_refusal(self, refusal: str) -> None:
         """Records that the latest request failed, so that the task continues with its existing links.
 
         If the failure cannot be recorded, the request stays pending and is tried again.
         """
         library = self.client.library
-        record = partial(links.record_request_refusal, library, self.id, self.transfer, refusal)
+        record = partial(
+            links.record_request_refusal, library, self.id, self.transfer, refusal, self._question
+        )
         try:
             await self.client.run_library_transaction(record)
         except OSError as error:

@@ -119,15 +119,13 @@ class PlaybackStore:
         return self._store
 
 
-def absent_name_message(name: str) -> str:
-    return f"has no file or folder {name!r}; list them with `files`"
-
-
-def unmatched_pattern_message(manifest: Manifest, matches: dict[str, list[int]]) -> str | None:
+def refusal_for_unmatched(manifest: Manifest, matches: dict[str, list[int]]) -> Refused | None:
     for pattern in (pattern for pattern, files in matches.items() if not files):
-        if pattern.startswith(LITERAL_NAME_PREFIX):
-            return f"{manifest.name} {absent_name_message(pattern.removeprefix(LITERAL_NAME_PREFIX))}"
-        return f"no file of {manifest.name} matches {pattern!r}; list them with `files`"
+        if (name := pattern.removeprefix(LITERAL_NAME_PREFIX)) != pattern:
+            return Refused(
+                f"{manifest.name} has no file or folder {name!r}; list them with `files`", "absent_file"
+            )
+        return Refused(f"no file of {manifest.name} matches {pattern!r}; list them with `files`")
     return None
 
 

@@ -47,6 +47,7 @@ from lanternfish.node.user import UserNode
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import LOCAL_DISK, Disk, DownloadDestination, EntryKind, StoreError
 from lanternfish.swarm.disk_queue import DISK_RETRY_INTERVAL_S
+from lanternfish.swarm.download import Download
 from lanternfish.swarm.upload import Seeding
 from lanternfish.wire import Malformed
 
@@ -148,6 +149,10 @@ class CatalogueSubscriber:
         if not (known and heard and self._has_first_answer):
             return True
         return not known.has_newest_edition or heard.version > known.newest.version
+
+    @property
+    def arriving(self) -> list[Download]:
+        return [one.download for one in self._fetching.values()]
 
     def is_receiving(self, within_s: float, now: float) -> bool:
         """Whether some of an edition has arrived lately, or a whole one is being stored."""

@@ -135,6 +135,7 @@ async def _repair_from(
         if (file_repair := await job(partial(inspection.prepare_repair, source))) is not None:
             if one_shot.abandoned:
                 raise Refused("the files were not repaired, because the repair was stopped")
+            one_shot.client.go_online()
             one_shot.side = Side.DOWNLOAD
             one_shot.client.reconcile_tasks(host.now)
             await fetch_copies(uri, file_repair.scratch, file_repair.files, patience, one_shot)

@@ -15,7 +15,7 @@ from typing import Any
 from aiohttp import web
 
 from lanternfish.daemon import bookmark
-from lanternfish.daemon.api import Api
+from lanternfish.daemon.daemon_api import DaemonApi
 from lanternfish.daemon.page import site
 from lanternfish.daemon.page.connection_limiter import ConnectionLimiter
 from lanternfish.daemon.page.origin import HOSTS_FOR_PROGRAMS, listen_at_new_origin
@@ -37,7 +37,7 @@ READABLE_BY_FILES = {"Access-Control-Allow-Origin": "null"}  # The origin of a p
 class WebPageServer:
     """Routes and authenticates the web page's HTTP requests: static files, API calls and file content."""
 
-    def __init__(self, api: Api, bridge: ThreadBridge, port: int, home: Home) -> None:
+    def __init__(self, api: DaemonApi, bridge: ThreadBridge, port: int, home: Home) -> None:
         """Serves the page on a background thread until the process ends."""
         self._origin = listen_at_new_origin(port)
         self._home = home
@@ -138,7 +138,7 @@ class WebPageServer:
         try:
             result = await self._call(method, params)
         except Refused as refusal:
-            return site.error(400, str(refusal))
+            return web.json_response(refusal.to_json(), status=400)
         if method == "show":
             result["ticket"] = self._ticket(result["id"], result["link"])
         elif method == "look":

@@ -86,7 +86,7 @@ class Tabs:
                 raise Refused("That request is too large. Choose fewer files, or a smaller one.")
             reply = {"result": await self._call(method, params)}
         except Refused as refusal:
-            reply = {"error": str(refusal)} | ({"reason": refusal.reason} if refusal.reason else {})
+            reply = refusal.to_json()
         except Exception as error:  # Without a reply, the tab would wait for ever.
             reply = {"error": describe_unexpected_error(error)}
         await _send(socket, {"id": id} | for_the_page(reply))

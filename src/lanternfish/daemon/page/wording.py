@@ -52,8 +52,6 @@ _REWORDINGS = [
         "(?<= )--hidden": "“Include hidden and system files”",
     }.items()
 ]
-# No preview can ask this question, since it arises only once the files have been read.
-_LATE_QUESTION = re.compile(r"(?s)(?P<text>.*) If it is an edit, .* with --confirm (\w+-)*(?P<code>\w+)")
 # The fields of a reply that hold the daemon's own sentences, and those under which such fields occur.
 _SENTENCES = {"error", "cause", "notice", "message", "warnings", "trouble"}
 _PARENTS = {"result", "transfers", "collections", "waiting", "fixity"}
@@ -68,9 +66,5 @@ def for_the_page(reply: Any) -> Any:
         case list():
             return [for_the_page(one) for one in reply]
         case dict():
-            if "state" in reply and (
-                late := _LATE_QUESTION.match(reply.get("error") or reply.get("notice") or "")
-            ):
-                reply = reply | {"question": late.groupdict()}
             return reply | {key: for_the_page(reply[key]) for key in reply.keys() & (_SENTENCES | _PARENTS)}
     return reply

@@ -5,6 +5,7 @@ from functools import partial
 from lanternfish.host import Host, PathQueue
 from lanternfish.host.watchdog import SilentDiskError
 from lanternfish.library import requests
+from lanternfish.runtime.errors import Refused
 from lanternfish.swarm.wait import silent_disk_reason
 from lanternfish.system import ask_disk
 
@@ -13,11 +14,11 @@ SILENT_DISK_POLL_INTERVAL_S = 0.25
 
 async def await_disks_of(
     host: Host,
-    request: requests.DownloadRequest | requests.ShareRequest | requests.PublishCatalogueRequest,
+    request: requests.TransferRequest,
     patience_s: float,
 ) -> None:
-    """Returns once each folder that the request names has answered, or raises TimeoutError."""
-    if isinstance(request, requests.DownloadRequest):
+    """Returns once each folder that the request names has answered, or raises Refused."""
+    if isinstance(request, requests.DownloadRequest | requests.MirrorCatalogueRequest):
         paths = [request.to]
     elif requests.takes_something_back(request):
         return  # It must be made even while a disk hangs.
@@ -31,5 +32,5 @@ async def await_disks_of(
                 break
             except SilentDiskError:
                 if host.now >= gives_up_at:
-                    raise TimeoutError(silent_disk_reason(queue).cause) from None
+                    raise Refused(silent_disk_reason(queue).cause, "timeout") from None
                 await host.sleep(SILENT_DISK_POLL_INTERVAL_S)

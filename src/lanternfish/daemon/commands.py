@@ -1,0 +1,99 @@
+"""The requests that last exactly as long as a command. A daemon stores its transfers, so it takes none."""
+
+from collections.abc import Sequence
+from functools import partial
+
+from lanternfish.client.client import Client
+from lanternfish.client.events import DownloadSaved, Event
+from lanternfish.client.task import Task, TransferTask
+from lanternfish.client.tasks import one_shots
+from lanternfish.daemon.followers import OVER, EventStream, Line, OneShotStream
+from lanternfish.library.requests import Request, Seconds, TransferRequest
+from lanternfish.runtime.errors import Refused
+
+# Whether a command is over depends on all its tasks, so news is batched for this long for each hundred.
+CHECK_DELAY_PER_100_TASKS_S = 0.05
+
+
+class RunTransfers(Request, tag="run_transfers", frozen=True):
+    """Runs transfers, and goes on seeding them, until all have finished or one is refused."""
+
+    requests: Sequence[TransferRequest]
+
+
+class Ping(Request, tag="ping", frozen=True):
+    """Sends probes to a seeder until the node stops."""
+
+    link: str
+    interval: Seconds
+
+
+async def run_transfers(client: Client, request: RunTransfers) -> EventStream:
+    return _CommandStream(client, [task for task, _ in await client.add_transfers(*request.requests)])
+
+
+async def ping(client: Client, request: Ping) -> EventStream:
+    work = partial(one_shots.ping, one_shots.parse_share_link(request.link), request.interval)
+    return _PingStream(client, client.start_one_shot(work, None))
+
+
+class _PingStream(OneShotStream):
+    def _hears(self, event: Event, tasks: Sequence[Task]) -> bool:
+        return True
+
+
+class _CommandStream(EventStream):
+    """All the events of a node that does nothing but these transfers."""
+
+    def __init__(self, client: Client, tasks: Sequence[TransferTask]) -> None:
+        super().__init__(client, tasks[0])
+        self._tasks = tasks
+        self._has_succeeded = self._is_over = False
+        self._backlog += dict.fromkeys(
+            event for task in tasks for event in client.latest_events(task, client.host.now)
+        )
+        self._watchers = [client.host.spawn(watch()) for watch in (self._note_success, self._note_end)]
+
+    def close(self, now: float) -> None:
+        super().close(now)
+        for watcher in self._watchers:
+            watcher.cancel(now)
+
+    def end_with(self, refusal: Refused) -> None:
+        """A command that is stopped while it seeds has done what was asked, unless it is repairing files."""
+        has_succeeded = self._has_succeeded or all(map(_has_succeeded, self._tasks))
+        self._is_over |= any(task.refusal_reason for task in self._tasks) or (
+            has_succeeded and not any(task.is_seeding_unsaved_files for task in self._tasks)
+        )
+        super().end_with(refusal)
+
+    async def _note_success(self) -> None:
+        await self._client.news.wait_until(lambda: all(task.goal_reached for task in self._tasks))
+        self._has_succeeded = True
+
+    async def _note_end(self) -> None:
+        client, tasks = self._client, self._tasks
+        while not (any(task.refusal_reason for task in tasks) or all(task.is_finished for task in tasks)):
+            await client.news.wait()
+            if hundreds := len(tasks) // 100:
+                await client.host.sleep(hundreds * CHECK_DELAY_PER_100_TASKS_S)
+        self._is_over = True
+        self._early_ending = self._ending()
+        client.news.notify()
+
+    def _result(self) -> list[Line]:
+        if not self._is_over:
+            return []
+        refusals = (task.refusal_for(task.refusal_reason) for task in self._tasks if task.refusal_reason)
+        return [next((refusal.to_json() for refusal in refusals), OVER)]
+
+    def _hears(self, event: Event, tasks: Sequence[Task]) -> bool:
+        return not self._early_ending
+
+    def _is_told_at_once(self, event: Event) -> bool:
+        return True
+
+
+def _has_succeeded(task: Task) -> bool:
+    """A download reports being saved one turn of the event loop before it has reached its goal."""
+    return task.goal_reached or any(isinstance(event, DownloadSaved) for event in task.latest_events())
