@@ -5,8 +5,6 @@ from random import Random
 
 import pytest
 
-from lab import MBIT
-from lab.world import Original, World
 from lanternfish.swarm.download.multipath import MultipathController, target_connection_count
 from lanternfish.swarm.download.peer_queue import PeerQueue
 from lanternfish.swarm.download.tuning import DEFAULT_MULTIPATH_PARAMETERS
@@ -49,35 +47,32 @@ def test_a_nearly_finished_download_keeps_more_connections(connect):
     assert steer(working, 12_000).size >= 2 * steer(working, 200_000).size
 
 
-def test_a_long_download_gains_on_shorter_ones_as_it_ages():
-    short, long, long_and_old = (
-        target_connection_count(DEFAULT_MULTIPATH_PARAMETERS, 300, chunks_left, age)
-        for chunks_left, age in ((20_000, 60), (200_000, 60), (200_000, 600))
-    )
-    assert 1.3 * long < long_and_old < short
+def test_a_small_download_on_full_relays_opens_the_connections_that_it_can_repay(connect):
+    assert INITIAL_SIZE + 2 < steer([connect(25) for _ in range(6)], 4500).size <= 4500 / 400
+
+
+def grow(connect, rate_with) -> int:
+    """Returns the size that a large download reaches, if `rate_with(size)` is its total rate."""
+    multipath = MultipathController(DEFAULT_MULTIPATH_PARAMETERS, 0)
+    for second in range(1, 60):
+        working = [connect(rate_with(multipath.size) / multipath.size) for _ in range(multipath.size)]
+        multipath.update_connection_target(working, FAR, False, second)
+    return multipath.size
+
+
+def test_a_fast_download_opens_no_more_connections_once_they_add_no_rate(connect):
+    assert grow(connect, lambda size: 30_000) <= 9
+    assert 12 <= grow(connect, lambda size: 2000 * min(size, 12)) <= 18
+    assert grow(connect, lambda size: 2000 * size) >= DEFAULT_MULTIPATH_PARAMETERS.max_size - 1
 
 
 def test_sizes_from_200_mb_to_20_gb_are_ordered_and_none_is_left_with_one_connection():
     small, middling, large = (
-        target_connection_count(DEFAULT_MULTIPATH_PARAMETERS, 1000, megabytes * 900, 600)
+        target_connection_count(DEFAULT_MULTIPATH_PARAMETERS, 1000, megabytes * 900)
         for megabytes in (200, 1000, 20_000)
     )
     assert DEFAULT_MULTIPATH_PARAMETERS.max_size > small > 2 * middling > 3 * large
-    assert target_connection_count(DEFAULT_MULTIPATH_PARAMETERS, 20, 20_000 * 900, 60) == 2
-
-
-def test_a_restart_does_not_cost_a_download_its_age():
-    world = World(1, relays=8)
-    original = Original.make("talk", [4_000_000])
-    world.seeder(original, up=MBIT)
-    reader = world.downloader(original)
-    started_at = world.sim.now
-    world.sim.run_until(lambda: reader.verified > 1_500_000)
-    age_s = world.sim.now - started_at
-    reader.machine.kill()
-    reader.machine.restart()
-    world.sim.run(1)
-    assert reader.download.fetch.pool.multipath.age_s(world.sim.now) > age_s
+    assert target_connection_count(DEFAULT_MULTIPATH_PARAMETERS, 20, 20_000 * 900) == 2
 
 
 def test_a_download_that_is_refused_from_the_start_expects_little_of_a_connection():

@@ -252,8 +252,6 @@ class Download:
         )
         if not self._destination.reuse:
             self._want(self._wanted - self.held, now)
-        if self.fetch:
-            self.fetch.pool.multipath.set_age_from_stored_chunks(self.verified_bytes // CHUNK_SIZE, now)
         if self.held or not self._wanted:
             self._start_seeding(now)
         self._piece_writer.start_next_disk_job(now)

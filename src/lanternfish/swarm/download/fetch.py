@@ -197,6 +197,10 @@ class PieceFetcher:
         """What a player waits for is not packed, because its rate would then follow its content."""
         return number not in self._heads and not self.table.picker.preferred >> number & 1
 
+    def _chunks_left(self) -> int:
+        unstarted = self.table.picker.unstarted.bit_count() * MAX_PARCEL_BYTES // CHUNK_SIZE
+        return unstarted + sum(piece.lacking for piece in self.table.open.values())
+
     def _tick(self, now: float) -> None:
         self._timer.set(now + REQUEST_ASSIGNMENT_INTERVAL_S)
         if self._manifest:
@@ -215,7 +219,7 @@ class PieceFetcher:
             if self._manifest and (is_paused or not self.table.parcels_left):
                 self.pool.maintain_while_idle(now)
             else:
-                self.pool.adjust_connections(self.table.parcels_left * MAX_PARCEL_BYTES // CHUNK_SIZE, now)
+                self.pool.adjust_connections(self._chunks_left(), now)
         self._wait_in_line(now)
         self._give_turns(now)
         self._scheduler.relays_have_room = self.pool.allows_redundant_requests(now)

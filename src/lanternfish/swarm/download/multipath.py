@@ -4,8 +4,8 @@ Relays share their uplinks equally among circuits, so on saturated relays a down
 proportional to its number of connections. The controller has two rules:
 
 1. **Size.** The number of connections rises with the download's rate, so all downloads open fewer on a busy
-   network. It also rises as the remaining work falls, so that short downloads go first, and slowly with
-   age, so that long ones do not starve. No relay or seeder is told any download's size or age.
+   network. It also rises as the remaining work falls, so that short downloads go first. A connection is added
+   only if enough work remains to repay its circuits. No relay or seeder is told any download's size.
 2. **Resampling.** Every few seconds one more connection is opened over a new random path, and then the one
    that is worth least is closed (Key, Massoulié and Towsley, "Path selection and multipath congestion
    control", 2007). Circuits thus stay where relays have room, and drift away from where they have none.
@@ -23,30 +23,25 @@ from statistics import fmean
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 from lanternfish.swarm.download.tuning import MultipathParameters
 
-# A download with this rate, remaining work and age keeps `MultipathParameters.reference_size` connections.
+# A download with this rate and remaining work keeps `MultipathParameters.reference_size` connections.
 REFERENCE_CHUNKS_PER_S = 200.0
 REFERENCE_REMAINING_CHUNKS = 20_000
-REFERENCE_DOWNLOAD_AGE_S = 60.0
-MIN_EFFECTIVE_DOWNLOAD_AGE_S = (
-    20.0  # A download that is younger than this gets the priority of a download of this age.
-)
-# A resumed download is treated as if it had fetched its stored chunks at this rate. The rate is low, so that
-# a restart never sends a download to the back of the queue.
-RESUMED_CHUNKS_PER_S = 50.0
 
 # The number of connections changes only when its smoothed target differs from it by more than this.
 CONNECTION_COUNT_HYSTERESIS = 0.75
+# While its total rate stays within the first factor, the number of very fast connections grows by no more
+# than the second.
+PLATEAU_RATE_FACTOR, FAST_GROWTH_FACTOR = 1.2, 1.5
 # A download uses this many connections in its turn. With one, the places gather on the slowest paths.
 TURN_CONNECTIONS = 2
 # The total rate that a download assumes until it has measured a connection.
 INITIAL_CHUNKS_PER_S = 1200.0
 
 
-def target_connection_count(tuning: MultipathParameters, rate: float, chunks_left: int, age: float) -> float:
-    """Returns the number of connections for a download of this total rate, remaining work and age."""
-    shortness = REFERENCE_REMAINING_CHUNKS / max(chunks_left, tuning.min_remaining_chunks)
+def target_connection_count(tuning: MultipathParameters, rate: float, chunks_left: int) -> float:
+    """Returns the number of connections for a download of this total rate and remaining work."""
+    shortness = REFERENCE_REMAINING_CHUNKS / max(chunks_left, 1)
     size = tuning.reference_size * math.pow(shortness, tuning.remaining_exponent)
-    size *= math.pow(max(age, MIN_EFFECTIVE_DOWNLOAD_AGE_S) / REFERENCE_DOWNLOAD_AGE_S, tuning.age_exponent)
     size *= math.pow(rate / REFERENCE_CHUNKS_PER_S, tuning.rate_exponent)
     size = max(size, tuning.min_size, rate / tuning.max_connection_rate)
     return min(size, rate / tuning.min_connection_rate)
@@ -69,19 +64,14 @@ class MultipathController:
         self.is_congested = False
         self.takes_turns = False  # Whether relays are so full that the download has to wait for its turns.
         self._smoothed_size = float(self.size)
-        self._started_at = self._updated_at = self._resampled_at = now
+        self._updated_at = self._resampled_at = now
         self._nearly_done = False
+        # The total rate and the number of proven connections when that rate last changed noticeably.
+        self._plateau_rate, self._plateau_size = 0.0, 0
 
     @property
     def relays_have_room(self) -> bool:
         return self.typical_rate > self.tuning.uncongested_connection_rate
-
-    def age_s(self, now: float) -> float:
-        return now - self._started_at
-
-    def set_age_from_stored_chunks(self, stored_chunks: int, now: float) -> None:
-        """Gives a resumed download the age, and therefore the priority, that its stored chunks imply."""
-        self._started_at = min(self._started_at, now - stored_chunks / RESUMED_CHUNKS_PER_S)
 
     def update_connection_target(
         self, active: Sequence[DownloadConnection], chunks_left: int, backing_off: bool, now: float
@@ -107,16 +97,11 @@ class MultipathController:
         self.typical_rate = max(fmean(rates), remembered if self.has_measured else 0)
         proven = sum(map(self._has_had_trial, active))
         self.has_measured |= 2 * proven >= len(active)
-        repaid = chunks_left / (
-            tuning.min_chunks_per_connection
-            if self.relays_have_room
-            else tuning.min_chunks_per_connection_when_full
-        )
+        repaid = chunks_left / tuning.min_chunks_per_connection
         time_left_s = chunks_left / (fmean(rates) * len(active))
         self._nearly_done = time_left_s < tuning.min_time_left_s or repaid < len(active) + 1
         if not self.fixed:
-            # The number at most doubles before the new connections have shown what they add.
-            most = max(self.size, min(repaid, 2 * proven))
+            most = max(self.size, min(repaid, self._growth_limit(rates, proven)))
             wanted = min(self._wanted_size(active, chunks_left, now), most)
             if self.takes_turns and chunks_left > tuning.min_chunks_per_connection * TURN_CONNECTIONS:
                 wanted = self._smoothed_size = self.size = TURN_CONNECTIONS
@@ -179,6 +164,19 @@ class MultipathController:
             return math.inf
         return max(1, min(self.size - 1, self._useful_connections(peer, now)))
 
+    def _growth_limit(self, rates: Sequence[float], proven: int) -> float:
+        """Returns how far the number may rise before the new connections have shown what they add.
+
+        Very fast connections compete with nobody. If more of them add no rate, the limit is a line or a
+        processor at either end, which every further connection only burdens.
+        """
+        total = sum(rates)
+        if not self._plateau_rate / PLATEAU_RATE_FACTOR < total < self._plateau_rate * PLATEAU_RATE_FACTOR:
+            self._plateau_rate, self._plateau_size = total, proven
+        if self.typical_rate > self.tuning.max_connection_rate:
+            return FAST_GROWTH_FACTOR * self._plateau_size
+        return 2 * proven
+
     def _wanted_size(self, active: Sequence[DownloadConnection], chunks_left: int, now: float) -> float:
         tuning = self.tuning
         rate = self.typical_rate * self.size
@@ -187,7 +185,7 @@ class MultipathController:
         # connections to further peers.
         full_peers = sum(peer.is_uplink_full(now) for peer in peers)
         self.is_congested = rate < tuning.congested_download_rate and not full_peers
-        wanted = target_connection_count(tuning, rate, chunks_left, self.age_s(now))
+        wanted = target_connection_count(tuning, rate, chunks_left)
         if self.background:  # It grows only while each connection is fast, and shrinks sooner than it grows.
             room = fmean(connection.rate for connection in active) / tuning.uncongested_connection_rate
             wanted = min(wanted, self.size * min(room, room**3))

@@ -15,14 +15,11 @@ class MultipathParameters:
     # `multipath.target_connection_count`.
     initial_size: int = 6
     min_size: int = 2  # A single connection would stop with any of its relays.
-    max_size: int = 32
-    # The number of connections for a download with the reference rate, remaining work and age.
-    reference_size: float = 10
-    rate_exponent: float = 0.875
+    max_size: int = 24
+    # The number of connections for a download with the reference rate and remaining work.
+    reference_size: float = 9
+    rate_exponent: float = 0.9
     remaining_exponent: float = 0.55
-    age_exponent: float = 0.15
-    # A download's priority stops rising once fewer than this many chunks remain.
-    min_remaining_chunks: int = 6500
     # A download opens no more connections if each would be slower than this, because acknowledgements and
     # keepalives would then cost too much.
     min_connection_rate: float = 8
@@ -36,8 +33,6 @@ class MultipathParameters:
     # connection, remain. The new connection would not repay the cost of building its circuit.
     min_time_left_s: float = 8
     min_chunks_per_connection: int = 400
-    # On full relays that cost is taken from other downloads, and the new connection only shifts their shares.
-    min_chunks_per_connection_when_full: int = 1200
 
     # The slowest connection is replaced once this many seconds have passed and this many chunks have arrived.
     # Building a connection costs the relays as much as forwarding about 60 chunks.
