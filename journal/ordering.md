@@ -18,7 +18,7 @@ no relay or seeder learns a download's size or age. Relays' weights also became 
 ([path-weights](path-weights.md)).
 
 The tables below were made with the first values: a size of 7, and exponents of 0.75 and 0.55. [A rehearsal on real
-machines](fifth-of-the-peak.md#young-downloads-had-too-few-connections) led to the present ones.
+machines](fifth-of-the-peak.md#young-downloads-had-too-few-connections) led to the next ones, and ageing has [since been deleted](who-goes-first.md).
 
 ## The search
 

@@ -63,3 +63,39 @@ and each success reveals part of the authentication key. The originator already 
 | short tag, through the streaming interface | 8.6 |
 
 A downloader opens three layers, so it would spend 6 µs more on each chunk, where 700 Mbit/s allows 13 in all. Every node would also have to upgrade at once. We kept the full tags.
+
+## A short download
+
+Days with many small downloads cost 6.5-7 relayed bytes for each verified one. A hidden seeder's floor is 6.22, of which 0.54 is loss on links. We expected one or two large items in the start and the end.
+
+    LANTERNFISH_PURE=1 python -m lab.experiments.cell_ledger small-day
+
+`small-day` has 22 downloads of 7.6 MB on average, on full relays. These runs are of seed 1 at ed1445a6, with finer labels than the command keeps. In the second, the two busiest relays die, and two more are throttled.
+
+| percent of the cells that relays sent | no fault | faults |
+|---|---|---|
+| useful chunks | 77.2 | 73.8 |
+| lost on a link | 7.9 | 8.3 |
+| acknowledgements: regular; timed; for stragglers and HURRY; opening, idle, and other messages | 2.1; 0.8; 0.6; 1.1 | 2.1; 0.8; 0.9; 1.6 |
+| answers to them | 0.3 | 0.4 |
+| building and closing circuits | 2.0 | 3.2 |
+| pings of circuits, mostly seeders' introduction circuits | 1.0 | 1.3 |
+| links' handshakes, pings and grants | 1.7 | 2.1 |
+| lookups, introductions and padding | 0.4 | 0.6 |
+| the first piece's spare chunks | 1.8 | 1.0 |
+| duplicates: in the endgame; tail probes; others | 0.9; 0.4; 0.6 | 0.8; 0.4; 0.7 |
+| dropped in relays' queues | 0.4 | 0.7 |
+| sent after the reader closed | 0.6 | 0.8 |
+| lists of pieces, and chunks before the manifest | 0.4 | 0.5 |
+| **relayed bytes for each verified one** | **7.37** | **7.74** |
+
+**There is no large item.** Fifteen points are spread over more than a dozen causes. About three of them are fixed costs of links and of idle seeders, which shrink on a faster network. A download
+built 13 introduction circuits and 12.5 rendezvous circuits for its 8.9 connections, and each circuit cost about 17 cells. With its first acknowledgements, drops and probes, a connection costs about 30 chunks. The last 100 chunks took
+2.9 s, which is 2 s more than their share.
+
+| tried | relayed cells | why it is not in the product |
+|---|---|---|
+| An acknowledgement for 64 cells or 2.5 s, and not 32 or 1.5 s. Five pairs of runs with six fixed connections | 5.73 a chunk, against 5.71 | Readers sent 8% fewer datagrams, where we expected half. Reports of stragglers replaced the regular acknowledgements, and seeders sent 1% more. Goodput changed by -1 to +4%, which is within the noise. |
+| No HURRY, and no reports of stragglers | 7.38 bytes, against 7.37 | Regular acknowledgements and the endgame took up the saving, and the mean longest stall rose from 8.6 to 12.8 s. |
+
+In the steady state a chunk costs 5.71 cells, where the losses alone make it 5.48. So only 4% is left to win on a long download.

@@ -1,4 +1,4 @@
-"""A switch for each rule of the scheduler and of a seeder. `rules_off.py` plays workloads with them.
+"""A switch for each rule of the scheduler, the dialler and a seeder. `rules_off.py` plays with them.
 
 The rules of a download's controller are changed through its `Tuning` instead: see `tuning.py`.
 
@@ -21,6 +21,8 @@ SCHEDULER, ENDGAME = "swarm.download.scheduler", "swarm.download.endgame"
 CONNECTION, PICKER = "swarm.download.connection", "swarm.download.picker"
 SEEDING, UPLOAD = "swarm.upload.seeding", "swarm.upload.connection"
 SPARES, LOOKUP = "rendezvous.client.circuit_pool", "rendezvous.client.lookup"
+DIALLER, POOL = "swarm.download.dialler", "swarm.download.connection_pool"
+MULTIPATH = "swarm.download.multipath"
 PATHS = "directory.client.path_selection"
 
 
@@ -64,6 +66,19 @@ RULES: dict[str, Switch] = {
         "RequestScheduler._reclaim_excess_requests",
         "connection.rate * REQUEST_BATCH_TIME_S",
         "float('inf')",
+    ),
+    "hurry": constant(SCHEDULER, "HURRY_S", math.inf),
+    "overdue-parcels": constant(SCHEDULER, "PARCEL_OVERDUE_S", math.inf),
+    "dearer": edit(DIALLER, "Dialler._invite", "self._leaves_dearer_connections(peer)", "False"),
+    "refund": constant(DIALLER, "ABSENT_NEWCOMER_REFUND", 0),
+    "late": edit(DIALLER, "Dialler._late_invitations", "if not call.is_trial", "if False"),
+    "inherit": edit(POOL, "ConnectionPool._signal", "_pass_on_rate(connection, now)", "pass"),
+    "excused": constant(CONNECTION, "SOUND_CONNECTIONS_PER_EXCUSED_ONE", 1000),
+    "choked": constant(CONNECTION, "DEGRADED_LOSS_FRACTION", 1),
+    "crawling": edit(POOL, "ConnectionPool._observe", "self._tuning.degraded_rate_fraction", "0"),
+    "plateau": constant(MULTIPATH, "PLATEAU_RATE_FACTOR", 1),
+    "last-seconds": edit(
+        MULTIPATH, "MultipathController.update_connection_target", "tuning.min_time_left_s", "0"
     ),
     "rarities": edit(PICKER, "PiecePicker.has_unique_pieces", "bool(self.in_swarm and", "bool(False and"),
     "taken": edit(UPLOAD, "UploadConnection._newly_taken", "self._watched", "False"),

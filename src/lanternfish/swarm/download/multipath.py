@@ -11,8 +11,7 @@ proportional to its number of connections. The controller has two rules:
    control", 2007). Circuits thus stay where relays have room, and drift away from where they have none.
 
 The controller sees the rates of our own connections, whether relays refuse our circuits, and whether a seeder
-says that its uplink is full. No relay reports its load, because such a report would show a stranger what
-other users are doing.
+says that its uplink is full.
 """
 
 import math

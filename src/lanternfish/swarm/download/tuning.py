@@ -1,7 +1,7 @@
 """The tunable values of a download's multipath controller. None of them is part of the protocol.
 
-Rates are in chunks per second. Experiments pass in other values. journal/ordering.md and journal/multipath.md
-have the measurements behind the defaults.
+Rates are in chunks per second. Experiments pass in other values. journal/who-goes-first.md and
+journal/multipath.md have the measurements behind the defaults.
 """
 
 from dataclasses import dataclass
@@ -35,7 +35,7 @@ class MultipathParameters:
     min_chunks_per_connection: int = 400
 
     # The slowest connection is replaced once this many seconds have passed and this many chunks have arrived.
-    # Building a connection costs the relays as much as forwarding about 60 chunks.
+    # Building a connection costs the relays as much as forwarding about 30 chunks.
     resample_interval_s: float = 13
     resample_chunks: int = 1800
     max_resample_interval_s: float = 120
