@@ -1,4 +1,4 @@
-"""Simulated machines whose work takes processor time, so that they can be overloaded, or that rest.
+"""Simulated machines whose work takes processor time, so that they can be overloaded, or that rest or pause.
 
     with metered():
         relay = sim.machine("relay", kind=Computer)
@@ -10,9 +10,11 @@ The cost of each operation comes from a table and is not timed, so a seed still 
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
+from random import Random
 from typing import Any
 from unittest.mock import patch
 
+from lab.internet import MBIT
 from lab.simulator import SOCKET_BUFFER, Machine, N
 from lanternfish.crypto import PrivateKey, SigningKey, hybrid
 from lanternfish.host import Host
@@ -34,6 +36,10 @@ CRYPTO_COSTS_S: dict[tuple[object, str], float] = {
     (hybrid, "kem_decapsulate"): 113e-6,
     (SigningKey, "sign"): 22e-6,
 }
+
+# A relay's process stands still this often a second for each Mbit/s of its uplink, up to a limit, because a
+# busier process loses its processor more often. journal/catching-up.md has the measurements.
+PAUSES_PER_MBIT, MAX_PAUSES_PER_S, MEAN_PAUSE_S = 0.25, 30.0, 0.006
 
 
 class _Meter:
@@ -120,6 +126,37 @@ class CpuLimitedMachine(Machine):
             self._simulator._send(self, host.outbox, self._free_at)
             host.outbox.clear()
         super()._end_turn()
+
+
+class PausingMachine(Machine):
+    """A simulated machine that stands still at random moments, as a volunteer's process does."""
+
+    _chance: Random | None = None
+    _stands_still = False  # Whether it has paused by itself, and not by a scenario's wish.
+
+    def start(self, make: Callable[[Host, float], N]) -> N:
+        if self._chance is None:
+            self._chance = Random(f"{self._simulator.seed} {self.name} pauses")
+            self._go_on(self._chance)
+        return super().start(make)
+
+    def pause(self) -> None:
+        self._stands_still = False
+        super().pause()
+
+    def _stand_still(self, chance: Random) -> None:
+        if not self.paused:
+            self.paused = self._stands_still = self.running
+        ends_at = self._simulator.now + chance.expovariate(1 / MEAN_PAUSE_S)
+        self._simulator._schedule(ends_at, self._go_on, chance)
+
+    def _go_on(self, chance: Random) -> None:
+        if self._stands_still:
+            self._stands_still = False
+            self.resume()
+        pauses_per_s = min(PAUSES_PER_MBIT * self.up.rate / MBIT, MAX_PAUSES_PER_S)
+        begins_at = self._simulator.now + chance.expovariate(pauses_per_s)
+        self._simulator._schedule(begins_at, self._stand_still, chance)
 
 
 class PacedMachine(Machine):

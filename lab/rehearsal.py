@@ -8,6 +8,7 @@ from itertools import pairwise
 from typing import Any
 
 from lab.internet import MBIT
+from lab.processor import PausingMachine
 from lab.simulator import Machine, Tap
 from lab.workload import Cast, Fault, Harm, Member, Outage, percentile, rounded
 from lab.world import SHARED, Original, User, World
@@ -29,9 +30,12 @@ class Rehearsal:
         cast: Cast,
         *taps: Tap,
         tuning: MultipathParameters = DEFAULT_MULTIPATH_PARAMETERS,
-        kind: type[Machine] = Machine,
+        kind: type[Machine] | None = None,
     ) -> None:
-        """Builds and starts the network, up to the moment before the first download."""
+        """Builds and starts the network, up to the moment before the first download.
+
+        Relays pause now and then, unless `kind` gives the class of every machine.
+        """
         self.cast = cast
         self._tuning = tuning
         weather = cast.workload.weather
@@ -39,13 +43,14 @@ class Rehearsal:
             cast.seed, dataclasses.replace(weather, garble=0, duplicate=0), relays=0, taps=taps
         )
         self.sim = world.sim
-        self.sim.kind = kind
+        self.sim.kind = kind or PausingMachine
         self.originals = {name: Original.make(name, sizes) for name, sizes in cast.files.items()}
         self.machines = dict(zip(cast.of("directory"), world.authorities, strict=True))
         self.users: dict[Member, User] = {}
         for member in cast.of("relay"):
             self.machines[member] = world.relay(side=Side(member.side), nat=member.nat, **_shape(member))
             self.machines[member].mtu = member.mtu
+        self.sim.kind = kind or Machine
         world.settle()
         for member in cast.of("seeder") + cast.of("idler"):
             shared = [self.originals[name] for name in member.collections]

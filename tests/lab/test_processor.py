@@ -5,7 +5,16 @@ from random import Random
 import pytest
 
 from lab import Simulator, Weather
-from lab.processor import CRYPTO_COSTS_S, DATAGRAM_COST_S, CpuLimitedMachine, metered
+from lab.internet import MBIT
+from lab.processor import (
+    CRYPTO_COSTS_S,
+    DATAGRAM_COST_S,
+    MEAN_PAUSE_S,
+    PAUSES_PER_MBIT,
+    CpuLimitedMachine,
+    PausingMachine,
+    metered,
+)
 from lab.shards import in_shards
 from lanternfish.crypto import PrivateKey
 
@@ -75,3 +84,27 @@ def test_datagrams_between_shards_arrive_when_they_would_in_one():
 
     assert heard(3) == heard(1)
     assert len(heard(1)["0"]) == 14
+
+
+def test_a_pausing_machine_answers_late_for_its_share_of_the_time_and_loses_nothing():
+    sim = Simulator(1, Weather(rtt=0.1))
+    asker, server = sim.machine("asker"), sim.machine("server", up=40 * MBIT, kind=PausingMachine)
+    asker.start(Echo), server.start(Echo)
+    for _ in range(5000):
+        asker.host.outbox.append((b"cell", server.address))
+        sim.run(0.02)
+    sim.run(1)
+    delays = [heard - 0.02 * number for number, heard in enumerate(asker.node.heard)]
+    late = sum(delay > min(delays) + 1e-4 for delay in delays) / 5000
+    assert len(delays) == 5000
+    assert late == pytest.approx(40 * PAUSES_PER_MBIT * MEAN_PAUSE_S, rel=0.3)
+
+
+def test_a_pausing_machine_does_not_end_a_scenarios_pause():
+    sim = Simulator(1)
+    server = sim.machine("server", kind=PausingMachine)
+    server.start(Echo)
+    sim.run_until(lambda: server.paused, step=0.001)
+    server.pause()
+    sim.run(5)
+    assert server.paused

@@ -58,7 +58,7 @@ def sweep(secret, now):
 def test_ordinary_turns_are_not_recorded(loop):
     for _ in range(100):
         loop.turn(late=0.001, computing=0.004)
-    assert loop.log.status(loop.now) == {"by_cause": {}, "longest_s": 0, "longest": []}
+    assert loop.log.status(loop.now) == {"by_cause": {}, "total_s": 0, "longest_s": 0, "longest": []}
 
 
 def test_long_work_is_named_without_its_arguments(loop):
@@ -107,3 +107,4 @@ def test_only_the_longest_pauses_of_the_last_day_are_kept_but_all_are_counted(lo
     loop.turn(late=0.02)
     assert loop.longest() == [(0.02, "host", "waking up")]
     assert loop.log.status(loop.now)["by_cause"] == {"host": 51}
+    assert loop.log.status(loop.now)["total_s"] == pytest.approx(sum(range(51, 101)) / 1000 + 0.02)

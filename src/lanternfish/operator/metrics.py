@@ -56,6 +56,7 @@ PROMETHEUS_COUNTERS = {
     "sent_bytes": ("links.sent_bytes", "Bytes sent, with headers."),
     "received_datagrams": ("datagrams.received", "Datagrams received, junk included."),
     "circuits_admitted": ("circuits_admitted", "Circuits accepted."),
+    "paused_seconds": ("pauses.total_s", "Time spent in pauses of 10 ms or more."),
 }
 COUNTERS_BY_REASON = {
     "circuits_refused": ("circuits_refused", "Requests for circuits that were answered with 'busy'."),

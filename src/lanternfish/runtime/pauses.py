@@ -68,6 +68,7 @@ class LoopPauseLog:
         self._host = host
         self._longest: list[LoopPause] = []
         self._counts: Counter[str] = Counter()  # The number of event-loop pauses so far, by cause.
+        self._total_s = 0.0
         self._due_at = self._began = self._step_began = self._clocks_read_at = monotonic()
         self._longest_step: object = LOOP_STEP_WAKING
         self._longest_step_time = 0.0
@@ -120,6 +121,7 @@ class LoopPauseLog:
         recent = self._recent(now)
         return {
             "by_cause": dict(self._counts),
+            "total_s": round(self._total_s, 3),
             "longest_s": round(recent[0].seconds, 3) if recent else 0,
             "longest": [
                 {
@@ -152,6 +154,7 @@ class LoopPauseLog:
 
     def _keep(self, pause: LoopPause) -> None:
         self._counts[pause.cause.value] += 1
+        self._total_s += pause.seconds
         pauses = sorted([*self._recent(pause.ended_at), pause], key=lambda each: -each.seconds)
         self._longest = pauses[:MAX_PAUSES_KEPT]
 
