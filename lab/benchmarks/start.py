@@ -17,7 +17,7 @@ from lab.workload import percentile
 from lab.world import Original, World
 from lanternfish.directory.relays import ONION_KEY_EXTENSION_TYPE
 from lanternfish.host import SAVED_CONSENSUS_KEY
-from lanternfish.link.scheduling import uplink
+from lanternfish.link.lines.saved_rate import SAVED_UPLINK_RATE_KEY
 from lanternfish.wire.extensions import Extensions
 
 WEATHER = Weather(rtt=0.19, loss=0.03, jitter=0.005)
@@ -39,7 +39,7 @@ def download(sizes: list[int], whole: bool, public: bool, new_seeder: bool, seed
     seeder = world.seeder(original, public=public, up=SEEDER_UPLINK).machine
     if not new_seeder:
         seeder.kill()
-        seeder.memory[uplink.SAVED_UPLINK_RATE_KEY] = round(SEEDER_UPLINK).to_bytes(8)
+        seeder.memory[SAVED_UPLINK_RATE_KEY] = round(SEEDER_UPLINK).to_bytes(8)
         seeder.restart()
     world.settle()
     world.sim.run(world.sim.random.uniform(0, 3))

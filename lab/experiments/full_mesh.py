@@ -16,7 +16,7 @@ from lab import MBIT, Weather
 from lab.options import new_parser
 from lab.workload import percentile
 from lab.world import Original, World
-from lanternfish.link.scheduling import uplink
+from lanternfish.link.lines.saved_rate import SAVED_UPLINK_RATE_KEY
 from lanternfish.relay.next_hops import NextHopHandshake, NextHops
 
 RTT = 0.19
@@ -36,7 +36,7 @@ def download(option: str, seed: int) -> float:
     world = World(seed, Weather(rtt=RTT, loss=0.03, jitter=0.005), relays=36)
     seeder = world.seeder(original, up=SEEDER_UPLINK).machine
     seeder.kill()
-    seeder.memory[uplink.SAVED_UPLINK_RATE_KEY] = round(SEEDER_UPLINK).to_bytes(8)
+    seeder.memory[SAVED_UPLINK_RATE_KEY] = round(SEEDER_UPLINK).to_bytes(8)
     seeder.restart()
     world.settle()
     for machine in world.relays:

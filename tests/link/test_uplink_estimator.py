@@ -8,9 +8,9 @@ from lab.world import Original, World
 from lanternfish.link.cell import LOSS_MASK
 from lanternfish.link.lines.line import LineEstimator, Reading
 from lanternfish.link.lines.meters import TIMESTAMP_MODULUS, LinkBaseDelay, LossMeter
+from lanternfish.link.lines.saved_rate import SAVED_UPLINK_RATE_KEY
 from lanternfish.link.lines.uplink_estimator import UplinkEstimator
 from lanternfish.link.lines.witnesses import DelaySample
-from lanternfish.link.scheduling import uplink
 
 LOSSY = {"rtt": (0.08, 0.3), "loss": 0.03, "jitter": 0.005}
 
@@ -292,7 +292,7 @@ def test_a_seeder_that_remembers_a_far_faster_line_does_not_keep_its_modem_full(
     talk, world = Original.make("talk", [12_000_000]), World(1, Weather(rtt=0.19, loss=0.03))
     seeder = world.seeder(talk, up=2 * MBIT, buffer=1.0).machine
     seeder.kill()
-    seeder.memory[uplink.SAVED_UPLINK_RATE_KEY] = round(200 * MBIT).to_bytes(8)
+    seeder.memory[SAVED_UPLINK_RATE_KEY] = round(200 * MBIT).to_bytes(8)
     seeder.restart()
     world.settle()
     for _ in range(4):
@@ -301,7 +301,7 @@ def test_a_seeder_that_remembers_a_far_faster_line_does_not_keep_its_modem_full(
     for _ in range(100):
         world.sim.run(0.1)
         assert seeder.up.idle_at - world.sim.now < 0.3
-    assert int.from_bytes(seeder.memory[uplink.SAVED_UPLINK_RATE_KEY]) < 3 * MBIT
+    assert int.from_bytes(seeder.memory[SAVED_UPLINK_RATE_KEY]) < 3 * MBIT
 
 
 @pytest.mark.parametrize("knows", [True, False])

@@ -34,11 +34,11 @@ cdef class FlowQueue:
 
 cdef class Uplink:
     cdef public object flow_queue_rates, max_inflow, utilisation
-    cdef public object _backlog_marks, _backlog_pace, _parked, _saved_rate
+    cdef public object _backlog_marks, _backlog_pace, _catch_up, _parked, _saved_rate
     cdef public object estimator, _departures, _handshakes, _host
     cdef public long long pushed_cells, queued, sent_cells, _order, _paced_cells
     cdef public double held_until, _free_at, _most_queued, _quiet_lead, _virtual
-    cdef double _busy_noise, _credit, _max_delay_s, _next_timestamp_at
+    cdef double _busy_noise, _credit, _extra_catch_up_s, _max_delay_s, _next_timestamp_at, _served_at
     cdef public bint _at_relay, _idle
     cdef readonly list _active, _heap, _paced
     cdef readonly QuietQueue _quiet
@@ -57,7 +57,9 @@ cdef class Uplink:
     cpdef _schedule(self, FlowQueue flow_queue, double now)
     cdef _add_turn(self, FlowQueue flow_queue)
     cpdef _start(self, double now)
-    @cython.locals(tag=double, flow_queue=FlowQueue, turns=Py_ssize_t)
+    @cython.locals(catch_up=double, lag=double, turn=double)
+    cdef double _earliest_start(self, double now) except? -1
+    @cython.locals(lost_s=double, tag=double, flow_queue=FlowQueue, turns=Py_ssize_t)
     cpdef _serve(self, double now)
     @cython.locals(flow_queue=FlowQueue, lead=double)
     cdef _serve_quiet(self, double now)
@@ -66,7 +68,7 @@ cdef class Uplink:
     cdef _await_pace(self, Pace pace, double now)
     @cython.locals(flow_queue=FlowQueue, free_at=double, pace=Pace)
     cpdef _release_paced(self, double now)
-    @cython.locals(catch_up=double, cost_s=double, lag=double, spacing=double, start=double, turn=double)
+    @cython.locals(cost_s=double, spacing=double, start=double)
     cpdef _send(self, FlowQueue flow_queue, long long head, bytes body, double now)
     @cython.locals(flow_queue=FlowQueue)
     cpdef _update_stats(self, double now)

@@ -16,7 +16,9 @@ from operator import attrgetter
 
 from lanternfish.host import Host, budget
 from lanternfish.link.cell import CELL_KIND_SHIFT, CELL_WIRE_BYTES, DATA_CELL_KIND, CellKind
+from lanternfish.link.lines.saved_rate import SavedRate
 from lanternfish.link.lines.uplink_estimator import DELAY_SAMPLES_PER_S, UplinkEstimator
+from lanternfish.link.scheduling.catch_up import RELAY_CATCH_UP_S, CatchUp
 from lanternfish.link.scheduling.pace import MAX_UNPACED_NOISE, PACE_CATCH_UP_S, Grant, Pace
 from lanternfish.link.scheduling.quiet import BUNCHED_NOISE, BUSY_NOISE, Noise, QuietQueue
 from lanternfish.wire import Address
@@ -39,12 +41,6 @@ MAX_QUEUED_HANDSHAKES = 256  # When this many handshake datagrams are queued, ne
 # A backlog is sent in batches at least this many seconds apart, to reduce timer wake-ups.
 MIN_SEND_BATCH_INTERVAL_S = 0.002
 
-# After the event loop runs late, the shaper catches up with a burst, which then waits in the modem. The
-# modem's queue drains only by the shaper's 2% margin, so one burst delays sparse circuits for a hundred
-# iterations of the loop. A relay therefore catches up by only one iteration plus this many seconds, and gives
-# up the remaining bandwidth. journal/pauses.md measures the benefit and the cost.
-RELAY_CATCH_UP_S = 0.002
-
 UPLOAD_LIMIT_WINDOW_S = 1.0  # A user's upload limit holds over every interval of this length.
 # A hidden seeder's usual upkeep takes over two cells a second, which is half of 50 kbit/s.
 RATIONED_UPKEEP_SLOWDOWN = 4
@@ -59,12 +55,6 @@ MIN_ACTIVE_FLOW_CELLS = 0.2
 FAIR_RATE_AVERAGING_UPDATES = 8
 # The uplink counts as crowded when a new circuit's fair rate would be below 10 kbit/s.
 CROWDED_BELOW_FAIR_CELLS_PER_S = 10_000 / 8 / CELL_WIRE_BYTES
-
-# A node without a bandwidth ceiling saves its uplink's measured rate under this key, and saves the rate again
-# whenever it has changed by this factor. The key "uplink rate" is never read, because release 0.2.0 saved
-# rates there that no line had carried.
-SAVED_UPLINK_RATE_KEY = "delivered uplink rate"
-SAVE_RATE_AFTER_CHANGE_FACTOR = 1.25
 
 _DATA_KIND = int(CellKind.DATA)
 _DATA = _DATA_KIND << CELL_KIND_SHIFT
@@ -233,6 +223,8 @@ class Uplink:
         self._handshakes: deque[tuple[bytes, Address]] = deque()
         self._idle = True  # Whether nothing is queued, in which case a new cell may bypass the scheduler.
         self._free_at = -math.inf  # The earliest time at which the shaper allows the next cell to be sent.
+        self._catch_up, self._extra_catch_up_s = CatchUp(), 0.0
+        self._served_at = -math.inf  # When the backlog began, or last had its turn.
         self._timer = host.timer(self._serve)
         self._paced: list[tuple[float, int, Pace]] = []  # A heap of the paces at which flow queues wait.
         self._paced_cells = 0  # The cells that waited there at the last update of the statistics.
@@ -247,9 +239,7 @@ class Uplink:
         self._backlog_pace = math.inf
         self._stats_timer = host.timer(self._update_stats)
         self._departures = self._new_departure_window()
-        self._saved_rate = int.from_bytes(host.load_saved_value(SAVED_UPLINK_RATE_KEY) or b"")
-        if self._saved_rate and estimator.ceiling is None:
-            estimator.resume_from_saved_rate(self._saved_rate)
+        self._saved_rate = SavedRate(host, estimator)
 
     @property
     def rate(self) -> float:
@@ -428,11 +418,26 @@ class Uplink:
 
     def _start(self, now: float) -> None:
         if self._idle:
-            self._idle = False
+            self._idle, self._served_at = False, now
             self._timer.set(max(now, self._free_at))
+            if self._extra_catch_up_s:  # Only time in which cells waited is made up for.
+                self._free_at = max(self._free_at, self._earliest_start(now) + self._extra_catch_up_s)
+
+    def _earliest_start(self, now: float) -> float:
+        """Returns the time before which the shaper makes up for nothing."""
+        turn = self._host.turn if self._at_relay else 0.0
+        # An idle relay has nothing to catch up on, and a burst would only wait in its modem.
+        catch_up = RELAY_CATCH_UP_S if turn or (self._at_relay and self._idle) else self.estimator.burst_s
+        lag = self._host.lag
+        return now - (turn + catch_up) - lag - (0.0 if self._idle else self._extra_catch_up_s)
 
     def _serve(self, now: float) -> None:
         heap, quiet = self._heap, self._quiet.turns
+        if self._at_relay:
+            lost_s = self._earliest_start(now) - max(self._free_at, self._served_at)
+            if lost_s > 0:
+                self._catch_up.on_loss(lost_s)
+            self._served_at = now
         turns = CELLS_PER_TURN
         while turns:
             turns -= 1
@@ -545,15 +550,11 @@ class Uplink:
             self._pace_timer.set(self._paced[0][0])
 
     def _send(self, flow_queue: FlowQueue, head: int, body: bytes, now: float) -> None:
-        turn = self._host.turn if self._at_relay else 0.0
-        # An idle relay has nothing to catch up on, and a burst would only wait in its modem.
-        catch_up = RELAY_CATCH_UP_S if turn or (self._at_relay and self._idle) else self.estimator.burst_s
-        lag, spacing = self._host.lag, self.estimator.spacing
-        start = now - (turn + catch_up) - lag
+        start, spacing = self._earliest_start(now), self.estimator.spacing
         self._free_at = (self._free_at if self._free_at > start else start) + spacing
         if cost_s := flow_queue._pace_cost_s(head, now):
             flow_queue._pace = flow_queue._pace or Pace()
-            earliest = now - PACE_CATCH_UP_S - self._host.turn - lag
+            earliest = now - PACE_CATCH_UP_S - self._host.turn - self._host.lag
             flow_queue._grant.charge(flow_queue._pace, cost_s, earliest, self._host.random, now)
         if not flow_queue._recent:
             self._active.append(flow_queue)
@@ -581,16 +582,6 @@ class Uplink:
         )
         if self._active:
             self._stats_timer.set(now + FLOW_STATS_INTERVAL_S)
-        self._save_rate()
-
-    def _save_rate(self) -> None:
-        rate = self.estimator.proven_rate
-        if rate is None or self.ceiling is not None:
-            return
-        if (
-            not self._saved_rate / SAVE_RATE_AFTER_CHANGE_FACTOR
-            < rate
-            < self._saved_rate * SAVE_RATE_AFTER_CHANGE_FACTOR
-        ):
-            self._saved_rate = round(rate)
-            self._host.save_value(SAVED_UPLINK_RATE_KEY, self._saved_rate.to_bytes(8))
+        self._saved_rate.review()
+        self._catch_up.review(FLOW_STATS_INTERVAL_S)
+        self._extra_catch_up_s = self._catch_up.extra_s
