@@ -38,6 +38,7 @@ If you read only a few entries, read these five:
 | [Building circuits](circuit-building.md) | Should a circuit be built in one pass, or hop by hop? |
 | [The crowd](crowd.md) | What goes wrong with 2,000 circuits on one relay? |
 | [Pauses](pauses.md) | Why does a relay sometimes stop forwarding for a moment, and what uses a seeder's memory? |
+| [Catching up](catching-up.md) | How does a relay fill its line although its process keeps pausing? |
 | [Relay memory](relay-memory.md) | How much memory can attackers make a relay use? |
 
 ## End-to-end transport

@@ -42,8 +42,12 @@ def test_a_single_long_pause_is_not_made_up_for():
     assert relay.up.delay(rig.now) < 0.006
 
 
-def test_a_relay_stops_catching_up_once_its_pauses_have_ended():
+def test_a_relay_catches_up_only_while_its_pauses_are_frequent():
     allowance = catch_up.CatchUp()
+    for _ in range(5):
+        allowance.on_loss(0.1)
+    allowance.review(1)
+    assert allowance.extra_s == 0
     for _ in range(20):
         allowance.on_loss(0.01)
     allowance.review(1)

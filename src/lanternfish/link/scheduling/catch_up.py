@@ -17,8 +17,13 @@ class CatchUp:
     """The extra seconds by which a backlogged relay may catch up."""
 
     def __init__(self) -> None:
-        self.extra_s = 0.0
+        # It rests below zero, so that a few pauses at one moment lead to no catching up.
+        self._level_s = -MAX_EXTRA_CATCH_UP_S
         self._lost_s = 0.0
+
+    @property
+    def extra_s(self) -> float:
+        return max(0.0, self._level_s)
 
     def on_loss(self, seconds: float) -> None:
         """Records that the line was given up for this long, although cells waited."""
@@ -26,5 +31,6 @@ class CatchUp:
         self._lost_s += min(seconds, MAX_EXTRA_CATCH_UP_S)
 
     def review(self, elapsed_s: float) -> None:
-        extra_s = self.extra_s + GAIN * (self._lost_s - TOLERATED_LOSS * elapsed_s)
-        self.extra_s, self._lost_s = min(max(extra_s, 0.0), MAX_EXTRA_CATCH_UP_S), 0.0
+        level_s = self._level_s + GAIN * (self._lost_s - TOLERATED_LOSS * elapsed_s)
+        self._level_s = min(max(level_s, -MAX_EXTRA_CATCH_UP_S), MAX_EXTRA_CATCH_UP_S)
+        self._lost_s = 0.0
