@@ -82,6 +82,7 @@ If you read only a few entries, read these five:
 | [Ordering downloads](ordering.md) | When relays are full, how do short and old downloads get to go first? |
 | [Who goes first](who-goes-first.md) | Would a rule that slows all downloads alike shorten the slowest? Why does relays' use fall over a long run? |
 | [Taking turns](waiting-line.md) | How do downloads queue under overload, and give way in the background? |
+| [Taking turns at the guards](turns-at-the-guards.md) | How does a crowd queue before it has built any circuits? |
 | [Gaps of crawling connections](crawling-connections.md) | How many cells should a very slow connection keep queued? |
 | [The peak, with the dialler and the cell plane](peak-with-the-dialler.md) | What did those changes give together, under the judge? |
 | [Holding those changes back](dialler-lines-and-plane-held-back.md) | Why were they first taken out again? |

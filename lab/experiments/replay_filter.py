@@ -21,7 +21,7 @@ from lanternfish.onion.handshake import HopHandshake
 from lanternfish.relay.replays import ReplayCache
 from lanternfish.wire import Malformed
 
-FILTER_BYTES = budget.REPLAY_MARKS.size // 2  # Two keys share the memory of the present cache.
+FILTER_BYTES = 3 * budget.MIB  # For each of two keys.
 HASHES = struct.Struct("7I")
 NEW_KEY_AFTER_CELLS = 2_000_000
 # The simulated flood is put straight into the filter. It and the filter are both this much smaller.

@@ -46,11 +46,13 @@ TABLE_MEMORY_SHARES = (
     ),  # This share holds eight queued cells for each of 2,000 circuits.
     DELAYED_CELLS := TableMemoryShare(2 * MIB, 1472),
     REMEMBERED_HANDSHAKES := TableMemoryShare(1 * MIB, 256),
+    # A ticket's size includes four records of a source.
+    TURN_TICKETS := TableMemoryShare(896 * KIB, 896),
     CLOSED_HOPS := TableMemoryShare(256 * KIB, 256),
     HELD_CELLS := TableMemoryShare(2816 * KIB, 1408),
     WAITING_CREATES := TableMemoryShare(528 * KIB, 1408),
     # A mark takes only 8 bytes, but more marks would not fit in the reserved room on the disk.
-    REPLAY_MARKS := TableMemoryShare(6 * MIB, 96),
+    REPLAY_MARKS := TableMemoryShare(5 * MIB, 80),
     ANNOUNCEMENTS := TableMemoryShare(
         19 * MIB, 1408
     ),  # In the worst case, each announcement has its own topic.

@@ -11,6 +11,7 @@ from lanternfish.directory.relay import DirectoryCache, RelayPublisher
 from lanternfish.host import Host, budget
 from lanternfish.link import CELL_WIRE_BYTES, Links
 from lanternfish.relay import CircuitTable
+from lanternfish.relay.turns import GuardLine
 from lanternfish.rendezvous.relay import create_last_hop_services
 from lanternfish.rendezvous.relay.descriptor_store import DescriptorStore
 from lanternfish.wire import Address
@@ -55,6 +56,7 @@ class RelayNode:
         self.circuit_table = CircuitTable(
             host, self.links, self.publisher.onion_keys, self.directory_client, served
         )
+        self.line = GuardLine(host, self.links, lambda: self.publisher.side is Side.DOWNLOAD)
         if self.circuit_table.has_forgotten_creates:
             self.publisher.onion_keys.replace_all()
 

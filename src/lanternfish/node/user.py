@@ -17,6 +17,7 @@ from lanternfish.node.guard_recovery import GuardRecovery
 from lanternfish.node.tcp_fallback import TcpFallback
 from lanternfish.node.tolerance import WaitTolerance
 from lanternfish.onion import CircuitManager, SeedGuards
+from lanternfish.onion.turns import Ticket
 from lanternfish.rendezvous import SeederDescriptor
 from lanternfish.rendezvous.client import PreemptiveCircuits
 from lanternfish.rendezvous.client.seeder_lookup import CatalogueFinder
@@ -192,6 +193,7 @@ class UserNode:
             now,
             viewed=self.viewed_pieces,
             new_pool=partial(self._pool_for, uri, size=circuits, tuning=tuning),
+            ticket=(lambda: self._ticket) if circuits is None else None,
             new_seeding=new_seeding if seed else None,
             in_memory=in_memory,
             throttle=self._throttle,
@@ -291,6 +293,10 @@ class UserNode:
             "shares": [share.status(now) for share in self._shares if share.is_reported and not share.closed],
             "drops": dict(self.host.drops),
         }
+
+    @cached_property
+    def _ticket(self) -> Ticket:
+        return Ticket(self.host, self.circuit_manager(Side.DOWNLOAD), self.directory_client)
 
     def _pool_for(
         self,

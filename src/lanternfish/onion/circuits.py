@@ -56,6 +56,7 @@ class CircuitManager:
         # The number of open or half-built circuits through each relay, by relay id.
         self.circuits_per_relay: Counter[bytes] = Counter()
         self.budget = RetryBudget()
+        self.is_sparing = False  # Set while the guards have a line. Nothing is then sent twice at once.
         self._host = host
         # A clock that counts in mean circuit lifetimes: it advances by about one each time that we have
         # closed as many circuits as are open.
@@ -108,7 +109,7 @@ class CircuitManager:
         if self.paths.side is Side.DOWNLOAD:
             growth = max(1, len(self._open) / MAX_STARTING_CIRCUITS)
             link.grant.create_spacing = CREATE_SPACING_S / growth**2
-        low_retry = self.budget.is_backing_off(now)
+        low_retry = self.is_sparing or self.budget.is_backing_off(now)
         levelling = DelayedLink(self._host, link, self.links.uplink, 0) if levelled else None
         circuit = Circuit(
             self._host,

@@ -39,10 +39,6 @@ EXTRA_PARITY_CHUNKS_PER_SHARE = 2
 MAX_SHARE_CHUNKS = 2 * -(-CHUNKS_IN_PARCEL // FIRST_PIECE_SHARES) + EXTRA_PARITY_CHUNKS_PER_SHARE
 FAIR_RATE_STEPS = (2, 4, 8, 16, 32, 64, 128, 256, 512)
 
-SLOW_DOWNLOAD_CHUNKS_PER_S = 40.0  # A download that is slower than this takes turns with others.
-TURN_S = 180.0
-MAX_TURN_WAIT_S = 960.0  # A download that has waited this long takes a turn without being called.
-
 
 class DownloaderMessage(IntEnum):
     """The types of message that a downloader sends to a seeder. They are delivered in order."""
@@ -51,7 +47,6 @@ class DownloaderMessage(IntEnum):
     CANCEL = 2
     WATCH = 3  # Asks the seeder to report, on this connection, every change in the pieces that it has.
     INTRODUCE = 5  # Asks the seeder to open another connection.
-    QUEUE = 6  # Asks for a turn, because the download finds the relays overloaded.
     HURRY = 7  # Names parcels whose requests the seeder should serve before all others.
 
 
@@ -65,7 +60,6 @@ class SeederMessage(IntEnum):
     # The seeder is sending these parcels to other downloaders who seed, so the swarm will soon have them.
     TAKEN = 4
     FULL = 5  # The seeder's uplink is the bottleneck, so more connections to it would not be faster.
-    WAIT = 6  # Answers QUEUE with the rough seconds until the turn, and with zero when it begins.
 
 
 def manifest_parcel_count(uri: ShareUri) -> int:
@@ -150,14 +144,6 @@ def read_bitset(reader: Reader) -> int:
     for index, word in words:
         packed[8 * index : 8 * index + 8] = word[::-1]
     return int.from_bytes(packed, "little")
-
-
-def encode_wait(seconds: int) -> bytes:
-    return bytes([SeederMessage.WAIT]) + seconds.to_bytes(2)
-
-
-def read_wait(message: bytes) -> int:
-    return int.from_bytes(message[1:3])
 
 
 def round_up_rate(fair_rate: float) -> int:

@@ -21,7 +21,7 @@ class Alarm(ProgressWatch):
 
 
 def test_it_rings_only_when_many_peers_were_tried_in_vain_and_stops_when_chunks_flow():
-    alarm, connection = Alarm(0), Mock(opened_at=0, delivered=0, peer=Mock(is_queued=False))
+    alarm, connection = Alarm(0), Mock(opened_at=0, delivered=0)
     assert not alarm.rings(200, [connection], 100)  # as behind a cut, where nobody can be invited
     for _ in range(PEERS_TRIED_BEFORE_ALARM):
         alarm.on_tried(PeerState(None), 100)
@@ -69,7 +69,7 @@ def test_the_search_starts_slowly_with_complete_peers_and_then_speeds_up(rig):
 
 
 def test_chunks_that_are_never_verified_do_not_keep_the_alarm_from_ringing():
-    alarm, connection = Alarm(0), Mock(opened_at=0, delivered=0, peer=Mock(is_queued=False))
+    alarm, connection = Alarm(0), Mock(opened_at=0, delivered=0)
 
     def rings_during(seconds: range) -> bool:
         for second in seconds:

@@ -221,6 +221,10 @@ class RelayPublisher:
             "waiting": None if self._ready or self._withdrawn else self._explain(now),
         }
 
+    @property
+    def side(self) -> Side:
+        return self._relay.side
+
     def _side_at(self, address: Address) -> Side:
         """Returns the relay's saved side, or otherwise derives one from its subnet.
 

@@ -42,6 +42,11 @@ class IncomingLink(SealedLink):
         self._use(opened.session, now)
         self._expiry = self._host.timer(self._expire, now + INCOMING_LINK_IDLE_TIMEOUT_S)
 
+    @property
+    def sent_cell_count(self) -> int:
+        """The number of cells sent since the link's keys last changed."""
+        return self._session.sealer.count if self._session else 0
+
     def _on_new_address_or_keys(self, session: Session, source: Address, now: float) -> None:
         if session is self._pending_session:
             self._pending_session = None

@@ -90,7 +90,7 @@ class Introducer:
     def send(self, now: float, copies: int = INTRODUCTION_COPIES) -> None:
         """Sends copies of the introduction, rotating through the seeder's introduction circuits."""
         self._first_send.cancel()
-        if self._circuits.budget.is_backing_off(now):
+        if self._circuits.is_sparing or self._circuits.budget.is_backing_off(now):
             copies = 0 if self._attempts else 1
         for intro_circuit in [
             intro_circuit for intro_circuit in self._intro_circuits if intro_circuit not in self._attempts

@@ -92,7 +92,7 @@ class DescriptorLookup(Generic[DescriptorT]):
         self._seen = SeenDescriptors(decode, on_descriptor)
         self._on_descriptor = on_descriptor
         self._wants_more_seeders = True
-        self._closed = False
+        self._closed = self._is_thrifty = self._is_paused = False
         self._avoided_until: dict[bytes, float] = {}
         self._said_hot_until: dict[bytes, float] = {}  # The last few relays that called the topic hot.
         self._full_read_due_at = now + HOT_TOPIC_FULL_READ_INTERVAL_S
@@ -128,6 +128,16 @@ class DescriptorLookup(Generic[DescriptorT]):
             for reader in self._readers:
                 reader.poll_now()
         self._seen.is_alarmed = alarmed
+
+    def set_thrift(self, is_thrifty: bool, is_paused: bool) -> None:
+        """A thrifty lookup reads one relay at a time, and a paused one reads none."""
+        is_relaxed = (self._is_paused and not is_paused) or (self._is_thrifty and not is_thrifty)
+        self._is_thrifty, self._is_paused = is_thrifty, is_paused
+        for reader in self._readers:
+            if is_paused:
+                reader.close(self._host.now)
+            elif is_relaxed and reader._circuit is None:
+                reader.poll_now()
 
     def _note_page(self, reader: "_RingReader", page: DescriptorPage, is_last: bool, now: float) -> None:
         """Lets a subclass see each page. `is_last` says that the relay has no further descriptors."""
@@ -182,7 +192,8 @@ class DescriptorLookup(Generic[DescriptorT]):
             reader.on_relay_list_changed(now)
 
     def _should_save_traffic(self, now: float) -> bool:
-        return (self.congested and not self._wants_more_seeders) or self._circuits.budget.is_backing_off(now)
+        is_content = self.congested and not self._wants_more_seeders
+        return is_content or self._is_thrifty or self._circuits.budget.is_backing_off(now)
 
     def _needs_better_seeders(self) -> bool:
         return self._wants_more_seeders or self.congested
@@ -338,6 +349,8 @@ class _RingReader:
 
     def _build(self, now: float) -> None:
         lookup, circuits = self._lookup, self._lookup._circuits
+        if lookup._is_paused:
+            return
         if wait := circuits.build_delay_s(now):
             self._timer.set(now + wait + LOOKUP_RETRY_PAUSE_S)
             return

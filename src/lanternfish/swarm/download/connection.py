@@ -132,8 +132,6 @@ class PeerState:
     served_before: bool = False  # Whether a connection that has since closed delivered anything.
     visits: int = 0  # How often the peer's last connection has closed, since its descriptor changed.
     banned: bool = False
-    is_queued: bool = False  # Whether the download is waiting for its turn at this peer.
-    turn_due_at: float = -math.inf  # If the download leaves the line, the peer gets no trial before then.
     irreplaceable: bool = False  # Whether the peer has needed pieces that the rest of the swarm lacks.
     # Until this time, the peer's own uplink is assumed to be the bottleneck of its connections.
     full_until: float = 0
@@ -253,15 +251,6 @@ class PeerState:
         """Undoes a visit in which the peer was asked for nothing."""
         self.visits, self.last_rate = max(0, self.visits - 1), None
 
-    def on_queued(self, until: float) -> None:
-        self.is_queued, self.turn_due_at = True, until
-
-    def on_called(self) -> None:
-        self.turn_due_at = -math.inf
-
-    def on_wait_ended(self) -> None:
-        self.is_queued = False
-
     def set_irreplaceable(self, has_unique_pieces: bool) -> None:
         self.irreplaceable = has_unique_pieces
 
@@ -373,7 +362,7 @@ class DownloadConnection(OutstandingChunks):
 
     @property
     def takes_requests(self) -> bool:
-        return self.state is not ConnectionState.DRAINING and not (self.peer.is_queued or self.is_benched)
+        return self.state is not ConnectionState.DRAINING and not self.is_benched
 
     @property
     def _is_deaf(self) -> bool:

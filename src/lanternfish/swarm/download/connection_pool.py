@@ -26,7 +26,6 @@ from lanternfish.swarm.download.multipath import MultipathController
 from lanternfish.swarm.download.progress import TRIED_IN_VAIN_AFTER_S
 from lanternfish.swarm.download.trace import DownloadTraceWriter
 from lanternfish.swarm.download.tuning import DEFAULT_MULTIPATH_PARAMETERS, MultipathParameters
-from lanternfish.swarm.download.turn_taking import TurnTaking
 from lanternfish.swarm.messages import DownloaderHello, FirstPieceShare, SeederMessage
 from lanternfish.swarm.packed_parcel import PLAIN
 from lanternfish.swarm.wait import WaitReason
@@ -95,7 +94,6 @@ class ConnectionPool:
         """If `size` is given, the pool keeps exactly that many connections."""
         self.connections: list[DownloadConnection] = []
         self.multipath = MultipathController(tuning, now, size)
-        self.turns = TurnTaking(now)
         self._bench = Bench(self.multipath.size, self.connections, self.drop_connection)
         self.seeds = False  # Whether the downloader will seed the pieces that this pool fetches.
         # If set, only peers are used whose key and voucher it accepts. Their greetings have no manifest.
@@ -145,9 +143,7 @@ class ConnectionPool:
     def finds_relays_full(self, now: float) -> bool:
         """Whether the relays are known to be the limit, and not a seeder's uplink or an outage just past."""
         is_evident = any(c.has_measured_rate and not c.peer.is_uplink_full(now) for c in self.connections)
-        return (is_evident and not self.multipath.relays_have_room) or self._circuits.budget.is_backing_off(
-            now
-        )
+        return (is_evident and not self.multipath.relays_have_room) or self._is_backing_off(now)
 
     def wait_reason(self, now: float, advice_without_seeders: str = "") -> WaitReason:
         """Returns the most likely reason why no data is arriving, for display to the user."""
@@ -160,8 +156,6 @@ class ConnectionPool:
             return WaitReason("busy", cause)
         if cause := self._circuits.paths.wait_reason():
             return WaitReason("busy", cause)
-        if in_line := self.turns.wait_reason(now):
-            return in_line
         if self._circuits.budget.is_backing_off(now):
             cause = "relays are busy or do not answer, so new circuits are tried more slowly for now"
             return WaitReason("busy", cause, self._circuits.build_delay_s(now))
@@ -180,14 +174,24 @@ class ConnectionPool:
         cause = "no seeder that we can reach is sending the missing pieces"
         return WaitReason("transfer", cause, self.dialler.lookup.poll_interval_s)
 
-    def take_turns(self, can_wait: bool, now: float) -> None:
-        """`can_wait` says that the owner has much to fetch, and that no limit of the user's slows it."""
-        if self._downlink is not None and self._downlink.is_bottleneck:
-            self.turns.take_own_turn(now)
-        if self._circuits.budget.is_backing_off(now):
-            self.turns.on_refused(now)
-        self.turns.review(self.connections, can_wait and not self.multipath.fixed, now)
-        self.multipath.takes_turns = self.turns.is_overloaded
+    def is_limited_at_an_end(self, now: float) -> bool:
+        """Whether the user's own downlink is full, or the uplink of every peer that is sending."""
+        sending = [each.peer.is_uplink_full(now) for each in self.connections if each.outstanding]
+        return bool(sending) and (all(sending) or bool(self._downlink and self._downlink.is_bottleneck))
+
+    def set_ration(self, ration: int | None, now: float) -> None:
+        """Fixes the number of connections while the guards have a line. For zero, see `wind_down`."""
+        self.multipath.set_ration(ration)
+        self.dialler.on_rationed(now)
+
+    def wind_down(self, now: float) -> None:
+        """Replaces `adjust_connections` during a wait, and closes each connection once it has delivered."""
+        for connection in list(self.connections):
+            self._signal(connection, ConnectionSignal.SURPLUS, now)
+            self._signal(connection, connection.classify_health(0, now), now)
+            if connection.state is ConnectionState.CLOSED and not connection.delivered:
+                connection.peer.on_turned_away()
+        self.dialler.rest(now)
 
     def adjust_connections(self, chunks_left: int, now: float) -> None:
         self._bench.review(self.dialler.progress.is_flowing(now), now)
@@ -216,6 +220,7 @@ class ConnectionPool:
 
     def change_owner(self, owner: ConnectionPoolOwner, now: float) -> None:
         self._owner, self.multipath.background = owner, False
+        self.set_ration(None, now)
         self.maintain_while_idle(now)
 
     @property
@@ -239,7 +244,7 @@ class ConnectionPool:
         self.connections.clear()
 
     def _is_backing_off(self, now: float) -> bool:
-        return self.turns.is_overloaded or self._circuits.budget.is_backing_off(now)
+        return self.multipath.ration is not None or self._circuits.budget.is_backing_off(now)
 
     def _in_state(self, state: ConnectionState) -> list[DownloadConnection]:
         return [connection for connection in self.connections if connection.state is state]
@@ -277,8 +282,7 @@ class ConnectionPool:
     def _surplus(self, now: float) -> list[DownloadConnection]:
         """Returns the connections that the download should close or drain."""
         active, idle = self._established(now), self._in_state(ConnectionState.IDLE)
-        idle = [each for each in idle if not each.peer.is_queued]
-        surplus = self.turns.surplus()
+        surplus = []
         if len(active) >= max(1, self.multipath.size - 1):
             # Suspect connections are closed once enough active connections have replaced them.
             surplus += self._in_state(ConnectionState.SUSPECT)
@@ -317,7 +321,7 @@ class ConnectionPool:
             # Invitations that went over this connection would otherwise be repeated only after seconds.
             while connection.carried_invitations:
                 connection.carried_invitations.pop().resend_via_intro_points(now)
-        if connection.state is ConnectionState.IDLE and not connection.peer.is_queued:
+        if connection.state is ConnectionState.IDLE:
             connection.peer.on_no_wanted_pieces(now)
         if connection.state is ConnectionState.CLOSED:
             self._remove(connection, now)
@@ -359,9 +363,7 @@ class ConnectionPool:
                     connection.subscribe_to_holdings(now)
 
     def _all_idle(self) -> bool:
-        return all(
-            each.state is ConnectionState.IDLE and not each.peer.is_queued for each in self.connections
-        )
+        return all(each.state is ConnectionState.IDLE for each in self.connections)
 
     def _hello_for(self, call: Call, rtt: float, now: float) -> bytes:
         peer, least_rate = call.peer, MIN_TRIAL_FAIR_RATE * call.is_trial
@@ -434,9 +436,6 @@ class ConnectionPool:
         if not connection.peer.admit_holdings_message(now):
             self._host.drops["too much news"] += 1
             self.drop_connection(connection, now)
-            return
-        if message[0] == SeederMessage.WAIT:
-            self.turns.on_answer(connection.peer, messages.read_wait(message), now)
             return
         try:
             parcels = messages.read_bitset(Reader(message[1:]))

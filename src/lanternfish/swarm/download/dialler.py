@@ -9,7 +9,6 @@ while verified pieces flow. It grows quickly during a stall, when most announced
 an attacker's fakes, which only an invitation can tell from a real seeder.
 """
 
-import math
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
@@ -127,6 +126,17 @@ class Dialler:
         self.progress.excuse(now)
         self._wants_trials = self.lookup.flood_alarm_raised = self.lookup.wants_more_seeders = False
 
+    def on_rationed(self, now: float) -> None:
+        """Gives up the circuits that a new ration leaves no use for."""
+        ration = self._multipath.ration
+        self.lookup.set_thrift(ration is not None, is_paused=ration == 0)
+        if ration == 0:
+            self.spares.close(now)
+            while self.calls:
+                rendezvous, call = self.calls.popitem()
+                rendezvous.close(now)
+                call.peer.on_invitation_withdrawn()
+
     def close(self, now: float) -> None:
         self._dial_soon.cancel()
         self.lookup.close(now)
@@ -142,7 +152,7 @@ class Dialler:
             rendezvous.update_descriptor(descriptor, now)
 
     def _dial(self, now: float) -> None:
-        if self._directory_client.current is None:
+        if self._directory_client.current is None or self._multipath.ration == 0:
             return
         while len(self.spares) and self._vacancies(now) > 0 and self._invite(self._best(now), False, now):
             pass
@@ -151,13 +161,7 @@ class Dialler:
         self._order_spares(now)
 
     def _best(self, now: float) -> list[PeerState]:
-        best = self.queue.best(not self._connections and not self._budget.is_backing_off(now), now)
-        if not (self._multipath.takes_turns and self._connections):
-            return best
-        # Any other peer would only say to wait, and is left to the trials.
-        if all(each.peer.is_queued for each in self._connections):
-            return [peer for peer in best if peer.has_served and peer.turn_due_at == -math.inf]
-        return [peer for peer in best if peer.connections and not peer.is_queued]
+        return self.queue.best(not self._connections and not self._budget.is_backing_off(now), now)
 
     def _overdue(self, now: float) -> list[PeerState]:
         if self._is_searching(now):
@@ -172,7 +176,7 @@ class Dialler:
             each.state for each in self._connections if multipath.fixed or not each.is_on_probation(now)
         )
         vacancies = multipath.size - states.total() - pending
-        if not (multipath.fixed or self._budget.is_backing_off(now)):
+        if not (multipath.fixed or multipath.ration or self._budget.is_backing_off(now)):
             leaving = states[ConnectionState.SUSPECT] + states[ConnectionState.DRAINING]
             vacancies += min(leaving + len(self._late_invitations(now)), multipath.size)
             vacancies += min(states[ConnectionState.IDLE], MAX_IDLE_CONNECTIONS)
@@ -191,7 +195,7 @@ class Dialler:
             rate = 2 ** min(self.progress.stalled_for_s(now), STALL_DOUBLINGS)
         self._trials.burst = max(1, rate)
         affordable = int(self._trials.available_tokens(rate, now))
-        return max(0, min(affordable, self._room)) if self._wants_trials else 0
+        return max(0, min(affordable, self._room)) if self._wants_trials and not self._multipath.ration else 0
 
     @property
     def _room(self) -> int:
@@ -217,6 +221,7 @@ class Dialler:
         known = [peer for peer in self.queue.peers.values() if not peer.banned]
         tuning = self._multipath.tuning
         wanted = min(self._multipath.size // tuning.connections_per_spare, tuning.max_spares)
+        wanted *= not self._multipath.ration
         vacancies = self._vacancies(now)
         was_just_lost = any(peer.has_served and peer.failures < FAILURES_WHILE_EXPECTED for peer in known)
         expects_a_peer = not self._connections and (was_just_lost or not known)

@@ -8,6 +8,7 @@ from typing import Any
 
 from lanternfish.host import Host, Timer
 from lanternfish.manifest import BadManifest, Manifest, ShareUri, WholeCollection, shown
+from lanternfish.onion.turns import Ticket
 from lanternfish.store import DownloadDestination, PieceSet, PieceStore, StoreError
 from lanternfish.store.reuse import PieceReuseBatchResult
 from lanternfish.swarm import bits
@@ -54,6 +55,7 @@ class Download:
         now: float,
         *,
         new_pool: Callable[[ConnectionPoolOwner, float], ConnectionPool],
+        ticket: Callable[[], Ticket] | None = None,  # Without one, the download never waits for a turn.
         new_seeding: SeedingFactory | None,
         viewed: ViewedPieces,
         in_memory: WholeCollection | None = None,  # What has been fetched already, in an anthology.
@@ -81,6 +83,7 @@ class Download:
         self._host = host
         self._destination = destination
         self._viewed = viewed
+        self._ticket = ticket
         self._new_seeding = new_seeding
         self._throttle = throttle
         self._files = files
@@ -229,6 +232,8 @@ class Download:
 
     def _new_fetch(self, now: float) -> PieceFetcher:
         fetch = self._make_fetch(now)
+        if self._ticket:
+            fetch.take_turns(self._ticket(), now)
         if self.seeding:
             fetch.pool.ignore_own_key(self.seeding.key)
         fetch.table.waits_for_disk = lambda: self._piece_writer is not None and self._piece_writer.is_behind()
@@ -386,7 +391,10 @@ class Download:
             self._trickling_since = self._trickling_since or now
         if waits_for_disk := bool(self._piece_writer and self._piece_writer.has_all_it_can_take()):
             self._waited_for_disk_at = now
-        if self.is_throttled(now) or waits_for_disk or not self.fetch:
+        in_line = self.fetch and self.fetch.turn and self.fetch.turn.wait_reason(now)
+        if in_line:
+            self._moved_at = now
+        if self.is_throttled(now) or waits_for_disk or in_line or not self.fetch:
             self._trickling_since = None
         # Any received chunk counts as progress, because on a slow connection a whole manifest or piece can
         # take minutes.
@@ -406,6 +414,8 @@ class Download:
             waiting = WaitReason("checking", "making sure that the stored pieces are intact")
         elif self.is_reading_own_files and now > self._moved_at + STALL_REPORT_DELAY_S:
             waiting, self._waited_for_disk_at = READING_OWN_FILES, now
+        elif in_line:
+            waiting = in_line
         elif self.fetch and now > self._moved_at + STALL_REPORT_DELAY_S:
             # A mirror's downloads belong to no task, and it follows corrections by itself.
             advice = ENDED_LINK_ADVICE * (

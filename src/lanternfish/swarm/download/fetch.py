@@ -10,6 +10,7 @@ from functools import partial
 from lanternfish.host import Host
 from lanternfish.manifest import Anthology, Manifest, ShareUri, verify_piece, verify_piece_hashes
 from lanternfish.manifest.manifest import MAX_PIECES_PER_COLLECTION
+from lanternfish.onion.turns import Ticket
 from lanternfish.swarm import bits
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 from lanternfish.swarm.download.connection_pool import ConnectionPool, ConnectionPoolOwner
@@ -21,6 +22,7 @@ from lanternfish.swarm.download.picker import PiecePicker
 from lanternfish.swarm.download.request_table import RequestTable
 from lanternfish.swarm.download.scheduler import RequestScheduler
 from lanternfish.swarm.download.throttle import DownloadRateLimiter
+from lanternfish.swarm.download.turn import Turn
 from lanternfish.swarm.messages import (
     CHUNKS_IN_PARCEL,
     FULL_BITSET,
@@ -37,7 +39,6 @@ CONNECTION_REVIEW_INTERVAL_S = 0.3
 
 # A manifest of up to this size is requested in every connection's handshake, which saves a round trip.
 SMALL_MANIFEST_BYTES = 16 * CHUNK_SIZE
-SMALL_REMAINDER_PARCELS = 2
 
 # A parcel, its wrong ranges, and the peers that it proves to have spoiled an earlier packing.
 _Verdict = tuple[bytes, list[range], list[PeerState]]
@@ -80,6 +81,7 @@ class PieceFetcher:
         self.table.first_piece_parcel, self.table.may_be_packed = self._parts, self._may_be_packed
         # If the whole collection is wanted, a piece may be requested before the manifest has arrived.
         self.wants_every_piece = False
+        self.turn: Turn | None = None
         self.pool = new_pool(self, now)
         self.pool.seeds = seeding
         self._timer = host.timer(self._tick, now)
@@ -111,6 +113,11 @@ class PieceFetcher:
         self._scheduler.awaited = []
         self.want_pieces(manifest, bits.bitset_of(pieces), now)
 
+    def take_turns(self, ticket: Ticket, now: float) -> None:
+        """Lets the fetch wait while the network is full."""
+        self.turn = Turn(ticket, self.table, self._timer.set_no_later_than, now)
+        self._ration_connections(now)
+
     def disable_endgame(self) -> None:
         """Turns off redundant requests, which would double the cost of fetching a few pieces at a time."""
         self._scheduler.endgame_disabled = True
@@ -129,6 +136,8 @@ class PieceFetcher:
             return
         self._closed = True
         self._timer.close()
+        if self.turn:
+            self.turn.give_up(now)
         if self.table.parcels_left:
             self.pool.close(now)
             return
@@ -147,7 +156,6 @@ class PieceFetcher:
         # The handshake's first message has no forward secrecy, so it must not name a piece that reveals the
         # user's interests.
         is_whole = self.wants_every_piece and self.wants_manifest() and not self._scheduler.endgame_disabled
-        is_sparing = is_sparing or self.pool.turns.was_refused_lately(now)
         if not (is_able and is_whole) or is_sparing or self.pool.connections:
             return None
         # Downloaders who will seed start with a random piece, so that they have different pieces to exchange.
@@ -203,6 +211,7 @@ class PieceFetcher:
 
     def _tick(self, now: float) -> None:
         self._timer.set(now + REQUEST_ASSIGNMENT_INTERVAL_S)
+        self._ration_connections(now)
         if self._manifest:
             for connection in list(self._first_piece.waiting):
                 for held in self._first_piece.register_share(connection, self._manifest, now):
@@ -216,27 +225,26 @@ class PieceFetcher:
                 peer.set_irreplaceable(picker.has_unique_pieces(peer.has))
             # A pause for the disk is no fault of the peers, and must not count as a stall.
             is_paused = self.table.waits_for_disk() and not self.table.open
-            if self._manifest and (is_paused or not self.table.parcels_left):
+            if self.pool.multipath.ration == 0:
+                self.pool.wind_down(now)
+            elif self._manifest and (is_paused or not self.table.parcels_left):
                 self.pool.maintain_while_idle(now)
             else:
                 self.pool.adjust_connections(self._chunks_left(), now)
-        self._wait_in_line(now)
+        for connection in self.pool.connections:
+            if connection.is_benched and connection.outstanding:
+                self.table.cancel_parcel_requests(connection, FULL_BITSET)
         self._give_turns(now)
         self._scheduler.relays_have_room = self.pool.allows_redundant_requests(now)
         self._scheduler.expects_growth = not self.pool.finds_relays_full(now)
-        self._scheduler.takes_turns = self.pool.multipath.takes_turns
+        self._scheduler.takes_turns = self.pool.multipath.ration is not None
         self._scheduler.assign(self.pool.connections, now)
 
-    def _wait_in_line(self, now: float) -> None:
-        """Manifests, small remainders, players and downloads that the user limits never wait for a turn."""
-        table = self.table
-        preferred = table.picker.preferred
-        is_awaited = preferred and preferred & (table.picker.unstarted | bits.bitset_of(table.open))
-        is_large = self._manifest is not None and table.parcels_left > SMALL_REMAINDER_PARCELS
-        self.pool.take_turns(is_large and not (is_awaited or table.throttle.rate), now)
-        for connection in self.pool.connections:
-            if (connection.peer.is_queued or connection.is_benched) and connection.outstanding:
-                table.cancel_parcel_requests(connection, FULL_BITSET)
+    def _ration_connections(self, now: float) -> None:
+        ration = self.turn.ration(self.pool, self._manifest is not None, now) if self.turn else None
+        if ration != self.pool.multipath.ration:
+            self.pool.set_ration(ration, now)
+            self._review_at = now
 
     def _on_whole(self, partial_piece: PartialPiece) -> None:
         if self._manifest_parts is not None:

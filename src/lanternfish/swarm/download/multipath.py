@@ -31,10 +31,9 @@ CONNECTION_COUNT_HYSTERESIS = 0.75
 # While its total rate stays within the first factor, the number of very fast connections grows by no more
 # than the second.
 PLATEAU_RATE_FACTOR, FAST_GROWTH_FACTOR = 1.2, 1.5
-# A download uses this many connections in its turn. With one, the places gather on the slowest paths.
-TURN_CONNECTIONS = 2
 # The total rate that a download assumes until it has measured a connection.
 INITIAL_CHUNKS_PER_S = 1200.0
+RATIONED_CHUNKS_PER_S = 16.0  # It assumes this for each connection instead, if it has had to wait for a turn.
 
 
 def target_connection_count(tuning: MultipathParameters, rate: float, chunks_left: int) -> float:
@@ -61,7 +60,7 @@ class MultipathController:
         self.background = False  # Whether nobody is waiting, so that the download gives way on full relays.
         # Whether the download is so slow that lookups and other control traffic would take much of its rate.
         self.is_congested = False
-        self.takes_turns = False  # Whether relays are so full that the download has to wait for its turns.
+        self.ration: int | None = None  # The size that `turn.py` allows, while the guards have a line.
         self._smoothed_size = float(self.size)
         self._updated_at = self._resampled_at = now
         self._nearly_done = False
@@ -72,6 +71,16 @@ class MultipathController:
     def relays_have_room(self) -> bool:
         return self.typical_rate > self.tuning.uncongested_connection_rate
 
+    def set_ration(self, ration: int | None) -> None:
+        self.ration = ration
+        if ration:
+            self._smoothed_size = self.size = ration
+            if not self.has_measured:
+                self.typical_rate = RATIONED_CHUNKS_PER_S
+        elif ration is None and not self.has_measured:
+            self._smoothed_size = self.size = self.tuning.initial_size
+            self.typical_rate = INITIAL_CHUNKS_PER_S / self.size
+
     def update_connection_target(
         self, active: Sequence[DownloadConnection], chunks_left: int, backing_off: bool, now: float
     ) -> None:
@@ -79,7 +88,7 @@ class MultipathController:
         tuning = self.tuning
         elapsed = now - self._updated_at
         self._updated_at = now
-        if backing_off and not self.fixed:
+        if backing_off and not self.fixed and self.ration is None:
             self.size = max(1, min(self.size, len(active)))
             self._smoothed_size = min(self._smoothed_size, self.size)
             self._resampled_at = now
@@ -99,11 +108,9 @@ class MultipathController:
         repaid = chunks_left / tuning.min_chunks_per_connection
         time_left_s = chunks_left / (fmean(rates) * len(active))
         self._nearly_done = time_left_s < tuning.min_time_left_s or repaid < len(active) + 1
-        if not self.fixed:
+        if not self.fixed and self.ration is None:
             most = max(self.size, min(repaid, self._growth_limit(rates, proven)))
             wanted = min(self._wanted_size(active, chunks_left, now), most)
-            if self.takes_turns and chunks_left > tuning.min_chunks_per_connection * TURN_CONNECTIONS:
-                wanted = self._smoothed_size = self.size = TURN_CONNECTIONS
             if self._nearly_done or backing_off or not self.has_measured:
                 wanted = min(wanted, self.size)
             self._smoothed_size += (wanted - self._smoothed_size) * -math.expm1(

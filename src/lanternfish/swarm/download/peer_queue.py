@@ -110,9 +110,7 @@ class PeerQueue:
         waited = {
             peer: (now - peer.waiting_since) / self._patience_s(peer, hurries)
             for peer in self.peers.values()
-            if not (peer.connections or peer.invitations)
-            and peer.is_available(False, now)
-            and now >= peer.turn_due_at
+            if not (peer.connections or peer.invitations) and peer.is_available(False, now)
         }
         return sorted((peer for peer in waited if waited[peer] >= multiples), key=lambda peer: -waited[peer])
 
@@ -126,10 +124,7 @@ class PeerQueue:
             (peer for peer in waiting if peer.is_untried), key=lambda p: not p.descriptor.complete
         )
         connections = (each for peer in self.peers.values() for each in peer.connections)
-        if any(
-            each.peer.is_queued or (each.delivered and each.state is ConnectionState.ACTIVE)
-            for each in connections
-        ):
+        if any(each.delivered and each.state is ConnectionState.ACTIVE for each in connections):
             waiting = self.overdue(1, now)
         rested = (peer for peer in waiting if now >= peer.waiting_since + SEARCH_RETRY_S)
         return untried + [peer for peer in rested if not peer.is_untried]

@@ -16,8 +16,6 @@ MIN_PROGRESS_CHUNKS = 16
 # Chunks cannot be verified until their parcel is complete, so they count as progress on credit. The credit
 # ends this long after the first chunks that followed the last verified parcel.
 UNVERIFIED_CREDIT_S = 60.0
-# Waiting for a turn is no stall among this many peers, all of whom ordinary trials reach within a minute.
-MAX_PEERS_TO_BELIEVE_A_WAIT = 10
 
 # The alarm makes seeders compute proofs of work, so a local fault must not raise it. It takes this long
 # without progress, and this many peers (or half of all) invited in vain, which requires working circuits.
@@ -63,9 +61,6 @@ class ProgressWatch:
             if now < self._credit_until:
                 self._progressed_at, self._tried_at = now, {}
             self._delivered = {each: each.delivered for each in connections}
-        if known_peers <= MAX_PEERS_TO_BELIEVE_A_WAIT and any(each.peer.is_queued for each in connections):
-            self._progressed_at, self._tried_at = now, {}
-            self._credit_until = max(self._credit_until, now + UNVERIFIED_CREDIT_S)
         if known_peers < 2:
             self._no_choice_at = now
         self.alarmed = False

@@ -59,7 +59,6 @@ class UploadConnection:
         now: float,
         *,
         on_introduction: Callable[[bytes, float], None],
-        on_queue: Callable[["UploadConnection", float], None],
         on_close: Callable[["UploadConnection", float], None],
         served: ServedContent,
         uplink_wait_s: Callable[[float], float],
@@ -76,8 +75,6 @@ class UploadConnection:
         self._piece_reader = piece_reader
         self._on_introduction = on_introduction
         self._introductions = TokenBucket(INTRODUCTION_BURST_PER_CONNECTION)
-        self._on_queue = on_queue
-        self._wait_message: bytes | None = None
         self._on_close = on_close
         self._count = partial(served.count_chunks, hello.token)
         # The bitset of requested chunks that are not yet queued for sending, by parcel, oldest request first.
@@ -170,10 +167,6 @@ class UploadConnection:
             self._full_message_due = self._announcement_due = True
             self._said_full_at = now
 
-    def send_wait(self, seconds: int, now: float) -> None:
-        self._wait_message, self._announcement_due = messages.encode_wait(seconds), True
-        self._sender.notify_data_ready(now)
-
     def announce_holdings_changes(self, now: float) -> None:
         wait = BUSY_HAVE_INTERVAL_S if self.has_pending_requests else IDLE_HAVE_INTERVAL_S
         changed = self._advertised != self._piece_reader.held or self._newly_taken()
@@ -217,8 +210,6 @@ class UploadConnection:
                     # A repeated WATCH makes the seeder announce all its pieces again, because messages on
                     # other connections may have contradicted this one.
                     self._advertised &= ~self._piece_reader.held
-                case DownloaderMessage.QUEUE:
-                    self._on_queue(self, now)
                 case DownloaderMessage.INTRODUCE:
                     if self._introductions.try_take(MAX_INTRODUCTIONS_PER_CONNECTION_PER_S, now):
                         self._on_introduction(reader.read_remaining(), now)
@@ -365,9 +356,6 @@ class UploadConnection:
         return self._ready.popleft()
 
     def _next_announcement(self, now: float) -> bytes | None:
-        if wait := self._wait_message:
-            self._wait_message = None
-            return wait
         held = self._piece_reader.held
         for kind, changed in (
             (SeederMessage.LACK, self._advertised & ~held),

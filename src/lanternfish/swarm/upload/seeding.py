@@ -4,7 +4,6 @@ import math
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import asdict
-from functools import partial
 from typing import Any
 
 from lanternfish.host import Host, TokenBucket, no_op_callback
@@ -19,7 +18,6 @@ from lanternfish.swarm.messages import DownloaderHello
 from lanternfish.swarm.upload.connection import UploadConnection
 from lanternfish.swarm.upload.piece_reader import ParcelCache, PieceReader
 from lanternfish.swarm.upload.served_content import ServedContent
-from lanternfish.swarm.upload.waiting_line import WaitingLine
 from lanternfish.swarm.wait import WaitReason
 from lanternfish.wire import Malformed
 from lanternfish.wire.sizes import CHUNK_SIZE
@@ -90,7 +88,6 @@ class Seeder:
         self._uplink = uplink
         self.uplink_wait_s = uplink.estimator.line.longest_wait_s
         self._connections: dict[UploadConnection, Seeding] = {}  # Oldest first, each with its collection.
-        self.line = WaitingLine(host, self._connections, lambda: self._is_uplink_full)
         self._replacements_for_busiest, self._replacements_for_others = TokenBucket(1), TokenBucket(1)
         self._uplink_check_at = 0.0
         self._is_uplink_full = False
@@ -389,9 +386,6 @@ class Seeding:
             self._piece_reader,
             now,
             on_introduction=self._on_introduction,
-            on_queue=partial(
-                self._seeder.line.on_asked, self.manifest.uri, messages.chunk_count(self.manifest.total_bytes)
-            ),
             on_close=self._on_close,
             served=self.served,
             uplink_wait_s=self._seeder.uplink_wait_s,
