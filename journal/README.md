@@ -48,6 +48,8 @@ If you read only a few entries, read these five:
 | [Congestion control](congestion.md) | How fast may a connection send, when loss is random and feedback is a second old? |
 | [Loss recovery](loss-recovery.md) | Should losses be repaired at the ends or at each hop, and by retransmission or with an erasure code? |
 | [Grants](grants.md) | How does a relay keep senders' bursts from queueing in its downlink? |
+| [Arrival stamps](arrival-stamps.md) | How does a node tell a queue in its line from a wait in its own socket? |
+| [Measuring the downlink](measuring-the-downlink.md) | How does a relay know its downlink before a crowd has filled it? |
 | [The downlink](downlink.md) | How do a dozen connections leave bandwidth for the rest of the household? |
 
 ## The directory

@@ -8,6 +8,8 @@ provoked](bugs/one_flood_slows_a_relay_for_minutes.md). Gentler gains had failed
 
 **The fix** is backpressure. The relay tells each neighbour a rate, and the excess waits in that neighbour's fair queue.
 
+How a relay learns its capacity has since changed: see [Measuring the downlink](measuring-the-downlink.md).
+
 ## Results
 
 These are the scenes of `tests/promises/test_provoked_crowds.py`, in the simulator, with the delay added at the 99th percentile.

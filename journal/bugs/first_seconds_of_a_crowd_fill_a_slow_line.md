@@ -9,9 +9,12 @@ On real processes at 50 Mbit/s each way, `yardstick/symmetric.py arriving` added
 **Cause.** Each seeder's link starts at a tenth of the relay's rate, and several start together. A relay limits other relays, and holds users below
 their starting rate, only once it has seen its downlink full.
 
-**Fix.** Open.
+**Fix.** A relay [measures its downlink with trains](../measuring-the-downlink.md), and limits its neighbours before a narrow line is full. In the simulator that leaves 11 to 17 ms at
+50/50, and 4 to 40 at 5/5, except for 76 on one seed of eight. Dozens of users who start in the same second still fill a guard's line of 10 Mbit/s with CREATE cells.
 
-**Test.** `test_the_first_seconds_of_a_crowd_on_symmetric_lines` in `tests/promises/test_open_bugs_of_lines.py`, a strict expected failure.
+**Test.** `test_the_first_seconds_of_a_crowd_on_symmetric_lines` in `tests/promises/test_provoked_crowds.py`.
+
+**Cost.** A lone download through symmetric relays takes 2 to 6% longer, since they keep their headroom from the start.
 
 **Failed attempts.** The table has the added milliseconds (p99 of the first 15 s, on four to seven seeds), and the seconds that a lone download of 10 MB takes
 through relays of 5 Mbit/s whose downlinks are ample. A line is unproven until it has delivered 1.5 times the uplink's rate.

@@ -15,6 +15,8 @@ symmetric keeps its headroom for as long as it is busy, and any other proves its
 On a symmetric line it is thus only narrowed. One flood makes the relay keep the headroom that its first download would have made it keep, 12 to 25% instead
 of 40%, for as long as it stays busy. [Ending that by a timer](../grants.md#what-each-step-gained) let a crowd fill the line again, and added 657 ms.
 
+A relay now [measures its line](../measuring-the-downlink.md) instead. Trains undo a false verdict in seconds, and a symmetric line keeps its headroom whenever it is busy, with or without a flood.
+
 **Test.** `test_a_brief_flood_slows_a_busy_relay_for_seconds_only` in `tests/link/test_relay_lines.py`, whose symmetric case is an expected failure, and
 `test_a_relay_recovers_from_a_brief_lie_about_its_downlink` in `tests/link/test_ignored_grants.py`.
 

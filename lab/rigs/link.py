@@ -4,7 +4,10 @@ import itertools
 
 from lab import MBIT, Simulator, Weather
 from lanternfish.crypto import PrivateKey
+from lanternfish.directory import Relay, Side
 from lanternfish.link import CELL_WIRE_BYTES, CellKind, Links
+from lanternfish.relay.downlink_survey import DownlinkSurvey
+from lanternfish.relay.trains import TrainSender
 
 CELLS_PER_ACK = 16
 _circuit_ids = itertools.count(1)
@@ -65,6 +68,16 @@ class LinkTestbed(Simulator):
         machine = self.machine(f"user{len(self.machines)}", nat=True, **{"buffer": 0.25} | shape)
         machine.start(lambda host, now: Neighbour(host, None, None))
         return machine
+
+    def let_measure(self, relay, senders=4, mbit=20):
+        """Has a relay measure its downlink, as a listed one does. Returns the relays that send it trains."""
+        others = [self.relay(mbit, up=mbit * MBIT) for _ in range(senders)]
+        for other in others:
+            other.node.links.is_relay = {relay.address}.__contains__
+            TrainSender(other.host, other.node.links, lambda: senders + 1)
+        listed = [Relay(other.key.public, other.address, Side.SEED, mbit * MBIT) for other in others]
+        DownlinkSurvey(relay.host, relay.node.links, lambda: listed, lambda: bool(relay.node.sinks), self.now)
+        return others
 
     def circuit(self, sender, receiver):
         return LinkCircuitEnd(sender.node.links.connect(receiver.address, receiver.key.public, self.now))

@@ -15,6 +15,7 @@ def busy_relay(down_mbit, honest_mbit):
     relay.node.links.is_relay = {each.address for each in senders}.__contains__
     ends = [rig.steady(each, relay, cells_per_second(honest_mbit / 5)) for each in senders]
     rig.bulk(relay, rig.relay(100))
+    rig.let_measure(relay)
     rig.run(8)
     return rig, relay, ends
 
@@ -61,7 +62,7 @@ def test_a_user_cannot_make_a_relay_hold_cells_with_a_grant():
     relay = rig.relay(5)
     end = rig.steady(rig.user(), relay, 5)
     rig.run(2)
-    end.link.send_grant(GRANT_STRUCT.pack(0, 0), rig.now)
+    end.link.send_grant(GRANT_STRUCT.pack(0), rig.now)
     rig.feed(relay, relay.node.sinks[end.id], 100)
     rig.run(3)
     assert len(end.cells) > 250

@@ -136,8 +136,15 @@ def test_established_users_who_start_downloads_at_once_on_slow_relays():
 def test_a_crowd_that_keeps_arriving_on_symmetric_lines():
     scene = Scene(5, 5, loss=0.05)
     scene.add_crowd(over_s=30)
-    scene.sim.run(15)  # By now the relays have measured their downlinks.
+    scene.sim.run(15)
     assert scene.added_ms(30) <= BOUND_MS
+
+
+@pytest.mark.parametrize(("mbit", "loss", "over_s"), [(5, 0.05, 30), (50, 0.03, 20), (50, 0.03, 0)])
+def test_the_first_seconds_of_a_crowd_on_symmetric_lines(mbit, loss, over_s):
+    scene = Scene(mbit, mbit, loss=loss)
+    scene.add_crowd(over_s)
+    assert scene.added_ms(15) <= BOUND_MS
 
 
 def test_one_download_on_symmetric_lines():
@@ -149,7 +156,7 @@ def test_one_download_on_symmetric_lines():
 
 def test_one_download_on_symmetric_lines_whose_users_ignore_grants():
     """Each grant reaches its link as the highest rate that a cell can name."""
-    with patch.object(grants, "GRANT_STRUCT", SimpleNamespace(pack=lambda *_: b"\xff\xff\xff\xff\0\0")):
+    with patch.object(grants, "GRANT_STRUCT", SimpleNamespace(pack=lambda *_: b"\xff\xff\xff\xff")):
         test_one_download_on_symmetric_lines()
 
 

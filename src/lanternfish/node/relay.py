@@ -3,14 +3,17 @@
 from typing import Any
 
 from lanternfish.crypto import PrivateKey
-from lanternfish.directory import Network, Side
+from lanternfish.directory import Network, Relay, Side
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.directory.identities import install_identity_handler
 from lanternfish.directory.periods import timings_for_network
 from lanternfish.directory.relay import DirectoryCache, RelayPublisher
+from lanternfish.directory.relays import relay_id
 from lanternfish.host import Host, budget
 from lanternfish.link import CELL_WIRE_BYTES, Links
 from lanternfish.relay import CircuitTable
+from lanternfish.relay.downlink_survey import DownlinkSurvey
+from lanternfish.relay.trains import TrainSender
 from lanternfish.relay.turns import GuardLine
 from lanternfish.rendezvous.relay import create_last_hop_services
 from lanternfish.rendezvous.relay.descriptor_store import DescriptorStore
@@ -59,6 +62,11 @@ class RelayNode:
         self.line = GuardLine(host, self.links, lambda: self.publisher.side is Side.DOWNLOAD)
         if self.circuit_table.has_forgotten_creates:
             self.publisher.onion_keys.replace_all()
+        TrainSender(host, self.links, lambda: len(self.directory_client.consensus.records))
+        survey = DownlinkSurvey(
+            host, self.links, self._other_relays, lambda: self.circuit_table.circuit_count > 0, now
+        )
+        self.directory_client.listeners.append(survey.on_new_list)
 
     def begin_graceful_shutdown(self, now: float) -> None:
         """Begins a shutdown: asks to be delisted, refuses new circuits, and gradually closes the rest."""
@@ -90,6 +98,13 @@ class RelayNode:
             "registration": self.publisher.status(now),
             "drops": dict(self.host.drops),
         }
+
+    def _other_relays(self) -> list[Relay]:
+        """Returns the other reachable relays, or none while this one is not listed."""
+        listed, key = self.directory_client.current, self.links.public_key
+        if not listed or not listed.get_reachable_or_outbound(relay_id(key)):
+            return []
+        return [relay for relay in listed.relays if relay.key != key]
 
     def _is_listed(self, address: Address) -> bool:
         return self.directory_client.lists_address(address)

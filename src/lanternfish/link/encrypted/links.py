@@ -57,7 +57,7 @@ class Links:
         self.uplink = Uplink(
             host, UplinkEstimator(ceiling, self._ping_other_neighbours, at_relay=at_relay), at_relay=at_relay
         )
-        self.downlink = Grants(host, self.uplink)
+        self.downlink = Grants(self.uplink)
         self.downlink_witnesses = Witnesses(self._ping_other_neighbours, at_relay=False)
         self.reports = (
             ReportReader(host, self.uplink, self.downlink)
@@ -92,7 +92,7 @@ class Links:
         self.behind_nat = self.is_user
         # The links that outbound-only relays keep open to this node, by the relay's public key.
         self.standing: dict[bytes, Link] = {}
-        intake = Intake(host, self.downlink, self._receive_outside_links)
+        intake = Intake(host, self.downlink.line, self._receive_outside_links)
         self.receive, self.by_index = intake.receive, intake.by_index
         # The outgoing links that have a handshake in progress, by the index of the future session.
         self.dialling: dict[bytes, OutgoingLink] = {}

@@ -4,7 +4,7 @@ Senders probe at several times their rate. A downlink is first in, first out, so
 circuits. A neighbour that obeys a grant keeps those cells in its own fair queue, where quiet cells pass them.
 
 A user's grant covers its whole link, which starts at a small rate. Another relay's grant covers each circuit
-separately, is the same for all relays, and is sent only while the downlink is known to be tight. Otherwise a
+separately, is the same for all relays, and is sent only while the downlink is tight. Otherwise a
 circuit's speed would show which other circuits use its link.
 
 Nobody is told a rate until it sends a good part of that rate, so only a neighbour that loads the relay learns
@@ -14,13 +14,13 @@ who do not. journal/grants.md has the measurements.
 
 import math
 from bisect import bisect
-from collections.abc import Sized
+from collections.abc import Collection, Sized
 from dataclasses import dataclass, field
 from typing import Protocol
 
-from lanternfish.host import Host
 from lanternfish.link.cell import CELL_WIRE_BYTES
-from lanternfish.link.lines.witnesses import DelaySample, Witnesses
+from lanternfish.link.lines.relay_downlink import MAX_FULL_S, RelayDownlink
+from lanternfish.link.lines.witnesses import DelaySample
 from lanternfish.link.scheduling.pace import (
     GRANT_LIFETIME_S,
     GRANT_STRUCT,
@@ -44,6 +44,12 @@ USEFUL_UPLINKS, MIN_USERS_UPLINKS = 1.5, 0.7
 FAIR_FRACTION = 0.1
 # How quickly the circuits' common rate follows the ratio of budget to arrivals. Senders use a rise late.
 LEVEL_FALL_PER_S, LEVEL_RISE_PER_S = 3.0, 0.7
+# Grants act late, so a tight downlink leaves room for rising arrivals: this multiple of their excess over
+# their average for this many seconds.
+RISE_FACTOR, RISE_AVERAGING_S = 0.7, 1.0
+CROWD_CIRCUITS = 50  # With fewer busy circuits it leaves less, since each then follows the level closely.
+# Few circuits probe at the same time, so the level may exceed the fastest by this many shares of the room.
+PROBING_ROOM_FACTOR = 3.0
 
 ROUND_S = 0.1  # The seconds between two divisions of the budget.
 USAGE_AVERAGING_S = 0.3
@@ -55,31 +61,30 @@ MAX_OTHER_FRACTION = 0.6
 MAX_UNPACED_FRACTION = 0.25  # What users send beyond their grants takes at most this part of the users' room.
 # A grant is renewed when it changes by this fraction or reaches this age, but only after so many cells.
 MIN_GRANT_CHANGE, GRANT_RENEWAL_S, CELLS_PER_GRANT = 0.05, 1.0, 16
+CELLS_BEFORE_FIRST_GRANT = 8  # Several links that start together can fill a slow line in half a second.
 
-# Arrivals that are this far ahead of the supposed capacity show that the line is faster, by this factor.
-PROOF_CELLS, PROOF_GAIN = 6, 1.02
-PROBE_GAIN = 1.08  # Unless it is tight, the relay grants this multiple, so that such proof can come.
-# While it is tight, it asks one neighbour this often for a burst of this many cells.
-BURST_INTERVAL_S, BURST_CELLS = 5.0, PROOF_CELLS + 3
-CAPACITY_MEMORY_S = 600.0  # The time constant with which such proof fades.
-MAX_READING_GAP_S = 0.05  # After a longer gap, cells may have waited for the process, and prove nothing.
-# The downlink is full at this delay if the arrivals are near its capacity, and otherwise at three times it.
-FULL_DELAY_S, NEAR_FRACTION = 0.012, 0.9
+# The downlink is tight once it has less room than this multiple of the uplink's rate, which a crowd can add
+# before grants take effect. It stays tight for this long.
+SURGE_UPLINKS, TIGHT_S = 0.7, 30.0
+AMPLE_ROOM_UPLINKS = 1.25  # With this much room it is no longer tight, as when trains have shown it faster.
 # A tight downlink keeps this fraction free, and on a slow line this multiple of the square root of its cells
 # a second, since cells that arrive together by chance wait longer there.
 MIN_HEADROOM_FRACTION, HEADROOM_FACTOR = 0.12, 5.5
 # New circuits send unpaced cells, so for this long after one the multiple rises as far as this, provided that
 # each busy circuit keeps this rate.
 OPENING_S, OPENING_HEADROOM_FACTOR, CROWDED_CELLS_PER_S = 5.0, 7.5, 2.0
-# It stays tight until the arrivals have been below this fraction of the budget for this long.
-SLACK_FRACTION, TIGHT_S = 0.7, 30.0
 
-# A queue that stands for this long shows that grants are being ignored. The relay then forwards only the
+# A queue that stands for MAX_FULL_S shows that grants are being ignored. The relay then forwards only the
 # first fraction of its downlink, which slows any sender that heeds delay, and leaves room for its bursts. It
 # grants only the second fraction, so that those who ignore grants go on showing it.
-OVERRUN_AFTER_S, OVERRUN_FORWARDED_FRACTION, OVERRUN_BUDGET_FRACTION = 4.0, 0.6, 0.45
+OVERRUN_FORWARDED_FRACTION, OVERRUN_BUDGET_FRACTION = 0.6, 0.45
 # That ends once the cells beyond the grants have been less than this fraction of the downlink for this long.
 MIN_IGNORED_FRACTION, OVERRUN_S = 0.02, 5.0
+
+
+def _busy_count(rates: Collection[float]) -> float:
+    """Returns about how many circuits carry most of the traffic."""
+    return (sum(rates) / math.hypot(*rates)) ** 2 if rates else 1.0
 
 
 class GrantedLink(Protocol):
@@ -122,7 +127,8 @@ class _Inflow:
             if rate > MIN_TRACKED_CELLS_PER_S
         }
         for circuit, cells in (self.link.arrivals or {}).items():
-            usage[circuit] = usage.get(circuit, 0.0) + weight * cells / seconds
+            if circuit:  # Trains have no circuit.
+                usage[circuit] = usage.get(circuit, 0.0) + weight * cells / seconds
         self.link.arrivals = {}
 
     def excess(self, level: float) -> float:
@@ -141,9 +147,7 @@ class _Inflow:
     @property
     def claim(self) -> float:
         """The link's weight in the fair part of the budget: its busy circuits, if it uses its grant."""
-        rates = self.circuit_usage.values()
-        busy_circuits = (sum(rates) / math.hypot(*rates)) ** 2 if rates else 1.0
-        return busy_circuits * min(1, self.usage / self.grant) ** 2
+        return _busy_count(self.circuit_usage.values()) * min(1, self.usage / self.grant) ** 2
 
     def is_near(self, limit: float, now: float) -> bool:
         """Whether the link sends enough to be told of a limit, or of a change to the one that it has."""
@@ -160,34 +164,28 @@ class _Inflow:
         unused = min(rate, self.grant) - self.usage  # A smaller change would limit nothing, and cost a cell.
         has_changed = abs(rate - self.grant) > max(MIN_GRANT_CHANGE * self.grant, unused)
         is_due = has_changed or now > self.granted_at + GRANT_RENEWAL_S
-        if is_due and self.heard >= self.heard_at_grant + CELLS_PER_GRANT:
+        cells = CELLS_PER_GRANT if now < self.granted_at + GRANT_LIFETIME_S else CELLS_BEFORE_FIRST_GRANT
+        if is_due and self.heard >= self.heard_at_grant + cells:
             self.send(rate, now)
 
-    def send(self, rate: float, now: float, spare_cells: int = 0) -> None:
+    def send(self, rate: float, now: float) -> None:
         self.grant, self.granted_at, self.heard_at_grant = rate, now, self.heard
-        body = GRANT_STRUCT.pack(min(round(rate * CELL_WIRE_BYTES), 0xFFFFFFFF), min(spare_cells, 0xFFFF))
-        self.link.send_grant(body, now)
+        self.link.send_grant(GRANT_STRUCT.pack(min(round(rate * CELL_WIRE_BYTES), 0xFFFFFFFF)), now)
 
 
 class Grants:
     """Divides a relay's downlink among its neighbours. Rates are in cells a second."""
 
-    def __init__(self, host: Host, uplink: Uplink) -> None:
-        self.arrived_bytes = 0  # The payload of the datagrams not yet counted here, which `Links` adds up.
-        self._host, self._uplink = host, uplink
-        self._witnesses = Witnesses(lambda names, now: False, at_relay=True)
+    def __init__(self, uplink: Uplink) -> None:
+        self.line = RelayDownlink()
+        self.arriving = 0.0  # The recent rate of all datagrams, except for trains.
+        self._usually_arriving = 0.0
+        self._uplink = uplink
         self._inflows: dict[GrantedLink, _Inflow] = {}
-        # The most that the downlink has delivered. It is never taken to be less than the uplink sends, which
-        # limits what a lie or a flood can cost.
-        self._capacity = 0.0
-        self._ahead_cells = 0.0  # The queue that a line of that capacity would have.
-        self._arriving = self._round_cells = 0.0
         self._absorbed = 0.0  # The part of the arrivals that ends here, and needs no room in the uplink.
-        self._pushed_at_round = 0
+        self._pushed_at_round = self._bytes_at_round = 0
         self._level = math.inf  # The rate of each circuit, while the downlink is tight.
-        self._full_s = 0.0  # How long the downlink has been full, less the time since.
-        self._overrun_until = -math.inf
-        self._counted_at = self._round_at = self._opened_at = self._burst_at = self._tight_until = -math.inf
+        self._round_at = self._opened_at = self._tight_until = self._overrun_until = -math.inf
 
     def on_timestamp(self, link: GrantedLink, heard: int, queued_s: float, at: float, now: float) -> None:
         """Records how long a cell was queued on its way in. It brought the link's total to `heard`."""
@@ -197,41 +195,28 @@ class Grants:
                 link, is_relay, heard, heard - 1, heard, len(link.circuits)
             )
         inflow.heard, inflow.is_relay = heard, is_relay
-        self._witnesses.add(DelaySample(at - queued_s, 0, max(0.0, queued_s), name, 1.0, is_relay), now)
-        if now > self._counted_at:
-            self._count_arrivals(min(now - self._counted_at, GRANT_LIFETIME_S))
-            self._counted_at = now
+        self.line.add_witness(DelaySample(at - queued_s, 0, queued_s, name, 1.0, is_relay), now)
         if now >= self._round_at + ROUND_S:
             self._divide(min(now - self._round_at, GRANT_LIFETIME_S), now)
-            self._round_at, self._round_cells = now, 0.0
+            self._round_at = now
 
     @property
     def _sending(self) -> float:
         return self._uplink.estimator.rate_without_downlink_limit / CELL_WIRE_BYTES
 
-    @property
-    def _bunched_cells(self) -> float:
-        """How many cells may seem to arrive at once because they have waited for this process."""
-        return 2 * self._capacity * (self._host.turn + self._host.lag)
-
-    def _count_arrivals(self, seconds: float) -> None:
-        cells, self.arrived_bytes = self.arrived_bytes / CELL_SIZE, 0
-        self._round_cells += cells
-        capacity = self._capacity = max(self._capacity, self._sending)
-        least = capacity * min(0.0, MAX_READING_GAP_S - seconds)
-        self._ahead_cells = max(least, self._ahead_cells + cells - capacity * PROOF_GAIN * seconds)
-        if self._ahead_cells > PROOF_CELLS + self._bunched_cells:
-            self._capacity, self._ahead_cells = capacity * PROOF_GAIN, 0.0
-
     def _divide(self, seconds: float, now: float) -> None:
         weight = 1 - math.exp(-seconds / USAGE_AVERAGING_S)
-        self._arriving += weight * (max(1, self._round_cells) / seconds - self._arriving)
+        total_bytes = self.line.arrived_bytes - self.line.train_bytes
+        cells, self._bytes_at_round = (total_bytes - self._bytes_at_round) / CELL_SIZE, total_bytes
+        self.arriving += weight * (max(1, cells) / seconds - self.arriving)
         pushed, self._pushed_at_round = (
             self._uplink.pushed_cells - self._pushed_at_round,
             self._uplink.pushed_cells,
         )
-        self._absorbed += weight * (max(0, self._round_cells - pushed) / seconds - self._absorbed)
-        budget = self._update_budget(seconds, now)
+        self._absorbed += weight * (max(0, cells - pushed) / seconds - self._absorbed)
+        usual_weight = 1 - math.exp(-seconds / RISE_AVERAGING_S)
+        self._usually_arriving += usual_weight * (self.arriving - self._usually_arriving)
+        budget = self._update_budget(cells, seconds, now)
         for link, inflow in list(self._inflows.items()):
             inflow.measure(seconds, weight)
             if len(link.circuits) > inflow.circuit_count:
@@ -244,22 +229,25 @@ class Grants:
                 del self._inflows[link]
         if now < self._tight_until:
             self._uplink.max_inflow = budget * CELL_WIRE_BYTES
-            self._update_level(budget, seconds)
+            rates = [rate for each in self._inflows.values() for rate in each.circuit_usage.values()]
+            rise = max(0.0, self.arriving - self._usually_arriving) * min(
+                1, _busy_count(rates) / CROWD_CIRCUITS
+            )
+            budget -= min(budget / 2, RISE_FACTOR * rise)
+            self._update_level(rates, budget, seconds)
             self._grant_to_relays(now)
         else:
             self._level = self._uplink.max_inflow = math.inf
         self._grant_to_users(budget, now)
-        if self._burst_at + BURST_INTERVAL_S < now < self._tight_until and self._arriving < budget:
-            self._ask_for_burst(now)
 
-    def _update_level(self, budget: float, seconds: float) -> None:
-        rates = [rate for each in self._inflows.values() for rate in each.circuit_usage.values()]
+    def _update_level(self, rates: list[float], budget: float, seconds: float) -> None:
         excess = sum([each.excess(self._level) for each in self._inflows.values()])
-        counted = max(1.0, min(self._arriving, sum(rates) + MAX_OTHER_FRACTION * budget) - excess)
+        counted = max(1.0, min(self.arriving, sum(rates) + MAX_OTHER_FRACTION * budget) - excess)
         # The level stays near the fastest circuit's rate, so that lowering it takes effect at once.
         means = [each.usage / len(link.circuits) for link, each in self._inflows.items() if link.circuits]
         fastest = max(self._uplink.flow_queue_rates[-1:] + means, default=budget)
-        most = 1.25 * fastest + max(0.0, budget / 2 - counted)
+        room = max(budget / 2 - counted, PROBING_ROOM_FACTOR * (budget - counted) / _busy_count(rates))
+        most = 1.25 * fastest + max(0.0, room)
         gain = LEVEL_FALL_PER_S if counted > budget else LEVEL_RISE_PER_S
         level = self._level * math.pow(budget / counted, min(1, gain * seconds))
         # Slow circuits can exceed the level unnoticed, but equal shares always fit the budget.
@@ -273,53 +261,35 @@ class Grants:
                 is_stale = now > inflow.granted_at + GRANT_LIFETIME_S / 3
                 (inflow.send if is_stale else inflow.offer)(rate, now)
 
-    def _ask_for_burst(self, now: float) -> None:
-        """Lets the line prove itself faster, which it never could while everybody kept to the budget."""
-        self._burst_at = now
-        if backlogged := [
-            each
-            for each in self._inflows.values()
-            if now < each.granted_at + GRANT_LIFETIME_S and each.usage > SLACK_FRACTION * each.grant
-        ]:
-            # Every circuit has the same chance, however many others share its link.
-            (chosen,) = self._host.random.choices(backlogged, [each.usage for each in backlogged])
-            chosen.send(chosen.grant, now, round(BURST_CELLS + self._bunched_cells))
-
-    def _update_budget(self, seconds: float, now: float) -> float:
-        arriving, sending = self._round_cells / seconds, self._sending
-        reading = self._witnesses.reading(now) if arriving > NEAR_FRACTION * sending else None
-        is_near = arriving > NEAR_FRACTION * self._capacity
-        is_full = reading is not None and reading.queue_s > (FULL_DELAY_S if is_near else 3 * FULL_DELAY_S)
-        if is_full:
-            self._capacity, self._tight_until = max(sending, arriving), now + TIGHT_S
-            self._burst_at = now
-        capacity = self._capacity
-        if self._is_overrun(is_full, seconds, now):
+    def _update_budget(self, cells: float, seconds: float, now: float) -> float:
+        sending = self._sending
+        is_full = self.line.review(cells, seconds, sending, now)
+        capacity = self.line.capacity(sending)
+        if is_full or self.arriving > capacity - SURGE_UPLINKS * sending:
+            self._tight_until = now + TIGHT_S
+        if self._is_overrun(capacity, now):
             self._uplink.estimator.set_downlink_limit(OVERRUN_FORWARDED_FRACTION * capacity * CELL_WIRE_BYTES)
             self._tight_until = now + TIGHT_S
             return OVERRUN_BUDGET_FRACTION * capacity
         self._uplink.estimator.set_downlink_limit(math.inf)
+        if capacity >= self.arriving + AMPLE_ROOM_UPLINKS * sending and not is_full:
+            self._tight_until = min(self._tight_until, now)
         if now >= self._tight_until:
-            self._capacity *= 1 - seconds / CAPACITY_MEMORY_S
-            return capacity * PROBE_GAIN
+            return capacity
         rates, root = self._uplink.flow_queue_rates, math.sqrt(capacity)
         needed = CROWDED_CELLS_PER_S * (len(rates) - bisect(rates, CROWDED_CELLS_PER_S / 2))
         headroom = HEADROOM_FACTOR * root
         if now < self._opened_at + OPENING_S:
             headroom = max(headroom, min(OPENING_HEADROOM_FACTOR * root, capacity - needed))
-        budget = max(0.6 * capacity, capacity - max(headroom, MIN_HEADROOM_FRACTION * capacity))
-        if self._arriving > SLACK_FRACTION * budget:
-            self._tight_until = now + TIGHT_S
-        return budget
+        return max(0.6 * capacity, capacity - max(headroom, MIN_HEADROOM_FRACTION * capacity))
 
-    def _is_overrun(self, is_full: bool, seconds: float, now: float) -> bool:
+    def _is_overrun(self, capacity: float, now: float) -> bool:
         """Whether neighbours that ignore their grants would keep the downlink full."""
-        self._full_s = min(OVERRUN_AFTER_S, max(0.0, self._full_s + (seconds if is_full else -seconds)))
-        if self._full_s == OVERRUN_AFTER_S:
+        if self.line.full_s == MAX_FULL_S:
             self._overrun_until = now + OVERRUN_S
         elif now < self._overrun_until:
             ignored = sum([each.beyond_grant(now) for each in self._inflows.values()])
-            if ignored > MIN_IGNORED_FRACTION * self._capacity:
+            if ignored > MIN_IGNORED_FRACTION * capacity:
                 self._overrun_until = now + OVERRUN_S
         return now < self._overrun_until
 
@@ -342,7 +312,7 @@ class Grants:
         room = min(
             room, self._absorbed + max(USEFUL_UPLINKS * sending - relayed, MIN_USERS_UPLINKS * sending)
         )
-        is_light = now >= self._tight_until and self._arriving < HIDDEN_LOAD_FRACTION * sending
+        is_light = now >= self._tight_until and self.arriving < HIDDEN_LOAD_FRACTION * sending
         claims = sum(user.claim for user in users)
         is_overbooked = sum(min(user.grant, MAX_GRANT_GAIN * user.usage) for user in users) > room
         for user in users:

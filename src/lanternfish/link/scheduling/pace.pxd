@@ -9,7 +9,6 @@ cdef class Pace:
 cdef class Grant:
     cdef public double create_spacing, granted_spacing, until
     cdef double _average, _averaged_at, _starting_rate, _ungranted_spacing
-    cdef public long long spare_cells
     cdef public Pace shared_pace
     cpdef double spacing(self, double now) except? -1
     cpdef charge(self, Pace pace, double cost_s, double earliest, random, double now)

@@ -8,10 +8,10 @@ from typing import Any
 from lanternfish.link.cell import CELL_WIRE_BYTES, CellKind
 
 GRANT_LIFETIME_S = 10.0
-GRANT_STRUCT = struct.Struct(">IH")  # A rate in bytes a second, and the cells that may be sent beyond it.
+GRANT_STRUCT = struct.Struct(">I")  # A rate in bytes a second.
 
 # Without a grant, a user sends bulk cells at this fraction of the relay's listed rate, or at this rate.
-STARTING_FRACTION, MIN_STARTING_CELLS_PER_S = 0.1, 80.0
+STARTING_FRACTION, MIN_STARTING_CELLS_PER_S = 0.1, 48.0
 # While no grant comes, it may instead send this multiple of its own average over this many seconds.
 UNGRANTED_GAIN, UNGRANTED_AVERAGING_S = 2.0, 1.0
 
@@ -41,7 +41,6 @@ class Grant:
         "create_spacing",
         "granted_spacing",
         "shared_pace",
-        "spare_cells",
         "until",
     )
 
@@ -51,7 +50,6 @@ class Grant:
         self.until = self._averaged_at = -math.inf
         self._starting_rate = self._average = 0.0  # In cells a second.
         self.create_spacing = 0.0  # The seconds of the pace that a CREATE uses.
-        self.spare_cells = 0  # So many bulk cells may go without waiting, to test the neighbour's line.
         self.shared_pace: Pace | None = None
 
     def start_slowly(self, relay_bytes_per_s: float) -> None:
@@ -61,7 +59,7 @@ class Grant:
 
     def accept(self, body: bytes, now: float) -> None:
         """Applies a GRANT cell."""
-        rate, self.spare_cells = GRANT_STRUCT.unpack_from(body)
+        (rate,) = GRANT_STRUCT.unpack_from(body)
         self.granted_spacing = CELL_WIRE_BYTES / max(CELL_WIRE_BYTES, rate)
         self.until = now + GRANT_LIFETIME_S
 
@@ -79,9 +77,6 @@ class Grant:
 
     def charge(self, pace: "Pace", cost_s: float, earliest: float, random: Random, now: float) -> None:
         """Counts a cell that is being sent. The pace gets no credit for the time before `earliest`."""
-        if self.spare_cells:
-            self.spare_cells -= 1
-            return
         if now >= self.until:
             self._average *= math.exp((self._averaged_at - now) / UNGRANTED_AVERAGING_S)
             self._average += 1 / UNGRANTED_AVERAGING_S

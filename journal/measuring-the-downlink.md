@@ -1,0 +1,93 @@
+# Measuring a relay's downlink with trains
+
+**The problem.** A relay learned its downlink only by overflowing it. That had two costs.
+
+- [A crowd's first seconds](bugs/first_seconds_of_a_crowd_fill_a_slow_line.md) on a symmetric line added 92 to 365 ms to quiet circuits on real processes, where 50 are promised.
+  Rules that were cautious before any overflow slowed ample lines by half, because a line that is kept to a budget never proves itself faster.
+- A false verdict lasted for as long as the relay was busy. Its only way back was a burst of nine cells every five seconds, worth 2% each, so a relay that had
+  capped a line of 245 Mbit/s at 22 needed ten minutes at best. [Arrival stamps](arrival-stamps.md) remove most such verdicts, but not those from a pause before the kernel.
+
+**The rule.** A relay takes its line to be symmetric. Only trains raise that capacity, and only a standing queue lowers it, after which trains test it again.
+The line is *tight* once it has less room than 0.7 of the uplink's rate. That is from 30% of load on a symmetric line, and from 2.1 times the uplink's rate on an ample one.
+
+This replaced the proof from users' traffic, with its fading memory and its allowance for bunched reads, the 8% that was granted on trial, and the spare cells in a GRANT.
+The vote on a standing queue stays, because lines change, and because a token bucket passes a short train faster than it passes a crowd.
+
+## The measurement
+
+Once it is listed, a relay draws 3 to 24 others by capacity, opens links, and asks each for an even train of 0.12 s. It staggers the requests by the round trips, so that the trains overlap.
+
+- **With no circuits, it asks for three times its uplink at once.** Otherwise it asks for 1.35 times the known capacity, or 1.7 after a success, less what is arriving anyway.
+- **The rate is the best over any 60 ms,** and counts all datagrams. An interval starts when its first cell *should* have arrived, by the sender's stamp, so a pause that delivers cells together inflates nothing.
+- **The line is full only if every sender's last cells were delayed,** in two attempts running. One sender can neither lower the result nor raise it.
+- **An attempt that settles nothing is repeated** after 1, 3, 9, 27 s and so on. So is one that finds the line slower than it has been. Otherwise the next comes in a day.
+
+| simulated relays, Mbit/s | paths | capacity found, as a multiple of the uplink | when |
+|---|---|---|---|
+| three of 5/5, or of 50/50 | 3-5% loss | 1.00 | by `ready`, and confirmed 3 s later |
+| twelve of 20/26 | 30 ms of jitter, bursty loss | 1.30 | the same |
+| three of 10/20 | 3% loss | 1.89-1.93 | by `ready` |
+| twelve of 20/100 | 300 ms, 20 ms of jitter, bursty 5% | 2.38-2.83 | ten by `ready`, and all 3 s later |
+| 34 like those of `wide` | 10 ms of jitter, bursty loss | 2.4-3.0, except for two whose lines carry 1.7, and the three fastest, for which the senders reach 1.7-1.9 | all but two by `ready` |
+
+On real processes, before trains were held to a third of an uplink, twelve relays of 20/100 each found 2.71 to 2.99 at the first attempt. Three of 10/10 found 1.00 to 1.02 in two to four.
+An ample relay's measurement costs a third of a second of its uplink's rate, once a day.
+
+The result is not saved. A restarted relay has it again in two seconds, and its machine may have moved.
+
+## What each step gained
+
+These are the milliseconds added at the 99th percentile in a crowd's first 15 s, in the simulator, by seed. Forty downloaders arrive over 20 or 30 s, with 40 circuits for each Mbit/s.
+`python -m lab.experiments.downlink_rules` repeats the comparison with one rule taken away at a time.
+
+| step | 50/50 | 10/10 | 5/5 |
+|---|---|---|---|
+| before | 148, 175, 203, 186 | 229, 148, 239, 90 | 678, 447, 270, 187 |
+| a measured line, tight from 30% | 80, 18, 25, 43 | 31, 18, 21, 28 | 76, 15, 53, 16 |
+| and a common rate that falls twice as fast, which was not kept | 34, 17, 30, 60 | | 43, 20, 42, 31 |
+| instead, room for rising arrivals | 18, 16, 12, 33 | | 13 to 71, two of twelve over 50 |
+| and links that start at 48 cells a second, not 80, and are granted after 8 cells, not 16 | | | -2 to 42, on twelve seeds |
+| and more room for few circuits, below | 14, 17, 11, 15 | | 4 to 40 on seven seeds, and **76** on one |
+
+**Our wrong guess was that knowing the line would be enough.** With every line tight from the start, 50/50 still added 75 ms. At the guard, acknowledgements and CREATE cells grew to a third of
+the line, and the common rate, which only follows the excess, took two seconds to fall from 20 cells a second to 9. The budget now leaves room for the rise that it sees.
+
+On real processes, sixteen downloaders of 25 circuits arrived in 10 s at three relays of 10/10, on three or four cores of a busy machine. That added 286 and 150 ms before, and 60 after, in one run.
+The worst half second's mean wait in a downlink fell from 97 and 31 ms to 10. With nearly empty downlinks the pings still gained 30 to 45 ms there, from six rests between turns and six modems.
+The whole `arriving` scene needs about eight idle cores: on four, the old build added 551 and 890 ms.
+
+## What it costs a lone download
+
+These are simulated seconds, on a network that has just started, as means of four to six seeds.
+
+| relays | before | at first | with more room for few circuits |
+|---|---|---|---|
+| twelve of 20/100, hidden seeder, 25 MB | 16.9 | 16.6 | never tight |
+| the same, public seeder | 10.8 | 10.95 | never tight |
+| three of 5/100, 10 MB | 26.8 | 28.7 | 28.1 |
+| three of 20/30, 25 MB | 18.2 | 19.3 | 18.7 |
+| three of 20/20 | 20.7 | 23.6 | 21.0 |
+| twelve of 20/20 | 11.3 | 13.1 | 12.0 |
+
+The common rate had been held to 1.25 times the fastest circuit's, which is harmless in a crowd. Ten circuits then took six seconds to reach the budget. It may now exceed that by three shares of the
+unused room, and the room for rising arrivals shrinks below 50 busy circuits. Eight shares and a faster rise gained nothing more.
+
+Twelve symmetric relays still cost 6%, because a relay that never overflowed used to keep no headroom. Among three slow relays, the seeder's circuits came before the first trains, so the lines were measured in small steps,
+and the download began before the last. The bolder second step was added for that.
+
+## What an attacker gains
+
+**The first version failed its test.** A train ran at any rate, and its cells bore their true times. A listed relay that asked every candidate for 16 cells put a busy guard first among 680 in 83% of trials,
+for 28 cells a candidate, where timed bursts of that cost reach 59%. A train now runs at a third of its sender's uplink at most, hides up to 10 ms of lateness, and comes eight times, not sixteen.
+Below 18 relays it runs faster, because two senders at a third could never show a line ample.
+
+- **A train with priority,** like the one that authorities ask for, was rejected unbuilt. Any relay could have stalled a candidate guard for a tenth of a second with one cell. At a weight of four circuits, a busy sender gives less, and the asker tries again.
+- **Measuring when the load comes** would cost idle networks nothing, but the request would tell the senders that the asker had just become busy.
+- **Asking the neighbours that a relay already has** would let an attacker make itself the only sender.
+- **The gaps between ordinary arrivals** show a line's rate with no new cell. But cable, radio and virtual machines deliver in clumps, so that was not built either.
+
+## What remains
+
+- Dozens of users who start in the same second fill a guard's line of 10 Mbit/s with CREATE cells, which no grant slows: 491 ms with the line tight from the start.
+- A household that fills the line during a relay's first two attempts makes it seem slow for a day, which costs the headroom.
+- A symmetric line [keeps its headroom](bugs/one_flood_slows_a_relay_for_minutes.md) whenever it is busy. That is the price of the bound.
