@@ -7,6 +7,7 @@
 The cost of each operation comes from a table and is not timed, so a seed still reproduces a run.
 """
 
+import math
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
@@ -40,6 +41,9 @@ CRYPTO_COSTS_S: dict[tuple[object, str], float] = {
 # A relay's process stands still this often a second for each Mbit/s of its uplink, up to a limit, because a
 # busier process loses its processor more often. journal/catching-up.md has the measurements.
 PAUSES_PER_MBIT, MAX_PAUSES_PER_S, MEAN_PAUSE_S = 0.25, 30.0, 0.006
+
+# A datagram in a socket, with its source and destination, and the kernel's stamp of its arrival.
+Waiting = tuple[tuple[bytes, Address, Address], float]
 
 
 class _Meter:
@@ -81,7 +85,7 @@ class CpuLimitedMachine(Machine):
     def start(self, make: Callable[[Host, float], N]) -> N:
         assert _Meter.running, "handshakes would cost nothing outside `metered`"
         node = super().start(make)
-        self._socket: deque[tuple[bytes, Address, Address]] = deque()
+        self._socket: deque[Waiting] = deque()
         self._pacer = LoopPacer(self.host, self._simulator.now)
         return node
 
@@ -91,7 +95,7 @@ class CpuLimitedMachine(Machine):
         if len(self._socket) >= self.socket_buffer:
             self.overflowed += 1
             return
-        self._socket.append(packet)
+        self._socket.append((packet, self._simulator.now))
         if not self.paused:
             self._end_turn()
 
@@ -115,8 +119,9 @@ class CpuLimitedMachine(Machine):
         _Meter.seconds = 0.0
         batch = min(len(socket), MAX_RECEIVE_BATCH)
         for _ in range(batch):
-            datagram, source, _destination = socket.popleft()
+            (datagram, source, _destination), host.arrived_at = socket.popleft()
             self.node.receive(datagram, source, now)
+        host.arrived_at = math.inf
         host.timers.fire_due_timers(now)
         took = (_Meter.seconds + DATAGRAM_COST_S * (batch + len(host.outbox))) / self.cores
         self._free_at = now + took
@@ -167,7 +172,7 @@ class PacedMachine(Machine):
 
     def start(self, make: Callable[[Host, float], N]) -> N:
         node = super().start(make)
-        self._socket: list[tuple[bytes, Address, Address]] = []
+        self._socket: list[Waiting] = []
         self._pacer = LoopPacer(self.host, self._simulator.now)
         self._moved = 0
         self._rests_until = self._resume_at = 0.0
@@ -175,7 +180,7 @@ class PacedMachine(Machine):
 
     def _deliver(self, packet: tuple[bytes, Address, Address]) -> None:
         if self.node is not None and len(self._socket) < SOCKET_BUFFER:
-            self._socket.append(packet)
+            self._socket.append((packet, self._simulator.now))
             self._end_turn()
 
     def _end_turn(self, _: None = None) -> None:
@@ -190,8 +195,10 @@ class PacedMachine(Machine):
         if now >= pacer.review_at:
             pacer.update_load_estimate(self._moved, now)
         batch, self._socket = self._socket, []
-        for datagram, source, _destination in batch:
+        for (datagram, source, _destination), arrived_at in batch:
+            host.arrived_at = arrived_at
             self.node.receive(datagram, source, now)
+        host.arrived_at = math.inf
         host.timers.fire_due_timers(now)
         self._moved += len(batch) + len(host.outbox)
         self._rests_until = now if host.timers.has_work_left else now + pacer.turn
