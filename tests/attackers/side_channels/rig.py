@@ -27,9 +27,10 @@ from lanternfish.directory.client.rounds import FetchRounds
 from lanternfish.directory.client.weights import PathWeights
 from lanternfish.directory.relay.standing_links import StandingLinks
 from lanternfish.host import no_op_callback
-from lanternfish.link import CellKind
+from lanternfish.link import CELL_WIRE_BYTES, CellKind
 from lanternfish.node.relay import RelayNode
 from lanternfish.onion import Circuit, CloseReason
+from lanternfish.relay.downlink_survey import TRIED_UPLINKS
 from lanternfish.rendezvous.messages import RENDEZVOUS_COOKIE_SIZE, ServiceRequest
 from lanternfish.rendezvous.service.join import INITIAL_GREETING_RETRANSMIT_S
 from lanternfish.store import DownloadDestination, SharedPath
@@ -125,8 +126,14 @@ class Net:
         return Result([n for n, relay in enumerate(candidates, 1) if relay in guards], len(candidates))
 
 
-def _unpublished(host, links, directory_client, identity, *_) -> SimpleNamespace:
-    return SimpleNamespace(onion_keys=[identity])
+def _unpublished(host, links, directory_client, identity, address, side, *_) -> SimpleNamespace:
+    return SimpleNamespace(onion_keys=[identity], side=side)
+
+
+def _already_surveyed(host, links, *_) -> SimpleNamespace:
+    """The attacks begin long after the relays' start, whose trains would take minutes to simulate."""
+    links.downlink.line.set_capacity(TRIED_UPLINKS * links.uplink.ceiling / CELL_WIRE_BYTES)
+    return SimpleNamespace(on_new_list=no_op_callback)
 
 
 @contextmanager
@@ -136,6 +143,7 @@ def running(setting: Setting) -> Iterator[Net]:
         patch.object(DirectoryClient, "_restore", lambda client, now: setattr(client, "current", net.listed)),
         patch.object(FetchRounds, "_advance", no_op_callback),
         patch("lanternfish.node.relay.RelayPublisher", _unpublished),
+        patch("lanternfish.node.relay.DownlinkSurvey", _already_surveyed),
     ):
         for relay in net.machines | net.hidden:
             net.start(relay)
