@@ -2,6 +2,7 @@
 
 import threading
 import time
+import weakref
 from queue import SimpleQueue
 
 from lanternfish.host import BlockingJob, no_op_callback
@@ -38,3 +39,20 @@ def test_jobs_that_hang_give_up_their_turns():
     run_on_separate_queues(threads, posted, lambda: finished.append(None), 5)
     released.set()
     assert len(finished) == 5
+
+
+def test_a_thread_that_is_slow_to_resume_holds_no_job_once_the_workers_are_closed():
+    def post(callback):
+        posted.set()
+        time.sleep(0.2)
+
+    def work():
+        pass
+
+    posted, kept = threading.Event(), weakref.ref(work)
+    threads = workers.WorkerThreads(post)
+    threads.submit(BlockingJob("queue", work, no_op_callback, None))
+    del work
+    assert posted.wait(60)
+    threads.close()
+    assert kept() is None

@@ -10,6 +10,7 @@ from queue import Empty, SimpleQueue
 from lanternfish.host import BlockingJob, no_op_callback
 
 WORKER_IDLE_TIMEOUT_S = 10  # A worker thread exits after it has been idle for this long.
+DELIVERY_POLL_INTERVAL_S = 0.001
 
 # Threads that wait for the GIL wake up thousands of times a second, and pass it on at every system call. With
 # more queues than this, jobs therefore run in turn, which is several times faster (journal/many-threads.md).
@@ -28,6 +29,7 @@ class WorkerThreads:
         self._post: Callable[[LoopCallback], object] = post
         self._queues: dict[str, SimpleQueue[BlockingJob]] = {}
         self._running: dict[str, int] = {}  # The thread of each queue whose job is running.
+        self._delivering: set[str] = set()  # The queues whose threads still hold a job that has ended.
         self._lock = threading.Lock()
         self._line = threading.Lock()  # The first in line holds this, while the others sleep.
         self._turn_done, self._turn_ends_at = threading.Event(), 0.0
@@ -43,8 +45,11 @@ class WorkerThreads:
             queue.put(job)
 
     def close(self) -> None:
-        """Lets go of the event loop, which an idle thread would otherwise keep in memory."""
+        """Lets go of the event loop. Only a job that has yet to end can keep it in memory afterwards."""
         self._post = no_op_callback
+        delivering = self._delivering.copy()
+        while delivering := delivering & self._delivering:
+            time.sleep(DELIVERY_POLL_INTERVAL_S)
 
     def position_of(self, queue: str) -> object:
         """Returns a value that stays the same only while a queue's job is blocked in one call.
@@ -60,6 +65,7 @@ class WorkerThreads:
         while True:
             try:
                 self._run(queue.get(timeout=WORKER_IDLE_TIMEOUT_S))
+                self._delivering.discard(name)
             except Empty:
                 with self._lock:
                     if queue.empty():
@@ -70,6 +76,7 @@ class WorkerThreads:
         done = self._take_turn() if len(self._queues) > MAX_INDEPENDENT_QUEUES else None
         self._running[job.queue] = threading.get_ident()
         deliver = _perform(job)
+        self._delivering.add(job.queue)
         del self._running[job.queue]
         self._post(deliver)
         if done:
