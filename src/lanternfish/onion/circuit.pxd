@@ -1,6 +1,7 @@
 cimport cython
 
 from lanternfish.crypto.sealing cimport CellDecryptor, CellEncryptor
+from lanternfish.onion.layers cimport encode_cell_plaintext
 from lanternfish.wire.buffers cimport copy_part
 
 cdef object DATA_CELL_KIND
@@ -15,6 +16,6 @@ cdef class Circuit:
     cdef public double _heard_at, _sent_at
     cdef public Py_ssize_t _size, _unanswered_pings
     @cython.locals(sealer=CellEncryptor)
-    cpdef bytes _wrap(self, command, payload, double now)
+    cdef bytes _add_layers(self, int command, payload, double now)
     @cython.locals(opener=CellDecryptor)
     cdef _unwrap(self, bytes body, double now)

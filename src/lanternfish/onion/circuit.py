@@ -263,9 +263,13 @@ class Circuit:
 
     def _pull(self, now: float) -> bytes | None:
         payload = self.source(now) if self.source is not None else None
-        return None if payload is None else self._wrap(END_TO_END_DATA_COMMAND, payload, now)
+        return None if payload is None else self._add_layers(END_TO_END_DATA_COMMAND, payload, now)
 
     def _wrap(self, command: int, payload: bytes, now: float) -> bytes:
+        return self._add_layers(command, payload, now)
+
+    def _add_layers(self, command: int, payload: bytes, now: float) -> bytes:
+        # Compiled, a call to this needs no search for an override, as a call to `_wrap` does.
         self._sent_at = now
         body = encode_cell_plaintext(command, payload)
         for sealer in self._sealers:

@@ -13,6 +13,7 @@ PONG_COMMAND = 2
 CIRCUIT_KEEPALIVE_S = 30.0
 
 _PAYLOAD_SIZE = sizes.CIRCUIT_PAYLOAD_SIZE
+_COMMAND_BYTES = tuple(command.to_bytes() for command in range(256))
 
 
 def onion_layer_size(depth: int) -> int:
@@ -24,4 +25,4 @@ def encode_cell_plaintext(command: int, payload: bytes) -> bytes:
     """Returns the plaintext of a cell's innermost layer: the command and the zero-padded payload."""
     if len(payload) > _PAYLOAD_SIZE:
         raise ValueError("the payload does not fit in a cell")
-    return command.to_bytes() + pad(payload, _PAYLOAD_SIZE)
+    return _COMMAND_BYTES[command] + pad(payload, _PAYLOAD_SIZE)

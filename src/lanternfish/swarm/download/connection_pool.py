@@ -15,6 +15,7 @@ from lanternfish.rendezvous import Connection
 from lanternfish.rendezvous.client import CircuitPool, SeederLookup
 from lanternfish.swarm import messages
 from lanternfish.swarm.download.bench import Bench
+from lanternfish.swarm.download.chunk_intake import ChunkRouter
 from lanternfish.swarm.download.connection import (
     MAX_BACKOFF_WITHOUT_CONNECTIONS_S,
     DownloadConnection,
@@ -27,7 +28,6 @@ from lanternfish.swarm.download.progress import TRIED_IN_VAIN_AFTER_S
 from lanternfish.swarm.download.trace import DownloadTraceWriter
 from lanternfish.swarm.download.tuning import DEFAULT_MULTIPATH_PARAMETERS, MultipathParameters
 from lanternfish.swarm.messages import DownloaderHello, FirstPieceShare, SeederMessage
-from lanternfish.swarm.packed_parcel import PLAIN
 from lanternfish.swarm.wait import WaitReason
 from lanternfish.transport import DownlinkAllocator
 from lanternfish.wire import Malformed, Reader
@@ -44,9 +44,6 @@ MIN_RATE_FRACTION_TO_STAY = 0.5
 # LACK messages can be reordered, which could otherwise leave the download believing for ever that a peer
 # lacks a piece.
 HOLDINGS_REFRESH_INTERVAL_S = 15.0
-
-# The enum member is converted once here, because looking it up for every chunk would be slow.
-_CHUNK = int(SeederMessage.CHUNK)
 
 VoucherCheck = Callable[[bytes, bytes], bool]
 
@@ -75,7 +72,7 @@ class ConnectionPoolOwner(Protocol):
     def on_lost(self, connection: DownloadConnection, now: float) -> None: ...
 
 
-class ConnectionPool:
+class ConnectionPool(ChunkRouter):
     """Keeps as many connections to one collection's seeders as `MultipathController` asks for."""
 
     def __init__(
@@ -425,14 +422,7 @@ class ConnectionPool:
         self._owner.on_open(connection, messages.read_enclosed_manifest(established.greeting, self._uri), now)
         self._owner.on_holdings(connection, now)
 
-    def _on_message(self, connection: DownloadConnection, message: bytes, now: float) -> None:
-        if message[0] == _CHUNK:
-            number = message[1] << 16 | message[2] << 8 | message[3]
-            self._owner.on_chunk(connection, number, message[4], message[5:], PLAIN, now)
-            return
-        if message[0] == SeederMessage.PACKED:
-            self._owner.on_chunk(connection, *messages.read_packed_chunk(message), now)
-            return
+    def _on_news(self, connection: DownloadConnection, message: bytes, now: float) -> None:
         if not connection.peer.admit_holdings_message(now):
             self._host.drops["too much news"] += 1
             self.drop_connection(connection, now)

@@ -12,6 +12,7 @@ from lanternfish.manifest import Anthology, Manifest, ShareUri, verify_piece, ve
 from lanternfish.manifest.manifest import MAX_PIECES_PER_COLLECTION
 from lanternfish.onion.turns import Ticket
 from lanternfish.swarm import bits
+from lanternfish.swarm.download.chunk_intake import ChunkIntake
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 from lanternfish.swarm.download.connection_pool import ConnectionPool, ConnectionPoolOwner
 from lanternfish.swarm.download.first_piece import FirstPiecePrefetch
@@ -24,9 +25,7 @@ from lanternfish.swarm.download.scheduler import RequestScheduler
 from lanternfish.swarm.download.throttle import DownloadRateLimiter
 from lanternfish.swarm.download.turn import Turn
 from lanternfish.swarm.messages import (
-    CHUNKS_IN_PARCEL,
     FULL_BITSET,
-    PARITY_PARCEL_OFFSET,
     FirstPieceShare,
     chunk_count,
     manifest_parcel_count,
@@ -43,8 +42,11 @@ SMALL_MANIFEST_BYTES = 16 * CHUNK_SIZE
 # A parcel, its wrong ranges, and the peers that it proves to have spoiled an earlier packing.
 _Verdict = tuple[bytes, list[range], list[PeerState]]
 
+# Hashing keeps the interpreter's lock, so a thread would only add handovers to a loop that is this busy.
+CHECK_ON_LOOP_ABOVE_LOAD = 0.3
 
-class PieceFetcher:
+
+class PieceFetcher(ChunkIntake):
     """Fetches a manifest and pieces from seeders, and passes each one to its owner once it is verified."""
 
     def __init__(
@@ -171,17 +173,6 @@ class PieceFetcher:
             self.table.start_over(0)
             self._on_manifest(enclosure, now)
 
-    def on_chunk(
-        self, connection: DownloadConnection, number: int, index: int, chunk: bytes, label: bytes, now: float
-    ) -> None:
-        if connection in self._first_piece.waiting and number % PARITY_PARCEL_OFFSET >= self._parts:
-            self._first_piece.buffer_chunk(connection, (number, index, chunk, label))
-            return
-        if number >= PARITY_PARCEL_OFFSET:
-            number, index = number - PARITY_PARCEL_OFFSET, index + CHUNKS_IN_PARCEL
-        if whole := self.table.receive(connection, number, index, chunk, label):
-            self._on_whole(whole)
-
     def on_holdings(self, connection: DownloadConnection, now: float) -> None:
         peer = connection.peer
         # The peer's bitset is limited to pieces that exist, because a claim to millions of pieces would slow
@@ -246,7 +237,7 @@ class PieceFetcher:
             self.pool.set_ration(ration, now)
             self._review_at = now
 
-    def _on_whole(self, partial_piece: PartialPiece) -> None:
+    def _on_whole(self, partial_piece: PartialPiece, now: float) -> None:
         if self._manifest_parts is not None:
             self._manifest_parts[partial_piece.number] = partial_piece
             self.table.free_completed_parcels()
@@ -257,7 +248,10 @@ class PieceFetcher:
                 self._host.run("check", partial(self._join, parts), partial(self._on_joined, parts))
         elif self._manifest is not None or partial_piece.number in self._heads:
             check = partial(self._check, self._manifest, partial_piece)
-            self._host.run("check", check, partial(self._on_checked, partial_piece))
+            if self._host.load < CHECK_ON_LOOP_ABOVE_LOAD or partial_piece.label or partial_piece.parity:
+                self._host.run("check", check, partial(self._on_checked, partial_piece))
+            else:
+                self._host.timer(lambda now: self._on_checked(partial_piece, check(), now), now)
 
     def _check(self, manifest: Manifest | None, partial_piece: PartialPiece) -> _Verdict:
         try:

@@ -16,6 +16,18 @@ class OutstandingChunks:
         self.outstanding = 0
         self.delivered = 0
 
+    def take_arrived_chunk(self, number: int, bit: int) -> bool:
+        """Removes one chunk from the outstanding requests, and returns whether it was among them."""
+        asked = self.asked.get(number, 0)
+        if not asked & bit:
+            return False
+        self.outstanding -= 1
+        if left := asked ^ bit:
+            self.asked[number] = left
+        else:
+            del self.asked[number], self.asked_at[number], self.due_at[number]
+        return True
+
     def remove_outstanding(self, number: int, chunks: int) -> int:
         """Removes chunks from the outstanding requests. Returns those that were outstanding."""
         asked = self.asked.get(number, 0)

@@ -14,5 +14,5 @@ cdef class RequestTable:
     cdef public bint gives_way
     cdef public long long received_chunks
 
-    @cython.locals(partial_piece=PartialPiece, asked_at=double)
+    @cython.locals(partial_piece=PartialPiece, asked=bint, asked_at=double)
     cpdef receive(self, OutstandingChunks connection, number, Py_ssize_t index, chunk, label=*)

@@ -121,7 +121,7 @@ class RequestTable:
         ):
             self.wasted_chunks += 1
             return None
-        asked = connection.remove_outstanding(number, bit)
+        asked = connection.take_arrived_chunk(number, bit)
         if partial_piece is None or not (asked or partial_piece.missing & bit):
             self.wasted_chunks += 1
             return None

@@ -1,8 +1,7 @@
 """The seeder's end of one connection: serves requested chunks, and announces changes in its pieces."""
 
 import math
-from collections import Counter, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from functools import partial
 from typing import Any
 
@@ -11,6 +10,7 @@ from lanternfish.rendezvous import Connection
 from lanternfish.swarm import bits, messages
 from lanternfish.swarm.messages import PARITY_PARCEL_OFFSET, DownloaderHello, DownloaderMessage, SeederMessage
 from lanternfish.swarm.packed_parcel import LabelledChunks
+from lanternfish.swarm.upload.chunk_supply import ChunkRun, ChunkSupply, UnsentChunks, cut_runs
 from lanternfish.swarm.upload.piece_reader import PieceReader
 from lanternfish.swarm.upload.served_content import ServedContent
 from lanternfish.transport import Sender
@@ -48,7 +48,7 @@ FULL_MESSAGE_INTERVAL_S = 6.0
 _CHUNK_MESSAGES = frozenset({SeederMessage.CHUNK.value, SeederMessage.PACKED.value})
 
 
-class UploadConnection:
+class UploadConnection(ChunkSupply):
     """Serves one downloader's requests on one connection."""
 
     def __init__(
@@ -63,13 +63,12 @@ class UploadConnection:
         served: ServedContent,
         uplink_wait_s: Callable[[float], float],
     ) -> None:
+        super().__init__(now)
         hello = DownloaderHello.decode(established.hello)
         self.token = hello.token
         self.circuit = established.circuit
-        self.sent_chunks = 0
         self.is_failing = False  # Whether acknowledgements were overdue at the seeder's last review.
         self.asked_at = self._opened_at = self._counted_at = now
-        self.served_at = now  # When a chunk was last taken for sending.
         self._counted = 0  # The value of `sent_chunks` when the rate was last reported.
         self._host = host
         self._piece_reader = piece_reader
@@ -77,22 +76,16 @@ class UploadConnection:
         self._introductions = TokenBucket(INTRODUCTION_BURST_PER_CONNECTION)
         self._on_close = on_close
         self._count = partial(served.count_chunks, hello.token)
-        # The bitset of requested chunks that are not yet queued for sending, by parcel, oldest request first.
-        self._wanted: dict[int, int] = {}
         self._plain_only: dict[int, None] = {}  # The parcels whose latest request forbids packing.
-        self._ready: deque[bytes] = deque()
         # The bitset of chunks cancelled since the send queue was last purged, by parcel.
         self._cancelled: dict[int, int] = {}
         self._hurried: list[int] = []
         self._purge_timer = host.timer(self._purge)
-        self._read_ahead_chunks = MIN_READ_AHEAD_CHUNKS
-        self._loading = False
         self._closed = False
         self._watched = hello.watch
         self._advertised = messages.read_seeder_greeting(established.greeting) & piece_reader.everything
         self._seeds = hello.seeds
         self._knows_taken = 0
-        self._turns = self._turns_passed = 0
         self._full_message_due = False
         self._said_full_at = -math.inf
         self._announced_at = now
@@ -120,7 +113,7 @@ class UploadConnection:
 
     @property
     def has_pending_requests(self) -> bool:
-        return bool(self._wanted or self._ready)
+        return bool(self._wanted or self._ready_chunks)
 
     @property
     def idle_since(self) -> float:
@@ -185,8 +178,7 @@ class UploadConnection:
     def close(self, now: float) -> None:
         if not self._closed:
             self._closed = True
-            self._discount(self._ready)
-            self._ready.clear()
+            self._take_back(lambda number: messages.FULL_BITSET)
             self._purge_timer.close()
             self._sender.close()
             self.circuit.close(now)
@@ -256,8 +248,7 @@ class UploadConnection:
             chunks = cancelled.get(int.from_bytes(message[1:4]), 0)
             return message[0] in _CHUNK_MESSAGES and bool(chunks >> message[4] & 1)
 
-        self._discount(filter(unwanted, self._ready))
-        self._ready = deque(message for message in self._ready if not unwanted(message))
+        self._take_back(lambda number: cancelled.get(number, 0))
         self._sender.cancel_messages(unwanted)
         if self._hurried:
             self._move_hurried_to_front()
@@ -266,19 +257,17 @@ class UploadConnection:
 
     def _move_hurried_to_front(self) -> None:
         wanted = {number + offset: 0 for number in self._hurried for offset in (0, PARITY_PARCEL_OFFSET)}
-        queued = [(int.from_bytes(message[1:4]), 1 << message[4]) for message in self._ready]
+        queued = [(each.number, each.chunks) for each in self._take_back(lambda number: messages.FULL_BITSET)]
         for number, chunks in [*queued, *self._wanted.items()]:
             wanted[number] = wanted.get(number, 0) | chunks
         self._wanted = {number: chunks for number, chunks in wanted.items() if chunks}
-        self._discount(self._ready)
-        self._ready, self._hurried = deque(), []
+        self._hurried = []
 
-    def _discount(self, unsent: Iterable[bytes]) -> None:
-        """Takes back the count of chunks that were queued, and will not be sent after all."""
-        # A packed chunk's label begins with the number of chunks in its packing.
-        groups = Counter((one[1:4], one[5] if one[0] == SeederMessage.PACKED else 0) for one in unsent)
-        for (number, packed_chunks), chunks in groups.items():
-            self._count(int.from_bytes(number), -chunks, packed_chunks)
+    def _take_back(self, unwanted: Callable[[int], int]) -> list[UnsentChunks]:
+        """Withdraws chunks that were queued and counted, and will not be sent after all."""
+        for number, chunks, packed_chunks in (unsent := self._withdraw(unwanted)):
+            self._count(number, -chunks.bit_count(), packed_chunks)
+        return unsent
 
     def _remove_request(self, number: int, chunks: int) -> None:
         if left := self._wanted.get(number, 0) & ~chunks:
@@ -288,7 +277,7 @@ class UploadConnection:
 
     def _refill(self, now: float) -> None:
         self._read_ahead_chunks = max(MIN_READ_AHEAD_CHUNKS, int(self._sender.rate * READ_AHEAD_S))
-        while self._wanted and not self._loading and len(self._ready) < self._read_ahead_chunks:
+        while self._wanted and not self._loading and self._ready_chunks < self._read_ahead_chunks:
             number = next(iter(self._wanted))
             if not self._piece_reader.held >> number % PARITY_PARCEL_OFFSET & 1:
                 del self._wanted[number]
@@ -326,34 +315,13 @@ class UploadConnection:
         if self._seeds:
             self._piece_reader.taken |= 1 << number % PARITY_PARCEL_OFFSET
             self._knows_taken |= 1 << number % PARITY_PARCEL_OFFSET
-        queued = len(self._ready)
-        if not isinstance(parcel, LabelledChunks):
-            self._ready.extend(messages.encode_chunk_messages(number, parcel, chunks))
-        elif chunks:
-            self._ready.extend(messages.encode_chunk_messages(number, parcel, chunks, SeederMessage.PACKED))
-        elif wanted:
+        packed_chunks = parcel[0] if isinstance(parcel, LabelledChunks) else 0
+        runs = cut_runs(number, packed_chunks, parcel, chunks)
+        if isinstance(parcel, LabelledChunks) and wanted and not chunks:
             # The request lies wholly beyond the packing's end. The label alone tells the downloader so.
-            [empty] = messages.encode_chunk_messages(number, parcel, wanted & -wanted, SeederMessage.PACKED)
-            self._ready.append(empty + parcel.label)
-        self._count(number, len(self._ready) - queued, parcel[0] if isinstance(parcel, LabelledChunks) else 0)
-
-    def _poll(self, now: float) -> bytes | None:
-        payload = self._sender.next_payload(now)
-        self._turns += 1
-        if payload is None:
-            self._turns_passed += 1
-        return payload
-
-    def _supply(self, now: float) -> bytes | None:
-        if len(self._ready) < self._read_ahead_chunks and self._wanted and not self._loading:
-            self._refill(now)
-        if self._announcement_due and (news := self._next_announcement(now)):
-            return news
-        if not self._ready:
-            return None
-        self.sent_chunks += 1
-        self.served_at = now
-        return self._ready.popleft()
+            index = bits.lowest_set_bit(wanted)
+            runs = [ChunkRun(number, packed_chunks, parcel.label, index, index + 1)]
+        self._count(number, self._add_runs(runs), packed_chunks)
 
     def _next_announcement(self, now: float) -> bytes | None:
         held = self._piece_reader.held
