@@ -416,3 +416,15 @@ def test_connections_keep_a_shared_downlink_full_and_its_queue_short():
     figures = scenarios.downlink(1, mbit=8)
     assert figures["used%"] > 93
     assert figures["p50_ms"] < 100
+
+
+def test_a_seeder_whose_processor_is_busy_gets_the_same_rate_with_far_fewer_acknowledgements():
+    rates, acknowledgements = [], []
+    for load in 0, 0.9:
+        path = Path(2500, rtt=0.004)
+        path.world.host.load = load
+        path.run(3)
+        before = path.connection.up.sent
+        rates.append(path.run(3))
+        acknowledgements.append(path.connection.up.sent - before)
+    assert rates[1] > 0.97 * rates[0] and acknowledgements[1] < 0.5 * acknowledgements[0]

@@ -49,7 +49,7 @@ DURATION_BY_BYTE_CODE_S = tuple(0.001 * 2 ** (code / 16) for code in range(256))
 
 # The acknowledgement frequencies that a sender may request, in cells per acknowledgement. The header carries
 # a four-bit index into this table.
-CELLS_PER_ACK_CHOICES = (1, 2, 3, 4, 6, 8, 12, 16, 20, 24, 32, 40, 48, 56, 64, 80)
+CELLS_PER_ACK_CHOICES = (1, 2, 3, 4, 6, 8, 12, 16, 20, 24, 32, 40, 48, 64, 80, 192)
 
 
 def _duration_code(seconds: float) -> int:
@@ -72,7 +72,7 @@ def encode_frame_header(kind: int, spacing: int, hold: float, rtt: float, confir
     )
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Ack:
     """An acknowledgement frame, which also carries the receiver's rate limit and upstream messages.
 

@@ -184,7 +184,7 @@ class _Receiver:
     def _apply_header(self, header: bytes, now: float) -> None:
         self._header = header
         self._every = CELLS_PER_ACK_CHOICES[header[0] & 15]
-        self._mark_every = min(8, 1 + self._every // 8)
+        self._mark_every = max(min(8, 1 + self._every // 8), self._every // 10)
         self._hold = DURATION_BY_BYTE_CODE_S[header[1]]
         self.rtt = DURATION_BY_BYTE_CODE_S[header[2]]
         if self._outbox.apply_confirmation(header[3]):

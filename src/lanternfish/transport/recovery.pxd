@@ -26,7 +26,9 @@ cdef class InFlightTracker:
     cdef public double _reordering_s, _sampled_at
 
     cpdef DownstreamMessage add_message(self, bytes body)
-    cpdef on_cell_sent(self, DownstreamMessage message, number, now)
+
+    @cython.locals(cell=SentCell)
+    cpdef on_cell_sent(self, DownstreamMessage message, long long number, double now)
 
     @cython.locals(top=cython.longlong, bitmap=bytes, cell=SentCell)
     cpdef list apply_ack(self, ack, double rtt)

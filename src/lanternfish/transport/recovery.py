@@ -42,11 +42,10 @@ class SentCell:
 
     __slots__ = ("message", "number", "ordinal", "sent_at")
 
-    def __init__(self, number: int, ordinal: int, sent_at: float, message: DownstreamMessage) -> None:
-        self.number = number
-        self.ordinal = ordinal  # The cell's place among the data cells, counted from one.
-        self.sent_at = sent_at
-        self.message = message
+    number: int
+    ordinal: int  # The cell's place among the data cells, counted from one.
+    sent_at: float
+    message: DownstreamMessage
 
 
 def _has_arrived(bitmap: bytes, age: int) -> bool:
@@ -81,7 +80,9 @@ class InFlightTracker:
     def on_cell_sent(self, message: DownstreamMessage, number: int, now: float) -> None:
         message.copies += 1
         self.sent += 1
-        self._cells.append(SentCell(number, self.sent, now, message))
+        cell = SentCell.__new__(SentCell)  # Compiled, this saves turning each number into an object.
+        cell.number, cell.ordinal, cell.sent_at, cell.message = number, self.sent, now, message
+        self._cells.append(cell)
 
     def record_skipped_number(self, number: int) -> None:
         """Records a cell number that is deliberately never sent, to detect optimistic acknowledgements."""

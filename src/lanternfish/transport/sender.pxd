@@ -4,6 +4,7 @@ from lanternfish.transport.recovery cimport DownstreamMessage, InFlightTracker
 from lanternfish.wire.buffers cimport pad
 
 cdef Py_ssize_t TRANSPORT_MESSAGE_SIZE
+cdef double _CATCH_UP_S, _NEVER
 
 
 cdef class Sender:
@@ -16,7 +17,8 @@ cdef class Sender:
     cdef public long long _newest_ack, _next_skip, _spacing
     cdef public double rtt, _settled, _arrived, _next_at, _probe_at, _progress_at, _hold, _window
 
+    @cython.locals(flight=InFlightTracker)
     cpdef next_payload(self, double now)
 
     @cython.locals(earliest=cython.double, number=cython.longlong)
-    cdef _transmit(self, DownstreamMessage message, bytes head, now)
+    cdef _transmit(self, DownstreamMessage message, bytes head, double now)

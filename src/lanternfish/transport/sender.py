@@ -70,6 +70,11 @@ SLOWEST_PATH_CELLS_PER_ACK = 12
 # A circuit that gets this many cells per second is on relays with spare capacity. More frequent
 # acknowledgements are affordable there, and reveal a dead path sooner.
 UNCONGESTED_RATE, UNCONGESTED_SPACING = 90.0, 16
+# An acknowledgement costs the seeder's processor as much as five data cells, so a busy one asks for one only
+# this often. A threshold tells the peer less about the load than a proportion would. Only this rule can make
+# the spacing wider than MAX_SPACING_BY_RTT_CELLS.
+BUSY_LOAD, BUSY_ACK_INTERVAL_S = 0.5, 0.1
+MAX_SPACING_BY_RTT_CELLS = 80
 
 # A new connection has no measurements of its path, so it requests acknowledgements more often.
 INITIAL_CELLS_PER_ACK = 4
@@ -91,6 +96,8 @@ MIN_CELLS_FOR_DELIVERY_RATIO = 600
 # About one cell number in this many is skipped, to detect a receiver that acknowledges cells it never
 # received (an optimistic acknowledgement attack).
 SKIP_CELL_NUMBER_ONE_IN = 256
+
+_NEVER, _CATCH_UP_S = math.inf, MAX_PACING_CATCH_UP_S
 
 
 class Sender:
@@ -209,7 +216,7 @@ class Sender:
             if not flight.unacknowledged:
                 self._progress_at = now
             message = flight.add_message(body)
-        self._probe_at = math.inf
+        self._probe_at = _NEVER
         return self._transmit(message, self._header, now)
 
     def _transmit(self, message: DownstreamMessage, head: bytes, now: float) -> bytes:
@@ -221,7 +228,7 @@ class Sender:
             number += 1
             self._next_skip = number + self._host.random.randrange(2 * SKIP_CELL_NUMBER_ONE_IN)
         self._flight.on_cell_sent(message, number, now)
-        earliest = now - MAX_PACING_CATCH_UP_S - self._host.lag
+        earliest = now - _CATCH_UP_S - self._host.lag
         self._next_at = (
             self._next_at if self._next_at > earliest else earliest
         ) + self._controller.on_cell_sent(now)
@@ -322,6 +329,9 @@ class Sender:
         in_flight = min(rate * self.rtt, self._flight.sent - self._flight.reported)
         usual = max(min(DEFAULT_CELLS_PER_ACK, rate * SLOW_ACK_INTERVAL_S), least)
         wanted = max(in_flight / ACKS_PER_RTT, UNCONGESTED_SPACING if rate >= UNCONGESTED_RATE else usual)
+        wanted = min(wanted, MAX_SPACING_BY_RTT_CELLS)
+        if self._host.load > BUSY_LOAD:
+            wanted = max(wanted, rate * BUSY_ACK_INTERVAL_S)
         wanted = min(
             wanted, max(INITIAL_CELLS_PER_ACK, rate * INITIAL_ACK_INTERVAL_S) + self._flight.reported / 2
         )
