@@ -39,6 +39,7 @@ cdef class Uplink:
     cdef public long long pushed_cells, queued, sent_cells, _order, _paced_cells
     cdef public double held_until, _free_at, _most_queued, _quiet_lead, _virtual
     cdef double _busy_noise, _credit, _extra_catch_up_s, _max_delay_s, _next_timestamp_at, _served_at
+    cdef readonly Py_ssize_t _run_cells
     cdef public bint _at_relay, _idle
     cdef readonly list _active, _heap, _paced
     cdef readonly QuietQueue _quiet
@@ -64,6 +65,8 @@ cdef class Uplink:
     @cython.locals(flow_queue=FlowQueue, lead=double)
     cdef _serve_quiet(self, double now)
     cdef _serve_flow_queue(self, FlowQueue flow_queue, double now)
+    @cython.locals(sent=Py_ssize_t)
+    cdef Py_ssize_t _finish_run(self, FlowQueue flow_queue, double now) except -1
     cdef bint _joins_pace(self, FlowQueue flow_queue, Pace pace, double now) except -1
     cdef _await_pace(self, Pace pace, double now)
     @cython.locals(flow_queue=FlowQueue, free_at=double, pace=Pace)

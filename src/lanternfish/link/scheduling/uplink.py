@@ -47,6 +47,9 @@ RATIONED_UPKEEP_SLOWDOWN = 4
 
 # After sending this many cells, the uplink yields so that the event loop can read its socket.
 CELLS_PER_TURN = 192
+# A user whose processor is this busy takes several cells from a source at a time, which finds its keys and
+# records in the cache. The flow queue's tag advances for each one, so the shares stay the same.
+RUNS_ABOVE_LOAD, CELLS_PER_RUN = 0.5, 16
 
 FLOW_STATS_INTERVAL_S = 1.0  # The seconds between updates of the flow queues' rate statistics.
 # A flow queue stops counting as active when its decaying count of sent cells falls to this value.
@@ -214,6 +217,7 @@ class Uplink:
         self._most_queued: float = MAX_QUEUED_CELLS
         self._heap: list[tuple[float, int, FlowQueue]] = []
         self._order = 0
+        self._run_cells = 1
         self._parked: dict[CellTransmitter, list[FlowQueue]] = {}  # Those whose turn found their link full.
         self._busy_noise, self._credit, self._max_delay_s = BUSY_NOISE, MAX_CREDIT_CELLS, MAX_QUEUE_DELAY_S
         self._quiet = QuietQueue()
@@ -438,7 +442,7 @@ class Uplink:
             if lost_s > 0:
                 self._catch_up.on_loss(lost_s)
             self._served_at = now
-        turns = CELLS_PER_TURN
+        turns = CELLS_PER_TURN // self._run_cells
         while turns:
             turns -= 1
             if not heap and not quiet and not self._handshakes:
@@ -511,11 +515,22 @@ class Uplink:
             self._quiet_lead = max(0, self._quiet_lead - 1)
         if flow_queue._tag > self._virtual:
             self._virtual = flow_queue._tag
-        flow_queue._tag += 1 / flow_queue.weight
+        flow_queue._tag += self._finish_run(flow_queue, now) / flow_queue.weight
         if flow_queue._cells or flow_queue.source:
             self._add_turn(flow_queue)
         else:
             flow_queue._scheduled = False
+
+    def _finish_run(self, flow_queue: FlowQueue, now: float) -> int:
+        """Sends the cells that may follow a flow queue's first at once. Returns the length of the run."""
+        sent = 1
+        while sent < self._run_cells and self._free_at <= now and flow_queue.source and not flow_queue._cells:
+            if flow_queue._must_wait(_DATA, now) or (made := flow_queue.source(now)) is None:
+                break
+            flow_queue._noise.count_cell(now)
+            self._send(flow_queue, _DATA | flow_queue._circuit, made, now)
+            sent += 1
+        return sent
 
     def _joins_pace(self, flow_queue: FlowQueue, pace: Pace, now: float) -> bool:
         """Moves a flow queue out of the fair queue, if its next cell must wait for the neighbour's grant."""
@@ -564,6 +579,7 @@ class Uplink:
 
     def _update_stats(self, now: float) -> None:
         self.estimator.on_tick(now)
+        self._run_cells = CELLS_PER_RUN if self._host.load > RUNS_ABOVE_LOAD and not self._at_relay else 1
         for flow_queue in self._active:
             flow_queue._recent = flow_queue._recent / 2 if flow_queue._recent > MIN_ACTIVE_FLOW_CELLS else 0
         self._active = [flow_queue for flow_queue in self._active if flow_queue._recent]
