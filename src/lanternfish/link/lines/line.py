@@ -87,6 +87,8 @@ MAX_PEAK_OVER_DELIVERED = 2 / FAIR_SHARE
 RECOVERY_S = 4.0  # The other flows then get this long to come back, even if the queue is empty.
 
 MIN_LAG_S = 0.15
+# Until its first cut, a user's uplink believes a shorter lag. Later climbs would overshoot again and again.
+MIN_SEARCH_LAG_S = 0.075
 SMOOTHING_S = 0.3  # Rates are averaged over about this long. A longer gap between readings counts as this.
 
 
@@ -347,7 +349,13 @@ class LineEstimator:
         if self._is_downlink and doublings and self._rates[0][1] > 2 * self.peak:
             self.rate = math.inf
         elif limited or self._is_downlink or self.rate < self.peak or self.ceiling < math.inf:
-            self.rate *= math.exp(seconds * min(slope, math.log(2) / (2 * self.lag_s)))
+            self.rate *= math.exp(seconds * min(slope, math.log(2) / (2 * self._climbing_lag_s)))
+
+    @property
+    def _climbing_lag_s(self) -> float:
+        age_s = self._heard_at - self._last.at
+        is_first_search = not (self.cuts or self.yields or self._is_downlink)
+        return max(MIN_SEARCH_LAG_S, age_s) if is_first_search and age_s < MIN_LAG_S else self.lag_s
 
     def _cut(self, loses: bool, fills_line: bool, now: float) -> None:
         self.cuts += 1
