@@ -15,7 +15,7 @@ from pathlib import Path
 from time import perf_counter, sleep
 
 from lanternfish.manifest import PIECE_SIZE, verify_piece
-from lanternfish.runtime.driver import GIL_SWITCH_INTERVAL_S
+from lanternfish.runtime.interpreter_lock import GIL_SWITCH_INTERVAL_S
 from lanternfish.store import DownloadDestination, SharedPath
 
 PIECES = range(768)

@@ -9,6 +9,7 @@ from lanternfish.host import Host
 from lanternfish.link import FlowQueue, Links
 from lanternfish.link.encrypted.report_batch import MAX_BATCHED_REPORTS, REPORT_BATCH_S, ReportBatch
 from lanternfish.link.scheduling.uplink import CellTransmitter
+from lanternfish.runtime.interpreter_lock import BULK_DATAGRAMS_PER_S
 from lanternfish.runtime.pauses import LoopPauseLog
 from lanternfish.runtime.turns import Turns
 
@@ -20,6 +21,7 @@ class Machine(CellTransmitter):
         super().__init__()
         self.is_open, self.now = True, 0.0
         self.sockets, self.sent, self.received = {}, 0, 0
+        self.can_try_segments = False
 
     def clock(self):
         self.now += 1e-5
@@ -60,3 +62,16 @@ def test_a_busy_relay_reads_every_report_within_the_batch_time_and_holds_only_so
     assert 1000 - MAX_BATCHED_REPORTS < reader.on_timestamp.call_count < 1000
     host.timers.fire_due_timers(2.0 + REPORT_BATCH_S)
     assert [call.args[4] for call in reader.on_timestamp.call_args_list] == list(range(1000))
+
+
+def test_only_a_user_with_bulk_traffic_lengthens_the_slices_of_the_interpreters_lock():
+    for is_reachable in False, True:
+        host, machine, rates = Host(Random(1)), Machine(), []
+        host.is_reachable, machine.sent = is_reachable, 10_000
+        turns = Turns(host, machine, LoopPauseLog(host), deque(), Mock(), machine.clock, machine.sleep)
+        turns.share_lock, machine.now = rates.append, 0
+        host.timer(lambda now, machine=machine: machine.sleep(0.3), 0)
+        host.timer(turns.halt, 0.2)
+        with socket.socket(type=socket.SOCK_DGRAM) as wakeup:
+            turns.run(Mock(), wakeup)
+        assert (rates[-1] > BULK_DATAGRAMS_PER_S) != is_reachable

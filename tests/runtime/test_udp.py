@@ -62,7 +62,7 @@ def test_each_neighbour_gets_its_own_in_order_and_the_refused_are_counted(new_so
 def test_more_cells_than_one_call_takes_all_arrive_and_are_read_a_batch_at_a_time(new_socket, monkeypatch):
     monkeypatch.setattr(udp, "MAX_RECEIVE_BATCH", 70)
     sender, end = new_socket(), new_socket()
-    sender.may_segment = False
+    sender.segments_only_to = set()
     cells, address = [bytes([n]) * sizes.CELL_SIZE for n in range(75)], address_of(end)
     sender.send([(cell, address) for cell in cells], Counter())
     first = end.receive(end._v4.fileno())
@@ -112,7 +112,7 @@ def test_joined_datagrams_arrive_and_count_as_if_they_had_come_singly(new_socket
 @pytest.mark.parametrize("may_segment", [True, False])
 def test_a_socket_on_all_addresses_answers_each_peer_from_the_one_that_it_asked(new_socket, may_segment):
     server, drops = new_socket("0.0.0.0"), Counter()
-    server.may_segment, peers = may_segment, [new_socket(), new_socket()]
+    server.segments_only_to, peers = None if may_segment else set(), [new_socket(), new_socket()]
     answer = [bytes(sizes.CELL_SIZE)] * 3 + [b"short"]
     for hosts in ("127.0.0.2", "127.0.0.3"), ("127.0.0.3", "127.0.0.1"):
         asked = {peer: (host, address_of(server)[1]) for peer, host in zip(peers, hosts, strict=True)}
@@ -138,3 +138,17 @@ def test_only_so_many_peers_addresses_are_remembered(new_socket, monkeypatch):
     for _ in range(9):
         new_socket().send([(b"hello", ("127.0.0.2", address_of(server)[1]))], Counter())
         assert read(server, 1) and len(server._asked) <= 4
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux segments datagrams")
+def test_segments_go_only_to_the_named_addresses_except_in_a_trial(new_socket, monkeypatch):
+    sender, proven, other = new_socket(), new_socket(), new_socket()
+    for end in proven, other:
+        end._v4.setsockopt(socket.IPPROTO_UDP, UDP_GRO, 1)  # Segments then arrive as one long datagram.
+    sender.segments_only_to, cell = {address_of(proven)}, bytes(sizes.CELL_SIZE)
+    sender.send([(cell, address) for address in [address_of(proven), address_of(other)] * 3], Counter())
+    sender.try_segments([([cell] * 2, address_of(other))])
+    monkeypatch.setattr(udp, "_batches", None)
+    assert len(read(proven, 1)) == 1
+    assert [len(datagram) > len(cell) for datagram, _ in read(other, 4)] == [False, False, False, True]
+    assert sender.sent == 8

@@ -10,6 +10,7 @@ from typing import Any, NoReturn, Protocol, TypeVar
 
 from lanternfish.host.coroutines import Task, TaskDoneCallback, suspend_task_until
 from lanternfish.host.other_commands import OtherCommands
+from lanternfish.host.segments import HostSegments
 from lanternfish.host.streams import HostStreams
 from lanternfish.host.timers import Timer, TimerQueue
 from lanternfish.host.watchdog import JobWatchdog, SilentDiskError
@@ -77,6 +78,7 @@ class Host:
         # arrive promptly are delivered to the node as usual.
         self.fresh_port_outbox: list[tuple[bytes, Address]] = []
         self.streams = HostStreams()
+        self.segments = HostSegments()
         self.jobs: list[BlockingJob] = []
         self.watchdog = JobWatchdog(self)
         self.events: list[Event] = []

@@ -208,7 +208,8 @@ static void add_option(struct msghdr *message, int level, int type, const void *
 }
 
 /* Sends up to AT_ONCE pairs, and appends to `unsent` those that did not leave. */
-static int send_some(int descriptor, PyObject **pairs, int count, int cell_size, PyObject *asked, PyObject *unsent) {
+static int send_some(int descriptor, PyObject **pairs, int count, int cell_size, PyObject *asked, PyObject *only_to,
+                     PyObject *unsent) {
     struct sockaddr_in names[AT_ONCE];
     struct iovec parts[AT_ONCE];
     struct mmsghdr messages[AT_ONCE];
@@ -229,8 +230,10 @@ static int send_some(int descriptor, PyObject **pairs, int count, int cell_size,
             continue;
         }
         /* A neighbour's cells go as one message, which the kernel cuts up again. Another size ends the run. */
-        int start = part_count;
-        for (int i = first; i < count && part_count - start < MOST_SEGMENTS; i++) {
+        int start = part_count, may_segment = only_to == Py_None ? 1 : PySet_Contains(only_to, address);
+        if (may_segment < 0)
+            return -1;
+        for (int i = first; i < count && part_count - start < (may_segment ? MOST_SEGMENTS : 1); i++) {
             if (pending[i] != address)
                 continue;
             Py_ssize_t size = PyBytes_GET_SIZE(DATAGRAM(pairs[i]));
@@ -277,12 +280,14 @@ static int send_some(int descriptor, PyObject **pairs, int count, int cell_size,
     return 0;
 }
 
-/* send(descriptor, outbox, cell_size, asked): returns what it could not send, for the caller to try, and to explain.
- * With a `cell_size` of 0, nothing is segmented. A datagram leaves from the address that its receiver has `asked`. */
+/* send(descriptor, outbox, cell_size, asked, only_to): returns what it could not send, for the caller to try, and
+ * to explain. With a `cell_size` of 0, nothing is segmented, and with a set `only_to`, nothing for other addresses.
+ * A datagram leaves from the address that its receiver has `asked`. */
 static PyObject *send_all(PyObject *Py_UNUSED(module), PyObject *args) {
     int descriptor, cell_size;
-    PyObject *outbox, *asked;
-    if (!PyArg_ParseTuple(args, "iO!iO!", &descriptor, &PyList_Type, &outbox, &cell_size, &PyDict_Type, &asked))
+    PyObject *outbox, *asked, *only_to = Py_None;
+    if (!PyArg_ParseTuple(args, "iO!iO!|O", &descriptor, &PyList_Type, &outbox, &cell_size, &PyDict_Type, &asked,
+                          &only_to))
         return NULL;
     PyObject *pairs = PyList_AsTuple(outbox); /* which nobody can change meanwhile */
     PyObject *unsent = pairs ? PyList_New(0) : NULL;
@@ -296,7 +301,7 @@ static PyObject *send_all(PyObject *Py_UNUSED(module), PyObject *args) {
     }
     for (Py_ssize_t at = 0; unsent && at < count; at += AT_ONCE)
         if (send_some(descriptor, &PyTuple_GET_ITEM(pairs, at), (int)Py_MIN(count - at, AT_ONCE), cell_size, asked,
-                      unsent))
+                      only_to, unsent))
             Py_CLEAR(unsent);
     Py_XDECREF(pairs);
     return unsent;

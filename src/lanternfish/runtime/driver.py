@@ -10,7 +10,6 @@ import gc
 import json
 import os
 import socket
-import sys
 from collections import deque
 from collections.abc import Callable
 from functools import partial
@@ -21,6 +20,7 @@ from typing import TYPE_CHECKING, TypeVar
 
 from lanternfish import system
 from lanternfish.host import UNSYNCED_VALUE_KEY, Event, Host, Node, Timer, no_op_callback
+from lanternfish.runtime.interpreter_lock import share_interpreter_lock
 from lanternfish.runtime.other_commands import OtherCommandsInHome
 from lanternfish.runtime.pauses import (
     LOOP_STEP_WRITING_EVENTS,
@@ -42,10 +42,6 @@ SAVE_RETRY_AFTER_S = 30
 # Seconds to keep running before exit, so that the cells that close circuits are sent. If they are lost,
 # relays expire the circuits anyway.
 SHUTDOWN_DELAY_S = 0.05
-
-# How long a worker thread may hold the GIL while the event loop is waiting for it. The loop would otherwise
-# wait for Python's default of 5 ms after every system call, and so for every datagram.
-GIL_SWITCH_INTERVAL_S = 0.0002
 
 # With these thresholds, the garbage collector's two young generations are collected after about 8,000 new
 # objects, and all generations after about 250,000. Relays adjust them in operator/memory_usage.py.
@@ -139,7 +135,7 @@ class EventLoopDriver:
         left unchanged.
         """
         if not embedded:
-            sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
+            self._turns.share_lock = share_interpreter_lock
             # Imported objects are never freed, so the garbage collector need not scan them again.
             gc.freeze()
             gc.set_threshold(*GC_THRESHOLDS)

@@ -34,6 +34,7 @@ class LoopPacer:
         self.turn = 0.0  # The minimum seconds from the start of one loop iteration to the start of the next.
         self.review_at = now + LOOP_LOAD_UPDATE_INTERVAL_S
         self.busy = 0.0  # The seconds that the loop has spent working since the last review.
+        self.cells_per_s = 0.0  # Half of the rate of datagrams, both sent and received.
         self._host = host
         self._reviewed_at = now
         self._moved = 0
@@ -48,7 +49,7 @@ class LoopPacer:
         `moved` is the total of datagrams sent and received.
         """
         elapsed = now - self._reviewed_at
-        cells_per_s = (moved - self._moved) / 2 / elapsed
+        self.cells_per_s = cells_per_s = (moved - self._moved) / 2 / elapsed
         shortage = min(
             max(
                 (self._lateness - WAKEUP_LATENESS_RANGE_S[0])

@@ -12,7 +12,7 @@ cdef class Turns:
     cdef LoopPauseLog _pauses
     cdef bint _halted
     cdef double _emptied_at
-    cdef public object streams
+    cdef public object share_lock, streams
     @cython.locals(timers=TimerQueue, began=double, now=double, overslept=double, overwaited=double,
                    sleep_until=double, wait=double, wait_ms=cython.int)
     cpdef run(self, receive, wakeup)

@@ -11,7 +11,7 @@ from math import ceil, inf
 from time import time
 from typing import TYPE_CHECKING
 
-from lanternfish.host import Host
+from lanternfish.host import Host, no_op_callback
 from lanternfish.runtime.loop_pacer import LoopPacer
 from lanternfish.runtime.pauses import LOOP_STEP_RECEIVING, LOOP_STEP_SENDING, LoopPauseLog
 from lanternfish.runtime.udp import MAX_RECEIVE_BATCH, UdpSockets
@@ -45,6 +45,8 @@ class Turns:
         self._end_step, self._halted = pauses.end_step, False
         self._emptied_at = clock()  # When a socket was last read to its end.
         self.streams: StreamCarrier | None = None
+        # Receives the rate of a user's datagrams, and a zero for a relay's, whose delay matters more.
+        self.share_lock: Callable[[float], None] = no_op_callback
 
     def halt(self, now: float) -> None:
         self._halted = True
@@ -55,6 +57,7 @@ class Turns:
         timers, wakeup_fd, polled = host.timers, wakeup.fileno(), None
         sleep_until = began = clock()
         pacer = LoopPacer(host, began)
+        self.share_lock(0)
         while not self._halted:
             now = clock()
             pacer.busy += now - began
@@ -83,6 +86,9 @@ class Turns:
                 # The offset to Unix time is refreshed, because the system clock may have been set or the
                 # machine may have slept.
                 host.unix_offset = time() - clock()
+                self.share_lock(0 if host.is_reachable else 2 * pacer.cells_per_s)
+                if udp.can_try_segments and not host.is_reachable:
+                    udp.try_segments(host.segments.review(began))
 
             ready_streams = []
             for descriptor, _ in ready:
@@ -99,7 +105,7 @@ class Turns:
     def send_outbox(self) -> None:
         host = self._host
         if outbox := host.outbox:
-            self._udp.may_segment = host.is_reachable
+            self._udp.segments_only_to = None if host.is_reachable else host.segments.proven
             streams = self.streams
             self._udp.send(outbox if streams is None else streams.send(outbox, self._clock()), host.drops)
             outbox.clear()

@@ -98,10 +98,10 @@ class UdpSockets:
         self.is_muted = False
         self._v4 = _open(socket.AF_INET, listen)
         self._v6 = _open(socket.AF_INET6, listen6 or listen)
-        # Whether UDP segmentation offload is allowed. Linux silently gives segmented datagrams wrong
-        # checksums if its own NAT rewrites them on the way into a tunnel, so only a node that is known to be
-        # reachable should allow it.
-        self.may_segment = True
+        # If this is set, segmentation offload is used only for these addresses. Linux silently gives segments
+        # wrong checksums if its own NAT rewrites them on the way into a tunnel, so only a node that is known
+        # to be reachable should do without it.
+        self.segments_only_to: set[Address] | None = None
         # If this is set and the machine loses the IPv4 address being listened on, the socket is rebound to
         # all addresses.
         self.rebinds_on_address_loss = False
@@ -115,6 +115,7 @@ class UdpSockets:
         if not self.sockets:
             raise Refused("Cannot open a UDP socket. Check that this program may use the network.")
         self.can_segment = all(map(can_segment_udp, self.sockets.values()))
+        self.can_try_segments = self.can_segment and self.datagram_bytes == sizes.CELL_SIZE
 
     def receive(self, descriptor: int) -> list[tuple[bytes, Address]]:
         """Returns a batch of the datagrams that are waiting on one socket."""
@@ -155,12 +156,11 @@ class UdpSockets:
         if self.is_muted:
             return
         self.sent_bytes += _wire_bytes(outbox)
-        segments = self.can_segment and self.may_segment
+        only_to = self.segments_only_to
         if _batches and self._v4:
             self.sent += len(outbox)
-            outbox = _batches.send(
-                self._v4.fileno(), outbox, self.datagram_bytes if segments else 0, self._asked
-            )
+            cell_size = self.datagram_bytes if self.can_segment else 0
+            outbox = _batches.send(self._v4.fileno(), outbox, cell_size, self._asked, only_to)
             self.sent -= len(outbox)
         refused = False
         runs: dict[Address, list[bytes]] = {}
@@ -175,7 +175,8 @@ class UdpSockets:
                 drops["send: no such address family"] += len(datagrams)
                 self.sent_bytes -= sum(len(datagram) + HEADER_BYTES for datagram in datagrams)
                 continue
-            done = self._send_segmented(sock, datagrams, address) if segments and len(datagrams) > 1 else 0
+            segments = self.can_segment and len(datagrams) > 1 and (only_to is None or address in only_to)
+            done = self._send_segmented(sock, datagrams, address) if segments else 0
             for datagram in datagrams[done:]:
                 try:
                     if not (address in self._asked and self._answer(sock, datagram, address)):
@@ -187,6 +188,13 @@ class UdpSockets:
                     refused |= sock is self._v4 and error.errno in _NO_ROUTE
         if refused and self.rebinds_on_address_loss:
             self._replace_lost_address()
+
+    def try_segments(self, runs: list[tuple[list[bytes], Address]]) -> None:
+        """Sends each run of cells in segments. A run that the operating system refuses is lost."""
+        for cells, address in runs:
+            if (sock := self._v6 if ":" in address[0] else self._v4) and not self.is_muted:
+                sent = self._send_segmented(sock, cells, address)
+                self.sent_bytes += sent * (sizes.CELL_SIZE + HEADER_BYTES)
 
     def _answer(self, sock: socket.socket, datagram: bytes, address: Address) -> bool:
         """Sends from the address that was asked. Returns False if the machine no longer has that one."""

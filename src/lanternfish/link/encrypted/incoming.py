@@ -64,15 +64,15 @@ class IncomingLink(SealedLink):
                 now,
             )
 
-    def _answer_ping(self, now: float) -> None:
+    def _answer_ping(self, mark: bytes, now: float) -> None:
         # Each link has its own queue in the uplink, so many links could crowd out the circuits if their pings
         # were limited only link by link.
         if self._acceptor.charge_ping(self.netblock, now):
             if self.circuits or self._acceptor.may_answer_idle_ping(self.address, now):
-                super()._answer_ping(now)
+                super()._answer_ping(mark, now)
         elif self.circuits and not self.queued_message_count:
             # The link may belong to an innocent user behind the same NAT, so it is answered without priority.
-            self.send(CellKind.PONG, 0, b"", now)
+            self.send(CellKind.PONG, 0, mark, now)
 
     def _on_control(self, kind: int, body: bytes, now: float) -> None:
         if kind == CellKind.RESPONSE:

@@ -18,6 +18,7 @@ from lanternfish.link.encrypted.outgoing import DummyLink, OutgoingLink
 from lanternfish.link.encrypted.report_batch import ReportBatch
 from lanternfish.link.encrypted.reports import ReportReader, UserReportReader
 from lanternfish.link.encrypted.sealed import SealedLink
+from lanternfish.link.encrypted.segment_trials import SegmentTrials
 from lanternfish.link.lines.uplink_estimator import NEIGHBOURS_PINGED_FOR_DELAY, UplinkEstimator
 from lanternfish.link.lines.witnesses import Witnesses
 from lanternfish.link.scheduling.grants import Grants
@@ -100,6 +101,8 @@ class Links:
         self.held = 0  # The number of cells that are waiting for their links to open.
         self._outgoing: dict[tuple[Address, bytes] | DummyLink, OutgoingLink] = {}
         self._incoming = IncomingLinks(host, self)
+        trials = SegmentTrials(host, self.uplink, self._outgoing.values)
+        self.on_marked_pong: Callable[[Address, int, float], None] = trials.on_answer
         self._max_outgoing = max_outgoing
         self._hello_retries = TokenBucket(HELLO_RETRY_BURST)
         self._loop: LoopbackLink | None = None

@@ -88,6 +88,7 @@ class LinkTable(LinkDispatcher, Protocol):
     by_index: dict[bytes, tuple["SealedLink", Session]]
     testing: bool
     on_answer_owed: Callable[[Address, float], None]
+    on_marked_pong: Callable[[Address, int, float], None]
 
     def remove(self, link: "SealedLink") -> None: ...
 
@@ -185,13 +186,15 @@ class SealedLink(Link):
             self._deliver(head, cell[_BODY_AT:], now)
         elif kind == CellKind.PING:
             if self._pongs.try_take(MAX_PONGS_PER_S, now):
-                self._answer_ping(now)
+                self._answer_ping(cell[_BODY_AT : _BODY_AT + 1], now)
         elif kind == CellKind.CLOSE:
             self._end(now)
         elif kind == CellKind.GRANT and (self.outgoing or self.reporter[1]):
             self.grant.accept(cell[_BODY_AT:], now)
         elif kind != CellKind.PONG:
             self._on_control(kind, cell[_BODY_AT:], now)
+        elif cell[_BODY_AT]:
+            self._table.on_marked_pong(self.address, cell[_BODY_AT], now)
 
     def transmit(self, head: int, body: bytes, now: float) -> None:
         self._uplink.count_departure(now)
@@ -204,6 +207,11 @@ class SealedLink(Link):
         self._host.outbox.append((self._seal(head, body), self.address))
         if self._streams and self.address in self._streams:
             self._streams[self.address].on_cell(self, now)
+
+    @property
+    def sealed_cells(self) -> int:
+        """The number of cells sent under the present keys."""
+        return self._session.sealer.count if self._session else 0
 
     def ping(self, now: float) -> None:
         """Sends a ping to obtain a delay report, unless one was sent very recently."""
@@ -233,8 +241,8 @@ class SealedLink(Link):
         """
         self._ping_timeout = MIN_PING_TIMEOUT_S
 
-    def _answer_ping(self, now: float) -> None:
-        self._control.push(CellKind.PONG, b"", now)
+    def _answer_ping(self, mark: bytes, now: float) -> None:
+        self._control.push(CellKind.PONG, mark, now)
 
     def _seal(self, head: int, body: bytes) -> bytes:
         session = self._session
