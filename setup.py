@@ -1,4 +1,4 @@
-"""Compiles each module that has a .pxd file beside it, and the C module for Linux's sockets.
+"""Compiles each module that has a .pxd file beside it, and two small C modules for Linux.
 
 Without a C compiler the package installs all the same, and runs its Python sources.
 """
@@ -17,6 +17,7 @@ from setuptools import Extension, setup
 from setuptools.command.build_ext import build_ext
 
 LOADER = runpy.run_path("src/lanternfish/compiled.py")
+C_MODULES = "_batches", "_free_list"
 PACKAGE = "lanternfish._compiled"
 # Only the .pxd files give C types, so that an annotation never changes what a module does.
 DIRECTIVES = "language_level=3,nonecheck=True,annotation_typing=False,auto_pickle=False"
@@ -88,8 +89,12 @@ def list_extensions() -> list[Extension]:
     # processor time (journal/compiled-modules.md). `make dist` turns it on for one of a release's wheels.
     if os.environ.get("LANTERNFISH_PURE"):
         return []
-    batches = Extension("lanternfish.runtime._batches", ["src/lanternfish/runtime/_batches.c"], optional=True)
-    return [*find_modules("src", "lanternfish"), *([batches] if sys.platform == "linux" else [])]
+    names = C_MODULES if sys.platform == "linux" else ()
+    modules = [
+        Extension(f"lanternfish.runtime.{name}", [f"src/lanternfish/runtime/{name}.c"], optional=True)
+        for name in names
+    ]
+    return [*find_modules("src", "lanternfish"), *modules]
 
 
 if __name__ == "__main__":

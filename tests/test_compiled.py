@@ -15,6 +15,7 @@ ROOT = Path(__file__).parents[1]
 COPIED = "setup.py", "src/lanternfish/__init__.py", "src/lanternfish/compiled.py"
 MODULES = {
     "runtime/_batches.c": b"",
+    "runtime/_free_list.c": b"",
     "box.py": b"class Box:\n    def __init__(self):\n        self.size = 1\n",
     "box.pxd": b"cdef class Box:\n    cdef int size\n",
     "ruler.py": b"def measure(box):\n    return box.size\n",

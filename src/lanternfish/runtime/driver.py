@@ -13,6 +13,7 @@ import socket
 from collections import deque
 from collections.abc import Callable
 from functools import partial
+from importlib import import_module
 from queue import SimpleQueue
 from random import SystemRandom
 from time import sleep, time
@@ -136,6 +137,8 @@ class EventLoopDriver:
         """
         if not embedded:
             self._turns.share_lock = share_interpreter_lock
+            with contextlib.suppress(ImportError):  # It is built only on Linux, and with a compiler.
+                import_module("lanternfish.runtime._free_list").install()
             # Imported objects are never freed, so the garbage collector need not scan them again.
             gc.freeze()
             gc.set_threshold(*GC_THRESHOLDS)
