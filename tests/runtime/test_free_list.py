@@ -33,6 +33,7 @@ for thread in threads:
 churn(3)
 for thread in threads:
     thread.join()
+shared.clear()
 print(len(wrong), count_kept())
 """
 

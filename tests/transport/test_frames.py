@@ -66,3 +66,11 @@ def test_a_seeder_holds_little_behind_a_message_that_never_comes():
 def test_a_negative_max_rate_is_malformed(max_rate):
     with pytest.raises(Malformed):
         Ack.parse(Ack(False, 2.0, 10, b"", (), max_rate, 0, ()).encode())
+
+
+@pytest.mark.parametrize(
+    ("wanted", "sent"), [(1.5, 1), (80, 80), (95, 80), (96, 96), (200, 192), (9999, 320)]
+)
+def test_a_header_carries_the_widest_spacing_that_is_not_too_wide(wanted, sent):
+    header = frames.encode_frame_header(frames.PONG, frames.round_spacing_down(wanted), 1, 1, 0)
+    assert frames.decode_spacing(header[0]) == sent and header[0] >> 4 & 7 == frames.PONG

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 
 from lanternfish.crypto import SessionKeys
 from lanternfish.onion import END_TO_END_DATA_COMMAND, Circuit
@@ -25,12 +26,7 @@ class Connection:
         self, on_payload: Callable[[bytes, float], object], on_close: Callable[[float], object]
     ) -> None:
         """Sets the callbacks for the peer's data cells and for the closing of the circuit."""
-
-        def on_cell(command: int, payload: bytes, now: float) -> None:
-            if (
-                command == END_TO_END_DATA_COMMAND
-            ):  # Any other cell is a late duplicate of the seeder's greeting.
-                on_payload(payload, now)
+        on_cell = partial(_pass_on_data, on_payload)
 
         def on_first_cell(command: int, payload: bytes, now: float) -> None:
             self.circuit.on_cell = on_cell
@@ -40,3 +36,10 @@ class Connection:
 
         self.circuit.on_cell = on_first_cell
         self.circuit.on_close = lambda _why, now: on_close(now)
+
+
+def _pass_on_data(
+    on_payload: Callable[[bytes, float], object], command: int, payload: bytes, now: float
+) -> None:
+    if command == END_TO_END_DATA_COMMAND:  # Any other cell is a late duplicate of the seeder's greeting.
+        on_payload(payload, now)

@@ -2,6 +2,7 @@
 
 import math
 import struct
+from bisect import bisect
 from dataclasses import dataclass
 from typing import Final
 
@@ -49,11 +50,25 @@ DURATION_BY_BYTE_CODE_S = tuple(0.001 * 2 ** (code / 16) for code in range(256))
 
 # The acknowledgement frequencies that a sender may request, in cells per acknowledgement. The header carries
 # a four-bit index into this table.
-CELLS_PER_ACK_CHOICES = (1, 2, 3, 4, 6, 8, 12, 16, 20, 24, 32, 40, 48, 64, 80, 192)
+CELLS_PER_ACK_CHOICES = (1, 2, 3, 4, 6, 8, 12, 16, 20, 24, 32, 40, 48, 56, 64, 80)
+# The header's top bit multiplies the spacing by this, for a seeder whose processor is busy.
+WIDE_SPACING_FLAG, WIDE_SPACING_FACTOR = 0x80, 4
 
 
 def _duration_code(seconds: float) -> int:
     return min(255, round(16 * math.log2(max(1.0, seconds * 1000))))
+
+
+def round_spacing_down(cells: float) -> int:
+    """Returns the widest spacing of acknowledgements that a header can carry, up to `cells`."""
+    factor = WIDE_SPACING_FACTOR if cells > CELLS_PER_ACK_CHOICES[-1] else 1
+    return factor * CELLS_PER_ACK_CHOICES[bisect(CELLS_PER_ACK_CHOICES, cells / factor) - 1]
+
+
+def decode_spacing(first_byte: int) -> int:
+    return CELLS_PER_ACK_CHOICES[first_byte & 15] * (
+        WIDE_SPACING_FACTOR if first_byte & WIDE_SPACING_FLAG else 1
+    )
 
 
 def encode_frame_header(kind: int, spacing: int, hold: float, rtt: float, confirmed: int) -> bytes:
@@ -62,6 +77,8 @@ def encode_frame_header(kind: int, spacing: int, hold: float, rtt: float, confir
     The header requests an acknowledgement within `spacing` cells or `hold` seconds, whichever comes first. It
     also carries the round-trip time, and the low byte of the count of upstream messages delivered.
     """
+    if spacing > CELLS_PER_ACK_CHOICES[-1]:
+        kind, spacing = kind | WIDE_SPACING_FLAG >> 4, spacing // WIDE_SPACING_FACTOR
     return bytes(
         (
             kind << 4 | CELLS_PER_ACK_CHOICES.index(spacing),

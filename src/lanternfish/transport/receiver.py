@@ -15,7 +15,6 @@ from lanternfish.transport.downlink import DownlinkAllocator
 from lanternfish.transport.frames import (
     ACK_BITMAP_BITS,
     ANSWER,
-    CELLS_PER_ACK_CHOICES,
     DATA,
     DURATION_BY_BYTE_CODE_S,
     FRAME_HEADER_SIZE,
@@ -24,6 +23,7 @@ from lanternfish.transport.frames import (
     PING,
     PONG,
     Ack,
+    decode_spacing,
 )
 from lanternfish.transport.upstream import MessageBatch, UpstreamSendQueue
 from lanternfish.wire.buffers import copy_part
@@ -168,7 +168,7 @@ class _Receiver:
             self._drops["channel cell forged or repeated"] += 1
             return
         self.heard_at = now
-        kind = plaintext[0] >> 4
+        kind = plaintext[0] >> 4 & 7
         if number > self._newest:
             self._newest = number
             if not (self._header and plaintext.startswith(self._header)) or kind == ANSWER:
@@ -183,7 +183,7 @@ class _Receiver:
 
     def _apply_header(self, header: bytes, now: float) -> None:
         self._header = header
-        self._every = CELLS_PER_ACK_CHOICES[header[0] & 15]
+        self._every = decode_spacing(header[0])
         self._mark_every = max(min(8, 1 + self._every // 8), self._every // 10)
         self._hold = DURATION_BY_BYTE_CODE_S[header[1]]
         self.rtt = DURATION_BY_BYTE_CODE_S[header[2]]

@@ -6,7 +6,6 @@ probes when acknowledgements stop, and closes a connection that stays silent.
 """
 
 import math
-from bisect import bisect
 from collections import deque
 from collections.abc import Callable
 
@@ -16,13 +15,13 @@ from lanternfish.transport.backlog import BacklogCongestionController
 from lanternfish.transport.congestion import CongestionController
 from lanternfish.transport.frames import (
     ANSWER,
-    CELLS_PER_ACK_CHOICES,
     DATA,
     FRAME_PLAINTEXT_SIZE,
     PING,
     PONG,
     Ack,
     encode_frame_header,
+    round_spacing_down,
 )
 from lanternfish.transport.recovery import DownstreamMessage, InFlightTracker
 from lanternfish.transport.upstream import UpstreamReorderBuffer
@@ -335,7 +334,7 @@ class Sender:
         wanted = min(
             wanted, max(INITIAL_CELLS_PER_ACK, rate * INITIAL_ACK_INTERVAL_S) + self._flight.reported / 2
         )
-        self._spacing = every = CELLS_PER_ACK_CHOICES[bisect(CELLS_PER_ACK_CHOICES, wanted) - 1]
+        self._spacing = every = round_spacing_down(wanted)
         self._hold = min(MAX_ACK_DELAY_S, max(MIN_ACK_DELAY_S, 2 * every / rate))
         self._header = encode_frame_header(DATA, self._spacing, self._hold, self.rtt, self._inbox.delivered)
         self._window = min(MAX_CELLS_IN_FLIGHT, self._controller.window + 4 * every)
