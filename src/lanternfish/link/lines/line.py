@@ -88,7 +88,8 @@ RECOVERY_S = 4.0  # The other flows then get this long to come back, even if the
 
 MIN_LAG_S = 0.15
 # Until its first cut, a user's uplink believes a shorter lag. Later climbs would overshoot again and again.
-MIN_SEARCH_LAG_S = 0.075
+# A line below this rate would gain little, and its first queue would be four times as long.
+MIN_SEARCH_LAG_S, QUICK_SEARCH_ABOVE_BYTES_PER_S = 0.075, 2_500_000.0
 SMOOTHING_S = 0.3  # Rates are averaged over about this long. A longer gap between readings counts as this.
 
 
@@ -355,7 +356,8 @@ class LineEstimator:
     def _climbing_lag_s(self) -> float:
         age_s = self._heard_at - self._last.at
         is_first_search = not (self.cuts or self.yields or self._is_downlink)
-        return max(MIN_SEARCH_LAG_S, age_s) if is_first_search and age_s < MIN_LAG_S else self.lag_s
+        is_quick = is_first_search and age_s < MIN_LAG_S and self.rate > QUICK_SEARCH_ABOVE_BYTES_PER_S
+        return max(MIN_SEARCH_LAG_S, age_s) if is_quick else self.lag_s
 
     def _cut(self, loses: bool, fills_line: bool, now: float) -> None:
         self.cuts += 1
