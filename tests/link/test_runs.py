@@ -45,3 +45,17 @@ def test_runs_keep_the_shares_and_the_rate():
     assert len(busy) <= CELLS_PER_S
     for name, cells in Counter(idle).items():
         assert abs(busy.count(name) - cells) < 0.02 * cells
+
+
+def test_waiting_for_the_shaper_counts_as_a_part_of_the_loops_idle_time():
+    def reported_waits(load):
+        host, waits = Host(Random(1)), []
+        host.load, uplink = load, Links(host).uplink
+        uplink.estimator.on_shaper_delay = lambda seconds, now: waits.append(seconds)
+        flow_queue = FlowQueue(uplink, Recorder(), 1)
+        flow_queue.source = lambda now: b""
+        flow_queue.wake(0)
+        host.timers.fire_due_timers(0)
+        return sum(waits)
+
+    assert reported_waits(0.75) == 4 * reported_waits(0) > 0

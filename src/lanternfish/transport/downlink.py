@@ -30,6 +30,11 @@ ANNOUNCED_CHANGE_FACTOR = 1.25
 # in each update while the downlink itself drops cells, because more cells would only add to those drops.
 MAX_PATH_LOSS_RISE = 0.0005
 
+# A fast download's bottleneck can be its own processor. The socket then overflows before a sender notices any
+# queue, so the budget stays at what the loop could handle. A saturated loop causes its own losses.
+BUSY_LOAD, OVERFLOWING_LOAD = 0.6, 0.85
+MIN_PROCESSOR_LIMIT_CELLS_PER_S = 10_000  # Below this rate, other work must be what keeps the loop busy.
+
 # The downlink counts as full when the total arrival rate exceeds this fraction of the budget.
 FULL_BUDGET_FRACTION = 0.6
 
@@ -69,6 +74,7 @@ class DownlinkAllocator:
         self.arrived = 0  # The total of data cells received. Each `Receiver` increments this count.
         self.budget = math.inf  # The limit for all connections together, in cells per second.
         self.queue_s = 0.0  # The longest that a recent cell may have waited in the downlink.
+        self._host = host
         self._read = read
         self._line = LineEstimator(math.inf, yields=False)
         self._members: dict[DownlinkConnection, None] = {}
@@ -126,9 +132,18 @@ class DownlinkAllocator:
                 delivered=arriving * max(1, (1 - RANDOM_LOSS) / (1 - reading.loss)),
             )
             self._line.yields = all(member.is_background() for member in active)
-            self.budget = self._line.update(reading, limited, now) / CELL_WIRE_BYTES
+            processable = self._processable_cells_per_s(arriving / CELL_WIRE_BYTES)
+            if processable < math.inf and self._host.load > OVERFLOWING_LOAD:
+                reading = reading._replace(loss=0.0)
+            self.budget = min(self._line.update(reading, limited, now) / CELL_WIRE_BYTES, processable)
             self._announce_large_change(active, now)
         self.queue_s = self._line.longest_wait_s(now)
+
+    def _processable_cells_per_s(self, arriving: float) -> float:
+        load = self._host.load
+        return (
+            arriving / load if load > BUSY_LOAD and arriving > MIN_PROCESSOR_LIMIT_CELLS_PER_S else math.inf
+        )
 
     def _estimate_path_loss(
         self, active: list[DownlinkConnection], line_loss: float, rtt: float, now: float

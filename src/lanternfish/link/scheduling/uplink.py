@@ -50,6 +50,7 @@ CELLS_PER_TURN = 192
 # A user whose processor is this busy takes several cells from a source at a time, which finds its keys and
 # records in the cache. The flow queue's tag advances for each one, so the shares stay the same.
 RUNS_ABOVE_LOAD, CELLS_PER_RUN = 0.5, 16
+MIN_IDLE_FRACTION = 0.1
 
 FLOW_STATS_INTERVAL_S = 1.0  # The seconds between updates of the flow queues' rate statistics.
 # A flow queue stops counting as active when its decaying count of sent cells falls to this value.
@@ -457,7 +458,9 @@ class Uplink:
                 turn = self._host.turn if self._at_relay else 0
                 self._timer.set(max(self._free_at, now + (0 if turn else MIN_SEND_BATCH_INTERVAL_S)))
                 waits_s = max(self._timer.due - now, self._host.turn) + self._host.lag
-                self.estimator.on_shaper_delay(waits_s, now)
+                # A user's loop can wait only in its idle time. Otherwise the rate would stop at half load.
+                idle = 1.0 if self._at_relay else max(1 - self._host.load, MIN_IDLE_FRACTION)
+                self.estimator.on_shaper_delay(waits_s / idle, now)
                 return
             if quiet and (self._quiet_lead < self._quiet.max_lead() or not (heap or self._handshakes)):
                 self._serve_quiet(now)
