@@ -14,5 +14,4 @@ both: [the event loop, and the threads that share the interpreter's lock with it
 | Freed buffers of a cell's size are reused | `runtime/_free_list.c` |
 | Threads keep the interpreter's lock for 1 ms, not 0.2 | `runtime/interpreter_lock.py` |
 | A busy downloader verifies plain parcels on its loop | `swarm/download/fetch.py` |
-| Eight consecutive pieces are written, and audited, with one call | `store/piece_runs.py` |
 | The first search for a fast uplink's rate doubles twice as often | `link/lines/line.py` |
