@@ -90,10 +90,11 @@ def time_download(net: judge.Network, seeder: judge.Node, size: int) -> dict[str
         "steady_mbit": round(rate * 8e-6),
         "seconds": {phase: round(length, 1) for phase, length in seconds.items()},
     }
-    for name, pid in pids.items():
-        result[name] = describe_threads(before, after, name, {pid})
+    for name in pids:
+        loop = max(after.threads[name], key=after.threads[name].__getitem__)  # The busiest thread.
+        result[name] = describe_threads(before, after, name, {loop})
         if nodes[name].role != "relay":
-            result[f"{name}_workers"] = describe_threads(before, after, name, {*after.threads[name]} - {pid})
+            result[f"{name}_workers"] = describe_threads(before, after, name, {*after.threads[name]} - {loop})
     return result
 
 

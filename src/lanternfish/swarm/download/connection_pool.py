@@ -27,7 +27,7 @@ from lanternfish.swarm.download.multipath import MultipathController
 from lanternfish.swarm.download.progress import TRIED_IN_VAIN_AFTER_S
 from lanternfish.swarm.download.trace import DownloadTraceWriter
 from lanternfish.swarm.download.tuning import DEFAULT_MULTIPATH_PARAMETERS, MultipathParameters
-from lanternfish.swarm.messages import DownloaderHello, FirstPieceShare, SeederMessage
+from lanternfish.swarm.messages import DownloaderHello, FirstPieceShare
 from lanternfish.swarm.wait import WaitReason
 from lanternfish.transport import DownlinkAllocator
 from lanternfish.wire import Malformed, Reader
