@@ -86,7 +86,7 @@ The next steps are therefore:
 - **Circuit ends get single cells, not runs.** The transport is compiled too, so a call for each cell enters no
   interpreted frame. Runs were not timed.
 - **The uplink still yields after 192 cells,** but the loop then does not rest, so that is no longer a ceiling.
-- **Users still do not segment.** Some kernels give segmented datagrams wrong checksums when their own NAT sends them
+- **Users did not segment,** until [they could try it](fast-lines.md). Some kernels give segmented datagrams wrong checksums when their own NAT sends them
   into a tunnel, and no local call reveals that. A seeder would gain 5-15%.
 - **A link can be full.** Its flow queues then wait outside the heap, under the usual limits, until `Uplink.resume`. No
   UDP link is ever full; a link over a stream will be.
