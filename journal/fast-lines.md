@@ -27,7 +27,7 @@ Both builds used the new relays. The downloader's memory grew because a commit t
 
 ## Cheaper cells did not make it faster
 
-With the first seven changes below, both loops had a fifth of their time left, and runs of one build gave anything from
+With the cheaper cells below, both loops had a fifth of their time left, and runs of one build gave anything from
 400 to 520 Mbit/s. A trace of both estimators showed two causes.
 
 **The seeder's rate froze.** It rises only while cells wait for the shaper half of the time. A loop that works half of the
@@ -58,8 +58,7 @@ Each row switches one change off. The seeder has four readers, and the downloade
 - **Fewer acknowledgements showed no gain here.** The relays were short of cores, and their queues had already widened the
   spacing. An earlier trial on short round trips, with 27 connections for each reader, had gained a tenth.
 - **The compiled path of a chunk** (`chunk_supply.py`, `chunk_intake.py`, and the frames) has no switch. With segmentation and fewer
-  acknowledgements, it took a lone seeder from 2.14 to 1.82, and the downloader from 2.32 to 1.88. Cutting chunks only as they are
-  sent took that seeder from 104 to 89 MiB.
+  acknowledgements, it took a lone seeder from 2.14 to 1.83, and the downloader from 2.33 to 1.97.
 
 ## Which users may segment
 
@@ -120,7 +119,7 @@ A download also loses about 3 s to starting Python, finding the seeder, the guar
 
 ## Several processes for one mirror
 
-One process ends near 700 Mbit/s here, and two gave 1.9 times the rate of one in an earlier trial. This design is **not built**.
+One process ends near 700 Mbit/s here, and two gave about twice the rate of one in an earlier trial. This design is **not built**.
 
 - The daemon starts workers. Each is a public seeder with its own port, guards and descriptor, so readers need no change. Hidden
   seeders get none, since more guards would expose them.
