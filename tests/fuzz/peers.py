@@ -185,7 +185,7 @@ class Puppet(Circuit):
         stage.puppets.append(self)
 
     def open(self, reply: bytes, rtt: float, now: float) -> None:
-        self.is_open, self.has_opened, self.rtt = True, True, rtt
+        self.is_open, self.has_opened, self.rtt, self.loads = True, True, rtt, (0,) * len(self.path)
         self._owner.on_circuit_opened(self, now)
         self._on_open(reply, now)
 

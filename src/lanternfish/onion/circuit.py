@@ -109,6 +109,7 @@ class Circuit:
         # then have caused a failure.
         self.spare = False
         self.rtt = 0.0  # The round-trip time to the last hop, in seconds, excluding queueing delay.
+        self.loads: tuple[int, ...] = ()  # The class of load that each hop gave when the circuit opened.
         # The index in `path` of the relay at which the circuit failed, if that is known.
         self.failed_at: int | None = None
         self.on_cell = on_cell
@@ -251,6 +252,7 @@ class Circuit:
         # handshakes and retransmissions, so it serves only as an upper bound.
         reported = self._link.rtt + self._secret_delay_s + sum(report.rtt for report in reports)
         self.rtt = min(reported, now - self._started_at)
+        self.loads = tuple(report.load for report in reports)
         self.is_open = self.has_opened = True
         self._heard_at = self._sent_at = now
         self._flow_queue.source = self._pull

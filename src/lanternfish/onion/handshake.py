@@ -20,7 +20,11 @@ HOPS_AFTER_GUARD = sizes.HOPS_PER_CIRCUIT - 1
 # `relay/padding.py`.
 RTT_PADDING_FLAG = 0x80
 
-_HOP_REPORT_BYTES = 1 + 2  # One byte for the verdict, and two for the round-trip time in milliseconds.
+MAX_LOAD_CLASS = 15  # See `relay/load.py`.
+
+# One byte for the class of load and the verdict, and two for the round-trip time in milliseconds.
+_HOP_REPORT_BYTES = 1 + 2
+_VERDICT_VALUES = 16
 _CREATE_BYTES_PER_HOP = HANDSHAKE_OVERHEAD + RELAY_ID_SIZE
 _CREATED_BYTES_PER_HOP = HANDSHAKE_OVERHEAD + _HOP_REPORT_BYTES
 
@@ -56,6 +60,7 @@ class HopReport:
     """One hop's decrypted part of a CREATED cell."""
 
     verdict: HopVerdict
+    load: int
     rtt: float  # The round-trip time from this hop to the next, in seconds.
     keys: SessionKeys
     # The next hop's encrypted reply or, at the last hop, the service's reply.
@@ -112,7 +117,7 @@ class OriginatorHandshake:
     def _read_report(self, depth: int, answer: bytes) -> HopReport:
         keys, payload = self._initiators[depth].finish(answer[: created_reply_size(depth)])
         reader = Reader(payload)
-        verdict = reader.uint(1)
+        load, verdict = divmod(reader.uint(1), _VERDICT_VALUES)
         # Only the last hop can report a refusal by a service, and only the other hops can report a failure of
         # the next hop.
         if verdict > max(HopVerdict) or (verdict and (verdict == HopVerdict.REFUSED) != (depth == 0)):
@@ -120,6 +125,7 @@ class OriginatorHandshake:
         rtt = reader.uint(2) / 1000
         return HopReport(
             HopVerdict(verdict),
+            load,
             rtt,
             keys,
             reader.read_remaining() if depth else reader.read_length_prefixed(),
@@ -148,7 +154,7 @@ class HopHandshake:
         )
 
     def answer(
-        self, verdict: HopVerdict, rtt: float, inner: bytes, random: Random
+        self, verdict: HopVerdict, rtt: float, inner: bytes, random: Random, load: int = 0
     ) -> tuple[SessionKeys, bytes]:
         """Completes the handshake, and returns this hop's circuit keys and the body of its CREATED cell.
 
@@ -158,7 +164,7 @@ class HopHandshake:
         if self.depth == 0 and len(inner) > MAX_SERVICE_REPLY_BYTES:
             raise ValueError("the service's reply does not fit in a CREATED cell")
         payload = (
-            verdict.to_bytes()
+            (load * _VERDICT_VALUES + verdict).to_bytes()
             + int(min(rtt * 1000, 2**16 - 1)).to_bytes(2)
             + (inner[:room] if self.depth else length_prefixed(inner)).ljust(room, b"\0")
         )

@@ -19,6 +19,7 @@ from lanternfish.relay.closed_hops import ClosedHops
 from lanternfish.relay.forwarding import ForwardingHop
 from lanternfish.relay.hop import Hop
 from lanternfish.relay.last_hop import LastHop
+from lanternfish.relay.load import LoadMeter
 from lanternfish.relay.next_hops import NextHopHandshake, NextHops
 from lanternfish.relay.padding import DelayLine, PaddedForwardingHop
 from lanternfish.relay.refusals import Refusals
@@ -51,6 +52,7 @@ class CircuitTable:
         self.host = host
         self.links = links
         self.closed_hops = ClosedHops()
+        self.load = LoadMeter(links.uplink, host.random)
         self._onion_keys = onion_keys
         self._directory_client = directory_client
         self._services = services

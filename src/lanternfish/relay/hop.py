@@ -14,6 +14,7 @@ from lanternfish.onion.handshake import HopHandshake, HopVerdict
 from lanternfish.onion.layers import CIRCUIT_KEEPALIVE_S, onion_layer_size
 from lanternfish.onion.outbound import NO_DESTROY_REPLY_ID_BIT, SILENT_CIRCUIT_DESTROY_COPIES
 from lanternfish.relay.closed_hops import ClosedHops
+from lanternfish.relay.load import LoadMeter
 from lanternfish.wire.sizes import ONION_LAYER_OVERHEAD
 
 # A relay keeps its CREATED answer for this long, which is longer than any originator retransmits its CREATE.
@@ -32,6 +33,7 @@ class HopTable(Protocol):
     host: Host
     links: Links
     closed_hops: ClosedHops
+    load: LoadMeter
 
     @property
     def has_room_for_ciphers(self) -> bool: ...
@@ -160,7 +162,8 @@ class Hop:
         After a refusal, the hop remains without keys, only so that it can retransmit that answer.
         """
         assert self._proposed is not None
-        keys, self._answer = self._proposed.answer(verdict, rtt, inner, self._table.host.random)
+        load = self._table.load.load_class(now)
+        keys, self._answer = self._proposed.answer(verdict, rtt, inner, self._table.host.random, load)
         self._proposed = None
         self._free_repeats = FREE_REPEATS_AFTER_ANSWER
         if verdict is HopVerdict.ACCEPTED:

@@ -220,7 +220,8 @@ class PathSelector:
         """Returns the path with its last hop replaced, or None if the path rules forbid that."""
         guard, middle = path[:2]
         allowed = guard in self.refresh_guards(now) and not self._related(last, [guard, middle])
-        return (guard, middle, last) if allowed else None
+        is_near = middle.outbound_only and shares_subnet(middle, [last])
+        return (guard, middle, last) if allowed and not is_near else None
 
     def path_to_rendezvous(
         self, rendezvous_point: Relay, now: float, busy: Mapping[bytes, int] = NO_OPEN_CIRCUITS

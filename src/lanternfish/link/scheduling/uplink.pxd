@@ -33,7 +33,7 @@ cdef class FlowQueue:
     cpdef wake(self, double now)
 
 cdef class Uplink:
-    cdef public object flow_queue_rates, max_inflow, utilisation
+    cdef public object flow_queue_rates, max_inflow, on_flow_rates, utilisation
     cdef public object _backlog_marks, _backlog_pace, _catch_up, _parked, _saved_rate
     cdef public object estimator, _departures, _handshakes, _host
     cdef public long long pushed_cells, queued, sent_cells, _order, _paced_cells

@@ -237,6 +237,8 @@ class Uplink:
         self._active: list[FlowQueue] = []
         # The recent rates of the active flow queues, in cells per second and in ascending order.
         self.flow_queue_rates: list[float] = []
+        # Receives the user and the rate of each circuit's active flow queue, at every update of those rates.
+        self.on_flow_rates: Callable[[list[tuple[Hashable, float]], float], None] | None = None
         # Measured rates near one cell per second are mostly noise. While the uplink stays busy, however,
         # virtual time advances by exactly the number of cells that a backlogged flow queue sends. Virtual
         # time is therefore recorded at each update of the rate statistics, to measure the fair rate.
@@ -587,6 +589,9 @@ class Uplink:
             flow_queue._recent = flow_queue._recent / 2 if flow_queue._recent > MIN_ACTIVE_FLOW_CELLS else 0
         self._active = [flow_queue for flow_queue in self._active if flow_queue._recent]
         self.flow_queue_rates = sorted([each._recent / FLOW_STATS_INTERVAL_S for each in self._active])
+        if self.on_flow_rates:
+            circuits = [each for each in self._active if each._circuit]
+            self.on_flow_rates([(each.user, each._recent / FLOW_STATS_INTERVAL_S) for each in circuits], now)
         self.utilisation = min(1.0, sum(self.flow_queue_rates) * self.estimator.spacing)
         self._paced_cells = sum([len(each._cells) for entry in self._paced for each in entry[2].waiting])
         marks = self._backlog_marks

@@ -1,15 +1,18 @@
 """Spare circuits to rendezvous points, which are built before they are needed.
 
-With a spare circuit ready, opening a new connection to a seeder takes only an introduction.
+With a spare circuit ready, opening a new connection to a seeder takes only an introduction. A spare
+that opens through a loaded relay gets a *rival*, which has that hop drawn again, and the better one is kept.
 """
 
 from collections import Counter
 from collections.abc import Callable, Iterable
+from functools import partial
 
 from lanternfish.directory import Relay
 from lanternfish.host import Host, no_op_callback
 from lanternfish.manifest import ShareUri
 from lanternfish.onion import Circuit, CircuitManager
+from lanternfish.rendezvous.client.free_hops import MAX_REDRAWS, MIDDLE, FreeHopLoads, burden
 from lanternfish.rendezvous.client.rendezvous_circuit import RendezvousCircuit
 from lanternfish.rendezvous.descriptors import SeederDescriptor
 
@@ -51,6 +54,9 @@ class CircuitPool:
         self._spares: dict[RendezvousCircuit, bool] = {}
         # The open spare circuits, with the time since which each has been idle.
         self._ready_since: dict[RendezvousCircuit, float] = {}
+        # The rivals that are being built, by the open spare that each may replace.
+        self._rivals: dict[RendezvousCircuit, RendezvousCircuit] = {}
+        self._loads = FreeHopLoads()
         self._resume_at = 0.0
 
     def __len__(self) -> int:
@@ -60,6 +66,9 @@ class CircuitPool:
         self, for_public: int, for_hidden: int, now: float, max_idle_time: float = MAX_SPARE_CIRCUIT_IDLE_S
     ) -> None:
         """Closes expired spares, and builds more until there are enough for public and hidden seeders."""
+        for spare, rival in list(self._rivals.items()):
+            if now > rival.begun_at + SLOW_BUILD_THRESHOLD_S:
+                self._close_rival(spare, now)
         for rendezvous, since in list(self._ready_since.items()):
             is_surplus = len(self._ready_since) > for_public + for_hidden
             if now > since + (MAX_SURPLUS_CIRCUIT_IDLE_S if is_surplus else max_idle_time):
@@ -111,17 +120,21 @@ class CircuitPool:
         """Removes and returns the spare circuit that shares the fewest relays with the circuits `in_use`.
 
         This limits how many connections one relay's failure can break. Returns None if the best spare is not
-        open yet.
+        open yet, or has a rival that the download can wait for.
         """
         used = Counter(relay.id for circuit in in_use for relay in circuit.path)
 
+        def is_finished(spare: RendezvousCircuit) -> bool:
+            return spare in self._ready_since and not (used and spare in self._rivals)
+
         def cost(spare: RendezvousCircuit) -> float:
             shared = sum(used[relay.id] for relay in spare.circuit.path)
-            return shared + (0 if spare in self._ready_since else UNFINISHED_CIRCUIT_PENALTY_HOPS)
+            return shared + (0 if is_finished(spare) else UNFINISHED_CIRCUIT_PENALTY_HOPS)
 
         best = min(self.spares_suitable_for(descriptor, now), key=cost, default=None)
-        if best is None or best not in self._ready_since:
+        if best is None or not is_finished(best):
             return None
+        self._close_rival(best, now)
         del self._ready_since[best], self._spares[best]
         return best
 
@@ -138,15 +151,59 @@ class CircuitPool:
     def _discard(self, rendezvous: RendezvousCircuit, now: float) -> None:
         del self._spares[rendezvous]
         self._ready_since.pop(rendezvous, None)
+        self._close_rival(rendezvous, now)
         rendezvous.close(now)
 
     def _became_ready(self, rendezvous: RendezvousCircuit, now: float) -> None:
         self._ready_since[rendezvous] = now
+        self._loads.record(rendezvous.circuit.loads, MIDDLE)
+        self._build_rival(rendezvous, rendezvous, MAX_REDRAWS, now)
         self.on_ready(now)
+
+    def _build_rival(
+        self, spare: RendezvousCircuit, latest: RendezvousCircuit, redraws: int, now: float
+    ) -> None:
+        """Draws the last hop of `latest` again if that is loaded, or the whole path if its middle is."""
+        position = self._loads.first_to_redraw(latest.circuit.loads)
+        is_held_back = self._circuits.budget.is_backing_off(now) or self._circuits.build_delay_s(now)
+        # Without a collection, the spare may wait for minutes, and its relays' loads will change.
+        if not (position and redraws and self.collection) or is_held_back:
+            return
+        self._rivals[spare] = RendezvousCircuit(
+            self._host,
+            self._circuits,
+            now,
+            seed_side=self._spares[spare],
+            on_ready=partial(self._rival_opened, spare, position, redraws - 1),
+            on_failed=self._failed,
+            collection=self.collection,
+            beside=None if position == MIDDLE else latest,
+        )
+
+    def _rival_opened(
+        self, spare: RendezvousCircuit, position: int, redraws: int, rival: RendezvousCircuit, now: float
+    ) -> None:
+        del self._rivals[spare]
+        self._loads.record(rival.circuit.loads, position)
+        if burden(rival.circuit.loads) < burden(spare.circuit.loads):
+            self._spares[rival], self._ready_since[rival] = self._spares[spare], now
+            self._discard(spare, now)
+            spare = rival
+        else:
+            rival.close(now)
+        self._build_rival(spare, rival, redraws, now)
+        self.on_ready(now)
+
+    def _close_rival(self, spare: RendezvousCircuit, now: float) -> None:
+        if rival := self._rivals.pop(spare, None):
+            rival.close(now)
 
     def _failed(self, rendezvous: RendezvousCircuit, now: float) -> None:
         if rendezvous in self._spares:
             self._discard(rendezvous, now)
             self._resume_at = now + BUILD_FAILURE_BACKOFF_S
+        elif rendezvous in self._rivals.values():
+            self._rivals = {spare: rival for spare, rival in self._rivals.items() if rival is not rendezvous}
+            self.on_ready(now)
         else:
             self.on_failed(rendezvous, now)

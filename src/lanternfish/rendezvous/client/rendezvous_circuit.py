@@ -60,11 +60,16 @@ class RendezvousCircuit:
         on_ready: Callable[["RendezvousCircuit", float], object],
         on_failed: Callable[["RendezvousCircuit", float], object],
         collection: ShareUri | None = None,
+        beside: "RendezvousCircuit | None" = None,
     ) -> None:
-        """`collection` is the one for which the circuit is built, if that is known yet."""
+        """`collection` is the one for which the circuit is built, if that is known yet.
+
+        A circuit that is built `beside` another has the same guard and middle.
+        """
         self._circuit: Circuit | None = None
         self.cause = "too few relays are usable"  # The reason for a failure, as a phrase to show to the user.
         self.begun_at = self.invited_at = now
+        self._is_levelled: bool = beside is not None and beside._is_levelled
         self._host = host
         self._circuits = circuits
         self._on_ready = on_ready
@@ -78,9 +83,12 @@ class RendezvousCircuit:
         path = None
         if last or not (own_guards and seed_side):
             last_side = Side.SEED if seed_side else None
-            path = circuits.paths.choose_path(
-                now, last=last, last_side=last_side, busy=circuits.circuits_per_relay
-            )
+            if beside is None:
+                path = circuits.paths.choose_path(
+                    now, last=last, last_side=last_side, busy=circuits.circuits_per_relay
+                )
+            elif last := last or circuits.paths.pick_relay(now, side=last_side, avoid=beside.circuit.path):
+                path = circuits.paths.replace_last_hop(beside.circuit.path, last, now)
         # True if the last hop is one of the home's seeding guards, because no other relay was available.
         self._is_last_resort = bool(own_guards and last and own_guards.is_avoided(last))
         if path is None:
@@ -89,19 +97,22 @@ class RendezvousCircuit:
         if own_guards and path[-1].side is Side.SEED:
             # Drawing the sample only at the invitation could fail that, and the seeder would be blamed.
             own_guards.paths.sampled_guards(now)
-        path = circuits.paths.with_outbound_middle(path, now)
-        known = collection and circuits.paths.with_known_middle(
-            (ServiceRequest.WAIT, collection), path, now, circuits.circuits_per_relay
-        )
+        if beside is None:
+            path = circuits.paths.with_outbound_middle(path, now)
+            known = collection and circuits.paths.with_known_middle(
+                (ServiceRequest.WAIT, collection), path, now, circuits.circuits_per_relay
+            )
+            self._is_levelled = bool(known) or any(hop.outbound_only for hop in path)
+            path = known or path
         request = bytes([ServiceRequest.WAIT]) + self._cookie
         self._circuit = circuits.build(
-            known or path,
+            path,
             request,
             now,
             on_open=self._on_circuit_open,
             on_cell=self._receive,
             on_close=self._on_circuit_failed,
-            levelled=bool(known) or any(hop.outbound_only for hop in path),
+            levelled=self._is_levelled,
         )
         self.circuit.spare = True
         self.circuit.set_ping_interval(SPARE_PING_INTERVAL_S, now)
