@@ -94,8 +94,9 @@ def test_redrawn_middles_count_towards_the_limit_and_stay_padded(monkeypatch):
     searches = [built for _, built in scene.searches(30)]
     assert len({circuit.path[1] for built in searches for circuit in built}) <= 6
     steps = [step for built in searches for step in pairwise(built)]
-    kept = [(one, other) for one, other in steps if one.path[:2] == other.path[:2] and one.rtt > 0.6]
-    assert kept and all(other.rtt > 0.6 for _, other in kept)
+    # A loaded middle is drawn again, and may come up again by chance. Only an idle one is kept.
+    kept = [(one, other) for one, other in steps if not one.loads[1] and one.rtt > 0.6]
+    assert kept and all(one.path[:2] == other.path[:2] and other.rtt > 0.6 for one, other in kept)
 
 
 def test_a_download_with_no_connection_does_not_wait_for_a_rival():
