@@ -143,6 +143,7 @@ class CircuitManager:
             circuit.rtt += levelling.delay
         self._open[circuit] = now, self._turnover
         self.paths.on_circuit_opened(circuit.path, now)
+        self.paths.on_loads_reported(circuit.path, circuit.loads, now)
         self.budget.on_circuit_opened(circuit.path[0].id, now)
         self._update_budget_rate(circuit, now)
 

@@ -21,6 +21,7 @@ from lanternfish.directory.client.lanes import MAX_SECRET_DELAY_S, Lane, Lanes
 from lanternfish.directory.client.middle_sets import MiddleSets
 from lanternfish.directory.client.outbound_middles import OutboundMiddles, shares_subnet
 from lanternfish.directory.client.path_bias import WARN_BELOW_SUCCESS_RATIO, PathBias
+from lanternfish.directory.client.pinned_loads import PinnedLoads
 from lanternfish.directory.client.tenure import ListTime
 from lanternfish.directory.client.weights import PathWeights, RelayPenalties, WeightedRelayPool
 from lanternfish.directory.relays import Relay, RelayList, Side
@@ -75,6 +76,7 @@ class PathSelector:
         self.guards = Guards()
         self._penalties = RelayPenalties()
         self._path_bias = PathBias()
+        self._loads = PinnedLoads()
         self._middle_sets = MiddleSets(host.random)
         self._warned_at = -math.inf
         # The time until which each recently failed relay is avoided, by relay id.
@@ -343,6 +345,12 @@ class PathSelector:
         self.guards.on_circuit_opened(path[0], now)
         self._path_bias.record_build_outcome(path[0].id, True, now)
 
+    def on_loads_reported(self, path: Sequence[Relay], loads: Sequence[int], now: float) -> None:
+        """Records the classes of load that a new circuit's hops have given."""
+        if len(path) > 1:
+            position = int(self._lanes is not None)
+            self._loads.record(path[position], loads[position], now)
+
     def on_rate_measured(self, path: Sequence[Relay], rate: float, now: float) -> None:
         """Records the rate that one of a seeder's circuits achieves, in chunks per second."""
         if len(path) > 1 and (lane := self._lane(path[0])) and path[1].id == lane.middle_id:
@@ -517,10 +525,13 @@ class PathSelector:
         them evenly.
         """
         score = self._guard_score if self._lanes is None else self._lane_score
-        return sorted(
-            relays,
-            key=lambda relay: -score(relay, busy, now) * self._random.uniform(1, GUARD_RANKING_JITTER_FACTOR),
-        )
+        pinned = {relay.id: self._lane_middles.get(relay.id, relay) for relay in relays}
+
+        def rank(relay: Relay) -> float:
+            room = self._loads.weight_factor(pinned[relay.id], [*pinned.values()], now)
+            return -score(relay, busy, now) * room * self._random.uniform(1, GUARD_RANKING_JITTER_FACTOR)
+
+        return sorted(relays, key=rank)
 
     def _guard_score(self, relay: Relay, busy: Mapping[bytes, int], now: float) -> float:
         """Scores a guard, so that a downloader's circuits are spread by the square root of guard capacity.
