@@ -97,6 +97,9 @@ class RecordingPathSelector:
     def on_circuit_opened(self, path: Sequence[Relay], now: float) -> None:
         pass
 
+    def on_loads_reported(self, path: Sequence[Relay], loads: Sequence[int], now: float) -> None:
+        pass
+
     def penalise_relay(self, relay: Relay, now: float) -> None:
         pass
 

@@ -20,7 +20,9 @@ SHARE_FACTOR_PER_CLASS = 0.5
 # the user's connections do not all end with one relay.
 MIN_LOAD_WEIGHT_FACTOR = 0.125
 LOAD_PENALTY_DECAY_S = 60.0  # Without news of a relay, its penalty decays by a factor of e in this time.
-MAX_REMEMBERED_LOADS = 16  # More than a user has guards. The relay that was heard of longest ago is forgotten.
+MAX_REMEMBERED_LOADS = (
+    16  # More than a user has guards. The relay that was heard of longest ago is forgotten.
+)
 
 
 class PinnedLoads:
