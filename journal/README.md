@@ -107,6 +107,7 @@ If you read only a few entries, read these five:
 | [Users remember sides](users-remember-sides.md) | What stops a relay from changing sides after the authorities have lost their disks? |
 | [Side channels](side-channels.md) | How is a guard hidden from a peer who measures round trips and handshake times? |
 | [Dead guards](dead-guards.md) | How does a user recover when all of its guards are dead, without being herded? |
+| [Pinned hops](pinned-hops.md) | How should a user share circuits among its own guards and lanes, and what helps after many relays die? |
 | [Lanes](lanes.md) | Why does a seeder pair each guard with one fixed middle, and when are guards replaced? |
 | [Colluding seeders](colluding-seeders.md) | Can seeders tell that they serve one reader, and does a packing mark a release? |
 | [A downloader's middles](downloader-paths.md) | Should a downloader use fresh middles, long-lived ones, or none? |

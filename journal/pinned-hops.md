@@ -7,7 +7,8 @@ Three of a hidden connection's five relays are pinned for months: the reader's g
 better guard. Readers spread circuits by listed capacity alone. Seeders also went by the square of each lane's mean rate. After four large relays
 had died in `evening`, lanes held back half of all connections.
 
-**The decision:** DECISION
+**The decision:** a reader weighs its three guards, and a seeder its three lanes' middles, by [the class of load](free-hops.md) that each gave to its latest circuit.
+Each class above the second lowest halves a relay's share, down to an eighth. By itself this takes about 2% off the mean ratio and 3-4% off p95, which is far less than we had hoped.
 
 ## The bound misled us
 
@@ -64,7 +65,17 @@ Good free hops take more than half of what there was to gain. If a guard's own u
 
 ## With packets
 
-SIM
+    python -m lab.experiments.pinned_hops unaware lab simulate lab/benchmarks/workloads/small-evening.json --seed 1
+
+These simulations ran on the first form of the class of load, which averaged a guard's own users over 10 s. Cells are relays busy, the mean ratio, and p95.
+
+| | `small-evening`, seed 1 | 2 | 3 | `small-wide`, seed 1 | 2 | 3 |
+|---|---|---|---|---|---|---|
+| no classes at all (ed1445a6) | 71% 3.59 6.32 | 79% 3.27 6.62 | 69% 4.14 5.53 | 66% 3.56 4.96 | 76% 2.75 4.24 | 71% 2.68 4.80 |
+| for free hops only (`unaware`) | 77% 3.33 6.95 | 79% 3.34 6.55 | 75% 3.97 5.33 | 75% 3.20 4.49 | 80% 2.76 4.65 | 71% 2.64 3.96 |
+| **for guards and lanes too** | 77% 3.24 6.22 | 80% 3.28 6.26 | 75% 3.92 5.47 | 74% 3.21 4.71 | 80% 2.65 4.11 | 77% 2.51 4.04 |
+
+The mean fell in five pairs of six, by 2.4% overall. p95 fell in three and rose in three, and fell by 3% overall, which is within the noise.
 
 ## What it tells an attacker
 
@@ -72,6 +83,7 @@ SIM
   every relay's class for two cells. A share that followed the guard's class, noise included, would match one candidate's record, with no download at all. This is by reasoning, and was not run.
 - **A guard that claims to be idle** would get up to 80% of the circuits if guards were compared with the least loaded. They are compared with the second least loaded, so the liar
   gets as much as the best honest guard: a third if the honest ones are alike, and at most 47%, at equal capacities. That cost nothing in the model.
+  With a real reader, on six seeds of 150 connections, such a liar got 38% of the circuits and at worst 49%, against 31% before.
 - No class brings in a reserve, a spare or a new middle.
 
 ## After many relays die
