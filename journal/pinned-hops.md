@@ -74,8 +74,10 @@ These simulations ran on the first form of the class of load, which averaged a g
 | no classes at all (ed1445a6) | 71% 3.59 6.32 | 79% 3.27 6.62 | 69% 4.14 5.53 | 66% 3.56 4.96 | 76% 2.75 4.24 | 71% 2.68 4.80 |
 | for free hops only (`unaware`) | 77% 3.33 6.95 | 79% 3.34 6.55 | 75% 3.97 5.33 | 75% 3.20 4.49 | 80% 2.76 4.65 | 71% 2.64 3.96 |
 | **for guards and lanes too** | 77% 3.24 6.22 | 80% 3.28 6.26 | 75% 3.92 5.47 | 74% 3.21 4.71 | 80% 2.65 4.11 | 77% 2.51 4.04 |
+| for free hops only, and guards by the reader's own rates (`own_rates`) | 75% 3.22 6.44 | 78% 3.27 6.21 | | 73% 3.31 4.41 | 80% 2.71 4.76 | |
 
-The mean fell in five pairs of six, by 2.4% overall. p95 fell in three and rose in three, and fell by 3% overall, which is within the noise.
+The mean fell in five pairs of six, by 2.4% overall. p95 fell in three and rose in three, and fell by 3% overall, which is within the noise. With no signal, the mean fell in three pairs of four,
+by 1% overall. So these few runs hardly separate the two designs, and the choice rests on the model too.
 
 ## What it tells an attacker
 
