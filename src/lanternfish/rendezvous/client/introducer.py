@@ -26,7 +26,7 @@ from lanternfish.wire.reader import length_prefixed
 
 # Each introduction is sent to this many introduction points, because the cell from an introduction point to
 # the seeder is never retransmitted. A bundle of more introductions than this gets one extra copy, because its
-# loss would delay most of a download's connections.
+# loss would delay most of a download's connections. One that can wait for its retry gets one copy fewer.
 INTRODUCTION_COPIES = 2
 # If the seeder has not connected this long after an introduction point accepted the introduction, the
 # introduction is assumed to have been lost or outbid.
@@ -63,6 +63,7 @@ class Introducer:
         self._on_undeliverable: dict[bytes, Callable[[float], None]] = {}
         self._warm_paths: list[Sequence[Relay]] = []
         self._first_send = host.timer(self._send_first)
+        self._can_wait = False
         self._intro_circuits = host.random.sample(
             list(dict.fromkeys(descriptor.intro_circuits)), len(set(descriptor.intro_circuits))
         )
@@ -79,12 +80,12 @@ class Introducer:
         self._on_undeliverable[introduction] = on_undeliverable
         self._introduction = bundle_introductions(list(self._on_undeliverable))
 
-    def start(self, warm_paths: Sequence[Sequence[Relay]], now: float) -> None:
+    def start(self, warm_paths: Sequence[Sequence[Relay]], can_wait: bool, now: float) -> None:
         """Schedules the first send for the end of this event-loop turn, so that the bundle can still grow.
 
         The first copies reuse the guards and middles of `warm_paths`, which saves a link handshake.
         """
-        self._warm_paths = list(warm_paths)
+        self._warm_paths, self._can_wait = list(warm_paths), can_wait
         self._first_send.set(now)
 
     def send(self, now: float, copies: int = INTRODUCTION_COPIES) -> None:
@@ -133,7 +134,8 @@ class Introducer:
             self._awaiting_answer.pop().close(now)
 
     def _send_first(self, now: float) -> None:
-        self.send(now, INTRODUCTION_COPIES + (len(self._on_undeliverable) > INTRODUCTION_COPIES))
+        is_large = len(self._on_undeliverable) > INTRODUCTION_COPIES
+        self.send(now, INTRODUCTION_COPIES + is_large - self._can_wait)
 
     def _send_to(self, intro_circuit: IntroCircuitAddress, proof: ProofOfWork, now: float) -> bool:
         self._intro_circuits.remove(intro_circuit)
@@ -252,6 +254,7 @@ class IntroductionBatcher:
         """
         self._host = host
         self._circuits = circuits
+        self.can_wait = False  # Whether the download loses little if an introduction has to be sent again.
         self._warm_paths = warm_paths
         self._collection = collection
         # The bundles that have not been sent yet, by the seeder's key.
@@ -269,6 +272,6 @@ class IntroductionBatcher:
             self._latest[descriptor.key] = Introducer(
                 self._host, self._circuits, descriptor, self._collection
             )
-            self._latest[descriptor.key].start(self._warm_paths(), now)
+            self._latest[descriptor.key].start(self._warm_paths(), self.can_wait, now)
         self._latest[descriptor.key].add(introduction, on_undeliverable)
         return self._latest[descriptor.key]

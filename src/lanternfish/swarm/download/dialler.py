@@ -256,6 +256,7 @@ class Dialler:
         self.progress.on_tried(peer, now)
         if not self._leaves_dearer_connections(peer):
             self._multipath.on_new_path(now)
+        self._introducers.can_wait = self._is_comfortable(now)
         rendezvous.invite(
             peer.descriptor,
             self._uri,
@@ -272,6 +273,12 @@ class Dialler:
             pending = [each for each in carrier.carried_invitations if each.is_invitation_pending]
             carrier.carried_invitations = [*pending, rendezvous]
         return True
+
+    def _is_comfortable(self, now: float) -> bool:
+        """Whether pieces flow, no connection is failing, and at least half of those wanted are at work."""
+        sound = sum(each.state is ConnectionState.ACTIVE for each in self._connections)
+        is_failing = any(each.state is ConnectionState.SUSPECT for each in self._connections)
+        return self.progress.is_flowing(now) and 2 * sound >= self._multipath.size and not is_failing
 
     def _leaves_dearer_connections(self, invited: PeerState) -> bool:
         """Whether inviting a public peer replaces none of the hidden ones that burden full relays."""
