@@ -49,6 +49,19 @@ These are the milliseconds added at the 99th percentile in a crowd's first 15 s,
 | and links that start at 48 cells a second, not 80, and are granted after 8 cells, not 16 | | | -2 to 42, on twelve seeds |
 | and more room for few circuits, below | 14, 17, 11, 15 | | 4 to 40 on seven seeds, and **76** on one |
 
+That experiment gives the longest wait in any downlink at 5/5, with the final rules and admission at the guards, on seeds 1 to 4:
+
+| rules | ms |
+|---|---|
+| as they are | 35, 25, 39, 25 |
+| tight only after an overflow | 111, 95, 77, 85 |
+| links start at 80 cells a second, and are granted after 16 | 141, 146, 81, 175 |
+| no room for rising arrivals | 31, 23, 33, 42 |
+| a faster fall instead | 20, 24, 26, 35 |
+| no more room for few circuits | 22, 23, 25, 20 |
+
+So on slow lines the links' start matters most, and the room for rising arrivals hardly at all. It is there for fast lines and large crowds.
+
 **Our wrong guess was that knowing the line would be enough.** With every line tight from the start, 50/50 still added 75 ms. At the guard, acknowledgements and CREATE cells grew to a third of
 the line, and the common rate, which only follows the excess, took two seconds to fall from 20 cells a second to 9. The budget now leaves room for the rise that it sees.
 
@@ -78,7 +91,9 @@ and the download began before the last. The bolder second step was added for tha
 ## What an attacker gains
 
 **The first version failed its test.** A train ran at any rate, and its cells bore their true times. A listed relay that asked every candidate for 16 cells put a busy guard first among 680 in 83% of trials,
-for 28 cells a candidate, where timed bursts of that cost reach 59%. A train now runs at a third of its sender's uplink at most, hides up to 10 ms of lateness, and comes eight times, not sixteen.
+for 28 cells a candidate, where timed bursts of that cost reach 59%. A train now runs at a third of its sender's uplink at most, hides up to 10 ms of lateness, and comes four times, not sixteen.
+With that speed and those stamps the attack reached 14 to 25% at any cost up to 400 cells. On a busy network it needs five to eleven trains. Below 64 relays eight are allowed, because a relay
+that recovers from a slow spell asks the same senders six or seven times.
 Below 18 relays it runs faster, because two senders at a third could never show a line ample.
 
 - **A train with priority,** like the one that authorities ask for, was rejected unbuilt. Any relay could have stalled a candidate guard for a tenth of a second with one cell. At a weight of four circuits, a busy sender gives less, and the asker tries again.

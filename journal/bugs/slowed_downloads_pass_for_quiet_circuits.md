@@ -43,7 +43,7 @@ circuits at 5 Mbit/s, the oldest 280 wait less than 50 ms (`test_the_first_rank_
 That alone left 1.1 to 3.1 s. A turn sends a circuit's earliest cell, so a circuit that had once fallen behind stayed behind. It now gets a further turn
 until it has caught up.
 
-Younger circuits still wait. The relay at first also refused new circuits while the rank was full. That was taken out, since it refused 4,060 of the
+Younger circuits still wait. The open test offers 700 cells a second to an uplink of 496, so no scheduler can serve the youngest without failing the oldest. The relay at first also refused new circuits while the rank was full. That was taken out, since it refused 4,060 of the
 siege's circuits, whose links were then evicted, and it made steering users off a relay cheaper.
 
 **Failed attempts.** Letting quiet cells within their fair share take eight ninths of the uplink left the same delays,

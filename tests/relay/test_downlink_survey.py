@@ -135,12 +135,13 @@ def train_sender(rig, askers, relays=3):
     return sender
 
 
-def test_only_a_listed_relay_is_sent_trains_and_only_so_many():
+@pytest.mark.parametrize(("relays", "allowed"), [(3, 8), (3000, 4)])
+def test_only_a_listed_relay_is_sent_trains_and_only_so_many(relays, allowed):
     rig = LinkTestbed()
     listed = rig.relay(100)
-    sender = train_sender(rig, [listed])
+    sender = train_sender(rig, [listed], relays)
     assert ask(rig, rig.user(), sender, 3) == ask(rig, rig.relay(100), sender, 3) == 0
-    assert ask(rig, listed, sender, 40) == trains.MAX_TRAINS_PER_RELAY * trains.MAX_TRAIN_CELLS
+    assert ask(rig, listed, sender, 40) == allowed * trains.MAX_TRAIN_CELLS
 
 
 def test_many_listed_relays_together_get_a_small_part_of_the_uplink():

@@ -24,6 +24,9 @@ MAX_HIDDEN_LATENESS_S = 0.01  # A cell that leaves no later than this is stamped
 TRAIN_WEIGHT = 4  # Its weight in the fair queue. No grant paces a flow queue of such a weight.
 # One relay is sent so many trains, and then one in this many seconds. Others are ignored.
 MAX_TRAINS_PER_RELAY, TRAIN_REFILL_S = 8, 600.0
+# Among so many relays each train counts twice. Askers seldom draw the same sender there, and five trains or
+# more can tell a full relay's busy spells apart.
+LARGE_NETWORK_RELAYS = 64
 MAX_ASKING_RELAYS = 1024  # Beyond this many, the one that asked longest ago is forgotten.
 # All trains together take this part of the uplink, after a first few seconds' worth.
 MAX_TRAINS_FRACTION, MAX_TRAINS_BURST_S = 0.01, 4.0
@@ -49,19 +52,20 @@ class TrainSender:
         self._running = {each: until for each, until in self._running.items() if until > now}
         if link in self._running:
             return  # A request is sent twice, in case one is lost.
-        source = self._links.source_of(link)
+        source, relay_count = self._links.source_of(link), self._count_relays()
+        cost = 2 if relay_count >= LARGE_NETWORK_RELAYS else 1
         if (
             isinstance(source, str)
             or len(body) != TRAIN_REQUEST_STRUCT.size
             or len(self._running) >= MAX_RUNNING_TRAINS
             or self._uplink_s.available_tokens(MAX_TRAINS_FRACTION, now) <= 0
-            or not self._per_relay.try_take(source, now)
+            or not all(self._per_relay.try_take(source, now) for _ in range(cost))
         ):
             self._host.drops["request for a train"] += 1
             return
         rate, cells = TRAIN_REQUEST_STRUCT.unpack(body)
         uplink_rate = self._links.uplink.rate
-        rate = max(1, min(rate, speed_fraction(self._count_relays()) * uplink_rate))
+        rate = max(1, min(rate, speed_fraction(relay_count) * uplink_rate))
         cells = min(cells, MAX_TRAIN_CELLS)
         self._uplink_s.spend(min(MAX_TRAIN_S * rate, cells * CELL_WIRE_BYTES) / uplink_rate)
         self._running[link] = now + MAX_TRAIN_S
