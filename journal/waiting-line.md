@@ -1,5 +1,7 @@
 # Taking turns under overload, and background downloads
 
+The seeders' line has been replaced by [turns at the guards](turns-at-the-guards.md). The rule for background downloads stands.
+
 ## The problem
 
 In `overload`, 200 downloads crawl side by side and all finish at the end. A free queue, which simply started 40 of them

@@ -4,7 +4,7 @@
 
 **How it showed.** First pieces took up to 400 s, where 0.1.0 took 130.
 
-**Cause.** Downloads [take turns](../waiting-line.md), and one at the end of the line fetches nothing until it is called.
+**Cause.** Downloads [take turns](../turns-at-the-guards.md), and one at the end of the line fetches nothing until it is called.
 
 **Fix.** Open. Every rule below brings the first piece sooner by making nearly everybody's files later, and none reaches 130 s. Players, manifests and small downloads never wait in the line.
 
