@@ -50,7 +50,8 @@ class Checking(Scene):
         changed = {name for name, content in before.items() if files.get(name) != content}
         request = {"path": path} if method == "share" else {"paths": [path], "title": "Harbour"}
         request["add"] = [str(self.folder / name) for name in sorted(changed) if who == "--add"]
-        needs_answer, is_answered = method == "publish" and changed and who != "--add", who == "--add"
+        is_listed = method == "publish" or "publish" in self.given
+        needs_answer, is_answered = is_listed and changed and who != "--add", who == "--add"
         try:
             self.owner.do(method, public=True, **request)
             require(not needs_answer, f"a change to {changed} is published unasked")
