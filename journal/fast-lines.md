@@ -70,8 +70,9 @@ Linux silently gives segments wrong checksums if its own NAT sends them into a t
 | Segment, and stop if cells are lost | The line estimator would first cut the rate to nothing. |
 | **Two marked pings in segments, every second** | No data is at risk, and any cause is found. A route that changes loses segments for up to 3.5 s. |
 
-Only a node that sends 25 Mbit/s tries, so a home seeder sends nothing new. The trials were tested in the simulator, with a path that drops
-them, and on loopback. They were not tested through a real tunnel.
+Only a node that sends 25 Mbit/s tries, so a home seeder sends nothing new. We lowered that threshold and ran the judge with a
+seeder behind its own NAT, where the kernel does corrupt segments. None of its twenty trials passed, and the download took 12.5 s. Without the NAT,
+both of its relays were proven at the first trial, and it took 12.7 s.
 
 ## The ramp
 
@@ -87,6 +88,20 @@ simulated, with three bulk circuits and a buffer of one second:
 | 600 | 80 | 2.47 | 1.98 | 166 | **544** |
 
 That queue comes once, since a seeder remembers its rate. Without the threshold, the first row's was 436 ms, for a gain of 0.03 s.
+
+## Relays and the peak
+
+The aim for the peak was 0.8 of its processor time, and **it is missed.** A home relay's time goes on cold caches, which none of this helps.
+These are medians of four alternated rounds of `lab.benchmarks.relay_cost`, with the relay and its neighbours on one core:
+
+| us a cell | 20 Mbit/s | 115 Mbit/s |
+|---|---|---|
+| before | 56.9 | 34.8 |
+| with the free list | 59.3 | 33.1 |
+| that, and [turns of up to 10 ms](../lab/experiments/longer_turns.patch) | 52.1 | 32.5 |
+
+Single rounds of the first column lay between 53 and 61 for both of the first two rows. The longer turns are not in use, because neither
+the crowd nor the relays' estimators were run with them. A burst of 10 ms exceeds the 4 ms of queue at which a relay's probe turns back.
 
 ## What lost
 
