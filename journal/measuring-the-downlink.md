@@ -88,6 +88,9 @@ unused room, and the room for rising arrivals shrinks below 50 busy circuits. Ei
 Twelve symmetric relays still cost 6%, because a relay that never overflowed used to keep no headroom. Among three slow relays, the seeder's circuits came before the first trains, so the lines were measured in small steps,
 and the download began before the last. The bolder second step was added for that.
 
+With that step, and the new rules for a pool's size and for admission, the last four rows took 27.5, 18.4, 20.8 and 12.2 s. With lines that are tight only after an overflow, and the old start of a link,
+the first and the last of those took 27.4 and 11.7. So only twelve symmetric relays still lose more than 3%.
+
 ## What an attacker gains
 
 **The first version failed its test.** A train ran at any rate, and its cells bore their true times. A listed relay that asked every candidate for 16 cells put a busy guard first among 680 in 83% of trials,
@@ -96,10 +99,17 @@ With that speed and those stamps the attack reached 14 to 25% at any cost up to 
 that recovers from a slow spell asks the same senders six or seven times.
 Below 18 relays it runs faster, because two senders at a third could never show a line ample.
 
+Earlier grants on narrow lines showed no more than before. A peer that reads grants put 6 guards of 30 among its first six suspects at fc2e646a, and 8 now, on the same ten seeds. On five of those
+it found 4 of 15 among ample lines, and 5 among symmetric ones. That peer is a user. A hostile relay that reads a narrow line's common rate was not tried.
+
 - **A train with priority,** like the one that authorities ask for, was rejected unbuilt. Any relay could have stalled a candidate guard for a tenth of a second with one cell. At a weight of four circuits, a busy sender gives less, and the asker tries again.
 - **Measuring when the load comes** would cost idle networks nothing, but the request would tell the senders that the asker had just become busy.
 - **Asking the neighbours that a relay already has** would let an attacker make itself the only sender.
 - **The gaps between ordinary arrivals** show a line's rate with no new cell. But cable, radio and virtual machines deliver in clumps, so that was not built either.
+
+## A trap for large simulations
+
+The attackers' rig starts 3,000 listed relays at once, and their trains came to 4.6 million datagrams, so its tests timed out. It now gives its relays the capacity that they would have measured.
 
 ## What remains
 
