@@ -8,7 +8,7 @@
   capped a line of 245 Mbit/s at 22 needed ten minutes at best. [Arrival stamps](arrival-stamps.md) remove most such verdicts, but not those from a pause before the kernel.
 
 **The rule.** A relay takes its line to be symmetric. Only trains raise that capacity, and only a standing queue lowers it, after which trains test it again.
-The line is *tight* once it has less room than 0.7 of the uplink's rate. That is from 30% of load on a symmetric line, and from 2.1 times the uplink's rate on an ample one.
+The line is *tight* once it has less room than 0.7 of the uplink's rate. That is from 30% of load on a symmetric line. A line of 1.7 times the uplink or more is first made tight by a queue.
 
 This replaced the proof from users' traffic, with its fading memory and its allowance for bunched reads, the 8% that was granted on trial, and the spare cells in a GRANT.
 The vote on a standing queue stays, because lines change, and because a token bucket passes a short train faster than it passes a crowd.
@@ -106,6 +106,12 @@ it found 4 of 15 among ample lines, and 5 among symmetric ones. That peer is a u
 - **Measuring when the load comes** would cost idle networks nothing, but the request would tell the senders that the asker had just become busy.
 - **Asking the neighbours that a relay already has** would let an attacker make itself the only sender.
 - **The gaps between ordinary arrivals** show a line's rate with no new cell. But cable, radio and virtual machines deliver in clumps, so that was not built either.
+
+## Tight by load on every line was wrong
+
+At first the room alone decided, on any line. Two senders can show only 1.9 times the uplink, so among three relays of 10/100 a crowd's start made ample lines tight. Grants exempt only circuits of about
+a cell a second, and those of two a second gained 207 to 260 ms (`tests/promises/crowding.py`, four seeds). With the limit of 1.7 they gain 9 and 10, on the two seeds that had been worst afterwards.
+The ablations above are all on symmetric lines, which this does not change. Such circuits can still wait that long on a line that really is narrow.
 
 ## A trap for large simulations
 

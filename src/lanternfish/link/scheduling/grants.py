@@ -66,6 +66,9 @@ CELLS_BEFORE_FIRST_GRANT = 8  # Several links that start together can fill a slo
 # The downlink is tight once it has less room than this multiple of the uplink's rate, which a crowd can add
 # before grants take effect. It stays tight for this long.
 SURGE_UPLINKS, TIGHT_S = 0.7, 30.0
+# A line of this multiple or more is first made tight by a queue. Its trains may only have run out of senders,
+# and grants also pace circuits that are nearly quiet.
+NARROW_UPLINKS = 1.7
 AMPLE_ROOM_UPLINKS = 1.25  # With this much room it is no longer tight, as when trains have shown it faster.
 # A tight downlink keeps this fraction free, and on a slow line this multiple of the square root of its cells
 # a second, since cells that arrive together by chance wait longer there.
@@ -265,7 +268,9 @@ class Grants:
         sending = self._sending
         is_full = self.line.review(cells, seconds, sending, now)
         capacity = self.line.capacity(sending)
-        if is_full or self.arriving > capacity - SURGE_UPLINKS * sending:
+        is_near = self.arriving > capacity - SURGE_UPLINKS * sending
+        is_narrow = capacity < NARROW_UPLINKS * sending
+        if is_full or (is_near and (is_narrow or now < self._tight_until)):
             self._tight_until = now + TIGHT_S
         if self._is_overrun(capacity, now):
             self._uplink.estimator.set_downlink_limit(OVERRUN_FORWARDED_FRACTION * capacity * CELL_WIRE_BYTES)
