@@ -105,6 +105,7 @@ If you read only a few entries, read these five:
 | [The record of attacks](attacks.md) | Which experiments support the threat model, and what did each run give? |
 | [The network file names its past](network-file-names-its-past.md) | How does a new authority know whether it founds a network or joins one? |
 | [Users remember sides](users-remember-sides.md) | What stops a relay from changing sides after the authorities have lost their disks? |
+| [Attacks on the signals of load](attacks-on-load.md) | Do classes of load, turns or trains find a guard more easily than timing does? |
 | [Side channels](side-channels.md) | How is a guard hidden from a peer who measures round trips and handshake times? |
 | [Dead guards](dead-guards.md) | How does a user recover when all of its guards are dead, without being herded? |
 | [Pinned hops](pinned-hops.md) | How should a user share circuits among its own guards and lanes, and what helps after many relays die? |
