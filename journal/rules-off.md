@@ -9,7 +9,7 @@ each rule a switch, and ran the simulator without it.
     python -m lab.experiments.rules_off youth dash --seed 1
     python -m pytest -p lab.experiments.rules_off --off youth tests/swarm
 
-The first plays a workload. The second shows the rule's test failing: every rule in `lab/experiments/switches.py` has
+The first plays a workload. The second shows the rule's test failing: most rules in `lab/experiments/switches.py` have
 one. The controller's rules have since become values of its `MultipathParameters`, which `python -m lab.experiments.tuning` changes.
 
 ## Results
@@ -118,6 +118,21 @@ should go next. It belongs to [the retry budget](retry-budget.md), so the run of
   31 pieces had come before the four that the player wanted. Now a seek takes back what is not yet in flight
   (`make-way`), and an awaited piece's last 16 chunks are asked of three connections (`rush-tail`). The worst of 34
   seeds is 19 pieces, and waste in that test rose from 1.5% to 5%.
+
+## The dialler's rules
+
+Some rules were added later, and now have switches too. These runs follow [the present size rule](who-goes-first.md). They were few, and **we deleted none of these rules.**
+
+| switched off | measured by (seeds) | with | without | |
+|---|---|---|---|---|
+| `dearer`, `last-seconds`, `refund`, `excused`, `inherit` and `stragglers`, together | `small-peak`, p95 and bytes (2) | 1.77, 6.42 | 1.78, 6.41 | |
+| the first five of those | a guard's death, seeds that miss (120) | 1 | 5 | The limit is 4, so `inherit` or `excused` earns its place. |
+| `last-seconds`: no growth near the end | `short`, ratio and bytes (6) | 0.814, 6.94 | 0.817, 6.99 | A small gain. |
+| `refund` and `dearer` | the tests of trials, stalls and costly seeders | | one fails | A seeder that has rebooted often waits behind its old keys. |
+| `hurry` and `stragglers` | `small-day`, longest stall in seconds and bytes (1) | 8.6, 7.37 | 12.8, 7.38 | This run preceded the size rule. |
+
+`dearer`, which keeps resampling while a download grows towards a public seeder, showed no gain and has no test. It should go next, after some seeds of the budget's `full`.
+`late`, `choked`, `crawling`, `overdue-parcels` and `plateau` have switches, but were not run.
 
 ## The first rules
 

@@ -99,3 +99,14 @@ built 13 introduction circuits and 12.5 rendezvous circuits for its 8.9 connecti
 | No HURRY, and no reports of stragglers | 7.38 bytes, against 7.37 | Regular acknowledgements and the endgame took up the saving, and the mean longest stall rose from 8.6 to 12.8 s. |
 
 In the steady state a chunk costs 5.71 cells, where the losses alone make it 5.48. So only 4% is left to win on a long download.
+
+### Introductions
+
+The lower limit of chunks for each connection raised the budget's `full` from 81 to 94 circuits a download, and over 20 of them were introductions. We guessed that second copies were the cause, and sent
+one copy while a download flows and no connection is suspect. That saved only two to five circuits, since few introductions go to new peers at such times.
+
+A count by caller showed the real cause. An invitation travels over an open connection, but was also sent through two introduction points whenever a sibling was suspect. That is meant for a dead relay, which may have hit the
+carrier too. But on full relays eight connections of 24 became suspect merely for being slow. Now only a silent or choked sibling counts. On seed 1, repeated introductions fell from 8.8 to 0.9 for each download.
+The second run also has the choice of free hops by load, which made slow connections four times rarer, so not all of that fall is this rule's.
+
+Our first attempt also counted any sibling that had lost half of its cells, and saved almost nothing. Probably slow new connections usually have.

@@ -1,8 +1,9 @@
 """A download's first introductions: how many circuits they take, and through which relays."""
 
-from lab import Weather
+from lab import MBIT, Weather
 from lab.world import Original, World
 from lanternfish.onion import CircuitManager
+from lanternfish.rendezvous.client.introducer import Introducer
 from lanternfish.rendezvous.introduction import bundle_introductions, unbundle_introductions
 from lanternfish.rendezvous.messages import ServiceRequest
 from lanternfish.rendezvous.service.intro_circuits import _OwnIntroCircuit
@@ -31,6 +32,24 @@ def circuits_of_a_start(monkeypatch) -> dict[int, list]:
 
 def test_six_invitations_to_one_seeder_take_five_circuits(monkeypatch):
     assert len(circuits_of_a_start(monkeypatch)[ServiceRequest.INTRODUCE]) == 5
+
+
+def test_a_download_that_flows_sends_one_copy_of_an_introduction(monkeypatch):
+    world = World(1, Weather(rtt=0.1), relays=12)
+    world.seeder(FILM, up=MBIT / 2)
+    world.settle()
+    world.downloader(FILM)
+    world.sim.run(15)
+    circuits, send = [], Introducer.send
+
+    def noting(introducer, now, *copies):
+        send(introducer, now, *copies)
+        circuits.append(len(introducer._attempts))
+
+    monkeypatch.setattr(Introducer, "send", noting)
+    world.seeder(FILM)
+    world.sim.run_until(lambda: circuits, 60)
+    assert circuits[0] == 1
 
 
 def test_first_introductions_show_the_seeder_no_middle_but_those_of_the_lookups(monkeypatch):

@@ -49,6 +49,19 @@ def test_invitations_that_went_over_a_failing_connection_are_repeated_at_once(ri
     invitation.resend_via_intro_points.assert_called_once_with(1)
 
 
+@pytest.mark.parametrize("trouble", ["slow", "silent", "choked"])
+def test_an_invitation_also_goes_round_its_carrier_unless_a_sibling_is_only_slow(rig, connect, trouble):
+    seeder = rig.announce_seeder()
+    sibling, _ = rig.add(connect(2, seeder)), rig.add(connect(100, seeder))
+    sibling.receiver.heard_at = -4 if trouble == "silent" else 5
+    sibling.receiver.loss, sibling.usual_rate = 0.7, 50 if trouble == "choked" else 2
+    rig.have_spares()
+    rig.review(5)
+    assert sibling.state is ConnectionState.SUSPECT
+    repeated = {each.resend_via_intro_points.called for each in rig.pool.dialler.calls}
+    assert repeated == {trouble != "slow"}
+
+
 def test_an_idle_connection_is_not_suspect_for_missing_one_keepalive(rig, connect):
     idle = rig.add(connect(50), has_work=False)
     idle.receiver.heard_at = 0

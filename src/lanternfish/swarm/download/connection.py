@@ -439,6 +439,11 @@ class DownloadConnection(OutstandingChunks):
         is_busy = self.state is ConnectionState.ACTIVE and self.outstanding > 0
         return is_busy and self.silence_ratio(now) > self._suspect_silence
 
+    def seems_cut_off(self, now: float) -> bool:
+        """Whether the connection is suspect for being silent or choked, and not just for being slow."""
+        is_suspect = self.state is ConnectionState.SUSPECT
+        return is_suspect and self.classify_health(0, now) is ConnectionSignal.DEGRADED
+
     def can_carry_invitation(self, now: float) -> bool:
         return now < self.receiver.heard_at + RESPONSIVE_WITHIN_S and self.takes_requests
 

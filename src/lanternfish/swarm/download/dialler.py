@@ -267,7 +267,8 @@ class Dialler:
             clock_error_s=self.lookup.clock_error_for_s(peer.descriptor.key, now),
             on_open=partial(self._on_open, rendezvous),
         )
-        if carrier and any(each.state is ConnectionState.SUSPECT for each in peer.connections):
+        # Whatever has cut off a sibling may have hit the carrier too. A sibling that is only slow is no sign.
+        if carrier and any(each.seems_cut_off(now) for each in peer.connections):
             rendezvous.resend_via_intro_points(now)
         elif carrier:
             pending = [each for each in carrier.carried_invitations if each.is_invitation_pending]
