@@ -110,3 +110,17 @@ carrier too. But on full relays eight connections of 24 became suspect merely fo
 The second run also has the choice of free hops by load, which made slow connections four times rarer, so not all of that fall is this rule's.
 
 Our first attempt also counted any sibling that had lost half of its cells, and saved almost nothing. Probably slow new connections usually have.
+
+### Spare circuits
+
+A download kept two spare circuits to its end, although it neither grows nor resamples by then. On full relays it now stops building them. These runs of `full` are at 5ae89866, whose redraws of free hops had taken it over its limit of 97.7.
+
+| circuits for each download | seed 1 | seed 2 |
+|---|---|---|
+| 5ae89866 | 99.9 | 99.2 |
+| no repeat for a slow sibling | 98.3 | 98.5 |
+| **and no spares near the end** | 96.8 | 97.3 |
+| the same, with two copies of every introduction again | 101.4 | |
+
+**A larger leak remains.** On seed 1 the public seeder says FULL during the crowd's first burst, although it then sends only 14 of its 25 Mbit/s. Readers believe that for ten seconds, open 97 connections to hidden peers, and
+slowly move back. That is six connections a download, with their circuits, and probably why relayed bytes are 5.6-5.7 here, where other builds had 5.0-5.5.

@@ -100,6 +100,12 @@ def test_no_connection_is_added_for_the_last_few_chunks(connect):
     assert steer(working, 2500).size == INITIAL_SIZE < steer(working, 10_000).size
 
 
+def test_on_full_relays_no_spare_circuit_is_built_for_the_last_few_chunks(connect):
+    slow, fast = ([connect(rate) for _ in range(6)] for rate in (25, 100))
+    assert steer(slow, 2500).spares_wanted == 0
+    assert steer(slow, 10_000).spares_wanted == steer(fast, 2500).spares_wanted == 2
+
+
 def test_while_relays_refuse_circuits_lost_connections_are_not_replaced(connect):
     assert steer([connect(100), connect(100)], backing_off=True).size == 2
 

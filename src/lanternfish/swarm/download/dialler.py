@@ -219,8 +219,7 @@ class Dialler:
     def _order_spares(self, now: float) -> None:
         """Has a circuit built for each invitation that is due, and a few more in advance."""
         known = [peer for peer in self.queue.peers.values() if not peer.banned]
-        tuning = self._multipath.tuning
-        wanted = min(self._multipath.size // tuning.connections_per_spare, tuning.max_spares)
+        wanted = self._multipath.spares_wanted
         wanted *= not self._multipath.ration
         vacancies = self._vacancies(now)
         was_just_lost = any(peer.has_served and peer.failures < FAILURES_WHILE_EXPECTED for peer in known)

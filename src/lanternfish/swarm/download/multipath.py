@@ -81,6 +81,13 @@ class MultipathController:
             self._smoothed_size = self.size = self.tuning.initial_size
             self.typical_rate = INITIAL_CHUNKS_PER_S / self.size
 
+    @property
+    def spares_wanted(self) -> int:
+        """The circuits to build in advance. Near the end none would be used, so full relays are spared."""
+        if self._nearly_done and not self.relays_have_room:
+            return 0
+        return min(self.size // self.tuning.connections_per_spare, self.tuning.max_spares)
+
     def update_connection_target(
         self, active: Sequence[DownloadConnection], chunks_left: int, backing_off: bool, now: float
     ) -> None:
