@@ -1,11 +1,13 @@
 """When a download waits for its guards' call, and that no answer can make it wait when it need not."""
 
+import re
 from unittest.mock import MagicMock, Mock
 
 import pytest
 
 from lab import MBIT, Weather
 from lab.world import Original, World
+from lanternfish.cli.output import describe_wait_reason
 from lanternfish.directory import Side
 from lanternfish.host import no_op_callback
 from lanternfish.onion.turns import MAX_TURN_WAIT_S, TICKET_LIFETIME_S, TURN_S, Ticket
@@ -79,7 +81,8 @@ def test_a_reader_is_told_of_the_wait_builds_nothing_meanwhile_and_is_thrifty_in
     world.sim.run_until(lambda: turns_awaited(reader), 120, step=1)
     told = turns_awaited(reader)[0]
     assert "minutes" in told["cause"] and 100 < told["retry_s"] <= 240
-    assert reader.download.manifest
+    assert re.fullmatch(r"Waiting \(turn\): .* is due in about \d minutes\.", describe_wait_reason(told))
+    assert reader.download.manifest and reader.download.status(world.sim.now)["waiting"]["stage"] == "turn"
     world.sim.run(10)
     for _ in range(100):
         world.sim.run(1)
