@@ -69,7 +69,7 @@ plain capacity, or meeting hidden seeders on either side, changed nothing.
 
 ## Packets
 
-The simulator ran these, one run in each cell. *Half `evening`* has half of the relays and readers, and 0.7 of the sizes and times. *Half `wide`* has
+The simulator ran these, one run in each cell, with redraws up to class 10. *Half `evening`* has half of the relays and readers, and 0.7 of the sizes and times. *Half `wide`* has
 half of them, a quarter of the sizes, and 0.3 of the times, so it is mostly starts and ends. Each cell is relays busy, mean ratio, and p95.
 
 | | half `evening`, seed 1 | seed 2 | half `wide`, seed 1 | seed 2 |
@@ -89,7 +89,18 @@ moved by 1.2% at most.
 the relayed bytes, and 2-4 s to the first piece at p95 (14 s with `both`). They agreed with the classes only loosely (a correlation of 0.6), and cannot say which hop to change.
 We did not tune it: sparing a download's first circuits would remove the delay, but the model then leaves it only 2%.
 
-STEADY
+Those runs are short, so a third of `wide` also ran with no faults, and with ten long downloads that start together. Each cell is relays busy, and the MB
+verified in seconds 25-55. Seed 1 had the ratio 5 and redraws up to class 10, and the others are as built.
+
+| | seed 1 | 2 | 3 | 4 | mean |
+|---|---|---|---|---|---|
+| `blind` | 80% 279 | 76% 286 | 83% 259 | 79% 260 | 80% 271 |
+| classes | 86% 298 | 82% 310 | 84% 252 | 85% 272 | 84% 283 |
+| `unblunted` | 81% 285 | | | | |
+| exact utilisation in the place of the class | 84% 302 | | | | |
+| classes, and large relays keep 35% of their weight as free hops, not 10% | 77% 274 | | | | |
+
+So classes gave 4.6 points and 4% more bytes, and lost on one seed of four. That `unblunted` came out below them shows how noisy one run is.
 
 ## The attacks
 
@@ -102,8 +113,10 @@ STEADY
 | 10 s, capped at ratio 5, quiet (fluid model) | 0.11 | 0.98 at 120 |
 | the same, lightly loaded (fluid model) | 0.74 at 100 | 0.85 |
 | the same, busy (packets) | 0.62 at 100 and beyond, in 40-120 s | 0.60 at 100, and 0.84-0.91 from 200, in 6-18 s |
+| as built, at ratio 2: quiet; lightly loaded; busy | 0; 0.88; 0.62, at 100 and at 400, in 120 s | 0.86; 0.90; 0.60 at 100, and 1; 1; 0.91 at 400, in under 20 s |
 
-Ratio 5 tied at one cost, so the ratio is 2. Do not raise it, or shorten the memory, without repeating the attacks.
+Each figure of the last two rows is of eight networks. **The class ties with bursts at 100 cells,** and is slower. Ratio 2 was meant to add a margin, and did not.
+Do not raise it, or shorten the memory, without repeating the attacks.
 
 - **Counting the heaviest user as the second hid nobody.** A decoy user undoes it.
 - **A fixed cap on each user** makes a busy seeder's full guard look idle, and that is the relay to avoid most. So the cap grows with the traffic from other relays.
@@ -121,7 +134,9 @@ Where nearly all relays are full, a redraw finds nothing. These are the cost bud
 | 7 | 96, 105 | 1.42, 1.35 | 5.10, 5.17 |
 | 10 | 106, 133 | 1.40, 1.24 | 5.09, 5.59 |
 
-LIMIT
+Without redraws that network takes about 93 circuits, and the budget allows 97.7. Seeds alone move the figure by 4 either way. We chose class 6 to stay near the
+budget, although 7 may be faster, and about half of `evening`'s draws are at 6 or above. On a later build, class 6 gave 99.9 and 99.2, class 5 gave 98.6 and 97.2, class 4 gave 103.1 and 93.4,
+and a single redraw 101.2 and 98.2. So thinning saves little more, and redraws have to be paid for with circuits that are built in vain elsewhere.
 
 ## What is left
 

@@ -62,6 +62,12 @@ def test_one_user_who_fills_an_idle_guard_hardly_shows(rates):
     assert Relay(capacity=4000, users=10).run(300, users=rates * 2)[-1] > 0
 
 
+def test_a_guard_that_one_seeder_fills_does_not_look_idle_among_other_traffic():
+    others = [100] * 8
+    assert Relay(capacity=3500).run(60, relayed=others)[-1] == 0
+    assert min(Relay(capacity=3500).run(60, relayed=others, users=[100] * 27)[30:]) >= 3
+
+
 def test_a_user_who_halves_the_others_rates_shows_nothing_until_the_epoch_ends():
     relay = Relay()
     before = relay.run(300, relayed=[100] * 20)[-1]
