@@ -108,7 +108,22 @@ seeders had drawn the same relay. Each such lane also left its other relay idle.
 | no lanes, but any of eight middles | 89% 5.28 | 4.0 | 79% 3.72 | 86% 3.68 |
 
 None is clearly beyond the noise. **Only more guards at once help:** four lanes take 11% off the evening's p95, and six 15%. But a seeder's chance of using a hostile guard grows in proportion, and
-a search through *k* guards' candidates ends after about 1 / (*k* + 1) of them. So three stay. For the same reason, a user whose [guards and spares are all dead](bugs/dead_guards_and_spares_stop_a_download.md) still waits.
+a search through *k* guards' candidates ends after about 1 / (*k* + 1) of them. So three stay.
+
+With packets, and on one seed, six lanes gained more than in the model. We therefore built a narrower form, `lab/experiments/reserve_lanes.patch`. A seeder uses all the working lanes of its sample, but only while the
+signed list has lost a fifth of its recent capacity, and its lanes carry 24 circuits. Cells are relays busy, the mean ratio and p95:
+
+| | `small-evening`, seed 1 | 2 | `small-wide`, seed 1 |
+|---|---|---|---|
+| three lanes | 77% 3.24 6.22 | 80% 3.28 6.26 | 74% 3.21 4.71 |
+| always six (`six_lanes`) | 75% 2.76 4.16 | | 81% 2.97 4.01 |
+| the reserves too, after the deaths | 77% 3.37 6.91 | 78% 3.30 7.01 | |
+
+It gained nothing. On seed 1 the rule took effect, but the two busy seeders had only four and five lanes left. In these runs a stalled build also counted as 24 circuits, which the patch corrects.
+It fails on safety too, by reasoning. A peer can supply the circuits, so in any natural shortage it reaches the reserves without a flood. And one operator who lists a quarter more capacity, and then withdraws it,
+does that to every seeder at once.
+
+Each new guard is a chance for an attacker, so a user whose [guards and spares are all dead](bugs/dead_guards_and_spares_stop_a_download.md) still waits.
 
 ## The two sides
 
