@@ -79,6 +79,9 @@ These simulations ran on the first form of the class of load, which averaged a g
 The mean fell in five pairs of six, by 2.4% overall. p95 fell in three and rose in three, and fell by 3% overall, which is within the noise. With no signal, the mean fell in three pairs of four,
 by 1% overall. So these few runs hardly separate the two designs, and the choice rests on the model too.
 
+On quiet networks it costs nothing. At 5ae89866, on seed 1, `single-hidden` gave 1.060 and `single-public` 0.987 both with and without it, and `worst-links` 1.150 against 1.153.
+None of these figures comes from real processes.
+
 ## What it tells an attacker
 
 - **A seeder must not heed its guards' classes.** A peer sees the middle of each circuit that it asks for, and so can count the circuits on each lane. Anybody can poll
