@@ -18,6 +18,7 @@ from unittest.mock import Mock
 import pytest
 
 from lanternfish.api import Lanternfish, Refused
+from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.client.limits import Limits
 from lanternfish.host import watchdog
 from lanternfish.library import links
@@ -282,7 +283,7 @@ def test_reading_files_for_longer_than_the_patience_is_no_timeout(archivist, net
         assert node.share(put(archivist.folder / "maps", {"coast.tif": b"read slowly"}), public=True)
 
 
-@pytest.mark.parametrize("method", ["get", "share", "publish"])
+@pytest.mark.parametrize("method", ["get", "share", "publish", "mirror", "verify"])
 def test_a_call_whose_own_folder_hangs_gives_up_and_asks_for_nothing(
     archivist, network_file, monkeypatch, method
 ):
@@ -303,6 +304,8 @@ def test_a_call_whose_own_folder_hangs_gives_up_and_asks_for_nothing(
             "get": lambda: node.get(str(ShareUri(bytes(32), 100)), path),
             "share": lambda: node.share(path),
             "publish": lambda: node.publish(path, title="Tapes"),
+            "mirror": lambda: node.mirror(str(CatalogueUri(bytes(32))), path),
+            "verify": lambda: node.verify(path),
         }
         with pytest.raises(TimeoutError, match=f"{path.name} has not answered"):
             calls[method]()

@@ -1,6 +1,7 @@
 """`verify` without a daemon needs no more memory for many paths than for a few."""
 
 import gc
+import threading
 
 import click.testing
 
@@ -29,3 +30,11 @@ def test_the_homes_records_are_not_kept_once_for_each_path(tmp_path):
         assert links_in_memory() - before <= len(folders) and gc.isenabled()
     finally:
         gc.enable()
+
+
+def test_no_thread_is_left_for_each_path(tmp_path):
+    folders = [put(tmp_path / f"holdings/{number}", {"tape": bytes([number])}) for number in range(20)]
+    before = {*threading.enumerate()}
+    argv = [*map(str, folders), "--home", str(tmp_path / "home")]
+    assert not click.testing.CliRunner().invoke(preservation.verify, argv).exit_code
+    assert len({*threading.enumerate()} - before) < len(folders) / 2

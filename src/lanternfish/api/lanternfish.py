@@ -6,7 +6,7 @@ import os
 import sys
 import warnings
 from collections import deque
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any, Literal, Self, Unpack
@@ -54,7 +54,7 @@ from lanternfish.daemon.api import (
     ResolveLink,
     decode_request,
 )
-from lanternfish.daemon.calls import AwaitTransfer, Calls
+from lanternfish.daemon.calls import AwaitCheck, AwaitTransfer, Calls
 from lanternfish.daemon.local import LocalNode
 from lanternfish.library.library import Library
 from lanternfish.library.own_links import load_anonymous_manifest
@@ -101,6 +101,18 @@ ABSENT_CATALOGUE_PATIENCE_S = 30.0  # After this long, a search makes do with th
 
 class _AbsentFileError(Refused, FileNotFoundError):
     """A link names a file that its collection lacks."""
+
+
+@contextlib.contextmanager
+def _as_python_errors() -> Iterator[None]:
+    try:
+        yield
+    except Refused as refusal:
+        if refusal.reason == "timeout":
+            raise TimeoutError(str(refusal)) from None
+        if refusal.reason == "absent_file":
+            raise _AbsentFileError(str(refusal), refusal.reason) from None
+        raise
 
 
 def _require_utf8_names() -> None:
@@ -152,7 +164,7 @@ class Lanternfish:
             driver.host.has_ipv4 = reaches_by_ipv4(joined)
             self._node = node = LocalNode(driver, library, limits or Limits(), lambda: joined)
             self._client, self._bridge = node.client, node.bridge
-            node.api.register_stream(Calls(node.client).start, AwaitTransfer)
+            Calls(node.api, node.client)
             node.client.go_online()  # The first call then finds the list of relays already there.
             resources = undo.pop_all()
         self._patience = patience
@@ -369,8 +381,8 @@ class Lanternfish:
             "log": None if log is None else absolute(log),
             "moved": moves(moved),
         } | ({} if self._patience is None else {"patience": min(self._patience, MAX_PARSED_DURATION_S)})
-        entries = []
-        with self._node.opened(decode_request(CheckFixityNow, fields)) as events:
+        entries, request = [], AwaitCheck(decode_request(CheckFixityNow, fields), self._patience)
+        with _as_python_errors(), self._node.opened(request) as events:
             for event in events:
                 if isinstance(event, FixityCheckLogged):
                     entries.append(event.entry)
@@ -491,9 +503,10 @@ class Lanternfish:
         told: Event | None = None
         mirrored = request.link if isinstance(request, MirrorCatalogueRequest) else None
         try:
-            with self._node.opened(
-                AwaitTransfer(request, self._patience), on_notice=notices.append
-            ) as events:
+            with (
+                _as_python_errors(),
+                self._node.opened(AwaitTransfer(request, self._patience), on_notice=notices.append) as events,
+            ):
                 for event in events:
                     if isinstance(event, Progress | WaitingEvent) and event != told:
                         told = event
@@ -502,12 +515,6 @@ class Lanternfish:
                     elif isinstance(event, TaskFailed) and mirrored and event.link != mirrored:
                         warnings.warn(f"{event.message} (to be tried again)", stacklevel=3)
             return event
-        except Refused as refusal:
-            if refusal.reason == "timeout":
-                raise TimeoutError(str(refusal)) from None
-            if refusal.reason == "absent_file":
-                raise _AbsentFileError(str(refusal), refusal.reason) from None
-            raise
         finally:
             for notice in notices:
                 warnings.warn(notice, stacklevel=3)

@@ -1,18 +1,20 @@
-"""The transfers that a program asks for, each of which ends with the last call that waits for it.
+"""The requests of a Python program, each of which ends with the last call that waits for it.
 
-Only one that has begun to seed stays, until the node stops.
+Only a transfer that has begun to seed stays, until the node stops.
 """
 
 import contextlib
 from collections import defaultdict
+from collections.abc import Sequence
 from functools import partial
 
 from lanternfish.client.client import Client
-from lanternfish.client.events import Progress, WaitingEvent
+from lanternfish.client.events import Event, Progress, WaitingEvent
 from lanternfish.client.hung_disks import await_disks_of
-from lanternfish.client.task import TransferTask
+from lanternfish.client.task import Task, TransferTask
 from lanternfish.client.tasks.download import DownloadTask
-from lanternfish.daemon.followers import OVER, Line, RequestStream
+from lanternfish.daemon.api import Api
+from lanternfish.daemon.followers import OVER, EventStream, Line, RequestStream
 from lanternfish.host import Semaphore
 from lanternfish.library import requests
 from lanternfish.library.requests import Request, Seconds
@@ -29,13 +31,39 @@ class AwaitTransfer(Request, tag="await_transfer", frozen=True):
     patience: Seconds | None = None
 
 
-class Calls:
-    """Starts the calls of one program, from whichever of its threads."""
+class AwaitCheck(Request, tag="await_check", frozen=True):
+    """Runs a check, and stops waiting for it once its disk has hung for `patience` seconds."""
 
-    def __init__(self, client: Client) -> None:
+    request: requests.CheckFixityNow
+    patience: Seconds | None = None
+
+
+class Calls:
+    """Adds a program's requests to an API. They may come from any of the program's threads."""
+
+    def __init__(self, api: Api, client: Client) -> None:
+        self._api = api
+        self._host = client.host
+        api.register_stream(self._start_transfer, AwaitTransfer)
+        api.register_stream(self._start_check, AwaitCheck)
         self._by_subject: defaultdict[str, _SameSubject] = defaultdict(partial(_SameSubject, client))
 
-    async def start(self, asked: AwaitTransfer) -> RequestStream:
+    async def _start_check(self, asked: AwaitCheck) -> EventStream:
+        async def give_up_after(patience: float) -> None:
+            hung_s, task = 0.0, stream.task
+            while task.id in task.client.one_shot_tasks:
+                await self._host.sleep(LOCAL_WORK_CHECK_INTERVAL_S)
+                hung_s = hung_s + LOCAL_WORK_CHECK_INTERVAL_S if (wait := task.silent_disk_wait) else 0.0
+                if wait and hung_s >= patience:
+                    stream.end_with(Refused(wait.cause, "timeout"))
+                    return
+
+        stream = await self._api.open(asked.request)
+        if asked.patience is not None:
+            self._host.spawn(give_up_after(asked.patience))
+        return stream
+
+    async def _start_transfer(self, asked: AwaitTransfer) -> RequestStream:
         match request := asked.request:
             case requests.PublishCatalogueRequest():
                 subject = ""  # A home has only one catalogue.
@@ -137,6 +165,11 @@ class _CallStream(RequestStream):
                 break
         waits = (one for one in client.latest_events(task, client.host.now) if isinstance(one, WaitingEvent))
         self.end_with(Refused(next((one.cause for one in waits), "nothing has arrived"), "timeout"))
+
+    def _hears(self, event: Event, tasks: Sequence[Task]) -> bool:
+        """A disk for which no task waits is another call's concern."""
+        is_of_other_disk = not tasks and isinstance(event, WaitingEvent) and event.stage == "disk"
+        return super()._hears(event, tasks) and not is_of_other_disk
 
     def _describe_queue(self) -> str:
         return "an earlier call for this download runs first"

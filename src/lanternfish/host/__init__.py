@@ -23,7 +23,7 @@ from lanternfish.host.host import (
 )
 from lanternfish.host.other_commands import OtherCommands
 from lanternfish.host.timers import Timer, TimerQueue
-from lanternfish.host.watchdog import PathQueue, SilentDiskError
+from lanternfish.host.watchdog import OneOffQueue, PathQueue, SilentDiskError
 
 __all__ = [
     "MAX_REPLAY_PAGES_BYTES",
@@ -38,6 +38,7 @@ __all__ = [
     "Event",
     "Host",
     "Node",
+    "OneOffQueue",
     "OtherCommands",
     "PathQueue",
     "Semaphore",

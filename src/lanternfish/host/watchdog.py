@@ -28,6 +28,10 @@ class PathQueue(str):
         return queue
 
 
+class OneOffQueue(PathQueue):
+    """A queue that expects no further job, so its thread ends at once. There may be thousands in a row."""
+
+
 class SilentDiskError(OSError):
     """Raised to a coroutine that has chosen not to wait for a silent queue."""
 

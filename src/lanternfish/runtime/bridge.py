@@ -27,6 +27,7 @@ class ThreadBridge:
         self._host = driver.host
         self._closed_message = closed_message
         self._pending: set[Future[Any]] | None = set()
+        self._unstarted: set[Coroutine[Any, Any, Any]] = set()
         self._lock = threading.Lock()
 
     def submit(self, coroutine: Coroutine[Any, Any, ResultT]) -> Future[ResultT]:
@@ -34,6 +35,7 @@ class ThreadBridge:
         future: Future[ResultT] = Future()
 
         def start(now: float) -> None:
+            self._unstarted.discard(coroutine)
             task = self._host.spawn(coroutine, lambda result, error: self._settle(future, result, error))
             future.add_done_callback(lambda _: future.cancelled() and self.post(task.cancel))
 
@@ -42,6 +44,7 @@ class ThreadBridge:
                 coroutine.close()
                 raise Refused(self._closed_message, "stopped")
             self._pending.add(future)
+            self._unstarted.add(coroutine)
         future.add_done_callback(self._forget)
         self.post(start)
         return future
@@ -59,6 +62,8 @@ class ThreadBridge:
         """Fails all pending and future calls. Call this after the event loop has ended."""
         with self._lock:
             pending, self._pending = self._pending or set(), None
+        while self._unstarted:  # Python would print a warning for each.
+            self._unstarted.pop().close()
         for future in pending:
             self._settle(future, None, Refused(self._closed_message, "stopped"))
 

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from functools import partial
 from queue import Empty, SimpleQueue
 
-from lanternfish.host import BlockingJob, no_op_callback
+from lanternfish.host import BlockingJob, OneOffQueue, no_op_callback
 
 WORKER_IDLE_TIMEOUT_S = 10  # A worker thread exits after it has been idle for this long.
 DELIVERY_POLL_INTERVAL_S = 0.001
@@ -62,9 +62,10 @@ class WorkerThreads:
         return object()
 
     def _serve(self, name: str, queue: SimpleQueue[BlockingJob]) -> None:
+        idle_s = 0 if isinstance(name, OneOffQueue) else WORKER_IDLE_TIMEOUT_S
         while True:
             try:
-                self._run(queue.get(timeout=WORKER_IDLE_TIMEOUT_S))
+                self._run(queue.get(timeout=idle_s))
                 self._delivering.discard(name)
             except Empty:
                 with self._lock:

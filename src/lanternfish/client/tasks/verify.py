@@ -17,7 +17,7 @@ from lanternfish.client.tasks.fixity_check import (
 )
 from lanternfish.client.tasks.one_shots import PatienceExhaustedError, fetch_copies
 from lanternfish.directory import Side
-from lanternfish.host import PathQueue, Semaphore, no_op_callback
+from lanternfish.host import OneOffQueue, PathQueue, Semaphore, no_op_callback
 from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.library.validation import with_absolute_log_path
 from lanternfish.runtime.errors import Refused
@@ -46,7 +46,7 @@ async def inspect(
     A repair may wait long for a seeder, so it leaves the disks to other paths, and calls `on_repair`.
     """
     host, client = one_shot.host, one_shot.client
-    real, disks = await host.await_blocking_job(PathQueue("validating", path), partial(disks_behind, path))
+    real, disks = await host.await_blocking_job(OneOffQueue("validating", path), partial(disks_behind, path))
     job = partial(host.await_blocking_job, queue := PathQueue("verifying", path, disks[0]))
     if log := (options := with_absolute_log_path(options)).log:  # If its disk hangs, no lock is held yet.
         await host.await_blocking_job(PathQueue("log", log), FixityLog(Path(log)).last_order)
