@@ -116,3 +116,30 @@ pairs are too few to show a gain.
 
 The pair on seed 7133 is set aside, since the host withheld 2,382 and 673 processor seconds. It gave 2.64 / 4.52 against 1.79 / 2.49,
 1.13 against 1.08, and 66 against 144.
+
+## After turns, redraws and faster cells
+
+Each design ran by itself under the judge, on seeds 7221, 7222 and 7223, in turn with its base. Three runs shared 32 cores, on ten
+or eleven each. The base has the kernel's stamps, and none of the other changes. No run had a violation. The host withheld
+4-100 processor seconds from each round, except for 324 of 4,900 in the second of those marked with a star.
+
+| time ÷ ideal | p50 | p95 | worst | relays busy | relayed bytes for each verified one |
+|---|---|---|---|---|---|
+| `overload`, base | 1.77, 1.71, 1.73 | 2.73, 2.60, 2.71 | 2.99, 2.67, 2.98 | 87%, 90%, 87% | 8.29, 8.23, 8.23 |
+| with turns at the guards* | 1.40, 1.36, 1.36 | 2.39, 2.40, 2.40 | 2.45, 2.48, 2.45 | 87%, 87%, 89% | 7.54, 7.53, 7.47 |
+| `evening`, base | 3.37, 2.69, 3.56 | 8.64, 5.03, 7.48 | 11.6, 6.1, 8.4 | 75%, 76%, 74% | 6.99, 6.38, 6.93 |
+| with [redrawn free hops](free-hops.md) | 3.27, 2.69, 3.29 | 7.44, 5.34, 6.60 | 10.1, 7.9, 9.0 | 78%, 75%, 75% | 7.05, 6.46, 6.92 |
+| and [the new number of connections](who-goes-first.md)* | 3.07, 2.46, 2.83 | 8.91, 4.01, 8.16 | 11.5, 6.9, 9.4 | 75%, 73%, 77% | 7.04, 6.40, 6.94 |
+
+| | fc2e646a | with faster cells* |
+|---|---|---|
+| `sprint`, Mbit/s | 187, 215, 221 | 312, 266, 356 |
+| `fan-out`, the median reader's Mbit/s | 26.2, 25.2, 30.3 | 56.0, 56.1, 61.6 |
+
+With trains alone*, `symmetric.py` added 45, 35 and 39 ms while a crowd was `arriving`, and 40, 39 and 31 ms `at-once`.
+
+**Turns and faster cells gain clearly. `evening`'s p95 has not moved,** although its median fell by 13%. In one trace of it, guards
+and lanes held back 55% of the connections, and free hops only 23%. So that day's loss lies in the hops that a user may not redraw.
+
+These builds differ from what was merged. Redraws then went on up to class 10, and now stop at 6. Turns and trains each had a
+later fix for slow or tiny networks, and the faster cells had two for the estimators.
