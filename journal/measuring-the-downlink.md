@@ -117,6 +117,9 @@ The ablations above are all on symmetric lines, which this does not change. Such
 
 The attackers' rig starts 3,000 listed relays at once, and their trains came to 4.6 million datagrams, so its tests timed out. It now gives its relays the capacity that they would have measured.
 
+The trains also changed the draws of the test in which 300 relays rush three slow authorities, which then missed its 90 s. Without trains it took over 85. The stragglers had started together,
+so they all knocked in the same second, every 15 s. An unlisted relay that has had no answer now shortens that longest wait by up to half, by its key. Seeds 1 to 3 take 59, 62 and 86 s.
+
 ## What remains
 
 - Dozens of users who start in the same second fill a guard's line of 10 Mbit/s with CREATE cells, which no grant slows: 491 ms with the line tight from the start.

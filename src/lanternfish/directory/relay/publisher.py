@@ -383,10 +383,12 @@ class RelayPublisher:
         if not vouched_for and self._standing_links.is_linked(member.address, member.key.link):
             contact.knock_link.send_message(MessageType.KNOCK, self._outbound_name, now)
         contact.knocks += 1
-        contact.knock_at = now + contact.knock_backoff
-        contact.knock_backoff = min(
-            2 * contact.knock_backoff, MAX_KNOCK_BACKOFF_PROBE_INTERVALS * self._interval()
-        )
+        wait_s, longest_s = contact.knock_backoff, MAX_KNOCK_BACKOFF_PROBE_INTERVALS * self._interval()
+        if wait_s >= longest_s and contact.ruling is None and listed is None:
+            # Relays that started together would go on knocking in the same second, and lose most answers.
+            wait_s *= 1 - self._relay.key[contact.knocks % len(self._relay.key)] / 512
+        contact.knock_at = now + wait_s
+        contact.knock_backoff = min(2 * contact.knock_backoff, longest_s)
 
     def _report(self, listed: Relay | None, now: float) -> None:
         # The relay is ready only once it has fetched a current consensus. A consensus loaded from disk does
