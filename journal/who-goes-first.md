@@ -76,6 +76,9 @@ The form stays, and is simpler:
 | `single-hidden`, seed 1 | 1.055 | 1.055 |
 | `dash`, seeds 1 and 2: ratio; connections opened | 1.21, 1.02; 19, 10 | 1.21, 1.01; 14, 7 |
 
+**The judge did not confirm the gain at p95.** On `evening` the median fell by a tenth, but p95 was worse on two seeds of three. [The figures](where-the-time-goes.md) are too few to
+tell a loss from noise.
+
 ## A lone fast download
 
 A download that is limited by a processor at either end grew to 27 connections, which cost its seeder a tenth of its rate. Connections that are faster than 400 chunks a second now grow by at most a half
