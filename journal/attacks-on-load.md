@@ -49,6 +49,7 @@ first.
 | reader | quiet | **bursts** | | 0.47 | 0.80 | 0.89 | 0.89 | 6-12 |
 | | | trains | 0.06 | 0.09 | 0.12 | 0.12 | 0.12 | 6-12 |
 | reader, 3,000 cells a second, six networks | busy | **bursts** | 0.33 | 0.38 | 0.67 | 0.85 | 0.85 | 6-24 |
+| | | classes, 1,500 cells a second | 0.13 | 0.13 | 0.17 | 0.17 | 0.17 | 40-120 |
 
 The runs were made on the designs' branches and on their merger, and the reader's busy bursts with an earlier form of the script.
 
