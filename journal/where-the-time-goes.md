@@ -143,3 +143,6 @@ and lanes held back 55% of the connections, and free hops only 23%. So that day'
 
 These builds differ from what was merged. Redraws then went on up to class 10, and now stop at 6. Turns and trains each had a
 later fix for slow or tiny networks, and the faster cells had two for the estimators.
+
+The cost budget was recorded again only where that made a limit tighter. Over its eight seeds, a download on `full` now builds 94
+circuits and not 81, and its goodput is 8% higher. That figure's limit stays at 97.7, which the two checked seeds pass narrowly.
