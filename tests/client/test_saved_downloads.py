@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import os
 import shutil
+import threading
 from unittest.mock import Mock
 
 import pytest
@@ -487,6 +488,28 @@ def test_a_repair_whose_fetched_files_are_discarded_reports_no_success(reader, g
     (folder / "tape").unlink()
     monkeypatch.setattr(CollectionRepair, "swap_in_repaired_files", discard_and_swap)
     assert "nothing was repaired" in restore_files(reader, folder)["message"]
+
+
+@pytest.mark.parametrize(("held_s", "is_repaired"), [(0.2, True), (60, False)])
+def test_a_repair_waits_briefly_for_a_download_that_saves_at_the_same_moment(
+    reader, get, folder, monkeypatch, held_s, is_repaired
+):
+    def lock_and_swap(repair, *arguments, swap=CollectionRepair.swap_in_repaired_files):
+        locks.enter_context(locked_for_change(folder))
+        release.start()
+        return swap(repair, *arguments)
+
+    reader.do("get", **get)
+    (folder / "tape").unlink()
+    monkeypatch.setattr(CollectionRepair, "swap_in_repaired_files", lock_and_swap)
+    if not is_repaired:
+        monkeypatch.setattr("lanternfish.archive.repair.SWAP_PATIENCE_S", 0.1)
+    with contextlib.ExitStack() as locks:
+        release = threading.Timer(held_s, locks.close)
+        entry = restore_files(reader, folder)
+        release.cancel()
+    assert (folder / "tape").exists() == is_repaired
+    assert entry["event"] == "repaired" if is_repaired else "another command" in entry["message"]
 
 
 @pytest.mark.parametrize("how", ["by id", "by path", "removal"])

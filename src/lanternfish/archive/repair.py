@@ -57,6 +57,8 @@ from lanternfish.store.source import REPAIR_FOLDER_PREFIX, matches_merkle_root
 
 # The most intact pieces that are held in memory at once while being copied out of damaged files.
 SALVAGE_BATCH_PIECES = 64
+# A download that mends the same files ends at the same moment, so a repair waits this long for its lock.
+SWAP_PATIENCE_S = 5.0
 
 
 def files_possibly_edited_by_user(
@@ -248,7 +250,7 @@ class CollectionRepair:
         hours, so the reasons for the repair are checked again under the lock. `check_premise` raises
         StoreError if one that only the caller knows no longer holds.
         """
-        with locked_for_change(self._checked.path):
+        with locked_for_change(self._checked.path, SWAP_PATIENCE_S):
             self._refuse_if_replaced()
             check_premise()
             return self._swap(label)
@@ -331,7 +333,7 @@ def error_for_change_during_repair(path: Path) -> StoreError:
 
 
 @contextlib.contextmanager
-def locked_for_change(path: Path) -> Iterator[None]:
+def locked_for_change(path: Path, patience_s: float = 0.0) -> Iterator[None]:
     """Keeps downloads, updates and repairs from moving a collection's files. Raises StoreError if one is.
 
     Each of those makes the working folder first, so nothing is locked or written where there is none.
@@ -340,7 +342,7 @@ def locked_for_change(path: Path) -> Iterator[None]:
     with contextlib.ExitStack() as stack:
         try:
             if LOCAL_DISK.stat(folder):
-                stack.enter_context(_place_of(path).locked())
+                stack.enter_context(_place_of(path).locked(patience_s))
         except OSError as error:
             if error.errno == errno.EBUSY:
                 raise StoreError(

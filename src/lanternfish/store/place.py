@@ -19,6 +19,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from lanternfish import system
 from lanternfish.manifest import HASH_SIZE, Manifest, ShareUri, shown
 from lanternfish.manifest.names import file_name_collision_key
 from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, join_manifest_path
@@ -66,13 +67,19 @@ class Place:
         self._is_locked = False
 
     @contextlib.contextmanager
-    def locked(self) -> Iterator[None]:
-        """Holds the lock, after recovering from an interrupted save. Raises EBUSY if somebody else has it."""
+    def locked(self, patience_s: float = 0.0) -> Iterator[None]:
+        """Holds the lock, after recovering from an interrupted save. Raises EBUSY if somebody else has it.
+
+        Only on the local disk can it wait, for `patience_s` seconds.
+        """
         if self._is_locked:
             yield
             return
         try:
-            unlock = self._disk.lock(self._lock)
+            if patience_s:
+                unlock = system.wait_for_file_lock(self._lock, patience_s)
+            else:
+                unlock = self._disk.lock(self._lock)
         except BlockingIOError:
             raise OSError(errno.EBUSY, f"another command is changing {shown(self.path)}") from None
         self._is_locked = True
