@@ -146,3 +146,22 @@ later fix for slow or tiny networks, and the faster cells had two for the estima
 
 The cost budget was recorded again only where that made a limit tighter. Over its eight seeds, a download on `full` now builds 94
 circuits and not 81, and its goodput is 8% higher. That figure's limit stays at 97.7, which the two checked seeds pass narrowly.
+
+## All of them together
+
+The merged code ran in turn with fc2e646a. `wide` had 20 cores, and was cut off at 440 s, which was too soon to give its p95.
+The host withheld 798 of 8,000 processor seconds from the old run on seed 7232, and 870 from the new one on 7233. So those
+pairs are set aside, and only the first counts. No saved byte was wrong.
+
+| fc2e646a, and then the new code | seed 7231 | 7232 | 7233 |
+|---|---|---|---|
+| `wide`: relays busy | 68%, 77% | 65%, 80% | 68%, 71% |
+| `wide`: downloads of 28 left unfinished | 2, 1 | 4, 2 | 2, 2 |
+| `duel-busy`: time ÷ ideal, p50 / p95 | 1.86 / 2.35, 1.58 / 1.94 | 1.78 / 2.14, 1.48 / 1.84 | 1.88 / 2.23, 1.76 / 2.46 |
+| `single-hidden` | 1.071, 1.081 | 1.056, 1.077 | 1.077, 1.075 |
+| `single-public` | 0.996, 0.996 | 0.993, 0.996 | 0.995, 1.000 |
+| `worst-links` | 1.157, 1.173 | 1.183, 1.172 | 1.169, 1.159 |
+
+At 7f66f73b, with no old run beside it, `overload` on seed 7251 gave 1.33 / 2.39, and 7.52 relayed bytes. On seeds 7251 to 7255,
+`symmetric.py` added 32, 5, 34, 1 and 39 ms when `arriving`, and 38, 48, 26, 24 and 34 ms `at-once`. Shortly before that commit, the
+crowd on seed 7241 added 21 ms, at a goodput of 36.2 Mbit/s.
