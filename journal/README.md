@@ -196,4 +196,5 @@ If you read only a few entries, read these five:
 | [A fifth of the peak](fifth-of-the-peak.md) | What kept relays idle when 2,000 large downloads ran on real machines, and what would the whole peak give? |
 | [The whole peak](whole-peak.md) | What do relays at their real speeds give on real machines, and how soon does a disaster pass? |
 | [Where the time goes](where-the-time-goes.md) | What does a download wait for in a large, full network, and how far is it from the limit? |
+| [A twentieth of the peak](twentieth.md) | Do the gains hold at real speeds and sizes? |
 | [Overload at scale](overload-at-scale.md) | With limited processors, do 3,000 relays survive a rush of newcomers, and the loss of half of the relays? |
