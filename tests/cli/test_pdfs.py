@@ -163,6 +163,18 @@ def test_a_number_that_is_too_dear_to_prove_is_marked_until_the_reader_has_it_ch
     expect(page.locator("#unproved")).to_have_count(0)
 
 
+def test_a_typed_number_replaces_one_that_changed_after_the_box_was_entered(page, read):
+    read(numbered_pages([[None] * 10] * 3))
+    box, frame = page.get_by_label("Page", exact=True), page.frame_locator("#stage iframe")
+    turn_to(page, 1)
+    expect(page.locator("#stage iframe")).to_be_focused()
+    box.focus()
+    frame.locator("[data-number='2']").evaluate("sheet => scrollTo(0, sheet.offsetTop)")
+    expect(box).to_have_value("2")
+    page.keyboard.type("7")
+    assert box.input_value() == "7"
+
+
 def test_every_page_of_a_very_long_document_is_reached_at_any_zoom(page, read):
     read(numbered_pages([[None] * 100] * 120))
     assert page.locator("#page + small").inner_text() == "of 12,000"

@@ -39,7 +39,7 @@ function Book({ link, file, address, failure, waiting, onClose, provesEveryNumbe
   const [{ pages, page, failed, locked, busy, searching, found, unproved }, setNews] = useState({ busy: 1 });
   const [zoom, setZoom] = useState(ZOOMS.indexOf(100));
   const [typed, setTyped] = useState(null);
-  const [frame, words] = [useRef(), useRef()];
+  const [frame, words, box] = [useRef(), useRef(), useRef()];
   const command = (message) => frame.current?.contentWindow.postMessage(message, "*");
   const focusDocument = () => setTimeout(() => frame.current?.focus()); // Firefox ignores this while it handles a key.
   const zoomBy = (step) => setZoom((old) => (ZOOMS[old + step] ? old + step : old));
@@ -47,6 +47,8 @@ function Book({ link, file, address, failure, waiting, onClose, provesEveryNumbe
   useLayoutEffect(() => {
     if (pages && document.activeElement.matches("body, #viewer, #files *")) frame.current.focus({ preventScroll: true });
   }, [pages]);
+  // A new number in the box loses the selection, and what is typed next would be added to it.
+  useLayoutEffect(() => void (typed === null && document.activeElement === box.current && box.current.select()), [page]);
   useLayoutEffect(() => {
     const control = new AbortController();
     const note = (news) => setNews((old) => ({ ...old, ...news }));
@@ -97,7 +99,7 @@ function Book({ link, file, address, failure, waiting, onClose, provesEveryNumbe
     ${pages > 0 && html`
       <div key="controls" class="actions">
         <form class="actions" onSubmit=${goToTyped}>
-          <input id="page" inputmode="numeric" autocomplete="off" aria-label=${t("book.page")} value=${typed ?? page}
+          <input ref=${box} id="page" inputmode="numeric" autocomplete="off" aria-label=${t("book.page")} value=${typed ?? page}
             onInput=${({ target }) => setTyped(target.value)} onFocus=${({ target }) => target.select()} onBlur=${goToTyped} onKeyDown=${leaveOnEscape} />
           <small>${t("book.of", { count: pages })}</small>
         </form>
